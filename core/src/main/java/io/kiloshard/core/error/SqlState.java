@@ -1,0 +1,35 @@
+package io.kiloshard.core.error;
+
+/** SQLSTATE codes that Kiloshard raises or inspects. Only class 08 means "outcome unknown". */
+public final class SqlState {
+  public static final String OUTCOME_UNKNOWN = "08007";
+  public static final String PROTOCOL_VIOLATION = "08P01";
+  public static final String FEATURE_NOT_SUPPORTED = "0A000";
+  public static final String INVALID_PARAMETER_VALUE = "22023";
+  public static final String INVALID_TEXT_REPRESENTATION = "22P02";
+  public static final String NOT_NULL_VIOLATION = "23502";
+  public static final String CHECK_VIOLATION = "23514";
+  public static final String ACTIVE_TRANSACTION = "25001";
+  public static final String READ_ONLY_TRANSACTION = "25006";
+  public static final String NO_ACTIVE_TRANSACTION = "25P01";
+  public static final String IN_FAILED_TRANSACTION = "25P02";
+  public static final String INVALID_PASSWORD = "28P01";
+  public static final String INVALID_SAVEPOINT = "3B001";
+  public static final String SERIALIZATION_FAILURE = "40001";
+  public static final String DEADLOCK_DETECTED = "40P01";
+  public static final String INSUFFICIENT_PRIVILEGE = "42501";
+  public static final String SYNTAX_ERROR = "42601";
+  public static final String UNDEFINED_COLUMN = "42703";
+  public static final String UNDEFINED_OBJECT = "42704";
+  public static final String UNDEFINED_TABLE = "42P01";
+  public static final String UNAVAILABLE = "53000";
+  public static final String OVERLOADED = "53300";
+  public static final String PROGRAM_LIMIT_EXCEEDED = "54000";
+  public static final String STATEMENT_TOO_COMPLEX = "54001";
+  public static final String OBJECT_NOT_IN_PREREQUISITE_STATE = "55000";
+  public static final String LOCK_NOT_AVAILABLE = "55P03";
+  public static final String QUERY_CANCELED = "57014";
+  public static final String INTERNAL_ERROR = "XX000";
+
+  private SqlState() {}
+}
