@@ -1,0 +1,40 @@
+package io.kiloshard.sql.model;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The part of a query between WITH and ORDER BY. */
+public sealed interface QueryBody {
+  Span span();
+
+  /**
+   * One SELECT block. {@code TABLE name} is a block whose star has an empty span.
+   *
+   * @param groupBy ROLLUP, CUBE and GROUPING SETS appear as operations over their expressions
+   * @param groupBySpan the text after GROUP BY
+   * @param windowsSpan the text after WINDOW
+   */
+  record Select(
+      Span span,
+      boolean isDistinct,
+      List<Expression> distinctOn,
+      List<SelectItem> items,
+      List<FromItem> from,
+      @Nullable Expression where,
+      List<Expression> groupBy,
+      @Nullable Span groupBySpan,
+      boolean hasGroupingSets,
+      @Nullable Expression having,
+      Map<String, Window> windows,
+      @Nullable Span windowsSpan)
+      implements QueryBody {}
+
+  /** A chain of UNION, INTERSECT and EXCEPT. Precedence is left to the text. */
+  record SetOperation(Span span, List<Query> operands, boolean isUnionAll) implements QueryBody {}
+
+  record Values(Span span, List<ValuesRow> rows) implements QueryBody {}
+
+  /** The span includes the row's parentheses. */
+  record ValuesRow(Span span, List<Expression> cells) {}
+}

@@ -1,0 +1,177 @@
+package io.kiloshard.sql.parser;
+
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.sql.lexer.TokenCursor;
+import io.kiloshard.sql.model.Assignment;
+import io.kiloshard.sql.model.CommonTable;
+import io.kiloshard.sql.model.Expression;
+import io.kiloshard.sql.model.FromItem;
+import io.kiloshard.sql.model.FromItem.TableReference;
+import io.kiloshard.sql.model.Insert;
+import io.kiloshard.sql.model.Modification;
+import io.kiloshard.sql.model.Query;
+import io.kiloshard.sql.model.SelectItem;
+import io.kiloshard.sql.model.Span;
+import io.kiloshard.sql.model.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Parses WITH, INSERT, UPDATE and DELETE. */
+final class StatementParser {
+  private final Parser parser;
+  private final TokenCursor cursor;
+
+  StatementParser(Parser parser) {
+    this.parser = parser;
+    this.cursor = parser.cursor;
+  }
+
+  Statement parseStatement() {
+    int start = parser.getOffset();
+    List<CommonTable> with = parseWith();
+    if (cursor.accept("insert", "into")) {
+      return parseInsert(start, with);
+    }
+    if (cursor.isAtAny("update", "delete")) {
+      return parseModification(start, with);
+    }
+    if (cursor.isAt("merge", "into")) {
+      throw SqlException.unsupported("MERGE is not supported", "Use INSERT ... ON CONFLICT.");
+    }
+    return parser.queries.parseQueryAfterWith(start, with);
+  }
+
+  /** Parses WITH if it is next. */
+  List<CommonTable> parseWith() {
+    if (!cursor.accept("with")) {
+      return List.of();
+    }
+    boolean isRecursive = Keywords.isColumnName(cursor.peek(1)) && cursor.accept("recursive");
+    return parser.parseList(() -> parseCommonTable(isRecursive));
+  }
+
+  /** Parses WHERE if it is next. */
+  @Nullable Expression parseWhere() {
+    if (cursor.isAt("where", "current", "of")) {
+      throw SqlException.unsupported(
+          "WHERE CURRENT OF is not supported", "Identify the row by its primary key.");
+    }
+    return cursor.accept("where") ? parser.expressions.parseExpression() : null;
+  }
+
+  private CommonTable parseCommonTable(boolean isRecursive) {
+    int start = parser.getOffset();
+    String name = cursor.expectIdentifier();
+    List<String> columnNames = cursor.isAt("(") ? cursor.expectIdentifierList() : List.of();
+    cursor.expect("as");
+    cursor.accept("not");
+    cursor.accept("materialized");
+    int bodyStart = parser.getOffset();
+    Statement body = parser.parseParenthesized(this::parseStatement);
+    if (cursor.isAtAny("search", "cycle")) {
+      throw SqlException.unsupported(
+          "SEARCH and CYCLE clauses are not supported",
+          "Track the path in an array column of the recursive query.");
+    }
+    Span bodySpan = parser.getSpanFrom(bodyStart);
+    return new CommonTable(
+        parser.getSpanFrom(start), name, columnNames, body, bodySpan, isRecursive);
+  }
+
+  private Insert parseInsert(int start, List<CommonTable> with) {
+    TableReference table = parser.fromItems.parseTarget(false);
+    boolean hasColumns = cursor.isAt("(") && !parser.isAtParenthesizedQuery();
+    int columnsStart = hasColumns ? parser.getOffset() : cursor.getPreviousEnd();
+    List<String> columns = hasColumns ? cursor.expectIdentifierList() : List.of();
+    Span columnsSpan = parser.getSpanFrom(columnsStart);
+    String overriding = null;
+    if (cursor.accept("overriding")) {
+      overriding = cursor.expectIdentifier();
+      cursor.expect("value");
+    }
+    int sourceStart = parser.getOffset();
+    Query source = cursor.accept("default", "values") ? null : parser.queries.parseQuery();
+    Span sourceSpan = parser.getSpanFrom(sourceStart);
+    Insert.OnConflict onConflict = cursor.isAt("on") ? parseOnConflict() : null;
+    List<SelectItem> returning = parseReturning();
+    return new Insert(
+        parser.getSpanFrom(start),
+        with,
+        table,
+        columns,
+        columnsSpan,
+        overriding,
+        source,
+        sourceSpan,
+        onConflict,
+        returning);
+  }
+
+  /** The conflict target only selects an index and is never evaluated, so it has no node. */
+  private Insert.OnConflict parseOnConflict() {
+    int start = parser.getOffset();
+    cursor.expect("on", "conflict");
+    if (cursor.accept("on", "constraint")) {
+      cursor.expectIdentifier();
+    } else if (parser.skipGroup()) {
+      parseWhere();
+    }
+    List<Assignment> assignments = List.of();
+    if (!cursor.accept("do", "nothing")) {
+      cursor.expect("do", "update");
+      assignments = parseAssignments();
+    }
+    Expression where = parseWhere();
+    return new Insert.OnConflict(parser.getSpanFrom(start), assignments, where);
+  }
+
+  private Modification parseModification(int start, List<CommonTable> with) {
+    boolean isUpdate = cursor.accept("update");
+    if (!isUpdate) {
+      cursor.expect("delete", "from");
+    }
+    TableReference table = parser.fromItems.parseTarget(true);
+    List<Assignment> assignments = isUpdate ? parseAssignments() : List.of();
+    List<FromItem> from = parser.fromItems.parseClause(isUpdate ? "from" : "using");
+    Expression where = parseWhere();
+    int whereEnd = cursor.getPreviousEnd();
+    List<SelectItem> returning = parseReturning();
+    return new Modification(
+        parser.getSpanFrom(start), with, table, assignments, from, where, whereEnd, returning);
+  }
+
+  private List<Assignment> parseAssignments() {
+    cursor.expect("set");
+    return parser.parseList(this::parseAssignment);
+  }
+
+  private Assignment parseAssignment() {
+    int start = parser.getOffset();
+    var subscripts = new ArrayList<Expression>();
+    boolean isRow = cursor.isAt("(");
+    List<String> columns =
+        isRow
+            ? parser.parseParenthesized(() -> parser.parseList(() -> parseColumn(subscripts)))
+            : List.of(parseColumn(subscripts));
+    cursor.expect("=");
+    Expression value = parser.expressions.parseExpression();
+    return new Assignment(parser.getSpanFrom(start), columns, isRow, subscripts, value);
+  }
+
+  private String parseColumn(List<Expression> subscripts) {
+    String column = cursor.expectIdentifier();
+    while (cursor.isAtAny("[", ".")) {
+      if (cursor.accept(".")) {
+        cursor.expectIdentifier();
+      } else {
+        parser.operands.parseSubscript(subscripts);
+      }
+    }
+    return column;
+  }
+
+  private List<SelectItem> parseReturning() {
+    return cursor.accept("returning") ? new SelectParser(parser).parseItems() : List.of();
+  }
+}
