@@ -1,0 +1,70 @@
+package io.kiloshard.core.net;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelOutboundBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Collects the messages of one event loop iteration in one buffer and writes it with one system
+ * call, after the loop has processed all ready sockets. Confined to the channel's event loop.
+ */
+public final class CoalescingWriter {
+  private static final int INITIAL_CAPACITY_BYTES = 4096;
+
+  /** Above this size, growing the buffer costs more than an additional system call. */
+  private static final int FLUSH_THRESHOLD_BYTES = 64 * 1024;
+
+  private final Channel channel;
+  private final Runnable flushTask = this::runScheduledFlush;
+  private @Nullable ByteBuf buffer;
+  private boolean flushScheduled;
+
+  public CoalescingWriter(Channel channel) {
+    this.channel = channel;
+  }
+
+  /**
+   * Returns the buffer to append whole messages to, and schedules its flush. The buffer is valid
+   * until the next call of this method or of {@link #flush}.
+   */
+  public ByteBuf getBuffer() {
+    if (buffer != null && buffer.writerIndex() >= FLUSH_THRESHOLD_BYTES) {
+      flush();
+    }
+    if (!flushScheduled) {
+      flushScheduled = true;
+      channel.eventLoop().execute(flushTask);
+    }
+    if (buffer == null) {
+      buffer = channel.alloc().ioBuffer(INITIAL_CAPACITY_BYTES);
+    }
+    return buffer;
+  }
+
+  /** Writes the collected bytes now. They are discarded if the channel is closed. */
+  public void flush() {
+    ByteBuf collected = buffer;
+    if (collected == null) {
+      return;
+    }
+    buffer = null;
+    if (channel.isActive() && collected.isReadable()) {
+      channel.writeAndFlush(collected, channel.voidPromise());
+    } else {
+      collected.release();
+    }
+  }
+
+  /** Returns the number of appended bytes that the socket has not yet accepted. */
+  public long getPendingBytes() {
+    ChannelOutboundBuffer outbound = channel.unsafe().outboundBuffer();
+    return (outbound == null ? 0 : outbound.totalPendingWriteBytes())
+        + (buffer == null ? 0 : buffer.readableBytes());
+  }
+
+  private void runScheduledFlush() {
+    flushScheduled = false;
+    flush();
+  }
+}

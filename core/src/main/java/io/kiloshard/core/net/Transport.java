@@ -1,0 +1,74 @@
+package io.kiloshard.core.net;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollDomainSocketChannel;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioDomainSocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.unix.DomainSocketAddress;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.SocketAddress;
+import java.net.UnixDomainSocketAddress;
+import java.util.concurrent.TimeUnit;
+
+/** Selects the Netty transport: epoll where its native library loads, otherwise NIO. */
+public final class Transport {
+  private static final boolean EPOLL = Epoll.isAvailable();
+  private static final int CONNECT_TIMEOUT_MILLIS = 3000;
+
+  private Transport() {}
+
+  public static EventLoopGroup createEventLoopGroup(String threadName, int threadCount) {
+    return new MultiThreadIoEventLoopGroup(
+        threadCount,
+        new DefaultThreadFactory(threadName, true),
+        EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+  }
+
+  /** Closes the channels of {@code group} and waits for its threads. Blocks the caller. */
+  public static void stopEventLoopGroup(EventLoopGroup group) {
+    group.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly(3, TimeUnit.SECONDS);
+  }
+
+  public static Bootstrap createTcpBootstrap(EventLoopGroup group) {
+    return createBootstrap(group)
+        .channel(EPOLL ? EpollSocketChannel.class : NioSocketChannel.class)
+        .option(ChannelOption.TCP_NODELAY, true);
+  }
+
+  /** Creates a bootstrap for addresses from {@link #createUnixAddress}. */
+  public static Bootstrap createUnixBootstrap(EventLoopGroup group) {
+    return createBootstrap(group)
+        .channel(EPOLL ? EpollDomainSocketChannel.class : NioDomainSocketChannel.class);
+  }
+
+  public static SocketAddress createUnixAddress(String path) {
+    return EPOLL ? new DomainSocketAddress(path) : UnixDomainSocketAddress.of(path);
+  }
+
+  public static ServerBootstrap createServerBootstrap(EventLoopGroup group) {
+    return new ServerBootstrap()
+        .group(group)
+        .channel(EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+        .option(ChannelOption.SO_REUSEADDR, true)
+        .childOption(ChannelOption.ALLOCATOR, PooledByteBufAllocator.DEFAULT)
+        .childOption(ChannelOption.TCP_NODELAY, true);
+  }
+
+  private static Bootstrap createBootstrap(EventLoopGroup group) {
+    return new Bootstrap()
+        .group(group)
+        .option(ChannelOption.ALLOCATOR, PooledByteBufAllocator.DEFAULT)
+        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS);
+  }
+}

@@ -1,0 +1,125 @@
+package io.kiloshard.core.rpc;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.net.Transport;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+
+/** Calls the {@link ControlMethods} of any node, over one cached connection each. Thread-safe. */
+public final class ControlClient implements AutoCloseable {
+  private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
+
+  private final EventLoopGroup group = Transport.createEventLoopGroup("control-client", 1);
+  private final EventLoop loop = group.next();
+  private final Map<InetSocketAddress, CompletableFuture<RpcConnection>> connections =
+      new HashMap<>();
+  private final RpcSecurity security;
+
+  public ControlClient(RpcSecurity security) {
+    this.security = security;
+  }
+
+  /** Calls {@code method} with a timeout of 30 seconds. */
+  public <R> R call(InetSocketAddress address, String method, Object request, Class<R> replyType) {
+    return call(address, method, request, replyType, DEFAULT_TIMEOUT);
+  }
+
+  /**
+   * Blocks for the reply. It never retries.
+   *
+   * @throws RpcException on a transport failure, a timeout or an interrupt
+   * @throws SqlException if the handler failed
+   */
+  public <R> R call(
+      InetSocketAddress address,
+      String method,
+      Object request,
+      Class<R> replyType,
+      Duration timeout) {
+    try {
+      return callAsync(address, method, request, replyType, timeout).get();
+    } catch (ExecutionException e) {
+      throw SqlException.from(e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new RpcException(SqlState.OUTCOME_UNKNOWN, "interrupted while calling " + method);
+    }
+  }
+
+  /** Like {@link #call}, without blocking. The future completes on one of this client's threads. */
+  public <R> CompletableFuture<R> callAsync(
+      InetSocketAddress address,
+      String method,
+      Object request,
+      Class<R> replyType,
+      Duration timeout) {
+    byte[] body = ControlCodec.encode(request);
+    var reply = new CompletableFuture<byte[]>();
+    try {
+      loop.execute(() -> sendCall(address, method, body, reply));
+    } catch (RejectedExecutionException e) {
+      reply.completeExceptionally(
+          new RpcException(SqlState.UNAVAILABLE, "the control client is closed"));
+    }
+    return reply
+        .orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS)
+        .handle(
+            (json, failure) -> {
+              if (failure instanceof TimeoutException) {
+                throw new RpcException(
+                    SqlState.OUTCOME_UNKNOWN,
+                    method + " on " + address + " timed out after " + timeout.toMillis() + " ms");
+              }
+              if (failure != null) {
+                throw SqlException.from(failure);
+              }
+              return ControlCodec.decode(json, replyType);
+            });
+  }
+
+  @Override
+  public void close() {
+    Transport.stopEventLoopGroup(group);
+  }
+
+  private void sendCall(
+      InetSocketAddress address, String method, byte[] body, CompletableFuture<byte[]> reply) {
+    byte[] name = method.getBytes(US_ASCII);
+    getConnection(address)
+        .thenCompose(
+            connection ->
+                reply.isDone()
+                    ? reply
+                    : connection.call(
+                        RpcChannel.CONTROL,
+                        out -> out.writeByte(name.length).writeBytes(name).writeBytes(body),
+                        ByteBufUtil::getBytes))
+        .handle(
+            (json, failure) ->
+                failure == null ? reply.complete(json) : reply.completeExceptionally(failure));
+  }
+
+  private CompletableFuture<RpcConnection> getConnection(InetSocketAddress address) {
+    CompletableFuture<RpcConnection> connection = connections.get(address);
+    if (connection == null
+        || connection.isCompletedExceptionally()
+        || (connection.isDone() && !connection.join().isOpen())) {
+      connection = RpcConnection.connect(loop, address, security);
+      connections.put(address, connection);
+    }
+    return connection;
+  }
+}

@@ -1,0 +1,199 @@
+package io.kiloshard.core.rpc;
+
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.net.CoalescingWriter;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import java.io.IOException;
+import java.net.ProtocolException;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Framing, authentication and failure detection, common to both ends of a connection. A frame is an
+ * int32 payload length, a type byte, an int32 request ID (0 if no reply is expected) and the
+ * payload. Negative types belong to the transport.
+ */
+final class RpcChannel extends ByteToMessageDecoder {
+  static final byte HANDSHAKE = -1;
+  static final byte HEARTBEAT = -2;
+  static final byte REPLY = -3;
+  static final byte ERROR = -4;
+  static final byte CONTROL = -5;
+
+  private static final Logger LOG = LoggerFactory.getLogger(RpcChannel.class);
+  private static final int HEADER_BYTES = 9;
+  private static final int MAX_PAYLOAD_BYTES = 256 << 20;
+  private static final int MAX_HANDSHAKE_BYTES = 64;
+  private static final WriteBufferWaterMark WATER_MARK =
+      new WriteBufferWaterMark(8 << 20, 16 << 20);
+
+  // Silence is counted in ticks, not by the clock, so a local pause is not blamed on the peer.
+  private static final int TICK_MILLIS = 250;
+  private static final int HEARTBEAT_INTERVAL_TICKS = 3;
+  private static final int READ_TIMEOUT_TICKS = 12;
+
+  /** Receives the events of one channel on its event loop. */
+  interface Listener {
+    void handleAuthenticated();
+
+    void handleFrame(byte type, int requestId, ByteBuf payload);
+
+    void handleClosed(String reason);
+  }
+
+  private final Channel channel;
+  private final CoalescingWriter writer;
+  private final Listener listener;
+  private final boolean isClient;
+  private @Nullable Handshake handshake;
+  private @Nullable String closeReason;
+  private int ticksSinceRead;
+  private int ticksSinceWrite;
+  private long previousPendingBytes;
+
+  RpcChannel(Channel channel, RpcSecurity security, boolean isClient, Listener listener) {
+    this.channel = channel;
+    this.writer = new CoalescingWriter(channel);
+    this.handshake = new Handshake(security, isClient);
+    this.isClient = isClient;
+    this.listener = listener;
+    channel.config().setWriteBufferWaterMark(WATER_MARK);
+  }
+
+  /** Appends one frame. If {@code encoder} throws or exceeds the size limit, nothing is sent. */
+  void writeFrame(byte type, int requestId, Consumer<ByteBuf> encoder) {
+    ByteBuf out = writer.getBuffer();
+    int startIndex = out.writerIndex();
+    try {
+      encoder.accept(out.writeInt(0).writeByte(type).writeInt(requestId));
+      int length = out.writerIndex() - startIndex - HEADER_BYTES;
+      if (length > MAX_PAYLOAD_BYTES) {
+        throw new SqlException(
+            SqlState.PROGRAM_LIMIT_EXCEEDED,
+            "message of " + length + " bytes exceeds the limit of " + MAX_PAYLOAD_BYTES);
+      }
+      out.setInt(startIndex, length);
+      ticksSinceWrite = 0;
+    } catch (RuntimeException | Error e) {
+      out.writerIndex(startIndex);
+      throw e;
+    }
+  }
+
+  boolean isOpen() {
+    return closeReason == null && channel.isActive();
+  }
+
+  boolean isWritable() {
+    return channel.isWritable();
+  }
+
+  void flush() {
+    writer.flush();
+  }
+
+  void close(String reason) {
+    if (closeReason == null) {
+      closeReason = reason;
+      writer.flush();
+      channel.close();
+    }
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    var timer =
+        channel
+            .eventLoop()
+            .scheduleWithFixedDelay(
+                this::checkLiveness, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
+    channel.closeFuture().addListener(_ -> timer.cancel(false));
+    if (handshake != null) {
+      handshake.sendHello(this);
+    }
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused)
+      throws ProtocolException {
+    ticksSinceRead = 0;
+    while (closeReason == null && in.readableBytes() >= HEADER_BYTES) {
+      int length = in.getInt(in.readerIndex());
+      if (length < 0 || length > (handshake == null ? MAX_PAYLOAD_BYTES : MAX_HANDSHAKE_BYTES)) {
+        throw new ProtocolException("invalid frame length " + length);
+      }
+      if (in.readableBytes() < HEADER_BYTES + length) {
+        return;
+      }
+      byte type = in.skipBytes(Integer.BYTES).readByte();
+      int requestId = in.readInt();
+      dispatchFrame(type, requestId, in.readSlice(length));
+    }
+    if (closeReason != null) {
+      in.skipBytes(in.readableBytes());
+    }
+  }
+
+  private void dispatchFrame(byte type, int requestId, ByteBuf payload) throws ProtocolException {
+    if (type == HEARTBEAT && handshake == null) {
+      return;
+    }
+    if (handshake == null) {
+      listener.handleFrame(type, requestId, payload);
+    } else if (type != HANDSHAKE) {
+      throw new ProtocolException("frame of type " + type + " before authentication");
+    } else if (handshake.handleFrame(this, payload)) {
+      handshake = null;
+      listener.handleAuthenticated();
+    }
+  }
+
+  private void checkLiveness() {
+    long pendingBytes = writer.getPendingBytes();
+    if (!channel.config().isAutoRead() && pendingBytes < previousPendingBytes) {
+      ticksSinceRead = 0;
+    }
+    previousPendingBytes = pendingBytes;
+    if (++ticksSinceRead >= READ_TIMEOUT_TICKS) {
+      close("no heartbeat for " + READ_TIMEOUT_TICKS * TICK_MILLIS + " ms");
+    } else if (handshake == null && ++ticksSinceWrite >= HEARTBEAT_INTERVAL_TICKS) {
+      writeFrame(HEARTBEAT, 0, _ -> {});
+    }
+  }
+
+  /** A server reads no requests while its replies queue. A client always reads: no deadlock. */
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    if (!isClient) {
+      channel.config().setAutoRead(channel.isWritable());
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) throws Exception {
+    try {
+      super.channelInactive(context);
+    } finally {
+      listener.handleClosed(closeReason == null ? "closed by the peer" : closeReason);
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+    if (failure.getCause() instanceof IOException cause) {
+      LOG.warn("Closing the RPC connection with {}: {}", channel.remoteAddress(), cause.toString());
+    } else if (!(failure instanceof IOException)) {
+      LOG.error("Closing the RPC connection with {}", channel.remoteAddress(), failure);
+    }
+    close(String.valueOf(failure.getMessage()));
+  }
+}

@@ -1,0 +1,198 @@
+package io.kiloshard.core.rpc;
+
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.net.Transport;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoop;
+import io.netty.handler.ssl.SslContext;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The client end of a multiplexed connection. Requests arrive in the order sent; replies come in
+ * any order. It does not reconnect. Instance methods must be called on the connection's event loop,
+ * which also completes every future.
+ */
+public final class RpcConnection {
+  private static final int MAX_PENDING_CALLS = 1 << 17;
+
+  private final RpcChannel channel;
+  private final String peerName;
+  private final Map<Integer, PendingCall<?>> pendingCalls = new HashMap<>();
+  private final CompletableFuture<String> closeReason = new CompletableFuture<>();
+  private int lastRequestId;
+
+  private RpcConnection(
+      Channel socket,
+      String peerName,
+      RpcSecurity security,
+      CompletableFuture<RpcConnection> connected) {
+    this.peerName = peerName;
+    this.channel = new RpcChannel(socket, security, true, new ChannelListener(connected));
+  }
+
+  /** Connects and authenticates, from any thread. Fails with an unsent {@link RpcException}. */
+  public static CompletableFuture<RpcConnection> connect(
+      EventLoop loop, InetSocketAddress address, RpcSecurity security) {
+    var connected = new CompletableFuture<RpcConnection>();
+    String peerName = address.getHostString() + ":" + address.getPort();
+    var initializer =
+        new ChannelInitializer<Channel>() {
+          @Override
+          protected void initChannel(Channel socket) {
+            SslContext tls = security.clientTls();
+            if (tls != null) {
+              socket
+                  .pipeline()
+                  .addLast(
+                      tls.newHandler(socket.alloc(), address.getHostString(), address.getPort()));
+            }
+            socket
+                .pipeline()
+                .addLast(new RpcConnection(socket, peerName, security, connected).channel);
+          }
+        };
+    Transport.createTcpBootstrap(loop)
+        .handler(initializer)
+        .connect(address)
+        .addListener(
+            result -> {
+              if (!result.isSuccess()) {
+                connected.completeExceptionally(
+                    createUnreachableError(peerName, result.cause().getMessage()));
+              }
+            });
+    return connected;
+  }
+
+  /**
+   * Sends a request of {@code type} (0 to 127). {@code encoder} runs before this method returns and
+   * must only append. The buffer given to {@code decoder} is valid only during that call. The
+   * future fails with the peer's {@code SqlException} or with an {@link RpcException}.
+   */
+  public <T extends @Nullable Object> CompletableFuture<T> call(
+      byte type, Consumer<ByteBuf> encoder, Function<ByteBuf, T> decoder) {
+    if (!isOpen()) {
+      return CompletableFuture.failedFuture(
+          createUnreachableError(peerName, closeReason.getNow("connection closed")));
+    }
+    if (!isWritable()) {
+      return CompletableFuture.failedFuture(
+          new RpcException(SqlState.OVERLOADED, "the request queue for " + peerName + " is full"));
+    }
+    int requestId = allocateRequestId();
+    try {
+      channel.writeFrame(type, requestId, encoder);
+    } catch (RuntimeException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+    var call = new PendingCall<>(decoder);
+    pendingCalls.put(requestId, call);
+    return call;
+  }
+
+  /** Sends a message that has no reply. It is lost only if the connection closes. */
+  public void send(byte type, Consumer<ByteBuf> encoder) {
+    if (isOpen()) {
+      channel.writeFrame(type, 0, encoder);
+    }
+  }
+
+  public boolean isOpen() {
+    return channel.isOpen();
+  }
+
+  /** Returns false while {@link #call} rejects requests because the queues are full. */
+  public boolean isWritable() {
+    return channel.isWritable() && pendingCalls.size() < MAX_PENDING_CALLS;
+  }
+
+  /** Runs {@code listener} once the connection is closed, before its pending calls fail. */
+  public void addCloseListener(Runnable listener) {
+    closeReason.thenRun(listener);
+  }
+
+  public void close() {
+    channel.close("closed locally");
+  }
+
+  private int allocateRequestId() {
+    do {
+      lastRequestId++;
+    } while (lastRequestId == 0 || pendingCalls.containsKey(lastRequestId));
+    return lastRequestId;
+  }
+
+  private static RpcException createUnreachableError(String peerName, @Nullable String reason) {
+    return new RpcException(SqlState.UNAVAILABLE, "cannot reach " + peerName + ": " + reason);
+  }
+
+  private static final class PendingCall<T extends @Nullable Object> extends CompletableFuture<T> {
+    private final Function<ByteBuf, T> decoder;
+
+    PendingCall(Function<ByteBuf, T> decoder) {
+      this.decoder = decoder;
+    }
+
+    void decodeReply(byte type, ByteBuf payload) {
+      try {
+        if (type == RpcChannel.REPLY) {
+          complete(decoder.apply(payload));
+        } else {
+          completeExceptionally(ErrorCodec.readError(payload));
+        }
+      } catch (SqlException e) {
+        completeExceptionally(e);
+      } catch (RuntimeException | OutOfMemoryError e) {
+        completeExceptionally(
+            new RpcException(SqlState.OUTCOME_UNKNOWN, "cannot decode the reply: " + e));
+      }
+    }
+  }
+
+  private final class ChannelListener implements RpcChannel.Listener {
+    private final CompletableFuture<RpcConnection> connected;
+
+    ChannelListener(CompletableFuture<RpcConnection> connected) {
+      this.connected = connected;
+    }
+
+    @Override
+    public void handleAuthenticated() {
+      if (!connected.complete(RpcConnection.this)) {
+        close();
+      }
+    }
+
+    @Override
+    public void handleFrame(byte type, int requestId, ByteBuf payload) {
+      PendingCall<?> call = pendingCalls.remove(requestId);
+      if (call != null) {
+        call.decodeReply(type, payload);
+      }
+    }
+
+    @Override
+    public void handleClosed(String reason) {
+      connected.completeExceptionally(
+          createUnreachableError(peerName, "handshake failed: " + reason));
+      closeReason.complete(reason);
+      var error =
+          new RpcException(
+              SqlState.OUTCOME_UNKNOWN, "lost the connection to " + peerName + ": " + reason);
+      List<PendingCall<?>> calls = new ArrayList<>(pendingCalls.values());
+      pendingCalls.clear();
+      calls.forEach(call -> call.completeExceptionally(error));
+    }
+  }
+}

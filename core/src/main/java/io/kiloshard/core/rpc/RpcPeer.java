@@ -1,0 +1,110 @@
+package io.kiloshard.core.rpc;
+
+import io.kiloshard.core.error.SqlException;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The server end of a connection. Confined to {@link #getEventLoop}. */
+public final class RpcPeer {
+  private final Channel socket;
+  private final RpcChannel channel;
+
+  RpcPeer(
+      Channel socket,
+      RpcSecurity security,
+      ControlMethods methods,
+      Function<RpcPeer, RpcHandler> handlerFactory) {
+    this.socket = socket;
+    this.channel =
+        new RpcChannel(socket, security, false, new ChannelListener(methods, handlerFactory));
+  }
+
+  /**
+   * Replies to a request; does nothing for a one-way message or on a closed connection. If {@code
+   * encoder} throws, the connection closes, because an error reply would mean "not applied".
+   */
+  public void reply(int requestId, Consumer<ByteBuf> encoder) {
+    writeReply(RpcChannel.REPLY, requestId, encoder);
+  }
+
+  /** Fails the caller's future with a copy of {@code error}. */
+  public void replyError(int requestId, SqlException error) {
+    writeReply(RpcChannel.ERROR, requestId, out -> ErrorCodec.writeError(out, error));
+  }
+
+  /** Writes the buffered replies without waiting for the end of the event loop iteration. */
+  public void flush() {
+    channel.flush();
+  }
+
+  public EventLoop getEventLoop() {
+    return socket.eventLoop();
+  }
+
+  public boolean isOpen() {
+    return channel.isOpen();
+  }
+
+  public void close() {
+    channel.close("closed locally");
+  }
+
+  @Override
+  public String toString() {
+    return String.valueOf(socket.remoteAddress());
+  }
+
+  RpcChannel getChannel() {
+    return channel;
+  }
+
+  private void writeReply(byte type, int requestId, Consumer<ByteBuf> encoder) {
+    if (requestId != 0 && isOpen()) {
+      try {
+        channel.writeFrame(type, requestId, encoder);
+      } catch (RuntimeException e) {
+        socket.pipeline().fireExceptionCaught(e);
+      }
+    }
+  }
+
+  private final class ChannelListener implements RpcChannel.Listener {
+    private final ControlMethods methods;
+    private final Function<RpcPeer, RpcHandler> handlerFactory;
+    private @Nullable RpcHandler handler;
+
+    ChannelListener(ControlMethods methods, Function<RpcPeer, RpcHandler> handlerFactory) {
+      this.methods = methods;
+      this.handlerFactory = handlerFactory;
+    }
+
+    @Override
+    public void handleAuthenticated() {
+      handler = handlerFactory.apply(RpcPeer.this);
+    }
+
+    @Override
+    public void handleFrame(byte type, int requestId, ByteBuf payload) {
+      try {
+        if (type == RpcChannel.CONTROL) {
+          methods.dispatchCall(RpcPeer.this, requestId, payload);
+        } else if (handler != null) {
+          handler.handleRequest(type, requestId, payload);
+        }
+      } catch (SqlException e) {
+        replyError(requestId, e);
+      }
+    }
+
+    @Override
+    public void handleClosed(String reason) {
+      if (handler != null) {
+        handler.handleClose();
+      }
+    }
+  }
+}

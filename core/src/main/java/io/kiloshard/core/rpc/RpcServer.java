@@ -1,0 +1,84 @@
+package io.kiloshard.core.rpc;
+
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.net.Transport;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.GlobalEventExecutor;
+import java.net.InetSocketAddress;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+
+/** Listens on a node's RPC port. {@code start} and {@link #close} block the caller. */
+public final class RpcServer implements AutoCloseable {
+  private final ChannelGroup channels;
+  private final InetSocketAddress address;
+
+  private RpcServer(ChannelGroup channels, InetSocketAddress address) {
+    this.channels = channels;
+    this.address = address;
+  }
+
+  /** Starts a server that has only control methods. */
+  public static RpcServer start(
+      EventLoopGroup group,
+      InetSocketAddress address,
+      RpcSecurity security,
+      ControlMethods methods) {
+    RpcHandler rejectingHandler =
+        (type, _, _) -> {
+          throw new SqlException(SqlState.INTERNAL_ERROR, "unexpected RPC type " + type);
+        };
+    return start(group, address, security, methods, _ -> rejectingHandler);
+  }
+
+  /** Starts a server that calls {@code handlerFactory} for each authenticated connection. */
+  public static RpcServer start(
+      EventLoopGroup group,
+      InetSocketAddress address,
+      RpcSecurity security,
+      ControlMethods methods,
+      Function<RpcPeer, RpcHandler> handlerFactory) {
+    var channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
+    var initializer =
+        new ChannelInitializer<Channel>() {
+          @Override
+          protected void initChannel(Channel socket) {
+            channels.add(socket);
+            SslContext tls = security.serverTls();
+            if (tls != null) {
+              socket.pipeline().addLast(tls.newHandler(socket.alloc()));
+            }
+            socket
+                .pipeline()
+                .addLast(new RpcPeer(socket, security, methods, handlerFactory).getChannel());
+          }
+        };
+    ChannelFuture bound =
+        Transport.createServerBootstrap(group)
+            .childHandler(initializer)
+            .bind(address.getHostString(), address.getPort())
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      throw new IllegalStateException(
+          "cannot listen on " + address + ": " + bound.cause().getMessage(), bound.cause());
+    }
+    channels.add(bound.channel());
+    return new RpcServer(channels, (InetSocketAddress) bound.channel().localAddress());
+  }
+
+  public InetSocketAddress getAddress() {
+    return address;
+  }
+
+  @Override
+  public void close() {
+    channels.close().awaitUninterruptibly(2, TimeUnit.SECONDS);
+  }
+}
