@@ -1,0 +1,43 @@
+package io.kiloshard.core.catalog;
+
+import io.kiloshard.core.json.Json;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The distributed schema. Every member shard stores it, and each change raises its version.
+ *
+ * @param shardIds the member shards in ascending order: those that have every table and a copy of
+ *     each reference table
+ */
+public record Catalog(int formatVersion, long version, List<Integer> shardIds, List<Table> tables) {
+  public static final int FORMAT_VERSION = 1;
+
+  public Catalog {
+    Json.checkFormatVersion("the catalog", formatVersion, FORMAT_VERSION);
+    shardIds = shardIds.stream().sorted().toList();
+    tables = List.copyOf(tables);
+  }
+
+  public static Catalog createInitial(List<Integer> shardIds) {
+    return new Catalog(FORMAT_VERSION, 1, shardIds, List.of());
+  }
+
+  public Catalog createNextVersion(List<Integer> newShardIds, List<Table> newTables) {
+    return new Catalog(formatVersion, version + 1, newShardIds, newTables);
+  }
+
+  public Optional<Table> findTable(TableName name) {
+    return tables.stream().filter(table -> table.name().equals(name)).findAny();
+  }
+
+  /** Resolves a name as PostgreSQL does: in {@code schema} if given, else along the search path. */
+  public Optional<Table> resolveTable(
+      @Nullable String schema, String name, List<String> searchPath) {
+    return (schema == null ? searchPath : List.of(schema))
+        .stream()
+            .flatMap(candidate -> findTable(new TableName(candidate, name)).stream())
+            .findFirst();
+  }
+}

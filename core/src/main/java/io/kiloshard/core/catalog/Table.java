@@ -1,0 +1,89 @@
+package io.kiloshard.core.catalog;
+
+import io.kiloshard.core.routing.Buckets;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A user table and the placement of its rows.
+ *
+ * @param shardKey the column that decides a row's bucket, in sharded and child tables
+ * @param routingId an identity column whose every value, explicit ones too, carries its row's
+ *     bucket. It is set when a unique constraint relies on it instead of the shard key
+ * @param parent the table whose routing ID a child table's shard key holds
+ * @param columns in the order of {@code SELECT *}
+ * @param hasDeferrableConstraints if so, writes to the table never share a commit
+ * @param hasCascades whether a foreign key action can write other rows when this table is written
+ */
+public record Table(
+    TableName name,
+    Kind kind,
+    @Nullable String shardKey,
+    @Nullable String routingId,
+    @Nullable TableName parent,
+    List<Column> columns,
+    List<Index> indexes,
+    boolean hasDeferrableConstraints,
+    boolean hasCascades) {
+
+  /** Where the rows are. */
+  public enum Kind {
+    /** In the bucket given by the shard key's hash. */
+    SHARDED,
+    /** In the bucket that the shard key, a parent's ID, carries. */
+    CHILD,
+    /** On every member shard. */
+    REFERENCE,
+    /** In the home bucket. The table is empty on the other shards, except during a move. */
+    UNSHARDED
+  }
+
+  /** Whether the rows are spread over all buckets. */
+  public boolean isDistributed() {
+    return kind == Kind.SHARDED || kind == Kind.CHILD;
+  }
+
+  public Optional<Column> findColumn(String columnName) {
+    return columns.stream().filter(column -> column.name().equals(columnName)).findAny();
+  }
+
+  public Column getShardKeyColumn() {
+    return findColumn(Objects.requireNonNull(shardKey)).orElseThrow();
+  }
+
+  public Optional<Index> findPrimaryKey() {
+    return indexes.stream().filter(Index::primary).findAny();
+  }
+
+  /**
+   * Returns an int4 SQL expression for the bucket of a row of a distributed table.
+   *
+   * @param qualifier the table's name or alias in the statement, as SQL
+   */
+  public String formatBucketExpression(String qualifier) {
+    Column key = getShardKeyColumn();
+    String value = qualifier + "." + SqlText.quoteIdentifier(key.name());
+    String hash =
+        kind == Kind.CHILD
+            ? value
+            : switch (key.typeOid()) {
+              case TypeOids.INT2, TypeOids.INT4, TypeOids.INT8 ->
+                  "pg_catalog.hashint8extended(" + value + ", 0)";
+              case TypeOids.UUID -> "pg_catalog.uuid_hash_extended(" + value + ", 0)";
+              default -> "pg_catalog.hashtextextended(" + value + ", 0)";
+            };
+    return "(" + hash + " & " + Buckets.MASK + ")::pg_catalog.int4";
+  }
+
+  /**
+   * Returns a predicate that keeps the rows of the buckets in a {@code BucketSet.toBitmap}
+   * parameter. PostgreSQL estimates that {@code <>} keeps nearly all rows, so the plan does not
+   * change.
+   */
+  public String formatBucketFilter(String qualifier, int parameterNumber) {
+    return "pg_catalog.get_bit($%d::pg_catalog.bytea, %s) <> 0"
+        .formatted(parameterNumber, formatBucketExpression(qualifier));
+  }
+}

@@ -1,0 +1,35 @@
+package io.kiloshard.core.catalog;
+
+/** The OIDs of built-in PostgreSQL types, which are the same on every server. */
+public final class TypeOids {
+  public static final int UNSPECIFIED = 0;
+  public static final int BOOL = 16;
+  public static final int BYTEA = 17;
+  public static final int NAME = 19;
+  public static final int INT8 = 20;
+  public static final int INT2 = 21;
+  public static final int INT4 = 23;
+  public static final int TEXT = 25;
+  public static final int OID = 26;
+  public static final int FLOAT4 = 700;
+  public static final int FLOAT8 = 701;
+  public static final int UNKNOWN = 705;
+  public static final int BPCHAR = 1042;
+  public static final int VARCHAR = 1043;
+  public static final int DATE = 1082;
+  public static final int TIME = 1083;
+  public static final int TIMESTAMP = 1114;
+  public static final int TIMESTAMPTZ = 1184;
+  public static final int INTERVAL = 1186;
+  public static final int NUMERIC = 1700;
+  public static final int UUID = 2950;
+
+  private static final int FIRST_USER_OID = 16384;
+
+  private TypeOids() {}
+
+  /** User-defined types have a different OID on each shard. */
+  public static boolean isUserDefined(int typeOid) {
+    return Integer.compareUnsigned(typeOid, FIRST_USER_OID) >= 0;
+  }
+}

@@ -1,0 +1,61 @@
+package io.kiloshard.core.shard;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The contents of a Bind message. As in the protocol, a format array has no entry (all text), one
+ * entry (for all) or one entry each. The arrays are never modified.
+ *
+ * @param values null for SQL NULL
+ */
+public record Parameters(short[] formats, byte[] @Nullable [] values, short[] resultFormats) {
+  public static final short TEXT_FORMAT = 0;
+  public static final short BINARY_FORMAT = 1;
+
+  private static final short[] ALL_TEXT = {};
+
+  public static final Parameters EMPTY = ofText();
+
+  /** Creates text parameters that ask for text results. */
+  public static Parameters ofText(@Nullable String... texts) {
+    byte[][] values = new byte[texts.length][];
+    for (int index = 0; index < texts.length; index++) {
+      String text = texts[index];
+      if (text != null) {
+        values[index] = text.getBytes(StandardCharsets.UTF_8);
+      }
+    }
+    return new Parameters(ALL_TEXT, values, ALL_TEXT);
+  }
+
+  public short getFormat(int parameterIndex) {
+    return selectFormat(formats, parameterIndex);
+  }
+
+  public short getResultFormat(int columnIndex) {
+    return selectFormat(resultFormats, columnIndex);
+  }
+
+  private static short selectFormat(short[] formats, int index) {
+    return formats.length == 0 ? TEXT_FORMAT : formats[formats.length == 1 ? 0 : index];
+  }
+
+  /** Returns a copy with one more parameter at the end. */
+  public Parameters appendValue(short format, byte @Nullable [] value) {
+    int count = values.length;
+    short[] newFormats = new short[count + 1];
+    for (int index = 0; index < count; index++) {
+      newFormats[index] = getFormat(index);
+    }
+    newFormats[count] = format;
+    byte[][] newValues = Arrays.copyOf(values, count + 1);
+    newValues[count] = value;
+    return new Parameters(newFormats, newValues, resultFormats);
+  }
+
+  public Parameters withResultFormats(short... newResultFormats) {
+    return new Parameters(formats, values, newResultFormats);
+  }
+}

@@ -1,0 +1,65 @@
+package io.kiloshard.core.shard;
+
+import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.routing.BucketOwner;
+import io.kiloshard.core.routing.RoutingTable;
+import java.util.List;
+
+/** An agent's reply to a {@link ShardRequest}. */
+public sealed interface ShardReply {
+
+  /**
+   * The request succeeded.
+   *
+   * @param commandTag empty while the portal is suspended
+   * @param portalId the portal that has more rows, or 0 at the end of the result
+   * @param commitCounter the shard's commit counter after a durable write, or 0
+   */
+  record Completed(
+      RowBatch rows,
+      String commandTag,
+      int portalId,
+      List<SqlException> notices,
+      long commitCounter)
+      implements ShardReply {
+    public static Completed ofCommand(String commandTag, long commitCounter) {
+      return new Completed(RowBatch.EMPTY, commandTag, 0, List.of(), commitCounter);
+    }
+  }
+
+  /** The reply to {@link ShardRequest.Describe}. */
+  record Described(Description description) implements ShardReply {}
+
+  /** The agent's routing table and the shard's committed catalog. */
+  record Topology(RoutingTable routingTable, Catalog catalog) implements ShardReply {}
+
+  /**
+   * An error for the client. Class 08 means that the outcome is unknown; any other, not applied.
+   */
+  record Failed(SqlException error) implements ShardReply {}
+
+  /**
+   * The request had no effect, also on its transaction, so the proxy may send it again.
+   *
+   * @param owners the known new owners of the buckets that the shard does not own
+   */
+  record NotExecuted(Reason reason, List<BucketOwner> owners) implements ShardReply {
+    public NotExecuted(Reason reason) {
+      this(reason, List.of());
+    }
+  }
+
+  /** Why a request was not executed. */
+  enum Reason {
+    NOT_OWNER,
+    /** The request's catalog version is lower than the shard's. */
+    STALE_CATALOG,
+    /**
+     * The shard is down, not served here, not a member, or behind the request's catalog version.
+     */
+    UNAVAILABLE,
+    /** The result of a request without a transaction is too large for one reply. */
+    NEEDS_PORTAL
+  }
+}

@@ -1,0 +1,99 @@
+package io.kiloshard.core.shard;
+
+import io.kiloshard.core.routing.BucketSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A request from a proxy to the agent of a shard. Each gets one {@link ShardReply}. When the
+ * connection closes, the agent rolls back its transactions that are not prepared.
+ */
+public sealed interface ShardRequest {
+  /** The RPC frame type of all shard requests. */
+  byte FRAME_TYPE = 32;
+
+  int shardId();
+
+  /**
+   * Makes a statement part of a transaction, whose requests run on one backend in arrival order.
+   *
+   * @param mayBegin true until the proxy knows that the shard has begun the transaction. When it is
+   *     false and the agent does not know the transaction, the request fails with 40001
+   */
+  record Participation(TransactionId id, Isolation isolation, boolean mayBegin) {}
+
+  /**
+   * Runs a statement. Without a transaction the reply is the whole result, after the commit.
+   *
+   * @param buckets must all be owned by the shard. If empty, the shard must be a catalog member
+   * @param queryId names the statement for {@link Cancel}, within this connection
+   * @param holdBudgetMillis how much longer cutovers may hold this request
+   * @param commitCounter the highest value that the proxy has had from this shard, or 0
+   */
+  record Execute(
+      int shardId,
+      ShardCall call,
+      SessionSettings settings,
+      BucketSet buckets,
+      long catalogVersion,
+      @Nullable Participation transaction,
+      long queryId,
+      int holdBudgetMillis,
+      long commitCounter)
+      implements ShardRequest {}
+
+  /** Parses and describes a statement, inside the transaction if one is given. */
+  record Describe(
+      int shardId,
+      ShardStatement statement,
+      SessionSettings settings,
+      long catalogVersion,
+      @Nullable Participation transaction,
+      long queryId)
+      implements ShardRequest {}
+
+  /** Reads the next batch of a portal. With {@code rowLimit} 0 the agent chooses the size. */
+  record Fetch(int shardId, TransactionId transactionId, int portalId, int rowLimit, long queryId)
+      implements ShardRequest {}
+
+  /** Closes a portal before its end. An unknown portal or transaction is no error. */
+  record ClosePortal(int shardId, TransactionId transactionId, int portalId)
+      implements ShardRequest {}
+
+  /** Fails the requests with this query ID with 57014, unless they are about to finish. */
+  record Cancel(int shardId, long queryId) implements ShardRequest {}
+
+  /** Asks for {@link ShardReply.Topology}. */
+  record GetTopology(int shardId) implements ShardRequest {}
+
+  /**
+   * One step of ending a transaction. {@link ShardReply.Completed} means that the step is durable.
+   * {@link ShardReply.Failed} with class 08 means that its outcome is unknown.
+   */
+  record End(int shardId, Step step, TransactionId transactionId, int decisionShardId)
+      implements ShardRequest {
+    public PreparedName getPreparedName() {
+      return new PreparedName(transactionId, decisionShardId);
+    }
+  }
+
+  /** The steps of {@link End}. */
+  enum Step {
+    /** Fails if the transaction is unknown or PostgreSQL rolled it back instead. */
+    COMMIT,
+    /** As COMMIT, with the decision row inserted first. */
+    COMMIT_WITH_DECISION,
+    /** Cancels running and queued statements first. An unknown transaction is no error. */
+    ROLLBACK,
+    /** Fails as COMMIT does. */
+    PREPARE,
+    /** Succeeds once the transaction is no longer prepared, whoever finished it. */
+    COMMIT_PREPARED,
+    /** Succeeds as COMMIT_PREPARED does. */
+    ROLLBACK_PREPARED,
+    /**
+     * Sent to the decision shard. Ends the transaction if it is still open there, then replies with
+     * the command tag COMMIT if its decision row exists, and ROLLBACK if not.
+     */
+    RESOLVE
+  }
+}

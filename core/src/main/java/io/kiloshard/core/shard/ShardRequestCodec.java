@@ -1,0 +1,198 @@
+package io.kiloshard.core.shard;
+
+import com.github.benmanes.caffeine.cache.Interner;
+import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.shard.ShardRequest.Cancel;
+import io.kiloshard.core.shard.ShardRequest.ClosePortal;
+import io.kiloshard.core.shard.ShardRequest.Describe;
+import io.kiloshard.core.shard.ShardRequest.End;
+import io.kiloshard.core.shard.ShardRequest.Execute;
+import io.kiloshard.core.shard.ShardRequest.Fetch;
+import io.kiloshard.core.shard.ShardRequest.GetTopology;
+import io.kiloshard.core.shard.ShardRequest.Participation;
+import io.kiloshard.core.shard.ShardRequest.Step;
+import io.netty.buffer.ByteBuf;
+import java.util.HashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encodes or decodes the requests of one connection. It is stateful: every encoded request must be
+ * decoded, in order. Decoded statements and settings are interned across connections.
+ */
+public final class ShardRequestCodec {
+  private static final int EXECUTE = 0;
+  private static final int DESCRIBE = 1;
+  private static final int FETCH = 2;
+  private static final int CLOSE_PORTAL = 3;
+  private static final int CANCEL = 4;
+  private static final int GET_TOPOLOGY = 5;
+  private static final int END = 6;
+
+  private static final Isolation[] ISOLATIONS = Isolation.values();
+  private static final Step[] STEPS = Step.values();
+  private static final Interner<ShardStatement> STATEMENT_INTERNER = Interner.newWeakInterner();
+  private static final Interner<SessionSettings> SETTINGS_INTERNER = Interner.newWeakInterner();
+
+  private final WireDictionary<ShardStatement> statements =
+      new WireDictionary<>(ShardRequestCodec::writeStatement, ShardRequestCodec::readStatement);
+  private final WireDictionary<SessionSettings> settings =
+      new WireDictionary<>(ShardRequestCodec::writeSettings, ShardRequestCodec::readSettings);
+
+  public void encodeRequest(ByteBuf output, ShardRequest request) {
+    output.writeInt(request.shardId());
+    switch (request) {
+      case Execute execute -> {
+        writeCall(output.writeByte(EXECUTE), execute.call());
+        settings.writeValue(output, execute.settings());
+        execute.buckets().writeTo(output);
+        writeParticipation(output.writeLong(execute.catalogVersion()), execute.transaction());
+        output.writeLong(execute.queryId()).writeInt(execute.holdBudgetMillis());
+        output.writeLong(execute.commitCounter());
+      }
+      case Describe describe -> {
+        statements.writeValue(output.writeByte(DESCRIBE), describe.statement());
+        settings.writeValue(output, describe.settings());
+        writeParticipation(output.writeLong(describe.catalogVersion()), describe.transaction());
+        output.writeLong(describe.queryId());
+      }
+      case Fetch fetch -> {
+        writeTransactionId(output.writeByte(FETCH), fetch.transactionId());
+        output.writeInt(fetch.portalId()).writeInt(fetch.rowLimit()).writeLong(fetch.queryId());
+      }
+      case ClosePortal close -> {
+        writeTransactionId(output.writeByte(CLOSE_PORTAL), close.transactionId());
+        output.writeInt(close.portalId());
+      }
+      case Cancel cancel -> output.writeByte(CANCEL).writeLong(cancel.queryId());
+      case GetTopology _ -> output.writeByte(GET_TOPOLOGY);
+      case End end -> {
+        writeTransactionId(
+            output.writeByte(END).writeByte(end.step().ordinal()), end.transactionId());
+        output.writeInt(end.decisionShardId());
+      }
+    }
+  }
+
+  public ShardRequest decodeRequest(ByteBuf input) {
+    int shardId = input.readInt();
+    int kind = input.readByte();
+    return switch (kind) {
+      case EXECUTE ->
+          new Execute(
+              shardId,
+              readCall(input),
+              settings.readValue(input),
+              BucketSet.readFrom(input),
+              input.readLong(),
+              readParticipation(input),
+              input.readLong(),
+              input.readInt(),
+              input.readLong());
+      case DESCRIBE ->
+          new Describe(
+              shardId,
+              statements.readValue(input),
+              settings.readValue(input),
+              input.readLong(),
+              readParticipation(input),
+              input.readLong());
+      case FETCH ->
+          new Fetch(
+              shardId,
+              readTransactionId(input),
+              input.readInt(),
+              input.readInt(),
+              input.readLong());
+      case CLOSE_PORTAL -> new ClosePortal(shardId, readTransactionId(input), input.readInt());
+      case CANCEL -> new Cancel(shardId, input.readLong());
+      case GET_TOPOLOGY -> new GetTopology(shardId);
+      case END ->
+          new End(shardId, STEPS[input.readByte()], readTransactionId(input), input.readInt());
+      default -> throw new IllegalArgumentException("unknown shard request kind " + kind);
+    };
+  }
+
+  private void writeCall(ByteBuf output, ShardCall call) {
+    statements.writeValue(output, call.statement());
+    WireValues.writeShorts(output, call.parameters().formats());
+    WireValues.writeValues(output, call.parameters().values());
+    WireValues.writeShorts(output, call.parameters().resultFormats());
+    WireValues.writeBytes(output, call.copyData());
+    output.writeInt(call.rowLimit());
+  }
+
+  private ShardCall readCall(ByteBuf input) {
+    ShardStatement statement = statements.readValue(input);
+    var parameters =
+        new Parameters(
+            WireValues.readShorts(input),
+            WireValues.readValues(input),
+            WireValues.readShorts(input));
+    return new ShardCall(
+        statement, parameters, WireValues.readNullableBytes(input), input.readInt());
+  }
+
+  private static void writeStatement(ByteBuf output, ShardStatement statement) {
+    WireValues.writeString(output, statement.sql());
+    String filteredSql = statement.filteredSql();
+    output.writeBoolean(filteredSql != null);
+    if (filteredSql != null) {
+      WireValues.writeString(output, filteredSql);
+    }
+    WireValues.writeInts(output, statement.parameterTypes());
+    output.writeByte(statement.access().ordinal());
+  }
+
+  private static ShardStatement readStatement(ByteBuf input) {
+    return STATEMENT_INTERNER.intern(
+        new ShardStatement(
+            WireValues.readString(input),
+            input.readBoolean() ? WireValues.readString(input) : null,
+            WireValues.readInts(input),
+            ShardStatement.Access.values()[input.readByte()]));
+  }
+
+  private static void writeSettings(ByteBuf output, SessionSettings settings) {
+    WireValues.writeString(output, settings.getUser());
+    output.writeInt(settings.getValues().size());
+    settings
+        .getValues()
+        .forEach(
+            (name, value) -> {
+              WireValues.writeString(output, name);
+              WireValues.writeString(output, value);
+            });
+  }
+
+  private static SessionSettings readSettings(ByteBuf input) {
+    String user = WireValues.readString(input);
+    var values = new HashMap<String, String>();
+    for (int remaining = input.readInt(); remaining > 0; remaining--) {
+      values.put(WireValues.readString(input), WireValues.readString(input));
+    }
+    return SETTINGS_INTERNER.intern(new SessionSettings(user, values));
+  }
+
+  private static void writeParticipation(ByteBuf output, @Nullable Participation participation) {
+    output.writeBoolean(participation != null);
+    if (participation != null) {
+      writeTransactionId(output, participation.id());
+      output.writeByte(participation.isolation().ordinal()).writeBoolean(participation.mayBegin());
+    }
+  }
+
+  private static @Nullable Participation readParticipation(ByteBuf input) {
+    return input.readBoolean()
+        ? new Participation(
+            readTransactionId(input), ISOLATIONS[input.readByte()], input.readBoolean())
+        : null;
+  }
+
+  private static void writeTransactionId(ByteBuf output, TransactionId id) {
+    output.writeLong(id.startMillis()).writeLong(id.random());
+  }
+
+  private static TransactionId readTransactionId(ByteBuf input) {
+    return new TransactionId(input.readLong(), input.readLong());
+  }
+}

@@ -1,0 +1,69 @@
+package io.kiloshard.core.shard;
+
+import io.kiloshard.core.catalog.TypeOids;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One SQL statement as a shard runs it. Keep the instance in the cached plan: a connection sends
+ * the text once and a number afterwards.
+ *
+ * @param filteredSql the statement with one more last parameter, a bytea {@code BucketSet.toBitmap}
+ *     of the request's buckets. The agent runs it when the shard holds rows of any other bucket. It
+ *     is null when the statement cannot touch rows outside the request's buckets
+ * @param parameterTypes one OID for each parameter of {@code sql}; 0 lets the shard infer the type
+ */
+public record ShardStatement(
+    String sql, @Nullable String filteredSql, int[] parameterTypes, Access access) {
+
+  /** What the statement does, which decides how the agent runs it. */
+  public enum Access {
+    /** Reads only. It is safe to repeat, and pins no backend. */
+    READ,
+    /** Writes rows. In autocommit it may share a commit with other writes, and be replayed. */
+    BATCHED_WRITE,
+    /** Writes or locks, in a transaction of its own when in autocommit. */
+    WRITE,
+    /**
+     * Changes the schema or the catalog, in a transaction. The transaction then counts as writing
+     * every bucket, its requests skip the catalog version and membership checks, and it commits
+     * behind the catalog barrier: no statement admitted under the old version runs after the
+     * commit, and the agent loads the new catalog before it replies.
+     */
+    DDL,
+    /** Savepoint commands, which are valid in a failed transaction. No check applies. */
+    TRANSACTION_CONTROL,
+    /** Runs on its own backend outside any transaction block, as VACUUM must. */
+    MAINTENANCE
+  }
+
+  public ShardStatement {
+    // The OID of a user-defined type is valid on one shard only.
+    parameterTypes = parameterTypes.clone();
+    for (int index = 0; index < parameterTypes.length; index++) {
+      if (TypeOids.isUserDefined(parameterTypes[index])) {
+        parameterTypes[index] = TypeOids.UNSPECIFIED;
+      }
+    }
+  }
+
+  /** Creates a statement that needs no bucket filter. */
+  public static ShardStatement of(Access access, String sql, int... parameterTypes) {
+    return new ShardStatement(sql, null, parameterTypes, access);
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof ShardStatement statement
+        && access == statement.access
+        && sql.equals(statement.sql)
+        && Objects.equals(filteredSql, statement.filteredSql)
+        && Arrays.equals(parameterTypes, statement.parameterTypes);
+  }
+
+  @Override
+  public int hashCode() {
+    return sql.hashCode();
+  }
+}

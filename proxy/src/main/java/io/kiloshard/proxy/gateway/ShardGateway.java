@@ -1,0 +1,78 @@
+package io.kiloshard.proxy.gateway;
+
+import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.shard.Description;
+import io.kiloshard.core.shard.Result;
+import io.kiloshard.core.shard.ShardCall;
+import io.kiloshard.core.shard.ShardStatement;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * Runs statements on shards for one session, within its transaction if it has one. Redirects and
+ * brief outages are retried invisibly. All calls and completions happen on the session's event
+ * loop, and several calls may be in flight.
+ *
+ * <p>Futures fail with a {@code SqlException}. A {@code StaleCatalogException} reaches the caller
+ * only if the client's statement has had no effect, so it can be planned and run again.
+ */
+public interface ShardGateway {
+  /** Returns the newest known catalog, with the changes of this session's own transaction. */
+  Catalog getCatalog();
+
+  /** Returns how many shards own the buckets, according to the current routing hint. */
+  int countShards(BucketSet buckets);
+
+  /** Describes a statement, on the home bucket's shard if it is available. */
+  CompletableFuture<Description> describe(ShardStatement statement);
+
+  /** Runs a statement on the owner of one bucket. */
+  CompletableFuture<Result> execute(int bucket, ShardCall call);
+
+  /** Runs a read that needs no bucket, such as one of reference tables, on some member shard. */
+  CompletableFuture<Result> executeOnAnyShard(ShardCall call);
+
+  /** Runs a statement that needs no bucket on one of {@code Catalog.shardIds}. */
+  CompletableFuture<Result> executeOnShard(int shardId, ShardCall call);
+
+  /**
+   * Runs a statement on each owner of the buckets. The results cover each bucket exactly once, and
+   * after a redirect one shard may contribute two. If one part fails, the others are closed. A
+   * write must be inside {@link #runAtomically}.
+   *
+   * @param callFactory creates the call for one shard's share of the buckets
+   */
+  CompletableFuture<List<ShardResult>> scatter(
+      BucketSet buckets, Function<BucketSet, ShardCall> callFactory);
+
+  /**
+   * Makes the calls of {@code body} all-or-nothing. Outside a transaction it starts one, which
+   * commits before the last batch of the result is returned.
+   *
+   * @param body must make its calls through the gateway that it is given
+   */
+  CompletableFuture<Result> runAtomically(Function<ShardGateway, CompletableFuture<Result>> body);
+
+  /**
+   * Gives the reads of {@code body} one snapshot per shard, until its result ends or is closed. The
+   * body is run again from the start if a bucket moves before it returns its first batch.
+   *
+   * @throws IllegalStateException unless {@link #canOpenSnapshot}
+   */
+  CompletableFuture<Result> runInSnapshot(Function<ShardGateway, CompletableFuture<Result>> body);
+
+  /** False when the transaction has writes or a snapshot that a new snapshot would not reflect. */
+  boolean canOpenSnapshot();
+
+  /** Returns a gateway for autocommit statements outside this session's transaction. */
+  ShardGateway withoutTransaction();
+
+  /** Returns a gateway in the same transaction whose statements run with some settings replaced. */
+  ShardGateway withSettings(Map<String, String> overrides);
+
+  /** Returns the counters of the client's current statement. */
+  StatementStatistics getStatistics();
+}

@@ -1,0 +1,28 @@
+package io.kiloshard.proxy.gateway;
+
+import java.util.BitSet;
+
+/** Counts the shard work of one client statement, for EXPLAIN ANALYZE and the slow-query log. */
+public final class StatementStatistics {
+  private final BitSet shardIds = new BitSet();
+  private long rowCount;
+  private int requestCount;
+
+  void recordReply(int shardId, int replyRowCount) {
+    shardIds.set(shardId);
+    rowCount += replyRowCount;
+    requestCount++;
+  }
+
+  public int getShardCount() {
+    return shardIds.cardinality();
+  }
+
+  public long getRowCount() {
+    return rowCount;
+  }
+
+  public int getRequestCount() {
+    return requestCount;
+  }
+}

@@ -1,0 +1,14 @@
+package io.kiloshard.proxy.query;
+
+import io.kiloshard.core.shard.Description;
+import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.core.shard.Result;
+import java.util.concurrent.CompletableFuture;
+
+/** A planned statement. It holds no session state, and is valid for one catalog. */
+public interface PreparedQuery {
+  Description getDescription();
+
+  /** Runs the statement. The rows have the formats in {@code parameters.resultFormats()}. */
+  CompletableFuture<Result> execute(QueryContext context, Parameters parameters);
+}
