@@ -1,0 +1,38 @@
+-- The distributed catalog, and the statements that rebuild the schema on a new shard.
+
+CREATE TABLE kiloshard.catalog (
+  version  bigint PRIMARY KEY,
+  document text NOT NULL
+);
+
+CREATE TABLE kiloshard.ddl_log (
+  version bigint PRIMARY KEY,
+  entry   text NOT NULL
+);
+
+-- Serializes schema changes, and returns the newest catalog.
+CREATE FUNCTION kiloshard.lock_catalog(token text) RETURNS text
+LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+  SELECT kiloshard.check_token(token);
+  SELECT document FROM kiloshard.catalog FOR UPDATE;
+$$;
+
+CREATE FUNCTION kiloshard.store_catalog(token text, new_version bigint, new_document text)
+RETURNS void
+LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+  SELECT kiloshard.check_token(token);
+  UPDATE kiloshard.catalog SET version = new_version, document = new_document;
+$$;
+
+CREATE FUNCTION kiloshard.append_ddl_log(token text, new_version bigint, new_entry text)
+RETURNS void
+LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+  SELECT kiloshard.check_token(token);
+  INSERT INTO kiloshard.ddl_log VALUES (new_version, new_entry);
+$$;
+
+CREATE FUNCTION kiloshard.read_ddl_log(token text) RETURNS SETOF kiloshard.ddl_log
+LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+  SELECT kiloshard.check_token(token);
+  SELECT * FROM kiloshard.ddl_log ORDER BY version;
+$$;
