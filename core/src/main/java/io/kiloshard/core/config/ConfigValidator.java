@@ -1,0 +1,107 @@
+package io.kiloshard.core.config;
+
+import static io.kiloshard.core.config.ConfigException.checkValue;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+
+/** Checks the constraints that span several configuration entries. */
+final class ConfigValidator {
+  /** An ID has 3 bits for the server number. */
+  private static final int MAX_ID_SERVERS = 8;
+
+  /** Parameters that durability, bucket moves or addressing depend on. */
+  private static final Set<String> FIXED_POSTGRES_PARAMETERS =
+      Set.of(
+          "fsync",
+          "synchronous_commit",
+          "synchronous_standby_names",
+          "wal_level",
+          "port",
+          "listen_addresses",
+          "unix_socket_directories",
+          "max_connections",
+          "max_prepared_transactions");
+
+  private ConfigValidator() {}
+
+  static void checkUsers(List<UserConfig> users) {
+    Set<String> names = new HashSet<>();
+    for (int index = 0; index < users.size(); index++) {
+      String name = users.get(index).name();
+      checkValue(names.add(name), "users/" + index + "/name", "duplicate user '" + name + "'");
+    }
+  }
+
+  static void checkNodes(List<NodeConfig> nodes) {
+    Map<String, NodeConfig> nodesByName = new HashMap<>();
+    Map<String, String> namesByAddress = new HashMap<>();
+    for (int index = 0; index < nodes.size(); index++) {
+      NodeConfig node = nodes.get(index);
+      checkValue(
+          nodesByName.put(node.name(), node) == null,
+          "nodes/" + index + "/name",
+          "duplicate node '" + node.name() + "'");
+      for (int port : node.listPorts()) {
+        String address = node.host() + ":" + port;
+        String otherName = namesByAddress.put(address, node.name());
+        checkValue(
+            otherName == null,
+            "nodes/" + index,
+            "address " + address + " is already used by node '" + otherName + "'");
+      }
+    }
+    for (int index = 0; index < nodes.size(); index++) {
+      checkReferences(nodes.get(index), "nodes/" + index, nodesByName);
+    }
+    checkValue(
+        nodes.stream().filter(node -> node.role() == Role.ID_SERVER).count() <= MAX_ID_SERVERS,
+        "nodes",
+        "at most " + MAX_ID_SERVERS + " nodes may have role id-server");
+  }
+
+  static void checkPostgresParameters(Map<String, String> parameters) {
+    for (String name : parameters.keySet()) {
+      checkValue(
+          name.matches("[\\w.]+")
+              && !FIXED_POSTGRES_PARAMETERS.contains(name.toLowerCase(Locale.ROOT)),
+          "postgresql/" + name,
+          "PostgreSQL parameter '" + name + "' cannot be overridden");
+    }
+  }
+
+  static void checkLoopbackOnly(List<NodeConfig> nodes) {
+    for (int index = 0; index < nodes.size(); index++) {
+      String host = nodes.get(index).getListenHost();
+      checkValue(
+          host.matches("localhost|127(\\.\\d+){3}|::1"),
+          "nodes/" + index + "/host",
+          "'"
+              + host
+              + "' is not a loopback address, so section 'tls' is required;"
+              + " 'tls: {clients: false, internal: false}' disables TLS");
+    }
+  }
+
+  private static void checkReferences(
+      NodeConfig node, String pointer, Map<String, NodeConfig> nodesByName) {
+    if (node.agent() != null) {
+      NodeConfig agent = nodesByName.get(node.agent());
+      checkValue(
+          agent != null && agent.role() == Role.AGENT,
+          pointer + "/agent",
+          "no agent is named '" + node.agent() + "'");
+    }
+    if (node.standbyOf() != null) {
+      NodeConfig primary = nodesByName.get(node.standbyOf());
+      checkValue(
+          primary != null && primary.role() == Role.SHARD && primary.standbyOf() == null,
+          pointer + "/standby_of",
+          "no shard is named '" + node.standbyOf() + "'");
+    }
+  }
+}

@@ -1,0 +1,83 @@
+package io.kiloshard.core.config;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.Locale;
+
+/** The keys of the configuration's {@code settings} section, with their defaults. */
+public enum Setting {
+  // Client sessions
+
+  /** Event loop threads of each proxy. */
+  PROXY_EVENT_LOOPS(2, 1, 256),
+
+  // Planning and paging
+
+  /** Statement shapes in each proxy's plan cache. */
+  PLAN_CACHE_SIZE(10_000, 1, 10_000_000),
+
+  // Bucket moves
+
+  /** Longest time that bucket moves may delay one write. */
+  MOVE_HOLD_BUDGET_MILLIS(1_500, 1, 60_000),
+
+  // IDs, recovery and failover
+
+  /** How far ahead of its clock an ID server leases. */
+  ID_LEASE_MILLIS(10_000, 100, 3_600_000),
+
+  // Agents
+
+  /** PostgreSQL's {@code max_connections} and {@code max_prepared_transactions} on each shard. */
+  SHARD_MAX_CONNECTIONS(100, 20, 10_000),
+
+  // Shard processes
+
+  /** Whether an agent reaches the shards on its own host through Unix sockets instead of TCP. */
+  SHARD_UNIX_SOCKETS(true),
+  ;
+
+  private final boolean isBoolean;
+  private final long defaultValue;
+  private final long minimum;
+  private final long maximum;
+
+  Setting(long defaultValue, long minimum, long maximum) {
+    this.isBoolean = false;
+    this.defaultValue = defaultValue;
+    this.minimum = minimum;
+    this.maximum = maximum;
+  }
+
+  Setting(boolean defaultValue) {
+    this.isBoolean = true;
+    this.defaultValue = defaultValue ? 1 : 0;
+    this.minimum = 0;
+    this.maximum = 1;
+  }
+
+  long getDefaultValue() {
+    return defaultValue;
+  }
+
+  /** Parses and range-checks {@code text}. A boolean yields 0 or 1. */
+  long parseValue(String text) {
+    if (isBoolean && text.matches("(?i)true|false")) {
+      return Boolean.parseBoolean(text) ? 1 : 0;
+    }
+    if (!isBoolean && text.matches("-?\\d{1,18}")) {
+      long value = Long.parseLong(text);
+      if (value >= minimum && value <= maximum) {
+        return value;
+      }
+    }
+    String expected = isBoolean ? "true or false" : "an integer in " + minimum + ".." + maximum;
+    throw new ConfigException(
+        "settings/" + this, this + " must be " + expected + ", but is '" + text + "'");
+  }
+
+  @JsonValue
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

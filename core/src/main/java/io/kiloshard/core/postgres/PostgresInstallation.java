@@ -1,0 +1,186 @@
+package io.kiloshard.core.postgres;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.security.auth.module.UnixSystem;
+import java.io.File;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/**
+ * Runs the programs of a PostgreSQL installation. PostgreSQL does not run as root, so under root
+ * they run as the unprivileged account "postgres", or "nobody" if that does not exist.
+ */
+public final class PostgresInstallation {
+  public static final int MIN_MAJOR_VERSION = 15;
+
+  private static final int MAX_PROBED_MAJOR_VERSION = 30;
+  private static final String DIRECTORY_VARIABLE = "KILOSHARD_POSTGRES_BIN";
+  private static final boolean IS_ROOT = new UnixSystem().getUid() == 0;
+
+  private final Path binaryDirectory;
+  private final String account;
+
+  private PostgresInstallation(Path binaryDirectory, String account) {
+    this.binaryDirectory = binaryDirectory;
+    this.account = account;
+  }
+
+  /** Uses KILOSHARD_POSTGRES_BIN if set, else the newest distribution package, else PATH. */
+  public static PostgresInstallation findInstallation() throws IOException {
+    for (Path directory : listCandidateDirectories()) {
+      if (Files.isExecutable(directory.resolve("initdb"))) {
+        return new PostgresInstallation(directory.toAbsolutePath(), findAccount());
+      }
+    }
+    throw new IOException(
+        "initdb was not found; install PostgreSQL %d or newer, or set %s to its bin directory"
+            .formatted(MIN_MAJOR_VERSION, DIRECTORY_VARIABLE));
+  }
+
+  public Path getProgram(String name) {
+    return binaryDirectory.resolve(name);
+  }
+
+  /** Creates {@code directory} with mode 0700, owned by the account that runs PostgreSQL. */
+  public void createPrivateDirectory(Path directory) throws IOException {
+    Files.createDirectories(directory);
+    Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
+    transferOwnership(directory);
+  }
+
+  /** Makes the account that runs PostgreSQL the owner of {@code path}. */
+  public void transferOwnership(Path path) throws IOException {
+    if (IS_ROOT) {
+      Files.setOwner(
+          path,
+          path.getFileSystem().getUserPrincipalLookupService().lookupPrincipalByName(account));
+    }
+  }
+
+  /** Runs initdb with SCRAM authentication, UTF8 and the C collation, without fsync. */
+  public void initializeDirectory(
+      Path dataDirectory, String superuser, String password, int walSegmentMegabytes)
+      throws IOException {
+    createPrivateDirectory(dataDirectory);
+    Path passwordFile = Files.createTempFile(Path.of("/tmp"), "kiloshard", ".password");
+    try {
+      Files.writeString(passwordFile, password);
+      transferOwnership(passwordFile);
+      runToCompletion(
+          createProcess(
+              "initdb",
+              dataDirectory,
+              "--username=" + superuser,
+              "--pwfile=" + passwordFile,
+              "--auth=scram-sha-256",
+              "--encoding=UTF8",
+              "--locale=C",
+              "--no-sync",
+              "--wal-segsize=" + walSegmentMegabytes),
+          "");
+    } finally {
+      Files.delete(passwordFile);
+    }
+  }
+
+  /** Runs one line of SQL in database "postgres" of a stopped server, without fsync. */
+  public void executeOffline(Path dataDirectory, String sql) throws IOException {
+    runToCompletion(
+        createProcess(
+            "postgres", dataDirectory, "--single", "-F", "-c", "exit_on_error=on", "postgres"),
+        sql + "\n");
+  }
+
+  /**
+   * Prepares {@code program} with PGDATA set to {@code dataDirectory}, which must exist. The
+   * started process is the program itself, so it receives signals directly.
+   */
+  public ProcessBuilder createProcess(String program, Path dataDirectory, String... arguments)
+      throws IOException {
+    List<String> command = new ArrayList<>();
+    if (IS_ROOT) {
+      String script =
+          "exec 9<\"$1\"; shift; exec setpriv --reuid \"$0\" --regid \"$(id -g \"$0\")\" --init-groups \"$@\"";
+      command.addAll(
+          List.of("sh", "-c", script, account, dataDirectory.toAbsolutePath().toString()));
+    }
+    command.add(getProgram(program).toString());
+    command.addAll(List.of(arguments));
+    ProcessBuilder builder = new ProcessBuilder(command).directory(new File("/"));
+    builder.environment().keySet().removeIf(name -> name.startsWith("PG"));
+    builder.environment().put("PGDATA", getProcessPath(dataDirectory));
+    return builder;
+  }
+
+  /**
+   * Returns the path of {@code dataDirectory} for a process from {@link #createProcess}. Below an
+   * ancestor that only root can search, such as /root, it is the inherited descriptor 9, so that no
+   * ancestor's mode has to change.
+   */
+  public String getProcessPath(Path dataDirectory) throws IOException {
+    Path realPath = dataDirectory.toRealPath();
+    for (Path parent = realPath.getParent();
+        IS_ROOT && parent != null;
+        parent = parent.getParent()) {
+      if (!Files.getPosixFilePermissions(parent).contains(PosixFilePermission.OTHERS_EXECUTE)) {
+        return "/proc/self/fd/9";
+      }
+    }
+    return realPath.toString();
+  }
+
+  /** Runs a process with {@code input} and returns its output, or throws if it fails. */
+  public static String runToCompletion(ProcessBuilder builder, String input) throws IOException {
+    Process process = builder.redirectErrorStream(true).start();
+    try {
+      try (var stream = process.getOutputStream()) {
+        stream.write(input.getBytes(UTF_8));
+      }
+      String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+      if (process.waitFor() != 0) {
+        throw new IOException(
+            "%s exited with code %d: %s"
+                .formatted(builder.command(), process.exitValue(), output.strip()));
+      }
+      return output;
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while running " + builder.command());
+    } finally {
+      process.destroy();
+    }
+  }
+
+  private static List<Path> listCandidateDirectories() {
+    String configured = System.getenv(DIRECTORY_VARIABLE);
+    if (configured != null && !configured.isEmpty()) {
+      return List.of(Path.of(configured));
+    }
+    List<Path> directories = new ArrayList<>();
+    for (int major = MAX_PROBED_MAJOR_VERSION; major >= MIN_MAJOR_VERSION; major--) {
+      directories.add(Path.of("/usr/lib/postgresql/" + major + "/bin"));
+      directories.add(Path.of("/usr/pgsql-" + major + "/bin"));
+    }
+    Pattern.compile(":")
+        .splitAsStream(System.getenv().getOrDefault("PATH", ""))
+        .map(Path::of)
+        .forEach(directories::add);
+    return directories;
+  }
+
+  private static String findAccount() throws IOException {
+    boolean hasPostgresAccount =
+        IS_ROOT
+            && Files.readAllLines(Path.of("/etc/passwd")).stream()
+                .anyMatch(line -> line.startsWith("postgres:"));
+    return hasPostgresAccount ? "postgres" : "nobody";
+  }
+}

@@ -1,0 +1,99 @@
+package io.kiloshard.core.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ConfigFileTest {
+  private static final String SECRET = "0123456789abcdef0123456789abcdef";
+  private static final String VALID_TEXT =
+      """
+      version: 1
+      secret: 0123456789abcdef0123456789abcdef
+      data_directory: .
+      users:
+        - {name: shop, password: hunter2, access: read_only}
+      settings:
+        proxy_event_loops: 3
+      postgresql:
+        work_mem: 8MB
+      nodes:
+        - {name: agent-0, role: agent, host: 127.0.0.1}
+        - {name: id-0, role: id-server, host: localhost}
+        - name: shard-0
+          role: shard
+          host: 127.0.0.1
+          port: 5433
+          agent: agent-0
+      """;
+
+  @TempDir Path directory;
+
+  @Test
+  void appliesDefaultsAndOverrides() throws IOException {
+    ClusterConfig config = parseConfig(VALID_TEXT);
+
+    assertThat(config.getNode("agent-0").listPorts()).containsExactly(7420, 7421);
+    assertThat(config.getInt(Setting.PROXY_EVENT_LOOPS)).isEqualTo(3);
+    assertThat(config.getNodeDirectory("shard-0")).isEqualTo(directory.resolve("shard-0"));
+    assertThat(config + " " + config.users()).doesNotContain(SECRET, "hunter2");
+  }
+
+  @Test
+  void acceptsByteOrderMarkAndCrlf() throws IOException {
+    assertThat(parseConfig("\uFEFF" + VALID_TEXT.replace("\n", "\r\n\r\n")))
+        .isEqualTo(parseConfig(VALID_TEXT));
+  }
+
+  @Test
+  void writesOwnerOnlyFileThatReadsBackEqual() throws IOException {
+    ClusterConfig config = parseConfig(VALID_TEXT);
+    Path file = directory.resolve("copy.yaml");
+
+    ConfigFile.writeConfig(file, config);
+
+    assertThat(ConfigFile.readConfig(file)).isEqualTo(config);
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+        .isEqualTo("rw-------");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          port: 5433        | prot: 5433     | :16: /nodes/2/prot: unknown key
+          port: 5433        | port: high     | :16: /nodes/2/port: 'high' is not a valid int
+          port: 5433        | port: 70000    | :16: /nodes/2/port: port 70000 is outside
+          port: 5433        | port: 7420     | :13: /nodes/2: address 127.0.0.1:7420 is already used
+          port: 5433        | role: shard    | :16: Duplicate field 'role'
+          agent: agent-0    | agent: id-0    | :17: /nodes/2/agent: no agent is named 'id-0'
+          role: shard       | role: database | :14: /nodes/2/role: 'database' is not one of [proxy,
+          loops: 3          | loops: 0       | :7: /settings/proxy_event_loops: proxy_event_loops must
+          proxy_event_loops | event_loops    | :7: /settings/event_loops: 'event_loops' is not one of
+          work_mem: 8MB     | fsync: off     | :9: /postgresql/fsync: PostgreSQL parameter 'fsync'
+          localhost         | db1.example    | :12: /nodes/1/host: 'db1.example' is not a loopback
+          password: hunter2,| ""             | :5: /users/0/password: required key 'password'
+          version: 1        | version: 2     | :1: /version: version must be 1
+          secret: 0         | secret: @0     | :2: found character '@'
+          """)
+  void reportsLocationOfInvalidEntry(String original, String replacement, String expected) {
+    assertThatThrownBy(() -> parseConfig(VALID_TEXT.replace(original, replacement)))
+        .isInstanceOf(ConfigException.class)
+        .hasMessageContaining("cluster.yaml" + expected)
+        .hasMessageNotContaining(SECRET);
+  }
+
+  private ClusterConfig parseConfig(String text) throws IOException {
+    return ConfigFile.readConfig(Files.writeString(directory.resolve("cluster.yaml"), text));
+  }
+}
