@@ -4,6 +4,7 @@ import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.proxy.gateway.ShardGateway;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** What a statement needs from its session. All calls happen on the session's event loop. */
 public interface QueryContext {
@@ -22,4 +23,16 @@ public interface QueryContext {
 
   /** Returns unique IDs whose bucket bits are zero. The caller adds each row's bucket. */
   CompletableFuture<long[]> allocateIds(int count);
+
+  /** Sends CopyInResponse. From then on, a stale catalog fails the statement without a retry. */
+  void startCopyIn(boolean isBinary, int columnCount);
+
+  /**
+   * Reads the next CopyData payload, or null after CopyDone. CopyFail or a disconnect fails the
+   * future. It is often complete on return, so loop over complete futures instead of recursing.
+   */
+  CompletableFuture<byte @Nullable []> readCopyData();
+
+  /** Sends CopyOutResponse. The result's batches then hold CopyData instead of DataRow messages. */
+  void startCopyOut(boolean isBinary, int columnCount);
 }
