@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.json.Json;
 import io.kiloshard.core.net.Transport;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.EventLoop;
@@ -24,8 +25,7 @@ public final class ControlClient implements AutoCloseable {
 
   private final EventLoopGroup group = Transport.createEventLoopGroup("control-client", 1);
   private final EventLoop loop = group.next();
-  private final Map<InetSocketAddress, CompletableFuture<RpcConnection>> connections =
-      new HashMap<>();
+  private final Map<InetSocketAddress, ReconnectingConnection> connections = new HashMap<>();
   private final RpcSecurity security;
 
   public ControlClient(RpcSecurity security) {
@@ -66,7 +66,7 @@ public final class ControlClient implements AutoCloseable {
       Object request,
       Class<R> replyType,
       Duration timeout) {
-    byte[] body = ControlCodec.encode(request);
+    byte[] body = Json.encode(request);
     var reply = new CompletableFuture<byte[]>();
     try {
       loop.execute(() -> sendCall(address, method, body, reply));
@@ -86,7 +86,7 @@ public final class ControlClient implements AutoCloseable {
               if (failure != null) {
                 throw SqlException.from(failure);
               }
-              return ControlCodec.decode(json, replyType);
+              return Json.decode(json, replyType);
             });
   }
 
@@ -98,28 +98,14 @@ public final class ControlClient implements AutoCloseable {
   private void sendCall(
       InetSocketAddress address, String method, byte[] body, CompletableFuture<byte[]> reply) {
     byte[] name = method.getBytes(US_ASCII);
-    getConnection(address)
-        .thenCompose(
-            connection ->
-                reply.isDone()
-                    ? reply
-                    : connection.call(
-                        RpcChannel.CONTROL,
-                        out -> out.writeByte(name.length).writeBytes(name).writeBytes(body),
-                        ByteBufUtil::getBytes))
+    connections
+        .computeIfAbsent(address, _ -> new ReconnectingConnection(loop, address, security))
+        .call(
+            RpcChannel.CONTROL,
+            out -> out.writeByte(name.length).writeBytes(name).writeBytes(body),
+            ByteBufUtil::getBytes)
         .handle(
             (json, failure) ->
                 failure == null ? reply.complete(json) : reply.completeExceptionally(failure));
-  }
-
-  private CompletableFuture<RpcConnection> getConnection(InetSocketAddress address) {
-    CompletableFuture<RpcConnection> connection = connections.get(address);
-    if (connection == null
-        || connection.isCompletedExceptionally()
-        || (connection.isDone() && !connection.join().isOpen())) {
-      connection = RpcConnection.connect(loop, address, security);
-      connections.put(address, connection);
-    }
-    return connection;
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.json.Json;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.sql.SQLException;
@@ -27,8 +28,7 @@ public final class ControlMethods {
 
   /** Registers {@code method}, before or after the server starts. See also {@link Empty}. */
   public <Q> ControlMethods register(String method, Class<Q> requestType, Handler<Q> handler) {
-    if (handlers.putIfAbsent(
-            method, json -> handler.handleCall(ControlCodec.decode(json, requestType)))
+    if (handlers.putIfAbsent(method, json -> handler.handleCall(Json.decode(json, requestType)))
         != null) {
       throw new IllegalStateException("control method " + method + " is already registered");
     }
@@ -52,7 +52,7 @@ public final class ControlMethods {
   private void runHandler(Handler<byte[]> handler, byte[] request, RpcPeer peer, int requestId) {
     Runnable sendReply;
     try {
-      byte[] reply = ControlCodec.encode(handler.handleCall(request));
+      byte[] reply = Json.encode(handler.handleCall(request));
       sendReply = () -> peer.reply(requestId, out -> out.writeBytes(reply));
     } catch (Exception e) {
       SqlException error = convertFailure(e);

@@ -2,6 +2,7 @@ package io.kiloshard.core.rpc;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.kiloshard.core.config.ClusterConfig;
 import io.netty.handler.ssl.SslContext;
 import java.security.GeneralSecurityException;
 import javax.crypto.Mac;
@@ -12,6 +13,14 @@ import org.jspecify.annotations.Nullable;
 public record RpcSecurity(
     String secret, @Nullable SslContext clientTls, @Nullable SslContext serverTls) {
   private static final String ALGORITHM = "HmacSHA256";
+
+  /** Loads the TLS files, so call it at start-up. */
+  public static RpcSecurity from(ClusterConfig config) {
+    return new RpcSecurity(
+        config.deriveSecret("rpc"),
+        config.tls().createInternalClientContext(),
+        config.tls().createInternalServerContext());
+  }
 
   /** Computes the proof of one side. {@code side} prevents reflection of the peer's proof. */
   byte[] computeProof(String side, byte[] clientNonce, byte[] serverNonce) {

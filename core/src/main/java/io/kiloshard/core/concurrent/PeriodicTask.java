@@ -1,0 +1,44 @@
+package io.kiloshard.core.concurrent;
+
+import java.time.Duration;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sleeps for {@code delay} and runs {@code step}, until its thread is interrupted. A failure does
+ * not end the task, and is logged unless it repeats the previous one.
+ */
+public record PeriodicTask(Duration delay, Step step) implements Runnable {
+  private static final Logger LOG = LoggerFactory.getLogger(PeriodicTask.class);
+
+  /** One iteration. It may block. */
+  @FunctionalInterface
+  public interface Step {
+    void run() throws Exception;
+  }
+
+  /** Runs this task on a new virtual thread. */
+  public Thread startThread(String name) {
+    return Thread.ofVirtual().name(name).start(this);
+  }
+
+  @Override
+  public void run() {
+    Thread thread = Thread.currentThread();
+    String previousFailure = "";
+    while (!thread.isInterrupted()) {
+      try {
+        Thread.sleep(delay);
+        step.run();
+        previousFailure = "";
+      } catch (InterruptedException e) {
+        return;
+      } catch (Exception e) {
+        if (!thread.isInterrupted() && !previousFailure.equals(e.toString())) {
+          LOG.warn("{} failed and will run again: {}", thread.getName(), e.toString());
+        }
+        previousFailure = e.toString();
+      }
+    }
+  }
+}

@@ -1,0 +1,80 @@
+package io.kiloshard.id;
+
+import io.kiloshard.core.file.DurableFiles;
+import io.kiloshard.core.json.Json;
+import io.kiloshard.metadata.MetadataStore;
+import io.kiloshard.metadata.Versioned;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the ceiling in ZooKeeper and the high-water mark in a local file. ZooKeeper alone is enough
+ * for uniqueness, so a failure of the local disk is logged and does not stop the server.
+ */
+final class DurableCeilingStore implements CeilingStore {
+  private static final Logger LOG = LoggerFactory.getLogger(DurableCeilingStore.class);
+
+  record HighWaterMark(int formatVersion, long ceilingMillis) {
+    static final int FORMAT_VERSION = 1;
+
+    HighWaterMark {
+      Json.checkFormatVersion("the ID high-water mark", formatVersion, FORMAT_VERSION);
+    }
+  }
+
+  private final MetadataStore metadata;
+  private final String recordPath;
+  private final Path markFile;
+  private boolean writeFailing;
+
+  DurableCeilingStore(MetadataStore metadata, int serverNumber, Path dataDirectory) {
+    this.metadata = metadata;
+    this.recordPath = "id-ceilings/" + serverNumber;
+    this.markFile = dataDirectory.resolve("high-water-mark.json");
+  }
+
+  @Override
+  public Versioned<Ceiling> readCeiling() {
+    return metadata.readRecord(recordPath, Ceiling.class).orElse(ABSENT);
+  }
+
+  @Override
+  public boolean replaceCeiling(Ceiling ceiling, int expectedVersion) {
+    return expectedVersion == ABSENT.version()
+        ? metadata.createRecord(recordPath, ceiling)
+        : metadata.replaceRecord(recordPath, ceiling, expectedVersion);
+  }
+
+  @Override
+  public long readHighWaterMark() {
+    try {
+      return Files.exists(markFile)
+          ? Json.decode(Files.readAllBytes(markFile), HighWaterMark.class).ceilingMillis()
+          : 0;
+    } catch (IOException | UncheckedIOException e) {
+      LOG.warn("Ignoring the unreadable {}: {}", markFile, e.toString());
+      return 0;
+    }
+  }
+
+  @Override
+  public void writeHighWaterMark(long ceilingMillis) {
+    try {
+      Files.createDirectories(markFile.getParent());
+      DurableFiles.writeAtomically(
+          markFile,
+          Json.MAPPER.writeValueAsString(
+              new HighWaterMark(HighWaterMark.FORMAT_VERSION, ceilingMillis)));
+      writeFailing = false;
+    } catch (IOException e) {
+      if (!writeFailing) {
+        LOG.warn("Cannot write {}: {}", markFile, e.toString());
+      }
+      writeFailing = true;
+    }
+  }
+}

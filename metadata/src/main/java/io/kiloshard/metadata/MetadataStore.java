@@ -1,0 +1,198 @@
+package io.kiloshard.metadata;
+
+import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.json.Json;
+import io.kiloshard.core.routing.RoutingTable;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.apache.curator.framework.CuratorFramework;
+import org.apache.curator.framework.recipes.cache.CuratorCache;
+import org.apache.curator.framework.recipes.cache.CuratorCacheListener;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.data.Stat;
+
+/**
+ * Versioned JSON records in ZooKeeper, under relative paths such as {@code jobs/7}. Thread-safe.
+ * Operations block, and throw {@link MetadataException} if ZooKeeper does not confirm them. A read
+ * may be stale; only a compare-and-set proves that it was current.
+ */
+public final class MetadataStore implements AutoCloseable {
+  private static final String ROOT = "/kiloshard/";
+  private static final String ROUTING_PATH = "routing";
+
+  private final CuratorFramework client;
+  private final List<CuratorCache> watches = new CopyOnWriteArrayList<>();
+
+  private MetadataStore(CuratorFramework client) {
+    this.client = client;
+  }
+
+  /** Returns at once. The store connects and reconnects in the background. */
+  public static MetadataStore connect(ClusterConfig config) {
+    return new MetadataStore(ZooKeeperClients.startClient(config));
+  }
+
+  public boolean isConnected() {
+    return client.getZookeeperClient().isConnected();
+  }
+
+  public Optional<RoutingTable> readRoutingTable() {
+    return readRecord(ROUTING_PATH, RoutingTable.class).map(Versioned::value);
+  }
+
+  /** Stores the first routing table. Returns false if one exists. */
+  public boolean createRoutingTable(RoutingTable table) {
+    return createRecord(ROUTING_PATH, table);
+  }
+
+  /** As {@link #updateRecord}, and increments the table's version if it changes. */
+  public RoutingTable updateRoutingTable(UnaryOperator<RoutingTable> change) {
+    return updateRecord(
+        ROUTING_PATH,
+        RoutingTable.class,
+        current -> {
+          RoutingTable changed = change.apply(current);
+          return changed.equals(current) ? current : changed.withVersion(current.version() + 1);
+        });
+  }
+
+  /** As {@link #watchRecord}, with strictly increasing routing versions. */
+  public void watchRoutingTable(Consumer<RoutingTable> listener) {
+    var highestVersion = new AtomicLong(-1);
+    watchRecord(
+        ROUTING_PATH,
+        RoutingTable.class,
+        table -> {
+          if (highestVersion.getAndAccumulate(table.version(), Math::max) < table.version()) {
+            listener.accept(table);
+          }
+        });
+  }
+
+  /**
+   * Returns at once, then passes the record's current and later values to {@code listener}, which
+   * must not block. Intermediate values may be skipped.
+   */
+  public <T> void watchRecord(String path, Class<T> type, Consumer<T> listener) {
+    var cache = CuratorCache.build(client, ROOT + path, CuratorCache.Options.SINGLE_NODE_CACHE);
+    cache
+        .listenable()
+        .addListener(
+            CuratorCacheListener.builder()
+                .forCreatesAndChanges(
+                    (_, node) -> listener.accept(Json.decode(node.getData(), type)))
+                .build());
+    watches.add(cache);
+    cache.start();
+  }
+
+  public <T> Optional<Versioned<T>> readRecord(String path, Class<T> type) {
+    var stat = new Stat();
+    return runRead(() -> client.getData().storingStatIn(stat).forPath(ROOT + path))
+        .map(json -> new Versioned<>(Json.decode(json, type), stat.getVersion()));
+  }
+
+  /** Returns the sorted names of the records directly under {@code path}. */
+  public List<String> listRecords(String path) {
+    return runRead(() -> client.getChildren().forPath(ROOT + path)).orElse(List.of()).stream()
+        .sorted()
+        .toList();
+  }
+
+  /** Returns false if the record exists. */
+  public boolean createRecord(String path, Object value) {
+    byte[] json = Json.encode(value);
+    return runOperation(() -> client.create().creatingParentsIfNeeded().forPath(ROOT + path, json))
+        .isPresent();
+  }
+
+  /** Returns false if the record is absent or no longer has {@code expectedVersion}. */
+  public boolean replaceRecord(String path, Object value, int expectedVersion) {
+    byte[] json = Json.encode(value);
+    return runOperation(
+            () -> client.setData().withVersion(expectedVersion).forPath(ROOT + path, json))
+        .isPresent();
+  }
+
+  /**
+   * Applies {@code change} to an existing record by compare-and-set, repeating it after a conflict,
+   * and returns the stored value. Nothing is written if {@code change} returns an equal value.
+   */
+  public <T> T updateRecord(String path, Class<T> type, UnaryOperator<T> change) {
+    while (true) {
+      Versioned<T> current =
+          readRecord(path, type)
+              .orElseThrow(() -> new MetadataException("record " + path + " does not exist"));
+      T changed = change.apply(current.value());
+      if (changed.equals(current.value()) || replaceRecord(path, changed, current.version())) {
+        return changed;
+      }
+    }
+  }
+
+  /** Returns false if the record is absent. */
+  public boolean deleteRecord(String path) {
+    return runOperation(
+            () -> {
+              client.delete().forPath(ROOT + path);
+              return path;
+            })
+        .isPresent();
+  }
+
+  /** Returns the ZooKeeper leader's wall clock, which it stamps on every write. */
+  public long readLeaderClockMillis() {
+    var stat = new Stat();
+    return runOperation(
+            () ->
+                client
+                    .create()
+                    .orSetData()
+                    .storingStatIn(stat)
+                    .creatingParentsIfNeeded()
+                    .forPath(ROOT + "clock", new byte[0]))
+        .map(_ -> stat.getMtime())
+        .orElseThrow(() -> new MetadataException("the clock record changed concurrently"));
+  }
+
+  /** Returns at once, and runs {@code task} whenever {@code nodeName} leads the election. */
+  public Election joinElection(String electionName, String nodeName, Election.LeaderTask task) {
+    return new Election(client, ROOT + "elections/" + electionName, nodeName, task);
+  }
+
+  @Override
+  public void close() {
+    watches.forEach(CuratorCache::close);
+    client.close();
+  }
+
+  private <T> Optional<T> runRead(Callable<T> read) {
+    return runOperation(
+        () -> {
+          // A session's requests run in order, so the read waits until its member has caught up.
+          client.getZookeeperClient().getZooKeeper().sync("/", (_, _, _) -> {}, null);
+          return read.call();
+        });
+  }
+
+  /** Returns nothing if ZooKeeper rejected the operation's precondition. */
+  private static <T> Optional<T> runOperation(Callable<T> operation) {
+    try {
+      return Optional.of(operation.call());
+    } catch (KeeperException.NoNodeException
+        | KeeperException.NodeExistsException
+        | KeeperException.BadVersionException e) {
+      return Optional.empty();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new MetadataException("interrupted");
+    } catch (Exception e) {
+      throw new MetadataException(String.valueOf(e.getMessage()));
+    }
+  }
+}
