@@ -2,12 +2,22 @@ package io.kiloshard.core.shard;
 
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.BucketOwner;
 import io.kiloshard.core.routing.RoutingTable;
 import java.util.List;
 
 /** An agent's reply to a {@link ShardRequest}. */
 public sealed interface ShardReply {
+
+  /**
+   * Whether the request may have been applied. 08P01 is a shard's rejection of a malformed Bind.
+   */
+  default boolean isOutcomeUnknown() {
+    return this instanceof Failed(SqlException error)
+        && error.getSqlState().startsWith("08")
+        && !error.hasSqlState(SqlState.PROTOCOL_VIOLATION);
+  }
 
   /**
    * The request succeeded.

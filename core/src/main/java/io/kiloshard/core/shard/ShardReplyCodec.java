@@ -3,6 +3,7 @@ package io.kiloshard.core.shard;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.json.Json;
 import io.kiloshard.core.routing.BucketOwner;
+import io.kiloshard.core.rpc.ErrorCodec;
 import io.kiloshard.core.shard.ShardReply.Completed;
 import io.kiloshard.core.shard.ShardReply.Described;
 import io.kiloshard.core.shard.ShardReply.Failed;
@@ -10,7 +11,6 @@ import io.kiloshard.core.shard.ShardReply.NotExecuted;
 import io.kiloshard.core.shard.ShardReply.Reason;
 import io.kiloshard.core.shard.ShardReply.Topology;
 import io.netty.buffer.ByteBuf;
-import java.util.LinkedHashMap;
 import java.util.List;
 
 /** Encodes and decodes replies. A decoded reply holds no reference to the input buffer. */
@@ -29,7 +29,7 @@ public final class ShardReplyCodec {
         writeRows(output.writeByte(COMPLETED), completed.rows());
         WireValues.writeString(output, completed.commandTag());
         output.writeInt(completed.portalId());
-        WireValues.writeList(output, completed.notices(), ShardReplyCodec::writeError);
+        WireValues.writeList(output, completed.notices(), ErrorCodec::writeError);
         output.writeLong(completed.commitCounter());
       }
       case Described(Description description) -> {
@@ -42,7 +42,7 @@ public final class ShardReplyCodec {
       }
       case Topology topology ->
           WireValues.writeBytes(output.writeByte(TOPOLOGY), Json.encode(topology));
-      case Failed(SqlException error) -> writeError(output.writeByte(FAILED), error);
+      case Failed(SqlException error) -> ErrorCodec.writeError(output.writeByte(FAILED), error);
       case NotExecuted(Reason reason, List<BucketOwner> owners) -> {
         output.writeByte(NOT_EXECUTED).writeByte(reason.ordinal());
         WireValues.writeList(output, owners, ShardReplyCodec::writeOwner);
@@ -58,7 +58,7 @@ public final class ShardReplyCodec {
               readRows(input),
               WireValues.readString(input),
               input.readInt(),
-              WireValues.readList(input, ShardReplyCodec::readError),
+              WireValues.readList(input, ErrorCodec::readError),
               input.readLong());
       case DESCRIBED ->
           new Described(
@@ -68,7 +68,7 @@ public final class ShardReplyCodec {
                       ? WireValues.readList(input, ShardReplyCodec::readField)
                       : null));
       case TOPOLOGY -> Json.decode(WireValues.readBytes(input), Topology.class);
-      case FAILED -> new Failed(readError(input));
+      case FAILED -> new Failed(ErrorCodec.readError(input));
       case NOT_EXECUTED ->
           new NotExecuted(
               Reason.values()[input.readByte()],
@@ -85,21 +85,6 @@ public final class ShardReplyCodec {
   private static RowBatch readRows(ByteBuf input) {
     byte[] data = WireValues.readBytes(input);
     return new RowBatch(data, 0, data.length, input.readInt());
-  }
-
-  private static void writeError(ByteBuf output, SqlException error) {
-    error
-        .getFields()
-        .forEach((type, value) -> WireValues.writeString(output.writeByte(type), value));
-    output.writeByte(0);
-  }
-
-  private static SqlException readError(ByteBuf input) {
-    var fields = new LinkedHashMap<Character, String>();
-    for (byte type = input.readByte(); type != 0; type = input.readByte()) {
-      fields.put((char) type, WireValues.readString(input));
-    }
-    return new SqlException(fields);
   }
 
   private static void writeField(ByteBuf output, Description.Field field) {

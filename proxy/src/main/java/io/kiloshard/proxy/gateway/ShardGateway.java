@@ -20,8 +20,14 @@ import java.util.function.Function;
  * only if the client's statement has had no effect, so it can be planned and run again.
  */
 public interface ShardGateway {
-  /** Returns the newest known catalog, with the changes of this session's own transaction. */
+  /**
+   * Returns the catalog as of the statement's start, with the changes of this session's
+   * transaction. Compare catalogs by identity: uncommitted ones can share a version.
+   */
   Catalog getCatalog();
+
+  /** Records the catalog that this transaction has stored. The proxy adopts it on commit. */
+  void stageCatalog(Catalog catalog);
 
   /** Returns how many shards own the buckets, according to the current routing hint. */
   int countShards(BucketSet buckets);

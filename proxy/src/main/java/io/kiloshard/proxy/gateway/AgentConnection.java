@@ -1,0 +1,96 @@
+package io.kiloshard.proxy.gateway;
+
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.routing.Address;
+import io.kiloshard.core.rpc.RpcConnection;
+import io.kiloshard.core.rpc.RpcException;
+import io.kiloshard.core.rpc.RpcSecurity;
+import io.kiloshard.core.shard.ShardReply;
+import io.kiloshard.core.shard.ShardReplyCodec;
+import io.kiloshard.core.shard.ShardRequest;
+import io.kiloshard.core.shard.ShardRequestCodec;
+import io.netty.channel.EventLoop;
+import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One event loop's connection to one agent, opened on demand. Requests keep their order. */
+final class AgentConnection {
+  static final ShardReply UNREACHABLE = new ShardReply.NotExecuted(ShardReply.Reason.UNAVAILABLE);
+
+  private static final Logger LOG = LoggerFactory.getLogger(AgentConnection.class);
+  private static final long RECONNECT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private record QueuedRequest(ShardRequest request, CompletableFuture<ShardReply> reply) {}
+
+  private final EventLoop loop;
+  private final Address address;
+  private final RpcSecurity security;
+  // Bounded by the sessions' requests in flight, and emptied when the connection attempt ends.
+  private final ArrayDeque<QueuedRequest> queue = new ArrayDeque<>();
+  private ShardRequestCodec codec = new ShardRequestCodec();
+  private @Nullable RpcConnection connection;
+  private boolean connecting;
+  private boolean failureLogged;
+  private long nextAttemptNanos = System.nanoTime();
+
+  AgentConnection(EventLoop loop, Address address, RpcSecurity security) {
+    this.loop = loop;
+    this.address = address;
+    this.security = security;
+  }
+
+  CompletableFuture<ShardReply> send(ShardRequest request) {
+    RpcConnection current = connection;
+    if (current != null && current.isOpen()) {
+      return current
+          .call(
+              ShardRequest.FRAME_TYPE,
+              output -> codec.encodeRequest(output, request),
+              ShardReplyCodec::decodeReply)
+          .exceptionally(failure -> convertFailure(current, SqlException.from(failure)));
+    }
+    if (System.nanoTime() - nextAttemptNanos < 0) {
+      return CompletableFuture.completedFuture(UNREACHABLE);
+    }
+    var reply = new CompletableFuture<ShardReply>();
+    queue.add(new QueuedRequest(request, reply));
+    if (!connecting) {
+      connecting = true;
+      RpcConnection.connect(
+              loop, InetSocketAddress.createUnresolved(address.host(), address.port()), security)
+          .whenCompleteAsync(this::finishConnecting, loop);
+    }
+    return reply;
+  }
+
+  private void finishConnecting(@Nullable RpcConnection opened, @Nullable Throwable failure) {
+    if (failure != null && !failureLogged) {
+      LOG.warn("Agent connection failed: {}", failure.getMessage());
+    }
+    failureLogged = failure != null;
+    connecting = false;
+    connection = opened;
+    codec = new ShardRequestCodec();
+    nextAttemptNanos = System.nanoTime() + RECONNECT_INTERVAL_NANOS;
+    for (int remaining = queue.size(); remaining > 0; remaining--) {
+      QueuedRequest queued = queue.remove();
+      send(queued.request()).thenAccept(queued.reply()::complete);
+    }
+  }
+
+  private static ShardReply convertFailure(RpcConnection connection, SqlException error) {
+    if (!(error instanceof RpcException)) {
+      // A request that was encoded but not decoded leaves the two dictionaries different.
+      connection.close();
+    } else if (error.hasSqlState(SqlState.UNAVAILABLE)) {
+      return UNREACHABLE;
+    }
+    return new ShardReply.Failed(error);
+  }
+}

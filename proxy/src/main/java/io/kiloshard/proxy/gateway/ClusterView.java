@@ -1,0 +1,69 @@
+package io.kiloshard.proxy.gateway;
+
+import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.routing.BucketOwner;
+import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.routing.RoutingTable;
+import io.kiloshard.core.routing.ShardInfo;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** What a proxy process knows about the cluster. All event loops read it without locking. */
+public final class ClusterView {
+  private final Map<Integer, AtomicLong> commitCounters = new ConcurrentHashMap<>();
+  private volatile RoutingIndex routing;
+  private volatile Catalog catalog;
+
+  public ClusterView(RoutingTable initialTable) {
+    routing = new RoutingIndex(initialTable);
+    // Every shard rejects version 0 as stale, which loads the real catalog.
+    List<Integer> shardIds = initialTable.shards().stream().map(ShardInfo::id).toList();
+    catalog = new Catalog(Catalog.FORMAT_VERSION, 0, shardIds, List.of());
+  }
+
+  public RoutingTable getRoutingTable() {
+    return routing.getTable();
+  }
+
+  RoutingIndex getRouting() {
+    return routing;
+  }
+
+  public Catalog getCatalog() {
+    return catalog;
+  }
+
+  /** Adopts a newer table's shards, and each bucket's owner with the higher epoch. */
+  public synchronized void updateRouting(RoutingTable table) {
+    RoutingTable current = getRoutingTable();
+    if (table.version() > current.version()) {
+      routing = new RoutingIndex(table.withOwners(listOwners(current)));
+    } else {
+      updateOwners(listOwners(table));
+    }
+  }
+
+  synchronized void updateOwners(List<BucketOwner> claims) {
+    RoutingTable current = getRoutingTable();
+    if (claims.stream().anyMatch(claim -> claim.epoch() > current.epochs()[claim.bucket()])) {
+      routing = new RoutingIndex(current.withOwners(claims));
+    }
+  }
+
+  synchronized void updateCatalog(Catalog committed) {
+    if (committed.version() > catalog.version()) {
+      catalog = committed;
+    }
+  }
+
+  /** Returns the highest commit counter seen from a shard, which exposes a stale disk. */
+  AtomicLong getCommitCounter(int shardId) {
+    return commitCounters.computeIfAbsent(shardId, _ -> new AtomicLong());
+  }
+
+  private static List<BucketOwner> listOwners(RoutingTable table) {
+    return BucketSet.ALL.stream().mapToObj(table::getOwner).toList();
+  }
+}

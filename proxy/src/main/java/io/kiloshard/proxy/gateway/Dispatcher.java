@@ -1,0 +1,222 @@
+package io.kiloshard.proxy.gateway;
+
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.error.StaleCatalogException;
+import io.kiloshard.core.routing.BucketOwner;
+import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.routing.ShardInfo;
+import io.kiloshard.core.shard.Description;
+import io.kiloshard.core.shard.Isolation;
+import io.kiloshard.core.shard.Result;
+import io.kiloshard.core.shard.SessionSettings;
+import io.kiloshard.core.shard.ShardCall;
+import io.kiloshard.core.shard.ShardReply;
+import io.kiloshard.core.shard.ShardReply.NotExecuted;
+import io.kiloshard.core.shard.ShardReply.Reason;
+import io.kiloshard.core.shard.ShardRequest;
+import io.kiloshard.core.shard.ShardRequest.Participation;
+import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.core.shard.ShardStatement.Access;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes single attempts at one gateway call. An empty result means that the shard did not execute
+ * the request, and that the caller should route it again now.
+ */
+final class Dispatcher {
+  private final SessionGateway session;
+  private final ShardClient client;
+  private final StatementState statement;
+  private final @Nullable Transaction transaction;
+  private final SessionSettings settings;
+  private final RetryState retryState = new RetryState();
+
+  Dispatcher(SessionGateway session, @Nullable Transaction transaction, SessionSettings settings) {
+    this.session = session;
+    this.transaction = transaction;
+    this.settings = settings;
+    client = session.getClient();
+    statement = session.getStatement();
+  }
+
+  CompletableFuture<Optional<Result>> tryExecute(int shardId, BucketSet buckets, ShardCall call) {
+    if (call.rowLimit() > 0) {
+      return executeWithPortal(shardId, buckets, call);
+    }
+    boolean pinned =
+        transaction != null
+            && (call.statement().access() != Access.READ || transaction.affectsReads(shardId));
+    return executeIn(pinned ? transaction : null, shardId, buckets, call);
+  }
+
+  private CompletableFuture<Optional<Result>> executeWithPortal(
+      int shardId, BucketSet buckets, ShardCall call) {
+    if (transaction != null) {
+      return executeIn(transaction, shardId, buckets, call);
+    }
+    var implicit = new Transaction(client, settings, Isolation.READ_COMMITTED, false);
+    CompletableFuture<Optional<Result>> attempt = executeIn(implicit, shardId, buckets, call);
+    return attempt
+        .handle((result, failure) -> failure == null && result.isEmpty())
+        .thenCompose(
+            notExecuted ->
+                notExecuted
+                    ? implicit.rollback().thenCompose(_ -> attempt)
+                    : implicit
+                        .endAfter(attempt.thenApply(Optional::orElseThrow))
+                        .thenApply(Optional::of));
+  }
+
+  private CompletableFuture<Optional<Result>> executeIn(
+      @Nullable Transaction owner, int shardId, BucketSet buckets, ShardCall call) {
+    boolean writes = call.statement().access() != Access.READ;
+    return send(
+            owner,
+            shardId,
+            writes,
+            participation ->
+                new ShardRequest.Execute(
+                    shardId,
+                    call,
+                    settings,
+                    buckets,
+                    statement.catalog.version(),
+                    participation,
+                    statement.queryId,
+                    retryState.getHoldBudgetMillis(),
+                    client.getCommitCounter(shardId)))
+        .thenCompose(
+            reply ->
+                switch (reply) {
+                  case ShardReply.Completed completed ->
+                      CompletableFuture.completedFuture(
+                          Optional.of(
+                              session.convertReply(owner, shardId, call.rowLimit(), completed)));
+                  case NotExecuted refusal
+                      when refusal.reason() == Reason.NEEDS_PORTAL && owner == null ->
+                      executeWithPortal(shardId, buckets, call);
+                  default ->
+                      prepareRetry(shardId, buckets, writes, reply)
+                          .thenApply(_ -> Optional.empty());
+                });
+  }
+
+  CompletableFuture<Optional<Description>> tryDescribe(int shardId, ShardStatement described) {
+    // Only uncommitted DDL makes a description depend on the transaction.
+    Transaction owner =
+        transaction != null && transaction.getStagedCatalog() != null ? transaction : null;
+    return send(
+            owner,
+            shardId,
+            false,
+            participation ->
+                new ShardRequest.Describe(
+                    shardId,
+                    described,
+                    settings,
+                    statement.catalog.version(),
+                    participation,
+                    statement.queryId))
+        .thenCompose(
+            reply ->
+                reply instanceof ShardReply.Described(Description description)
+                    ? CompletableFuture.completedFuture(Optional.of(description))
+                    : prepareRetry(shardId, BucketSet.EMPTY, false, reply)
+                        .thenApply(_ -> Optional.empty()));
+  }
+
+  private CompletableFuture<ShardReply> send(
+      @Nullable Transaction owner,
+      int shardId,
+      boolean writes,
+      Function<@Nullable Participation, ShardRequest> requestFactory) {
+    if (statement.cancellation != null) {
+      return CompletableFuture.failedFuture(statement.cancellation);
+    }
+    statement.contactedShardIds.set(shardId);
+    if (owner == null) {
+      return client.send(requestFactory.apply(null));
+    }
+    int writeCount = writes ? 1 : 0;
+    statement.transactionWriteCount += writeCount;
+    return owner
+        .send(shardId, writes, settings, requestFactory)
+        .thenApply(
+            reply -> {
+              statement.transactionWriteCount -= reply instanceof NotExecuted ? writeCount : 0;
+              return reply;
+            });
+  }
+
+  /** Completes when the request may be sent again, or fails with the client's error. */
+  private CompletableFuture<Void> prepareRetry(
+      int shardId, BucketSet buckets, boolean writes, ShardReply reply) {
+    return switch (reply) {
+      case ShardReply.Failed failed when writes || !failed.isOutcomeUnknown() ->
+          throw statement.translateError(failed.error());
+      case NotExecuted refusal when refusal.reason() == Reason.NOT_OWNER ->
+          followRedirect(shardId, buckets, refusal.owners());
+      case NotExecuted refusal when refusal.reason() == Reason.STALE_CATALOG ->
+          reloadCatalog(shardId);
+      default -> waitForShard(shardId);
+    };
+  }
+
+  private CompletableFuture<Void> followRedirect(
+      int shardId, BucketSet buckets, List<BucketOwner> owners) {
+    ClusterView view = client.getView();
+    view.updateOwners(owners);
+    RoutingIndex routing = view.getRouting();
+    List<RoutingIndex.Assignment> assignments = routing.assignBuckets(buckets);
+    boolean hasNewRoute =
+        assignments.stream().anyMatch(assignment -> assignment.shardId() != shardId)
+            && assignments.stream()
+                .allMatch(assignment -> routing.findShard(assignment.shardId()) != null);
+    CompletableFuture<Void> routed =
+        hasNewRoute && retryState.allowRetry()
+            ? CompletableFuture.completedFuture(null)
+            : client.refreshTopology(shardId).thenCompose(_ -> waitForShard(shardId));
+    if (transaction != null && transaction.hasSnapshotPerShard()) {
+      // The new owner's snapshot need not agree with what the old owner has already returned.
+      return routed.thenCompose(
+          _ ->
+              CompletableFuture.failedFuture(
+                  new SqlException(
+                      SqlState.SERIALIZATION_FAILURE, "a bucket moved during the query")));
+    }
+    return routed;
+  }
+
+  private CompletableFuture<Void> reloadCatalog(int shardId) {
+    CompletableFuture<Void> loaded =
+        isCatalogStale()
+            ? CompletableFuture.completedFuture(null)
+            : client.refreshTopology(shardId);
+    return loaded.thenCompose(_ -> waitForShard(shardId));
+  }
+
+  private boolean isCatalogStale() {
+    return client.getView().getCatalog().version() > statement.catalog.version();
+  }
+
+  private CompletableFuture<Void> waitForShard(int shardId) {
+    if (isCatalogStale()) {
+      throw new StaleCatalogException();
+    }
+    client.refreshTopologyInBackground();
+    // During a long outage, waiting would only occupy every client connection.
+    if (!retryState.allowRetry() || client.getOutageNanos(shardId) > RetryState.TIMEOUT_NANOS) {
+      ShardInfo shard = client.getView().getRouting().findShard(shardId);
+      throw new SqlException(
+              SqlState.UNAVAILABLE,
+              (shard == null ? "shard " + shardId : shard.name()) + " is unavailable")
+          .withHint("The statement was not applied. Retry it later.");
+    }
+    return client.scheduleDelay(retryState.increaseBackoffMillis());
+  }
+}

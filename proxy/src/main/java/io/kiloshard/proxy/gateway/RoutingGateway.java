@@ -1,0 +1,202 @@
+package io.kiloshard.proxy.gateway;
+
+import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.error.StaleCatalogException;
+import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.routing.Buckets;
+import io.kiloshard.core.shard.Description;
+import io.kiloshard.core.shard.Isolation;
+import io.kiloshard.core.shard.Result;
+import io.kiloshard.core.shard.SessionSettings;
+import io.kiloshard.core.shard.ShardCall;
+import io.kiloshard.core.shard.ShardStatement;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.IntSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Routes gateway calls to shards. Subclasses supply the transaction and the settings. */
+abstract class RoutingGateway implements ShardGateway {
+  private static final int MAX_SNAPSHOT_ATTEMPTS = 20;
+
+  abstract SessionGateway getSession();
+
+  abstract @Nullable Transaction getTransaction();
+
+  abstract SessionSettings getSettings();
+
+  @Override
+  public Catalog getCatalog() {
+    Transaction transaction = getTransaction();
+    Catalog staged = transaction == null ? null : transaction.getStagedCatalog();
+    return staged != null ? staged : getSession().getStatement().catalog;
+  }
+
+  @Override
+  public void stageCatalog(Catalog catalog) {
+    Objects.requireNonNull(getTransaction()).stageCatalog(catalog);
+  }
+
+  @Override
+  public StatementStatistics getStatistics() {
+    return getSession().getStatement().statistics;
+  }
+
+  @Override
+  public int countShards(BucketSet buckets) {
+    return getRouting().assignBuckets(buckets).size();
+  }
+
+  @Override
+  public CompletableFuture<Description> describe(ShardStatement statement) {
+    Dispatcher dispatcher = createDispatcher();
+    return repeatUntilExecuted(
+        () -> {
+          int homeShardId = getRouting().getOwner(Buckets.HOME_BUCKET);
+          int shardId =
+              getClient().getOutageNanos(homeShardId) < 0 ? homeShardId : getClient().chooseShard();
+          // Clients look up user-defined types by OID in the home shard's catalog.
+          return dispatcher
+              .tryDescribe(shardId, statement)
+              .thenApply(
+                  described ->
+                      described.filter(
+                          description ->
+                              shardId == homeShardId || !description.hasUserDefinedType()))
+              .thenCompose(
+                  described ->
+                      described.isPresent() || shardId == homeShardId
+                          ? CompletableFuture.completedFuture(described)
+                          : dispatcher.tryDescribe(homeShardId, statement));
+        });
+  }
+
+  @Override
+  public CompletableFuture<Result> execute(int bucket, ShardCall call) {
+    return executeOn(() -> getRouting().getOwner(bucket), BucketSet.of(bucket), call);
+  }
+
+  @Override
+  public CompletableFuture<Result> executeOnAnyShard(ShardCall call) {
+    Optional<Integer> pinnedShardId =
+        Optional.ofNullable(getTransaction()).flatMap(Transaction::findPinnedShard);
+    return executeOn(
+        () -> pinnedShardId.orElseGet(getClient()::chooseShard), BucketSet.EMPTY, call);
+  }
+
+  @Override
+  public CompletableFuture<Result> executeOnShard(int shardId, ShardCall call) {
+    return executeOn(() -> shardId, BucketSet.EMPTY, call);
+  }
+
+  private CompletableFuture<Result> executeOn(
+      IntSupplier router, BucketSet buckets, ShardCall call) {
+    Dispatcher dispatcher = createDispatcher();
+    return repeatUntilExecuted(() -> dispatcher.tryExecute(router.getAsInt(), buckets, call));
+  }
+
+  private static <T> CompletableFuture<T> repeatUntilExecuted(
+      Supplier<CompletableFuture<Optional<T>>> attempt) {
+    return attempt
+        .get()
+        .thenCompose(
+            result ->
+                result.isPresent()
+                    ? CompletableFuture.completedFuture(result.get())
+                    : repeatUntilExecuted(attempt));
+  }
+
+  @Override
+  public CompletableFuture<List<ShardResult>> scatter(
+      BucketSet buckets, Function<BucketSet, ShardCall> callFactory) {
+    return Scatter.run(getClient().getView(), createDispatcher(), buckets, callFactory);
+  }
+
+  @Override
+  public CompletableFuture<Result> runAtomically(
+      Function<ShardGateway, CompletableFuture<Result>> body) {
+    if (getTransaction() == null) {
+      return runInTransaction(
+          new Transaction(getClient(), getSettings(), Isolation.READ_COMMITTED, false), body);
+    }
+    StatementState statement = getSession().getStatement();
+    // The fixed scope keeps a late call out of autocommit after the session's transaction has
+    // ended.
+    var scope = new ScopedGateway(getSession(), getTransaction(), getSettings());
+    return Futures.callSafely(() -> body.apply(scope))
+        .exceptionally(
+            failure -> {
+              SqlException error = SqlException.from(failure);
+              // A statement that has partly run cannot be planned and run again.
+              boolean partlyApplied =
+                  error instanceof StaleCatalogException && statement.transactionWriteCount > 0;
+              throw partlyApplied ? new SqlException(error.getFields()) : error;
+            });
+  }
+
+  @Override
+  public CompletableFuture<Result> runInSnapshot(
+      Function<ShardGateway, CompletableFuture<Result>> body) {
+    if (!canOpenSnapshot()) {
+      throw new IllegalStateException("a new snapshot would not reflect the transaction");
+    }
+    return runInSnapshot(body, MAX_SNAPSHOT_ATTEMPTS);
+  }
+
+  private CompletableFuture<Result> runInSnapshot(
+      Function<ShardGateway, CompletableFuture<Result>> body, int remainingAttempts) {
+    return runInTransaction(
+            new Transaction(getClient(), getSettings(), Isolation.REPEATABLE_READ, true), body)
+        .exceptionallyCompose(
+            failure -> {
+              SqlException error = SqlException.from(failure);
+              if (remainingAttempts == 1
+                  || error instanceof StaleCatalogException
+                  || !error.hasSqlState(SqlState.SERIALIZATION_FAILURE)) {
+                throw error;
+              }
+              return runInSnapshot(body, remainingAttempts - 1);
+            });
+  }
+
+  private CompletableFuture<Result> runInTransaction(
+      Transaction transaction, Function<ShardGateway, CompletableFuture<Result>> body) {
+    var scope = new ScopedGateway(getSession(), transaction, getSettings());
+    return transaction.endAfter(Futures.callSafely(() -> body.apply(scope)));
+  }
+
+  @Override
+  public boolean canOpenSnapshot() {
+    Transaction transaction = getTransaction();
+    return transaction == null || !transaction.affectsAnyRead();
+  }
+
+  @Override
+  public ShardGateway withoutTransaction() {
+    return new ScopedGateway(getSession(), null, getSettings());
+  }
+
+  @Override
+  public ShardGateway withSettings(Map<String, String> overrides) {
+    return new ScopedGateway(getSession(), getTransaction(), getSettings().withValues(overrides));
+  }
+
+  ShardClient getClient() {
+    return getSession().getClient();
+  }
+
+  private RoutingIndex getRouting() {
+    return getClient().getView().getRouting();
+  }
+
+  private Dispatcher createDispatcher() {
+    return new Dispatcher(getSession(), getTransaction(), getSettings());
+  }
+}

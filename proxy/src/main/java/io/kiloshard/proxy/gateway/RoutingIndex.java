@@ -1,0 +1,58 @@
+package io.kiloshard.proxy.gateway;
+
+import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.routing.Buckets;
+import io.kiloshard.core.routing.RoutingTable;
+import io.kiloshard.core.routing.ShardInfo;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** A routing table with the lookups that the request path needs, computed once. */
+final class RoutingIndex {
+  /** The buckets of a request that one shard owns. */
+  record Assignment(int shardId, BucketSet buckets) {}
+
+  private final RoutingTable table;
+  private final @Nullable ShardInfo[] shardsById;
+  private final List<Assignment> allAssignments;
+
+  RoutingIndex(RoutingTable table) {
+    this.table = table;
+    shardsById = new ShardInfo[table.nextShardId()];
+    for (ShardInfo shard : table.shards()) {
+      shardsById[shard.id()] = shard;
+    }
+    allAssignments = groupByOwner(table, BucketSet.ALL);
+  }
+
+  RoutingTable getTable() {
+    return table;
+  }
+
+  int getOwner(int bucket) {
+    return table.owners()[bucket];
+  }
+
+  /** Returns null for a shard that was removed, or is known only from a redirect. */
+  @Nullable ShardInfo findShard(int shardId) {
+    return shardId < shardsById.length ? shardsById[shardId] : null;
+  }
+
+  List<Assignment> assignBuckets(BucketSet buckets) {
+    return buckets.size() == Buckets.COUNT ? allAssignments : groupByOwner(table, buckets);
+  }
+
+  private static List<Assignment> groupByOwner(RoutingTable table, BucketSet buckets) {
+    var groups = new TreeMap<Integer, BitSet>();
+    for (int bucket = buckets.findNext(0); bucket >= 0; bucket = buckets.findNext(bucket + 1)) {
+      groups.computeIfAbsent(table.owners()[bucket], _ -> new BitSet(Buckets.COUNT)).set(bucket);
+    }
+    var assignments = new ArrayList<Assignment>(groups.size());
+    groups.forEach(
+        (shardId, bits) -> assignments.add(new Assignment(shardId, BucketSet.copyOf(bits))));
+    return assignments;
+  }
+}

@@ -1,0 +1,88 @@
+package io.kiloshard.proxy.gateway;
+
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.StaleCatalogException;
+import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.shard.Result;
+import io.kiloshard.core.shard.ShardCall;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Collects results until they cover each requested bucket exactly once. */
+final class Scatter {
+  private final ClusterView view;
+  private final Dispatcher dispatcher;
+  private final Function<BucketSet, ShardCall> callFactory;
+  private final List<ShardResult> results = new ArrayList<>();
+  private final CompletableFuture<List<ShardResult>> completion = new CompletableFuture<>();
+  private int pendingCount = 1;
+  private @Nullable SqlException error;
+
+  private Scatter(
+      ClusterView view, Dispatcher dispatcher, Function<BucketSet, ShardCall> callFactory) {
+    this.view = view;
+    this.dispatcher = dispatcher;
+    this.callFactory = callFactory;
+  }
+
+  static CompletableFuture<List<ShardResult>> run(
+      ClusterView view,
+      Dispatcher dispatcher,
+      BucketSet buckets,
+      Function<BucketSet, ShardCall> callFactory) {
+    var scatter = new Scatter(view, dispatcher, callFactory);
+    scatter.sendParts(buckets);
+    scatter.finishPart();
+    return scatter.completion;
+  }
+
+  private void sendParts(BucketSet buckets) {
+    for (RoutingIndex.Assignment part : view.getRouting().assignBuckets(buckets)) {
+      pendingCount++;
+      Futures.callSafely(
+              () ->
+                  dispatcher.tryExecute(
+                      part.shardId(), part.buckets(), callFactory.apply(part.buckets())))
+          .whenComplete(
+              (result, failure) -> {
+                if (failure != null) {
+                  recordError(SqlException.from(failure));
+                } else if (result.isPresent()) {
+                  results.add(new ShardResult(part.shardId(), part.buckets(), result.get()));
+                } else if (error == null) {
+                  sendParts(part.buckets());
+                }
+                finishPart();
+              });
+    }
+  }
+
+  private void recordError(SqlException partError) {
+    // A stale catalog leads to a retry, which must not hide another part's error.
+    if (error == null || error instanceof StaleCatalogException) {
+      error = partError;
+    }
+  }
+
+  private void finishPart() {
+    if (--pendingCount > 0) {
+      return;
+    }
+    SqlException failure = error;
+    if (failure == null) {
+      completion.complete(results);
+      return;
+    }
+    List<Result.Continuation> portals =
+        results.stream()
+            .map(part -> part.result().continuation())
+            .filter(Objects::nonNull)
+            .toList();
+    Futures.mapConcurrently(portals, Result.Continuation::close)
+        .whenComplete((_, _) -> completion.completeExceptionally(failure));
+  }
+}

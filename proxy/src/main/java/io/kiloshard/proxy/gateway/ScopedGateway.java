@@ -1,0 +1,33 @@
+package io.kiloshard.proxy.gateway;
+
+import io.kiloshard.core.shard.SessionSettings;
+import org.jspecify.annotations.Nullable;
+
+/** A session's gateway with a fixed transaction and fixed settings. */
+final class ScopedGateway extends RoutingGateway {
+  private final SessionGateway session;
+  private final @Nullable Transaction transaction;
+  private final SessionSettings settings;
+
+  ScopedGateway(
+      SessionGateway session, @Nullable Transaction transaction, SessionSettings settings) {
+    this.session = session;
+    this.transaction = transaction;
+    this.settings = settings;
+  }
+
+  @Override
+  SessionGateway getSession() {
+    return session;
+  }
+
+  @Override
+  @Nullable Transaction getTransaction() {
+    return transaction;
+  }
+
+  @Override
+  SessionSettings getSettings() {
+    return settings;
+  }
+}

@@ -1,0 +1,146 @@
+package io.kiloshard.proxy.gateway;
+
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.shard.Isolation;
+import io.kiloshard.core.shard.Result;
+import io.kiloshard.core.shard.SessionSettings;
+import io.kiloshard.core.shard.ShardReply;
+import io.kiloshard.core.shard.ShardRequest;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The gateway of one client session, with its transaction and its current statement. The session
+ * tracks whether the transaction has failed, and must then not commit it.
+ */
+public final class SessionGateway extends RoutingGateway {
+  private final ShardClient client;
+  private final Consumer<SqlException> noticeConsumer;
+  private SessionSettings settings;
+  private StatementState statement;
+  private @Nullable Transaction transaction;
+
+  public SessionGateway(
+      ShardClient client, SessionSettings settings, Consumer<SqlException> noticeConsumer) {
+    this.client = client;
+    this.settings = settings;
+    this.noticeConsumer = noticeConsumer;
+    statement = new StatementState(client);
+  }
+
+  public void setSettings(SessionSettings settings) {
+    this.settings = settings;
+  }
+
+  /**
+   * Adopts the newest catalog, and clears the statistics and any cancellation. Call it before each
+   * attempt to plan or run a statement.
+   */
+  public void startStatement() {
+    statement = new StatementState(client);
+  }
+
+  /** Fails the current statement with {@code reason}, unless it finishes first. */
+  public void cancelStatement(SqlException reason) {
+    statement.cancellation = reason;
+    statement.contactedShardIds.stream()
+        .forEach(shardId -> client.send(new ShardRequest.Cancel(shardId, statement.queryId)));
+  }
+
+  public boolean isInTransaction() {
+    return transaction != null;
+  }
+
+  /** Starts a transaction. It reaches a shard only when a statement needs that. */
+  public void begin(Isolation isolation) {
+    if (transaction != null) {
+      throw new IllegalStateException("a transaction is already open");
+    }
+    transaction = new Transaction(client, settings, isolation, false);
+  }
+
+  public void setIsolation(Isolation isolation) {
+    requireTransaction().setIsolation(isolation);
+  }
+
+  /** Commits the transaction, if any. It has ended afterwards, also when the future fails. */
+  public CompletableFuture<Void> commit() {
+    return endTransaction(Transaction::commit);
+  }
+
+  /** Rolls back the transaction, if any. The future never fails. */
+  public CompletableFuture<Void> rollback() {
+    return endTransaction(Transaction::rollback);
+  }
+
+  private CompletableFuture<Void> endTransaction(
+      Function<Transaction, CompletableFuture<Void>> action) {
+    Transaction ending = transaction;
+    transaction = null;
+    return ending == null ? CompletableFuture.completedFuture(null) : action.apply(ending);
+  }
+
+  public CompletableFuture<Void> createSavepoint(String name) {
+    requireTransaction().createSavepoint(name);
+    return CompletableFuture.completedFuture(null);
+  }
+
+  public CompletableFuture<Void> releaseSavepoint(String name) {
+    return Futures.callSafely(() -> requireTransaction().releaseSavepoint(name));
+  }
+
+  public CompletableFuture<Void> rollbackToSavepoint(String name) {
+    return Futures.callSafely(() -> requireTransaction().rollbackToSavepoint(name));
+  }
+
+  /** Cancels the running statement and rolls back. A commit in progress continues. */
+  public void close() {
+    cancelStatement(new SqlException(SqlState.QUERY_CANCELED, "the client connection was closed"));
+    rollback();
+  }
+
+  Result convertReply(
+      @Nullable Transaction owner, int shardId, int rowLimit, ShardReply.Completed reply) {
+    statement.statistics.recordReply(shardId, reply.rows().rowCount());
+    statement.forwardNotices(reply.notices(), noticeConsumer);
+    return new Result(
+        reply.rows(),
+        reply.commandTag(),
+        reply.portalId() == 0
+            ? null
+            : new ShardPortal(
+                this, Objects.requireNonNull(owner), shardId, reply.portalId(), rowLimit));
+  }
+
+  private Transaction requireTransaction() {
+    return Objects.requireNonNull(transaction, "no transaction is open");
+  }
+
+  StatementState getStatement() {
+    return statement;
+  }
+
+  @Override
+  ShardClient getClient() {
+    return client;
+  }
+
+  @Override
+  SessionGateway getSession() {
+    return this;
+  }
+
+  @Override
+  @Nullable Transaction getTransaction() {
+    return transaction;
+  }
+
+  @Override
+  SessionSettings getSettings() {
+    return settings;
+  }
+}

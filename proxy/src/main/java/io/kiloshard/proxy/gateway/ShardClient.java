@@ -1,0 +1,200 @@
+package io.kiloshard.proxy.gateway;
+
+import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.routing.Address;
+import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.routing.RoutingTable;
+import io.kiloshard.core.routing.ShardInfo;
+import io.kiloshard.core.rpc.RpcSecurity;
+import io.kiloshard.core.shard.ShardReply;
+import io.kiloshard.core.shard.ShardRequest;
+import io.netty.channel.EventLoop;
+import io.netty.util.collection.IntObjectHashMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** One event loop's access to the agents: finds the agent that serves a shard and sends to it. */
+public final class ShardClient implements ShardTransport {
+  private static final long REFRESH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** Failures further apart than this belong to different outages. */
+  private static final long OUTAGE_GAP_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private final EventLoop loop;
+  private final ClusterView view;
+  private final RpcSecurity security;
+  private final Map<Address, AgentConnection> connections = new HashMap<>();
+  private final IntObjectHashMap<Endpoint> endpoints = new IntObjectHashMap<>();
+  private final Map<Integer, CompletableFuture<Void>> topologyRequests = new HashMap<>();
+  private long nextRefreshNanos = System.nanoTime();
+  private long lastQueryId;
+
+  public ShardClient(EventLoop loop, ClusterView view, RpcSecurity security) {
+    this.loop = loop;
+    this.view = view;
+    this.security = security;
+  }
+
+  /** Completes once some shard has supplied the catalog. It may be called from any thread. */
+  public CompletableFuture<Void> loadCatalog() {
+    if (view.getCatalog().version() > 0) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return scheduleDelay(0)
+        .thenCompose(_ -> refreshTopology(chooseShard()))
+        .thenCompose(_ -> scheduleDelay(view.getCatalog().version() > 0 ? 0 : 100))
+        .thenCompose(_ -> loadCatalog());
+  }
+
+  @Override
+  public CompletableFuture<ShardReply> send(ShardRequest request) {
+    Endpoint endpoint = findEndpoint(request.shardId());
+    return endpoint == null
+        ? CompletableFuture.completedFuture(AgentConnection.UNREACHABLE)
+        : endpoint.send(request);
+  }
+
+  @Override
+  public CompletableFuture<Void> scheduleDelay(long delayMillis) {
+    var elapsed = new CompletableFuture<Void>();
+    loop.schedule(() -> elapsed.complete(null), delayMillis, TimeUnit.MILLISECONDS);
+    return elapsed;
+  }
+
+  public ClusterView getView() {
+    return view;
+  }
+
+  public EventLoop getEventLoop() {
+    return loop;
+  }
+
+  long allocateQueryId() {
+    return ++lastQueryId;
+  }
+
+  long getCommitCounter(int shardId) {
+    Endpoint endpoint = findEndpoint(shardId);
+    return endpoint == null ? 0 : endpoint.commitCounter.get();
+  }
+
+  /** Returns for how long every request to the shard has found it unavailable, or -1. */
+  long getOutageNanos(int shardId) {
+    Endpoint endpoint = findEndpoint(shardId);
+    return endpoint == null ? 0 : endpoint.getOutageNanos();
+  }
+
+  /** Chooses a random owner of buckets, and prefers one that is not known to be unavailable. */
+  int chooseShard() {
+    List<RoutingIndex.Assignment> owners = view.getRouting().assignBuckets(BucketSet.ALL);
+    int startIndex = ThreadLocalRandom.current().nextInt(owners.size());
+    for (int offset = 0; offset < owners.size(); offset++) {
+      int shardId = owners.get((startIndex + offset) % owners.size()).shardId();
+      if (getOutageNanos(shardId) < 0) {
+        return shardId;
+      }
+    }
+    return owners.get(startIndex).shardId();
+  }
+
+  /** Loads the routing table and the catalog from a shard's agent, so ZooKeeper is not needed. */
+  CompletableFuture<Void> refreshTopology(int shardId) {
+    CompletableFuture<Void> request = topologyRequests.get(shardId);
+    if (request == null || request.isDone()) {
+      request = send(new ShardRequest.GetTopology(shardId)).thenAccept(this::applyTopology);
+      topologyRequests.put(shardId, request);
+    }
+    return request;
+  }
+
+  /** Asks another shard whether an unreachable one was removed or has a new primary. */
+  void refreshTopologyInBackground() {
+    long now = System.nanoTime();
+    if (now - nextRefreshNanos >= 0) {
+      nextRefreshNanos = now + REFRESH_INTERVAL_NANOS;
+      refreshTopology(chooseShard());
+    }
+  }
+
+  private void applyTopology(ShardReply reply) {
+    if (reply instanceof ShardReply.Topology(RoutingTable routingTable, Catalog catalog)) {
+      view.updateRouting(routingTable);
+      view.updateCatalog(catalog);
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // The identity check keeps equals off the request path.
+  private @Nullable Endpoint findEndpoint(int shardId) {
+    ShardInfo shard = view.getRouting().findShard(shardId);
+    if (shard == null) {
+      return null;
+    }
+    Endpoint endpoint = endpoints.get(shardId);
+    if (endpoint == null || endpoint.shard != shard && !endpoint.shard.equals(shard)) {
+      endpoint = new Endpoint(shard);
+      endpoints.put(shardId, endpoint);
+    }
+    endpoint.shard = shard;
+    return endpoint;
+  }
+
+  /** The agents of one shard's nodes. While the shard is unavailable they are tried in turn. */
+  private final class Endpoint {
+    private final List<AgentConnection> agents;
+    private final AtomicLong commitCounter;
+    private ShardInfo shard;
+    private int agentIndex;
+    private boolean unavailable;
+    private long outageStartNanos;
+    private long lastFailureNanos;
+
+    Endpoint(ShardInfo shard) {
+      this.shard = shard;
+      agents = shard.nodes().stream().map(node -> getConnection(node.agentAddress())).toList();
+      agentIndex = shard.nodes().indexOf(shard.getPrimaryNode());
+      commitCounter = view.getCommitCounter(shard.id());
+    }
+
+    CompletableFuture<ShardReply> send(ShardRequest request) {
+      int usedIndex = agentIndex;
+      CompletableFuture<ShardReply> reply = agents.get(usedIndex).send(request);
+      // An agent answers these two even while its shard is down.
+      return request instanceof ShardRequest.GetTopology || request instanceof ShardRequest.Cancel
+          ? reply
+          : reply.thenApply(received -> recordReply(usedIndex, received));
+    }
+
+    long getOutageNanos() {
+      return unavailable && System.nanoTime() - lastFailureNanos < OUTAGE_GAP_NANOS
+          ? lastFailureNanos - outageStartNanos
+          : -1;
+    }
+
+    private ShardReply recordReply(int usedIndex, ShardReply reply) {
+      if (reply instanceof ShardReply.Completed completed) {
+        unavailable = false;
+        if (completed.commitCounter() != 0) {
+          commitCounter.accumulateAndGet(completed.commitCounter(), Math::max);
+        }
+      } else if (reply instanceof ShardReply.NotExecuted refusal
+          && refusal.reason() == ShardReply.Reason.UNAVAILABLE) {
+        long now = System.nanoTime();
+        outageStartNanos = getOutageNanos() < 0 ? now : outageStartNanos;
+        lastFailureNanos = now;
+        unavailable = true;
+        agentIndex = (usedIndex + 1) % agents.size();
+      }
+      return reply;
+    }
+  }
+
+  private AgentConnection getConnection(Address address) {
+    return connections.computeIfAbsent(address, _ -> new AgentConnection(loop, address, security));
+  }
+}

@@ -1,0 +1,45 @@
+package io.kiloshard.proxy.gateway;
+
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.shard.Result;
+import io.kiloshard.core.shard.ShardReply;
+import io.kiloshard.core.shard.ShardRequest;
+import java.util.concurrent.CompletableFuture;
+
+/** The unread rows of a statement, held by a portal in a shard's transaction. */
+record ShardPortal(
+    SessionGateway session, Transaction transaction, int shardId, int portalId, int rowLimit)
+    implements Result.Continuation {
+
+  @Override
+  public CompletableFuture<Result> fetchNext() {
+    StatementState statement = session.getStatement();
+    SqlException cancellation = statement.cancellation;
+    if (cancellation != null) {
+      return close().thenCompose(_ -> CompletableFuture.failedFuture(cancellation));
+    }
+    statement.contactedShardIds.set(shardId);
+    return session
+        .getClient()
+        .send(
+            new ShardRequest.Fetch(
+                shardId, transaction.getId(), portalId, rowLimit, statement.queryId))
+        .thenApply(
+            reply ->
+                switch (reply) {
+                  case ShardReply.Completed completed ->
+                      session.convertReply(transaction, shardId, rowLimit, completed);
+                  case ShardReply.Failed failed when !failed.isOutcomeUnknown() ->
+                      throw statement.translateError(failed.error());
+                  default -> throw transaction.recordLostShard(shardId);
+                });
+  }
+
+  @Override
+  public CompletableFuture<Void> close() {
+    return Futures.discardValue(
+        session
+            .getClient()
+            .send(new ShardRequest.ClosePortal(shardId, transaction.getId(), portalId)));
+  }
+}

@@ -1,0 +1,16 @@
+package io.kiloshard.proxy.gateway;
+
+import io.kiloshard.core.shard.ShardReply;
+import io.kiloshard.core.shard.ShardRequest;
+import java.util.concurrent.CompletableFuture;
+
+/** The network and the timer of the commit coordinator, which a simulation can replace. */
+public interface ShardTransport {
+  /**
+   * Sends a request. The future never fails: a request that was not sent gets {@code NotExecuted}
+   * or a class 53 error, and a lost reply becomes a class 08 error.
+   */
+  CompletableFuture<ShardReply> send(ShardRequest request);
+
+  CompletableFuture<Void> scheduleDelay(long delayMillis);
+}

@@ -1,0 +1,51 @@
+package io.kiloshard.proxy.gateway;
+
+import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** What the gateway tracks for one client statement. */
+final class StatementState {
+  final long queryId;
+
+  /** The committed catalog at the start, whose version every request carries. */
+  final Catalog catalog;
+
+  final StatementStatistics statistics = new StatementStatistics();
+  final BitSet contactedShardIds = new BitSet();
+
+  /** Writes in a transaction that were executed or are in flight. */
+  int transactionWriteCount;
+
+  @Nullable SqlException cancellation;
+
+  private List<SqlException> previousNotices = List.of();
+
+  StatementState(ShardClient client) {
+    queryId = client.allocateQueryId();
+    catalog = client.getView().getCatalog();
+  }
+
+  /** Forwards notices unless another shard has just sent the same ones, as happens with DDL. */
+  void forwardNotices(List<SqlException> notices, Consumer<SqlException> consumer) {
+    if (!notices.isEmpty() && !listMessages(notices).equals(listMessages(previousNotices))) {
+      previousNotices = notices;
+      notices.forEach(consumer);
+    }
+  }
+
+  private static List<String> listMessages(List<SqlException> notices) {
+    return notices.stream().map(SqlException::getMessage).toList();
+  }
+
+  /** Replaces a shard's cancellation error by the reason for which the proxy cancelled. */
+  SqlException translateError(SqlException error) {
+    return cancellation != null && error.hasSqlState(SqlState.QUERY_CANCELED)
+        ? cancellation
+        : error;
+  }
+}

@@ -1,0 +1,342 @@
+package io.kiloshard.proxy.gateway;
+
+import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.shard.Isolation;
+import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.core.shard.Result;
+import io.kiloshard.core.shard.SessionSettings;
+import io.kiloshard.core.shard.ShardCall;
+import io.kiloshard.core.shard.ShardReply;
+import io.kiloshard.core.shard.ShardRequest;
+import io.kiloshard.core.shard.ShardRequest.Participation;
+import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.core.shard.ShardStatement.Access;
+import io.kiloshard.core.shard.TransactionId;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The proxy's state of a distributed transaction: its participants and savepoints. */
+final class Transaction {
+  private record Savepoint(String name, @Nullable Catalog stagedCatalog) {}
+
+  private final ShardClient client;
+  private final TransactionId id =
+      new TransactionId(System.currentTimeMillis(), ThreadLocalRandom.current().nextLong());
+  private final Map<Integer, Participant> participants = new LinkedHashMap<>();
+  private final List<Savepoint> savepoints = new ArrayList<>();
+  private final boolean snapshotPerShard;
+  private SessionSettings settings;
+  private Isolation isolation;
+  private @Nullable Catalog stagedCatalog;
+
+  /** Once set, no further statement is sent and the transaction cannot commit. */
+  private @Nullable SqlException terminalError;
+
+  private boolean ended;
+
+  /**
+   * Creates a transaction that has reached no shard yet.
+   *
+   * @param snapshotPerShard allows a level above READ COMMITTED on several shards, for reads that
+   *     need no snapshot across them
+   */
+  Transaction(
+      ShardClient client, SessionSettings settings, Isolation isolation, boolean snapshotPerShard) {
+    this.client = client;
+    this.settings = settings;
+    this.isolation = isolation;
+    this.snapshotPerShard = snapshotPerShard;
+  }
+
+  TransactionId getId() {
+    return id;
+  }
+
+  boolean hasSnapshotPerShard() {
+    return snapshotPerShard;
+  }
+
+  void setIsolation(Isolation newIsolation) {
+    if (newIsolation != isolation && !participants.isEmpty()) {
+      throw new SqlException(
+          SqlState.ACTIVE_TRANSACTION,
+          "SET TRANSACTION ISOLATION LEVEL must be called before any query");
+    }
+    isolation = newIsolation;
+  }
+
+  @Nullable Catalog getStagedCatalog() {
+    return stagedCatalog;
+  }
+
+  void stageCatalog(Catalog catalog) {
+    stagedCatalog = catalog;
+  }
+
+  /** Whether a read on this shard could see something else outside the transaction. */
+  boolean affectsReads(int shardId) {
+    Participant participant = participants.get(shardId);
+    return isolation != Isolation.READ_COMMITTED || participant != null && participant.written;
+  }
+
+  boolean affectsAnyRead() {
+    return isolation != Isolation.READ_COMMITTED || findPinnedShard().isPresent();
+  }
+
+  /** Returns a shard that has the transaction's snapshot or writes, and so its reference rows. */
+  Optional<Integer> findPinnedShard() {
+    return participants.values().stream()
+        .filter(this::needsCommit)
+        .map(participant -> participant.shardId)
+        .findFirst();
+  }
+
+  private boolean needsCommit(Participant participant) {
+    return participant.written || hasSingleSnapshot() && participant.statementCount > 0;
+  }
+
+  private boolean hasSingleSnapshot() {
+    return isolation != Isolation.READ_COMMITTED && !snapshotPerShard;
+  }
+
+  /** Sends a request in this transaction, after the savepoints that the shard lacks. */
+  CompletableFuture<ShardReply> send(
+      int shardId,
+      boolean writes,
+      SessionSettings currentSettings,
+      Function<Participation, ShardRequest> requestFactory) {
+    if (hasSingleSnapshot() && findPinnedShard().orElse(shardId) != shardId) {
+      return CompletableFuture.completedFuture(
+          new ShardReply.Failed(
+              SqlException.unsupported(
+                  "isolation level " + isolation.toSql() + " is not supported across shards",
+                  "Use READ COMMITTED, or keep the transaction within one shard key.")));
+    }
+    settings = currentSettings;
+    Participant participant = participants.computeIfAbsent(shardId, Participant::new);
+    participant.statementCount++;
+    CompletableFuture<ShardReply> reply =
+        participant
+            .lastRequest
+            .thenCompose(_ -> sendAfterSavepoints(participant, requestFactory))
+            .thenApply(
+                received -> {
+                  if (received instanceof ShardReply.NotExecuted) {
+                    participant.statementCount--;
+                  } else {
+                    participant.written |= writes;
+                  }
+                  return received;
+                });
+    participant.lastRequest = reply;
+    return reply;
+  }
+
+  private CompletableFuture<ShardReply> sendAfterSavepoints(
+      Participant participant, Function<Participation, ShardRequest> requestFactory) {
+    if (participant.savepointCount >= savepoints.size()) {
+      return sendNow(participant, requestFactory);
+    }
+    return sendSavepointCommand(participant, "SAVEPOINT", participant.savepointCount)
+        .thenCompose(
+            reply -> {
+              if (!(reply instanceof ShardReply.Completed)) {
+                return CompletableFuture.completedFuture(reply);
+              }
+              participant.savepointCount++;
+              return sendAfterSavepoints(participant, requestFactory);
+            });
+  }
+
+  private CompletableFuture<ShardReply> sendSavepointCommand(
+      Participant participant, String command, int savepointIndex) {
+    var call =
+        new ShardCall(
+            ShardStatement.of(Access.TRANSACTION_CONTROL, command + " level_" + savepointIndex),
+            Parameters.EMPTY);
+    long catalogVersion = client.getView().getCatalog().version();
+    return sendNow(
+        participant,
+        participation ->
+            new ShardRequest.Execute(
+                participant.shardId,
+                call,
+                settings,
+                BucketSet.EMPTY,
+                catalogVersion,
+                participation,
+                client.allocateQueryId(),
+                0,
+                0));
+  }
+
+  private CompletableFuture<ShardReply> sendNow(
+      Participant participant, Function<Participation, ShardRequest> requestFactory) {
+    if (ended && terminalError == null) {
+      terminalError =
+          new SqlException(SqlState.NO_ACTIVE_TRANSACTION, "the transaction has already ended");
+    }
+    if (terminalError != null) {
+      return CompletableFuture.completedFuture(new ShardReply.Failed(terminalError));
+    }
+    return client
+        .send(requestFactory.apply(new Participation(id, isolation, !participant.begun)))
+        .thenApply(
+            reply -> {
+              participant.begun |= !(reply instanceof ShardReply.NotExecuted);
+              return reply.isOutcomeUnknown()
+                  ? new ShardReply.Failed(recordLostShard(participant.shardId))
+                  : reply;
+            });
+  }
+
+  /** Prevents the commit, which turns an unknown outcome of one statement into a known rollback. */
+  SqlException recordLostShard(int shardId) {
+    terminalError =
+        new SqlException(
+            SqlState.SERIALIZATION_FAILURE,
+            "the transaction was rolled back because shard " + shardId + " became unavailable");
+    return terminalError;
+  }
+
+  void createSavepoint(String name) {
+    savepoints.add(new Savepoint(name, stagedCatalog));
+  }
+
+  CompletableFuture<Void> releaseSavepoint(String name) {
+    int index = findSavepointIndex(name);
+    return truncateSavepoints("RELEASE", index, index);
+  }
+
+  CompletableFuture<Void> rollbackToSavepoint(String name) {
+    int index = findSavepointIndex(name);
+    stagedCatalog = savepoints.get(index).stagedCatalog();
+    // A failed statement can leave requests in flight, and those must be undone too.
+    return awaitRequests().thenCompose(_ -> truncateSavepoints("ROLLBACK TO", index, index + 1));
+  }
+
+  private CompletableFuture<Void> truncateSavepoints(
+      String command, int index, int remainingCount) {
+    savepoints.subList(remainingCount, savepoints.size()).clear();
+    List<Participant> affected =
+        participants.values().stream()
+            .filter(participant -> participant.savepointCount > index)
+            .toList();
+    affected.forEach(participant -> participant.savepointCount = remainingCount);
+    return Futures.discardValue(
+        Futures.mapConcurrently(
+            affected,
+            participant ->
+                sendSavepointCommand(participant, command, index)
+                    .thenAccept(
+                        reply -> {
+                          if (!(reply instanceof ShardReply.Completed)) {
+                            throw recordLostShard(participant.shardId);
+                          }
+                        })));
+  }
+
+  private int findSavepointIndex(String name) {
+    for (int index = savepoints.size() - 1; index >= 0; index--) {
+      if (savepoints.get(index).name().equals(name)) {
+        return index;
+      }
+    }
+    throw new SqlException(SqlState.INVALID_SAVEPOINT, "savepoint \"" + name + "\" does not exist");
+  }
+
+  private CompletableFuture<Void> awaitRequests() {
+    return CompletableFuture.allOf(
+        participants.values().stream()
+            .map(participant -> participant.lastRequest)
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  CompletableFuture<Void> commit() {
+    return awaitRequests().thenCompose(_ -> commitParticipants());
+  }
+
+  private CompletableFuture<Void> commitParticipants() {
+    SqlException error = terminalError;
+    if (error != null) {
+      return rollback().thenCompose(_ -> CompletableFuture.failedFuture(error));
+    }
+    ended = true;
+    var writtenShardIds = new ArrayList<Integer>();
+    for (Participant participant : participants.values()) {
+      if (needsCommit(participant)) {
+        writtenShardIds.add(participant.shardId);
+      } else {
+        sendRollback(participant);
+      }
+    }
+    if (writtenShardIds.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    CompletableFuture<Void> commit = new CommitCoordinator(client, id, writtenShardIds).commit();
+    Catalog catalog = stagedCatalog;
+    return catalog == null ? commit : commit.thenRun(() -> client.getView().updateCatalog(catalog));
+  }
+
+  /** Never fails: an agent that misses the request rolls back when the connection closes. */
+  CompletableFuture<Void> rollback() {
+    ended = true;
+    return Futures.discardValue(
+        Futures.mapConcurrently(List.copyOf(participants.values()), this::sendRollback));
+  }
+
+  private CompletableFuture<ShardReply> sendRollback(Participant participant) {
+    return client.send(
+        new ShardRequest.End(
+            participant.shardId, ShardRequest.Step.ROLLBACK, id, participant.shardId));
+  }
+
+  /** Commits when the result has ended or is closed, and rolls back when it fails. */
+  CompletableFuture<Result> endAfter(CompletableFuture<Result> batch) {
+    return rollbackOnFailure(batch)
+        .thenCompose(
+            result -> {
+              Result.Continuation continuation = result.continuation();
+              return continuation == null
+                  ? commit().thenApply(_ -> result)
+                  : CompletableFuture.completedFuture(
+                      new Result(
+                          result.rows(),
+                          result.commandTag(),
+                          new CommittingContinuation(continuation)));
+            });
+  }
+
+  private <T> CompletableFuture<T> rollbackOnFailure(CompletableFuture<T> future) {
+    return future.exceptionallyCompose(
+        failure -> rollback().thenCompose(_ -> CompletableFuture.failedFuture(failure)));
+  }
+
+  private final class CommittingContinuation implements Result.Continuation {
+    private final Result.Continuation source;
+
+    CommittingContinuation(Result.Continuation source) {
+      this.source = source;
+    }
+
+    @Override
+    public CompletableFuture<Result> fetchNext() {
+      return endAfter(Futures.callSafely(source::fetchNext));
+    }
+
+    @Override
+    public CompletableFuture<Void> close() {
+      return rollbackOnFailure(source.close()).thenCompose(_ -> commit());
+    }
+  }
+}
