@@ -14,6 +14,7 @@ public final class TypeOids {
   public static final int FLOAT4 = 700;
   public static final int FLOAT8 = 701;
   public static final int UNKNOWN = 705;
+  public static final int MONEY = 790;
   public static final int BPCHAR = 1042;
   public static final int VARCHAR = 1043;
   public static final int DATE = 1082;
@@ -23,6 +24,14 @@ public final class TypeOids {
   public static final int INTERVAL = 1186;
   public static final int NUMERIC = 1700;
   public static final int UUID = 2950;
+
+  public static final int INT2_ARRAY = 1005;
+  public static final int INT4_ARRAY = 1007;
+  public static final int TEXT_ARRAY = 1009;
+  public static final int VARCHAR_ARRAY = 1015;
+  public static final int INT8_ARRAY = 1016;
+  public static final int NUMERIC_ARRAY = 1231;
+  public static final int UUID_ARRAY = 2951;
 
   private static final int FIRST_USER_OID = 16384;
 

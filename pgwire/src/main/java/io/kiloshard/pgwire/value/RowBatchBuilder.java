@@ -1,0 +1,42 @@
+package io.kiloshard.pgwire.value;
+
+import io.kiloshard.core.shard.RowBatch;
+import java.util.Arrays;
+
+/** Copies DataRow messages into one new batch. */
+public final class RowBatchBuilder {
+  private static final int INITIAL_BYTES = 4096;
+
+  private byte[] data = new byte[0];
+  private int length;
+  private int rowCount;
+
+  public int getLength() {
+    return length;
+  }
+
+  /** Appends the first {@code columnCount} columns of a row. */
+  public void appendRow(byte[] source, int rowOffset, int columnCount) {
+    int rowBytes = DataRows.findColumn(source, rowOffset, columnCount) - rowOffset;
+    appendBytes(source, rowOffset, rowBytes);
+    DataRows.writeHeader(data, length - rowBytes, rowBytes, columnCount);
+    rowCount++;
+  }
+
+  public void appendBatch(RowBatch rows) {
+    appendBytes(rows.data(), rows.offset(), rows.length());
+    rowCount += rows.rowCount();
+  }
+
+  public RowBatch build() {
+    return new RowBatch(data, 0, length, rowCount);
+  }
+
+  private void appendBytes(byte[] source, int offset, int byteCount) {
+    if (byteCount > data.length - length) {
+      data = Arrays.copyOf(data, Math.max(length + byteCount, Math.max(2 * length, INITIAL_BYTES)));
+    }
+    System.arraycopy(source, offset, data, length, byteCount);
+    length += byteCount;
+  }
+}

@@ -1,0 +1,53 @@
+package io.kiloshard.pgwire.value;
+
+import io.kiloshard.core.shard.RowBatch;
+
+/** A position in one sorted batch. It starts at the first row, which must exist. */
+public final class RowCursor {
+  private final RowComparator comparator;
+  private final int sourceIndex;
+  private final byte[] data;
+  private final int endOffset;
+  private final int[] keyOffsets;
+  private int rowOffset;
+
+  RowCursor(RowComparator comparator, int sourceIndex, RowBatch rows) {
+    this.comparator = comparator;
+    this.sourceIndex = sourceIndex;
+    data = rows.data();
+    rowOffset = rows.offset();
+    endOffset = rowOffset + rows.length();
+    keyOffsets = new int[comparator.getKeyCount()];
+    comparator.locateKeys(data, rowOffset, keyOffsets);
+  }
+
+  public int getSourceIndex() {
+    return sourceIndex;
+  }
+
+  /** Compares the sort keys of the two current rows. */
+  public int compareKeys(RowCursor other) {
+    return comparator.compare(data, keyOffsets, other.data, other.keyOffsets);
+  }
+
+  /** Appends the first {@code columnCount} columns of the current row. */
+  public void copyRow(RowBatchBuilder output, int columnCount) {
+    output.appendRow(data, rowOffset, columnCount);
+  }
+
+  /** Returns a cursor that stays at the current row when this one advances. */
+  public RowCursor copyPosition() {
+    int rowBytes = DataRows.getRowEnd(data, rowOffset) - rowOffset;
+    return new RowCursor(comparator, sourceIndex, new RowBatch(data, rowOffset, rowBytes, 1));
+  }
+
+  /** Moves to the next row, and returns false at the end of the batch. */
+  boolean advanceRow() {
+    rowOffset = DataRows.getRowEnd(data, rowOffset);
+    if (rowOffset == endOffset) {
+      return false;
+    }
+    comparator.locateKeys(data, rowOffset, keyOffsets);
+    return true;
+  }
+}

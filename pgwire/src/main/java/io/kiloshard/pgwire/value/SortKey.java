@@ -1,0 +1,13 @@
+package io.kiloshard.pgwire.value;
+
+/**
+ * One ORDER BY item over a result column in binary format. Text must have the C collation.
+ *
+ * @param columnIndex the zero-based index of the column in the DataRow
+ */
+public record SortKey(int columnIndex, int typeOid, boolean descending, boolean nullsFirst) {
+  /** Returns whether a {@link RowComparator} reproduces PostgreSQL's order for the type. */
+  public static boolean isComparable(int typeOid) {
+    return ValueOrder.findByType(typeOid) != null;
+  }
+}

@@ -1,0 +1,57 @@
+package io.kiloshard.proxy.copy;
+
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.sql.copy.CopyOptions;
+import io.netty.buffer.ByteBuf;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One COPY data format. The proxy only finds row boundaries and decodes the fields that route a
+ * row; shards parse the rest. An instance reads one stream.
+ */
+interface CopyCodec {
+  /** Receives a row, without its line ending. */
+  interface RowConsumer {
+    void acceptRow(int start, int end);
+  }
+
+  static CopyCodec create(CopyOptions options) {
+    return switch (options.format()) {
+      case TEXT -> new TextCodec(options);
+      case CSV -> new CsvCodec(options);
+      case BINARY -> new BinaryCodec();
+    };
+  }
+
+  static SqlException createFormatError(String message) {
+    return new SqlException(SqlState.BAD_COPY_FILE_FORMAT, message);
+  }
+
+  static SqlException createMissingFieldError(int fieldIndex) {
+    return createFormatError("missing data for column " + (fieldIndex + 1));
+  }
+
+  /**
+   * Passes each complete row to {@code consumer}, and returns the offset of the first unused byte.
+   *
+   * @param isLast whether the stream ends at {@code end}
+   */
+  int splitRows(byte[] data, int end, boolean isLast, RowConsumer consumer);
+
+  /** Returns the decoded value of one field of a row, or null for NULL. */
+  byte @Nullable [] readField(byte[] data, int start, int end, int fieldIndex);
+
+  /** Writes what precedes the first row of a stream. */
+  default void writeSignature(ByteBuf output) {}
+
+  /** Writes what follows the last row of a stream. */
+  default void writeTrailer(ByteBuf output) {}
+
+  /** Writes a row of the input with {@code leadingValues} before its own fields. */
+  void writeExtendedRow(
+      ByteBuf output, byte[] @Nullable [] leadingValues, byte[] data, int start, int end);
+
+  /** Writes a row of values. CSV quotes those for which {@code forceQuote} is set. */
+  void writeRow(ByteBuf output, byte[] @Nullable [] values, boolean[] forceQuote);
+}

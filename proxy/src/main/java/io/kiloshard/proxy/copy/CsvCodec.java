@@ -1,0 +1,87 @@
+package io.kiloshard.proxy.copy;
+
+import io.kiloshard.sql.copy.CopyOptions;
+import io.netty.buffer.ByteBuf;
+import java.util.Arrays;
+
+/** COPY's CSV format. As in PostgreSQL, a quotation may start anywhere in a field. */
+final class CsvCodec extends LineCodec {
+  private final byte quote;
+  private final byte escape;
+
+  CsvCodec(CopyOptions options) {
+    super(options);
+    quote = (byte) options.quote();
+    escape = (byte) options.escape();
+  }
+
+  @Override
+  protected int findSeparator(
+      byte[] data, int start, int end, byte separator, byte otherSeparator) {
+    boolean isQuoted = false;
+    for (int offset = start; offset < end; offset++) {
+      byte character = data[offset];
+      if (isQuoted && isEscapeSequence(data, offset, end)) {
+        offset++;
+      } else if (character == quote) {
+        isQuoted = !isQuoted;
+      } else if (!isQuoted && (character == separator || character == otherSeparator)) {
+        return offset;
+      }
+    }
+    return isQuoted ? end + 1 : end;
+  }
+
+  @Override
+  protected int finishIncompleteLine(int end) {
+    throw CopyCodec.createFormatError("unterminated CSV quoted field");
+  }
+
+  @Override
+  protected byte[] decodeValue(byte[] data, int start, int end) {
+    byte[] value = new byte[end - start];
+    int length = 0;
+    boolean isQuoted = false;
+    for (int offset = start; offset < end; offset++) {
+      if (isQuoted && isEscapeSequence(data, offset, end)) {
+        value[length++] = data[++offset];
+      } else if (data[offset] == quote) {
+        isQuoted = !isQuoted;
+      } else {
+        value[length++] = data[offset];
+      }
+    }
+    return length == value.length ? value : Arrays.copyOf(value, length);
+  }
+
+  @Override
+  protected void writeValue(ByteBuf output, byte[] value, boolean forceQuote) {
+    if (!forceQuote && !needsQuotes(value)) {
+      output.writeBytes(value);
+      return;
+    }
+    output.writeByte(quote);
+    for (byte character : value) {
+      if (character == quote || character == escape) {
+        output.writeByte(escape);
+      }
+      output.writeByte(character);
+    }
+    output.writeByte(quote);
+  }
+
+  private boolean needsQuotes(byte[] value) {
+    for (byte character : value) {
+      if (character == delimiter || character == quote || isLineBreak(character)) {
+        return true;
+      }
+    }
+    return Arrays.equals(value, nullText);
+  }
+
+  private boolean isEscapeSequence(byte[] data, int offset, int end) {
+    return data[offset] == escape
+        && offset + 1 < end
+        && (data[offset + 1] == escape || data[offset + 1] == quote);
+  }
+}

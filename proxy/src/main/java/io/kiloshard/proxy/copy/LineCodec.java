@@ -1,0 +1,132 @@
+package io.kiloshard.proxy.copy;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.kiloshard.sql.copy.CopyOptions;
+import io.netty.buffer.ByteBuf;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** What the text and CSV formats share: lines of delimited fields, and the end-of-data marker. */
+abstract sealed class LineCodec implements CopyCodec permits TextCodec, CsvCodec {
+  private enum LineEnding {
+    LF,
+    CR,
+    CRLF
+  }
+
+  protected final byte delimiter;
+  protected final byte[] nullText;
+
+  /** As in PostgreSQL, the first line decides the ending of all lines. */
+  private @Nullable LineEnding lineEnding;
+
+  private boolean isAfterEndMarker;
+
+  LineCodec(CopyOptions options) {
+    delimiter = (byte) options.delimiter();
+    nullText = options.nullText().getBytes(UTF_8);
+  }
+
+  /**
+   * Returns the offset of the first separator that is neither quoted nor escaped. Without one, it
+   * returns {@code end}, or {@code end + 1} if the data ends inside a quotation or an escape.
+   */
+  protected abstract int findSeparator(
+      byte[] data, int start, int end, byte separator, byte otherSeparator);
+
+  /** Returns the end of a last line that stops inside a quotation or an escape. */
+  protected abstract int finishIncompleteLine(int end);
+
+  protected abstract byte[] decodeValue(byte[] data, int start, int end);
+
+  protected abstract void writeValue(ByteBuf output, byte[] value, boolean forceQuote);
+
+  @Override
+  public int splitRows(byte[] data, int end, boolean isLast, RowConsumer consumer) {
+    int start = 0;
+    while (start < end && !isAfterEndMarker) {
+      boolean startsWithMarker = isEndMarker(data, start, Math.min(start + 2, end));
+      if (startsWithMarker && (start + 2 == end || isLineBreak(data[start + 2]))) {
+        isAfterEndMarker = isLast || start + 2 < end;
+        break;
+      }
+      int lineEnd = findSeparator(data, start, end, (byte) '\n', (byte) '\r');
+      if (!isLast && (lineEnd >= end || lineEnd == end - 1 && data[lineEnd] == '\r')) {
+        break;
+      }
+      consumer.acceptRow(start, lineEnd > end ? finishIncompleteLine(end) : lineEnd);
+      start = lineEnd >= end ? end : skipLineEnding(data, lineEnd, end);
+    }
+    return isAfterEndMarker ? end : start;
+  }
+
+  @Override
+  public byte @Nullable [] readField(byte[] data, int start, int end, int fieldIndex) {
+    int fieldEnd = findSeparator(data, start, end, delimiter, delimiter);
+    for (int index = 0; index < fieldIndex; index++) {
+      if (fieldEnd == end) {
+        throw CopyCodec.createMissingFieldError(index + 1);
+      }
+      start = fieldEnd + 1;
+      fieldEnd = findSeparator(data, start, end, delimiter, delimiter);
+    }
+    return Arrays.equals(data, start, fieldEnd, nullText, 0, nullText.length)
+        ? null
+        : decodeValue(data, start, fieldEnd);
+  }
+
+  @Override
+  public void writeExtendedRow(
+      ByteBuf output, byte[] @Nullable [] leadingValues, byte[] data, int start, int end) {
+    for (byte[] value : leadingValues) {
+      writeField(output, value, false);
+      output.writeByte(delimiter);
+    }
+    output.writeBytes(data, start, end - start).writeByte('\n');
+  }
+
+  @Override
+  public void writeRow(ByteBuf output, byte[] @Nullable [] values, boolean[] forceQuote) {
+    for (int index = 0; index < values.length; index++) {
+      if (index > 0) {
+        output.writeByte(delimiter);
+      }
+      byte[] value = values[index];
+      boolean resemblesMarker =
+          values.length == 1 && value != null && isEndMarker(value, 0, value.length);
+      writeField(output, value, forceQuote[index] || resemblesMarker);
+    }
+    output.writeByte('\n');
+  }
+
+  protected static boolean isLineBreak(byte character) {
+    return character == '\n' || character == '\r';
+  }
+
+  private static boolean isEndMarker(byte[] data, int start, int end) {
+    return end - start == 2 && data[start] == '\\' && data[start + 1] == '.';
+  }
+
+  private void writeField(ByteBuf output, byte @Nullable [] value, boolean forceQuote) {
+    if (value == null) {
+      output.writeBytes(nullText);
+    } else {
+      writeValue(output, value, forceQuote);
+    }
+  }
+
+  private int skipLineEnding(byte[] data, int offset, int end) {
+    LineEnding actual = LineEnding.LF;
+    if (data[offset] == '\r') {
+      actual = offset + 1 < end && data[offset + 1] == '\n' ? LineEnding.CRLF : LineEnding.CR;
+    }
+    if (lineEnding != null && lineEnding != actual) {
+      throw CopyCodec.createFormatError(
+              "found line ending " + actual + " in data whose first line ends with " + lineEnding)
+          .withHint("Escape or quote line breaks inside values.");
+    }
+    lineEnding = actual;
+    return offset + (actual == LineEnding.CRLF ? 2 : 1);
+  }
+}

@@ -1,0 +1,139 @@
+package io.kiloshard.proxy.paging;
+
+import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.core.shard.Result;
+import io.kiloshard.core.shard.ShardCall;
+import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.pgwire.value.SortKey;
+import io.kiloshard.proxy.gateway.ShardGateway;
+import io.kiloshard.proxy.gateway.ShardResult;
+import io.kiloshard.proxy.merge.MergeStream;
+import io.kiloshard.proxy.merge.RowRange;
+import io.kiloshard.proxy.query.QueryContext;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies ORDER BY, OFFSET and LIMIT to the union of a query's results on several shards.
+ * Thread-safe.
+ */
+public final class ScatterPlan {
+  public static final long NO_LIMIT = Long.MAX_VALUE;
+
+  /** A longer page is streamed, since a page search holds all its rows in memory. */
+  private static final int MAX_PAGE_ROWS = 10_000;
+
+  /** Keeps the rank arithmetic from overflowing. */
+  private static final long MAX_SEARCH_OFFSET = Long.MAX_VALUE >> 16;
+
+  private final PageStatements statements;
+  private final int visibleColumnCount;
+  private final int columnCount;
+  private final boolean isSorted;
+  private final boolean withTies;
+  private final boolean isRepeatable;
+
+  /**
+   * Creates a plan.
+   *
+   * @param query without ORDER BY, OFFSET, LIMIT and locking clauses. Its visible columns are
+   *     followed by the hidden columns that {@code sortKeys} refer to
+   * @param sortKeys empty to concatenate the results
+   */
+  public ScatterPlan(
+      ShardStatement query,
+      int visibleColumnCount,
+      List<SortKey> sortKeys,
+      boolean withTies,
+      @Nullable String lockingClause) {
+    String locking = lockingClause == null ? "" : lockingClause.strip();
+    this.statements = new PageStatements(query, sortKeys, withTies, locking);
+    this.visibleColumnCount = visibleColumnCount;
+    this.withTies = withTies;
+    columnCount =
+        sortKeys.stream()
+            .mapToInt(key -> key.columnIndex() + 1)
+            .reduce(visibleColumnCount, Math::max);
+    isSorted = !sortKeys.isEmpty();
+    isRepeatable = locking.isEmpty() && query.access() == ShardStatement.Access.READ;
+  }
+
+  /** Returns the selected rows without the hidden columns. Neither count may be negative. */
+  public CompletableFuture<Result> execute(
+      QueryContext context, BucketSet buckets, Parameters parameters, long offset, long limit) {
+    return execute(context.getGateway(), buckets, parameters, offset, limit);
+  }
+
+  /** As above, through a specific gateway. */
+  public CompletableFuture<Result> execute(
+      ShardGateway gateway, BucketSet buckets, Parameters parameters, long offset, long limit) {
+    var range = new RowRange(limit == 0 ? 0 : offset, limit, withTies);
+    Parameters arguments = addHiddenColumnFormats(parameters);
+    if (!canSearchPage(range)) {
+      return streamRows(gateway, buckets, arguments, range);
+    }
+    return new PageSearch(gateway, statements, arguments, range, visibleColumnCount)
+        .findPage(buckets)
+        .thenCompose(
+            page ->
+                page.isPresent()
+                    ? CompletableFuture.completedFuture(Result.ofRows(page.get()))
+                    : streamRows(gateway, buckets, arguments, range));
+  }
+
+  /** Returns the lines that EXPLAIN prints for an execution on {@code shardCount} shards. */
+  public List<String> explain(int shardCount, long offset, long limit) {
+    var range = new RowRange(offset, limit, withTies);
+    if (!canSearchPage(range)) {
+      return List.of(
+          "Merge: " + (isSorted ? "sorted stream" : "concatenation"),
+          "Shard Query: " + statements.getLimitedStatement(range.getEnd()).sql());
+    }
+    if (offset > PageSearch.getSampleBudget(shardCount)) {
+      return List.of(
+          "Merge: rank search",
+          "Sample Query: " + statements.getSampleStatement().sql(),
+          "Shard Query: "
+              + statements.createRowCall(Parameters.EMPTY, offset, 0).statement().sql());
+    }
+    int fetchCount =
+        WindowMerge.estimateFetchCount((int) range.getEnd(), 1.0 / Math.max(shardCount, 1), 1);
+    return List.of(
+        "Merge: sorted page with refill",
+        "Shard Query: " + statements.getLimitedStatement(fetchCount).sql());
+  }
+
+  private boolean canSearchPage(RowRange range) {
+    return isSorted
+        && isRepeatable
+        && !withTies
+        && range.limit() > 0
+        && range.limit() <= MAX_PAGE_ROWS
+        && range.offset() <= MAX_SEARCH_OFFSET;
+  }
+
+  private CompletableFuture<Result> streamRows(
+      ShardGateway gateway, BucketSet buckets, Parameters parameters, RowRange range) {
+    var call = new ShardCall(statements.getLimitedStatement(range.getEnd()), parameters);
+    return gateway
+        .scatter(buckets, _ -> call)
+        .thenCompose(
+            replies ->
+                MergeStream.mergeResults(
+                    replies.stream().map(ShardResult::result).toList(),
+                    statements.getRowComparator(),
+                    visibleColumnCount,
+                    range));
+  }
+
+  private Parameters addHiddenColumnFormats(Parameters parameters) {
+    short[] formats = new short[columnCount];
+    for (int index = 0; index < columnCount; index++) {
+      formats[index] =
+          index < visibleColumnCount ? parameters.getResultFormat(index) : Parameters.BINARY_FORMAT;
+    }
+    return parameters.withResultFormats(formats);
+  }
+}

@@ -1,0 +1,114 @@
+package io.kiloshard.sql.copy;
+
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.sql.lexer.TokenCursor;
+import io.kiloshard.sql.lexer.TokenKind;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Parses COPY, with the parenthesized option list or the older keyword options. */
+public final class CopyParser {
+  private final TokenCursor cursor;
+  private final CopyOptionsBuilder options = new CopyOptionsBuilder();
+
+  private CopyParser(String sql) {
+    cursor = new TokenCursor(sql);
+  }
+
+  public static CopyStatement parseCopy(String sql) {
+    return new CopyParser(sql).parseStatement();
+  }
+
+  private CopyStatement parseStatement() {
+    cursor.expect("copy");
+    if (cursor.accept("binary")) {
+      options.addOption("format", List.of("binary"));
+    }
+    String query = cursor.isAt("(") ? parseQuery() : null;
+    List<String> tableName = query == null ? cursor.expectQualifiedName() : List.of();
+    List<String> columns =
+        query == null && cursor.isAt("(") ? cursor.expectIdentifierList() : List.of();
+    boolean isInput = query == null && cursor.accept("from");
+    if (!isInput) {
+      cursor.expect("to");
+    }
+    if (cursor.isAt("program") || cursor.peek().kind() == TokenKind.STRING) {
+      throw SqlException.unsupported(
+          "COPY with a server-side file or program is not supported",
+          "Use COPY FROM STDIN, COPY TO STDOUT or psql's \\copy.");
+    }
+    if (!cursor.acceptAny("stdin", "stdout")) {
+      throw cursor.createSyntaxError();
+    }
+    if (cursor.accept("using", "delimiters") || cursor.accept("delimiters")) {
+      options.addOption("delimiter", List.of(cursor.expectValue(TokenKind.STRING)));
+    }
+    cursor.accept("with");
+    if (cursor.accept("(")) {
+      parseOptionList();
+    } else {
+      while (!cursor.isAtEnd() && !cursor.isAtAny("where", ";")) {
+        parseKeywordOption();
+      }
+    }
+    String whereClause = isInput && cursor.isAt("where") ? parseWhereClause() : "";
+    cursor.expectEnd();
+    return new CopyStatement(
+        isInput, tableName, columns, query, options.buildOptions(isInput), whereClause);
+  }
+
+  private String parseQuery() {
+    int start = cursor.peek().end();
+    cursor.skipBalanced();
+    return cursor.getSql().substring(start, cursor.getPreviousEnd() - 1);
+  }
+
+  private String parseWhereClause() {
+    int start = cursor.peek().start();
+    while (!cursor.isAtEnd() && !cursor.isAt(";")) {
+      cursor.next();
+    }
+    return cursor.getSql().substring(start, cursor.getPreviousEnd());
+  }
+
+  private void parseOptionList() {
+    do {
+      String name = cursor.expectIdentifier();
+      if (cursor.isAt("(")) {
+        options.addOption(name, cursor.expectIdentifierList());
+      } else if (cursor.isAtAny(",", ")") || name.equals("force_quote") && cursor.accept("*")) {
+        options.addOption(name, List.of());
+      } else {
+        options.addOption(name, List.of(cursor.next().value()));
+      }
+    } while (cursor.accept(","));
+    cursor.expect(")");
+  }
+
+  private void parseKeywordOption() {
+    if (cursor.isAtAny("binary", "csv")) {
+      options.addOption("format", List.of(cursor.next().value()));
+    } else if (cursor.isAtAny("freeze", "header")) {
+      options.addOption(cursor.next().value(), List.of());
+    } else if (cursor.isAtAny("delimiter", "null", "quote", "escape", "encoding")) {
+      String name = cursor.next().value();
+      cursor.accept("as");
+      options.addOption(name, List.of(cursor.expectValue(TokenKind.STRING)));
+    } else if (cursor.accept("force", "quote")) {
+      options.addOption("force_quote", cursor.accept("*") ? List.of() : parseColumns());
+    } else if (cursor.accept("force", "not", "null")) {
+      options.addOption("force_not_null", parseColumns());
+    } else {
+      cursor.expect("force", "null");
+      options.addOption("force_null", parseColumns());
+    }
+  }
+
+  private List<String> parseColumns() {
+    var columns = new ArrayList<String>();
+    do {
+      columns.add(cursor.expectIdentifier());
+    } while (cursor.accept(","));
+    return columns;
+  }
+}
