@@ -36,3 +36,10 @@ LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
   SELECT kiloshard.check_token(token);
   SELECT * FROM kiloshard.ddl_log ORDER BY version;
 $$;
+
+-- Lets a new shard load reference tables in any order, until the transaction ends.
+CREATE FUNCTION kiloshard.suspend_foreign_keys(token text) RETURNS text
+LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+  SELECT kiloshard.check_token(token);
+  SELECT set_config('session_replication_role', 'replica', true);
+$$;

@@ -23,6 +23,7 @@ public final class SqlState {
   public static final String UNDEFINED_COLUMN = "42703";
   public static final String UNDEFINED_OBJECT = "42704";
   public static final String UNDEFINED_TABLE = "42P01";
+  public static final String DUPLICATE_TABLE = "42P07";
   public static final String UNAVAILABLE = "53000";
   public static final String OVERLOADED = "53300";
   public static final String PROGRAM_LIMIT_EXCEEDED = "54000";

@@ -14,4 +14,11 @@ public record ShardCall(
   public ShardCall(ShardStatement statement, Parameters parameters) {
     this(statement, parameters, null, 0);
   }
+
+  /** Creates a call with text arguments of inferred types, text results and no bucket filter. */
+  public static ShardCall ofText(
+      ShardStatement.Access access, String sql, @Nullable String... arguments) {
+    return new ShardCall(
+        ShardStatement.of(access, sql, new int[arguments.length]), Parameters.ofText(arguments));
+  }
 }

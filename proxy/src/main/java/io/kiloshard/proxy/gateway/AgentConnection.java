@@ -11,7 +11,6 @@ import io.kiloshard.core.shard.ShardReplyCodec;
 import io.kiloshard.core.shard.ShardRequest;
 import io.kiloshard.core.shard.ShardRequestCodec;
 import io.netty.channel.EventLoop;
-import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -62,8 +61,7 @@ final class AgentConnection {
     queue.add(new QueuedRequest(request, reply));
     if (!connecting) {
       connecting = true;
-      RpcConnection.connect(
-              loop, InetSocketAddress.createUnresolved(address.host(), address.port()), security)
+      RpcConnection.connect(loop, address.toSocketAddress(), security)
           .whenCompleteAsync(this::finishConnecting, loop);
     }
     return reply;

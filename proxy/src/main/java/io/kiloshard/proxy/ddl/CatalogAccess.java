@@ -1,0 +1,94 @@
+package io.kiloshard.proxy.ddl;
+
+import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.json.Json;
+import io.kiloshard.core.shard.Result;
+import io.kiloshard.core.shard.ShardCall;
+import io.kiloshard.core.shard.ShardStatement.Access;
+import io.kiloshard.proxy.gateway.Futures;
+import io.kiloshard.proxy.gateway.ShardGateway;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs statements and the shards' catalog functions inside one catalog-changing transaction.
+ *
+ * @param token proves to those functions that the caller is a proxy and not client SQL
+ */
+record CatalogAccess(ShardGateway gateway, String token) {
+
+  CompletableFuture<Result> execute(int shardId, String sql, @Nullable String... arguments) {
+    return gateway.executeOnShard(shardId, ShardCall.ofText(Access.DDL, sql, arguments));
+  }
+
+  /** Returns the single value of a query, as text. */
+  CompletableFuture<String> queryValue(int shardId, String sql, @Nullable String... arguments) {
+    return execute(shardId, sql, arguments).thenApply(CatalogAccess::readValue);
+  }
+
+  static String readValue(Result result) {
+    return new String(result.rows().decodeRows().getFirst()[0], StandardCharsets.UTF_8);
+  }
+
+  /** Passes the first column of each row to {@code action}, one row at a time. */
+  CompletableFuture<Void> visitValues(
+      CompletableFuture<Result> batch, Function<byte[], CompletableFuture<?>> action) {
+    return batch.thenCompose(
+        result -> {
+          Result.Continuation continuation = result.continuation();
+          CompletableFuture<Void> visited =
+              Futures.runSequentially(result.rows().decodeRows(), row -> action.apply(row[0]));
+          return continuation == null
+              ? visited
+              : visited.thenCompose(_ -> visitValues(continuation.fetchNext(), action));
+        });
+  }
+
+  /** Locks the catalog on its first member, which excludes other changes, and returns it. */
+  CompletableFuture<Catalog> lockCatalog() {
+    return lockCatalog(gateway.getCatalog().shardIds().getFirst());
+  }
+
+  private CompletableFuture<Catalog> lockCatalog(int shardId) {
+    return queryValue(shardId, "SELECT kiloshard.lock_catalog($1)", token)
+        .thenCompose(
+            json -> {
+              Catalog catalog = Json.decode(json.getBytes(StandardCharsets.UTF_8), Catalog.class);
+              int firstShardId = catalog.shardIds().getFirst();
+              return firstShardId == shardId
+                  ? CompletableFuture.completedFuture(catalog)
+                  : lockCatalog(firstShardId);
+            });
+  }
+
+  CompletableFuture<Void> storeCatalog(List<Integer> shardIds, Catalog catalog) {
+    String version = Long.toString(catalog.version());
+    String document = formatJson(catalog);
+    return Futures.mapConcurrently(
+            shardIds,
+            shardId ->
+                execute(
+                    shardId,
+                    "SELECT kiloshard.store_catalog($1, $2, $3)",
+                    token,
+                    version,
+                    document))
+        .thenRun(() -> gateway.stageCatalog(catalog));
+  }
+
+  CompletableFuture<Result> appendLogEntry(int shardId, DdlLogEntry entry) {
+    return execute(
+        shardId,
+        "SELECT kiloshard.append_ddl_log($1, $2, $3)",
+        token,
+        Long.toString(entry.catalogVersion()),
+        formatJson(entry));
+  }
+
+  private static String formatJson(Object value) {
+    return new String(Json.encode(value), StandardCharsets.UTF_8);
+  }
+}

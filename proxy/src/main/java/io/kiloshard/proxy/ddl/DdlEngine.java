@@ -1,0 +1,131 @@
+package io.kiloshard.proxy.ddl;
+
+import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.shard.Description;
+import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.core.shard.Result;
+import io.kiloshard.core.shard.SessionSettings;
+import io.kiloshard.core.shard.ShardCall;
+import io.kiloshard.core.shard.ShardStatement.Access;
+import io.kiloshard.proxy.gateway.Futures;
+import io.kiloshard.proxy.gateway.ShardGateway;
+import io.kiloshard.proxy.query.PreparedQuery;
+import io.kiloshard.proxy.query.QueryContext;
+import io.kiloshard.sql.ddl.DdlParser;
+import io.kiloshard.sql.ddl.DdlStatement;
+import io.kiloshard.sql.lexer.Token;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+
+/** Runs schema statements on all shards, inside the client's transaction if it has one. */
+public final class DdlEngine {
+  /** A statement that waits for a table lock blocks every later query on that table. */
+  private static final Map<String, String> LOCK_TIMEOUT = Map.of("lock_timeout", "5s");
+
+  private final String token;
+
+  public DdlEngine(ClusterConfig config) {
+    token = config.deriveSecret("bookkeeping");
+  }
+
+  public static boolean isDdl(List<Token> tokens) {
+    return DdlParser.isDdl(tokens);
+  }
+
+  public PreparedQuery prepare(String sql) {
+    DdlStatement statement = DdlParser.parse(sql);
+    return new PreparedQuery() {
+      @Override
+      public Description getDescription() {
+        return Description.NO_DATA;
+      }
+
+      @Override
+      public CompletableFuture<Result> execute(QueryContext context, Parameters parameters) {
+        return Futures.callSafely(() -> executeStatement(context, statement));
+      }
+    };
+  }
+
+  private CompletableFuture<Result> executeStatement(QueryContext context, DdlStatement statement) {
+    return switch (statement) {
+      case DdlStatement.SchemaChange change -> changeSchema(context, change, List.of(change.sql()));
+      case DdlStatement.Truncate(String sql) ->
+          changeSchema(context, new DdlStatement.SchemaChange(sql), List.of());
+      case DdlStatement.Lock(String sql) -> lockTables(context, sql);
+      case DdlStatement.Maintenance maintenance -> runMaintenance(context, maintenance);
+      case DdlStatement.ConcurrentIndex index -> {
+        requireAutocommit(context, "CREATE INDEX CONCURRENTLY");
+        yield new IndexBuilder(this, context, index).createIndex();
+      }
+    };
+  }
+
+  CompletableFuture<Result> changeSchema(
+      QueryContext context, DdlStatement.SchemaChange change, List<String> replayStatements) {
+    SessionSettings settings = context.getSettings();
+    return changeCatalog(
+        context.getGateway(),
+        settings,
+        (access, catalog) ->
+            new SchemaChanger(access, settings, catalog).applyChange(change, replayStatements));
+  }
+
+  /** Runs {@code body} atomically, with the catalog locked. */
+  CompletableFuture<Result> changeCatalog(
+      ShardGateway gateway,
+      SessionSettings settings,
+      BiFunction<CatalogAccess, Catalog, CompletableFuture<Result>> body) {
+    return gateway
+        .withSettings(LOCK_TIMEOUT)
+        .withSettings(settings.getValues())
+        .runAtomically(
+            transaction -> {
+              var access = new CatalogAccess(transaction, token);
+              return access.lockCatalog().thenCompose(catalog -> body.apply(access, catalog));
+            });
+  }
+
+  private static CompletableFuture<Result> lockTables(QueryContext context, String sql) {
+    if (!context.isInTransactionBlock()) {
+      throw new SqlException(
+          SqlState.NO_ACTIVE_TRANSACTION, "LOCK TABLE can only be used in transaction blocks");
+    }
+    ShardCall call = ShardCall.ofText(Access.WRITE, sql);
+    return context
+        .getGateway()
+        .runAtomically(
+            gateway ->
+                gateway
+                    .scatter(BucketSet.ALL, _ -> call)
+                    .thenApply(parts -> parts.getFirst().result()));
+  }
+
+  private static CompletableFuture<Result> runMaintenance(
+      QueryContext context, DdlStatement.Maintenance maintenance) {
+    boolean transactional =
+        maintenance.command().equals("ANALYZE") && context.isInTransactionBlock();
+    if (!transactional) {
+      requireAutocommit(context, maintenance.command());
+    }
+    ShardGateway gateway = context.getGateway();
+    ShardCall call =
+        ShardCall.ofText(transactional ? Access.WRITE : Access.MAINTENANCE, maintenance.sql());
+    return Futures.mapConcurrently(
+            gateway.getCatalog().shardIds(), shardId -> gateway.executeOnShard(shardId, call))
+        .thenApply(List::getFirst);
+  }
+
+  private static void requireAutocommit(QueryContext context, String command) {
+    if (context.isInTransactionBlock()) {
+      throw new SqlException(
+          SqlState.ACTIVE_TRANSACTION, command + " cannot run inside a transaction block");
+    }
+  }
+}

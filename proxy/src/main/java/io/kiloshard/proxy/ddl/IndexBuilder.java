@@ -1,0 +1,156 @@
+package io.kiloshard.proxy.ddl;
+
+import io.kiloshard.core.catalog.SqlText;
+import io.kiloshard.core.catalog.Table;
+import io.kiloshard.core.catalog.TableName;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.error.StaleCatalogException;
+import io.kiloshard.core.shard.Result;
+import io.kiloshard.core.shard.ShardCall;
+import io.kiloshard.core.shard.ShardStatement.Access;
+import io.kiloshard.proxy.gateway.Futures;
+import io.kiloshard.proxy.gateway.ShardGateway;
+import io.kiloshard.proxy.query.QueryContext;
+import io.kiloshard.sql.ddl.DdlStatement;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/**
+ * Runs CREATE INDEX CONCURRENTLY. Each shard builds the index under a name derived from its
+ * definition, and one schema change then renames it. Repeating an interrupted statement therefore
+ * resumes it: shards that have finished skip the build.
+ */
+final class IndexBuilder {
+  static final String NAME_PREFIX = "kiloshard_build_";
+
+  /** Finds the table, and the requested name or else the first free one in PostgreSQL's pattern. */
+  private static final String RESOLVE_SQL =
+      """
+      SELECT n.nspname, c.relname, candidate.name, taken.oid IS NOT NULL
+        FROM pg_catalog.pg_class c
+        JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace
+       CROSS JOIN generate_series(0, 99) suffix
+       CROSS JOIN coalesce($2::name,
+               concat(left(c.relname || '_' || $3::text, 57), '_idx', nullif(suffix, 0))::name) candidate(name)
+        LEFT JOIN pg_catalog.pg_class taken
+               ON taken.relname = candidate.name AND taken.relnamespace = n.oid
+       WHERE c.oid = $1::text::regclass
+       ORDER BY 4, suffix LIMIT 1
+      """;
+
+  private static final String IS_VALID_SQL =
+      "SELECT EXISTS (SELECT FROM pg_catalog.pg_index WHERE indexrelid = to_regclass($1) AND indisvalid)";
+
+  private final DdlEngine engine;
+  private final QueryContext context;
+  private final ShardGateway gateway;
+  private final DdlStatement.ConcurrentIndex index;
+
+  IndexBuilder(DdlEngine engine, QueryContext context, DdlStatement.ConcurrentIndex index) {
+    this.engine = engine;
+    this.context = context;
+    this.index = index;
+    gateway = context.getGateway();
+  }
+
+  CompletableFuture<Result> createIndex() {
+    String keyNames = index.columns().isEmpty() ? "expr" : String.join("_", index.columns());
+    return gateway
+        .executeOnAnyShard(
+            ShardCall.ofText(Access.READ, RESOLVE_SQL, index.table(), index.name(), keyNames))
+        .thenCompose(
+            result -> {
+              List<String> row =
+                  Stream.of(result.rows().decodeRows().getFirst())
+                      .map(value -> new String(value, StandardCharsets.UTF_8))
+                      .toList();
+              return row.get(3).equals("t")
+                  ? reportExisting(row.get(2))
+                  : buildAndPublish(new TableName(row.get(0), row.get(1)), row.get(2));
+            });
+  }
+
+  private CompletableFuture<Result> reportExisting(String name) {
+    if (!index.ifNotExists()) {
+      throw new SqlException(SqlState.DUPLICATE_TABLE, "relation \"" + name + "\" already exists");
+    }
+    return CompletableFuture.completedFuture(Result.ofCommand("CREATE INDEX"));
+  }
+
+  private CompletableFuture<Result> buildAndPublish(TableName table, String name) {
+    if (index.unique()) {
+      gateway
+          .getCatalog()
+          .findTable(table)
+          .filter(Table::isDistributed)
+          .ifPresent(
+              found ->
+                  PlacementRules.checkUniqueKey(
+                      found, new Relation.UniqueKey(name, index.columns())));
+    }
+    String finalSql = formatCreate(SqlText.quoteIdentifier(name), table);
+    var buildName =
+        new TableName(
+            table.schema(),
+            NAME_PREFIX + UUID.nameUUIDFromBytes(finalSql.getBytes(StandardCharsets.UTF_8)));
+    var rename =
+        new DdlStatement.SchemaChange(
+            "ALTER INDEX " + buildName.toSql() + " RENAME TO " + SqlText.quoteIdentifier(name));
+    return Futures.mapConcurrently(
+            gateway.getCatalog().shardIds(), shardId -> buildOnShard(shardId, table, buildName))
+        .exceptionallyCompose(
+            failure ->
+                discardBuilds(buildName, SqlException.from(failure))
+                    .thenCompose(_ -> CompletableFuture.failedFuture(failure)))
+        .thenCompose(_ -> engine.changeSchema(context, rename, List.of(finalSql)));
+  }
+
+  private CompletableFuture<Result> buildOnShard(
+      int shardId, TableName table, TableName buildName) {
+    String buildSql =
+        formatCreate("CONCURRENTLY " + SqlText.quoteIdentifier(buildName.name()), table);
+    return gateway
+        .executeOnShard(shardId, ShardCall.ofText(Access.READ, IS_VALID_SQL, buildName.toSql()))
+        .thenCompose(
+            valid ->
+                CatalogAccess.readValue(valid).equals("t")
+                    ? CompletableFuture.completedFuture(valid)
+                    : dropBuild(shardId, buildName)
+                        .thenCompose(
+                            _ ->
+                                gateway.executeOnShard(
+                                    shardId, ShardCall.ofText(Access.MAINTENANCE, buildSql))));
+  }
+
+  /** Keeps finished builds for a repeat after an outage, unless they would reject client writes. */
+  private CompletableFuture<Void> discardBuilds(TableName buildName, SqlException error) {
+    boolean resumable =
+        error instanceof StaleCatalogException
+            || !index.unique()
+                && (error.hasSqlState(SqlState.UNAVAILABLE)
+                    || error.hasSqlState(SqlState.OUTCOME_UNKNOWN));
+    List<Integer> shardIds = resumable ? List.of() : gateway.getCatalog().shardIds();
+    return Futures.discardValue(
+            Futures.mapConcurrently(shardIds, shardId -> dropBuild(shardId, buildName)))
+        .exceptionally(_ -> null);
+  }
+
+  private CompletableFuture<Result> dropBuild(int shardId, TableName buildName) {
+    return gateway.executeOnShard(
+        shardId,
+        ShardCall.ofText(
+            Access.MAINTENANCE, "DROP INDEX CONCURRENTLY IF EXISTS " + buildName.toSql()));
+  }
+
+  private String formatCreate(String nameClause, TableName table) {
+    return (index.unique() ? "CREATE UNIQUE INDEX " : "CREATE INDEX ")
+        + nameClause
+        + " ON "
+        + table.toSql()
+        + index.definition();
+  }
+}

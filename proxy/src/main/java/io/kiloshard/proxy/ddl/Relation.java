@@ -1,0 +1,53 @@
+package io.kiloshard.proxy.ddl;
+
+import io.kiloshard.core.catalog.Column;
+import io.kiloshard.core.catalog.Index;
+import io.kiloshard.core.catalog.TableName;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A user relation as one shard's system catalogs describe it. OIDs and column numbers survive a
+ * rename, so they connect the descriptions from before and after a statement.
+ *
+ * @param unsupportedFeature why the relation cannot be distributed or moved, if so
+ */
+record Relation(
+    long oid,
+    TableName name,
+    @Nullable String unsupportedFeature,
+    boolean hasFullIdentity,
+    boolean hasDefaultIdentity,
+    boolean hasImmediatePrimaryKey,
+    boolean hasDeferrableConstraints,
+    boolean hasCascades,
+    boolean hasExclusionConstraint,
+    List<Attribute> attributes,
+    List<Index> indexes,
+    List<UniqueKey> uniqueKeys,
+    List<ForeignKey> foreignKeys) {
+
+  record Attribute(int number, Column column, boolean usesSequence, boolean deterministic) {}
+
+  record UniqueKey(String name, List<String> columns) {}
+
+  /** With {@code assignsColumns}, the key has a SET NULL or SET DEFAULT action. */
+  record ForeignKey(
+      String name,
+      List<String> columns,
+      TableName target,
+      List<String> targetColumns,
+      boolean assignsColumns,
+      boolean cascadesUpdates) {}
+
+  Optional<Attribute> findAttribute(@Nullable String columnName) {
+    return attributes.stream()
+        .filter(attribute -> attribute.column().name().equals(columnName))
+        .findAny();
+  }
+
+  Optional<Attribute> findAttribute(int number) {
+    return attributes.stream().filter(attribute -> attribute.number() == number).findAny();
+  }
+}

@@ -1,0 +1,66 @@
+package io.kiloshard.proxy.ddl;
+
+import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.shard.Result;
+import io.kiloshard.core.shard.SessionSettings;
+import io.kiloshard.proxy.gateway.Futures;
+import io.kiloshard.sql.ddl.DdlStatement;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** Applies one statement to every member shard, and stores the catalog that results from it. */
+final class SchemaChanger {
+  private final CatalogAccess access;
+  private final SessionSettings settings;
+  private final Catalog catalog;
+
+  /** Creates a changer for a transaction that has locked {@code catalog}. */
+  SchemaChanger(CatalogAccess access, SessionSettings settings, Catalog catalog) {
+    this.access = access;
+    this.settings = settings;
+    this.catalog = catalog;
+  }
+
+  /**
+   * Applies {@code change}.
+   *
+   * @param replayStatements what has the same effect on a new shard's schema
+   */
+  CompletableFuture<Result> applyChange(
+      DdlStatement.SchemaChange change, List<String> replayStatements) {
+    int firstShardId = catalog.shardIds().getFirst();
+    CompletableFuture<ShardSchema> before = ShardSchema.read(access, firstShardId, change);
+    CompletableFuture<List<Result>> results =
+        before.thenCompose(_ -> executeOnMembers(change.sql()));
+    return results
+        .thenCompose(_ -> ShardSchema.read(access, firstShardId, change))
+        .thenCompose(
+            after ->
+                storeNextCatalog(
+                    new CatalogBuilder(catalog, before.join(), after, change), replayStatements))
+        .thenApply(_ -> results.join().getFirst());
+  }
+
+  private CompletableFuture<Void> storeNextCatalog(
+      CatalogBuilder builder, List<String> replayStatements) {
+    Catalog next = builder.buildCatalog();
+    List<String> identityStatements = builder.listIdentityStatements();
+    List<String> statements =
+        Stream.concat(replayStatements.stream(), identityStatements.stream()).toList();
+    DdlLogEntry entry = DdlLogEntry.create(next.version(), settings, statements);
+    List<Integer> loggingShardIds = statements.isEmpty() ? List.of() : next.shardIds();
+    return Futures.runSequentially(
+            builder.getRowChecks(), check -> check.verify(access, next.shardIds()))
+        .thenCompose(_ -> Futures.runSequentially(identityStatements, this::executeOnMembers))
+        .thenCompose(
+            _ ->
+                Futures.mapConcurrently(
+                    loggingShardIds, shardId -> access.appendLogEntry(shardId, entry)))
+        .thenCompose(_ -> access.storeCatalog(next.shardIds(), next));
+  }
+
+  private CompletableFuture<List<Result>> executeOnMembers(String sql) {
+    return Futures.mapConcurrently(catalog.shardIds(), shardId -> access.execute(shardId, sql));
+  }
+}

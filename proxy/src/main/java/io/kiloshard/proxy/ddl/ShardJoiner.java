@@ -1,0 +1,107 @@
+package io.kiloshard.proxy.ddl;
+
+import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.catalog.Column;
+import io.kiloshard.core.catalog.SqlText;
+import io.kiloshard.core.catalog.Table;
+import io.kiloshard.core.json.Json;
+import io.kiloshard.core.shard.Result;
+import io.kiloshard.proxy.gateway.Futures;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Gives a new shard the schema and the reference rows, while the catalog is locked. */
+final class ShardJoiner {
+  private static final int ROWS_PER_INSERT = 1000;
+
+  private final CatalogAccess access;
+  private final Catalog catalog;
+  private final int sourceShardId;
+  private final int newShardId;
+
+  ShardJoiner(CatalogAccess access, Catalog catalog, int newShardId) {
+    this.access = access;
+    this.catalog = catalog;
+    this.newShardId = newShardId;
+    sourceShardId = catalog.shardIds().getFirst();
+  }
+
+  CompletableFuture<Void> joinShard() {
+    List<Table> referenceTables =
+        catalog.tables().stream().filter(table -> table.kind() == Table.Kind.REFERENCE).toList();
+    List<Integer> shardIds =
+        Stream.concat(catalog.shardIds().stream(), Stream.of(newShardId)).toList();
+    return replayLog()
+        .thenCompose(
+            _ ->
+                access.execute(
+                    newShardId, "SELECT kiloshard.suspend_foreign_keys($1)", access.token()))
+        // Every writer needs the source's copy, so these locks hold writes until the shard is a
+        // member.
+        .thenCompose(
+            _ ->
+                Futures.runSequentially(
+                    referenceTables,
+                    table ->
+                        access.execute(
+                            sourceShardId, "LOCK " + table.name().toSql() + " IN SHARE MODE")))
+        .thenCompose(_ -> Futures.runSequentially(referenceTables, this::copyRows))
+        .thenCompose(
+            _ ->
+                access.storeCatalog(
+                    shardIds, catalog.createNextVersion(shardIds, catalog.tables())));
+  }
+
+  private CompletableFuture<Void> replayLog() {
+    CompletableFuture<Result> entries =
+        access
+            .queryValue(
+                newShardId,
+                "SELECT coalesce(max(version), 0) FROM kiloshard.read_ddl_log($1)",
+                access.token())
+            .thenCompose(
+                lastVersion ->
+                    access.execute(
+                        sourceShardId,
+                        "SELECT entry FROM kiloshard.read_ddl_log($1) WHERE version > $2 ORDER BY version",
+                        access.token(),
+                        lastVersion));
+    return access.visitValues(entries, json -> replayEntry(Json.decode(json, DdlLogEntry.class)));
+  }
+
+  /** Each entry commits by itself, because a new enum value is unusable until it is committed. */
+  private CompletableFuture<Result> replayEntry(DdlLogEntry entry) {
+    return access
+        .gateway()
+        .withoutTransaction()
+        .withSettings(entry.settings())
+        .runAtomically(
+            transaction -> {
+              var replay = new CatalogAccess(transaction, access.token());
+              return Futures.runSequentially(
+                      entry.statements(), sql -> replay.execute(newShardId, sql))
+                  .thenCompose(_ -> replay.appendLogEntry(newShardId, entry));
+            });
+  }
+
+  private CompletableFuture<Void> copyRows(Table table) {
+    String name = table.name().toSql();
+    String columns =
+        table.columns().stream()
+            .filter(column -> column.generation() != Column.Generation.COMPUTED)
+            .map(column -> SqlText.quoteIdentifier(column.name()))
+            .collect(Collectors.joining(", "));
+    String select =
+        "SELECT array_agg(value) FROM (SELECT (t.*)::text AS value, row_number() OVER () / %d AS batch FROM %s t) numbered GROUP BY batch"
+            .formatted(ROWS_PER_INSERT, name);
+    String insert =
+        "INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT %s FROM unnest($1::%s[])"
+            .formatted(name, columns, columns, name);
+    return access.visitValues(
+        access.execute(sourceShardId, select),
+        rows -> access.execute(newShardId, insert, new String(rows, StandardCharsets.UTF_8)));
+  }
+}

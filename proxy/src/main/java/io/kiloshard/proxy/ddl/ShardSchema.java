@@ -1,0 +1,54 @@
+package io.kiloshard.proxy.ddl;
+
+import io.kiloshard.core.catalog.TableName;
+import io.kiloshard.core.json.Json;
+import io.kiloshard.sql.ddl.DdlStatement;
+import io.kiloshard.sql.ddl.Placement;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All user relations of one shard.
+ *
+ * @param targetOid the table that the statement names, or 0
+ * @param parentOid the table that its parent option names, or 0
+ */
+record ShardSchema(List<Relation> relations, long targetOid, long parentOid) {
+  private static final String QUERY = loadQuery();
+
+  static CompletableFuture<ShardSchema> read(
+      CatalogAccess access, int shardId, DdlStatement.SchemaChange change) {
+    Placement placement = change.placement();
+    return access
+        .queryValue(
+            shardId,
+            QUERY,
+            change.table(),
+            placement == null ? null : placement.parent(),
+            IndexBuilder.NAME_PREFIX)
+        .thenApply(json -> Json.decode(json.getBytes(StandardCharsets.UTF_8), ShardSchema.class));
+  }
+
+  Optional<Relation> findRelation(long oid) {
+    return relations.stream().filter(relation -> relation.oid() == oid).findAny();
+  }
+
+  Optional<Relation> findRelation(@Nullable TableName name) {
+    return relations.stream().filter(relation -> relation.name().equals(name)).findAny();
+  }
+
+  private static String loadQuery() {
+    try (var input =
+        Objects.requireNonNull(ShardSchema.class.getResourceAsStream("/ddl/schema.sql"))) {
+      return new String(input.readAllBytes(), StandardCharsets.UTF_8);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,114 @@
+-- Describes the user relations as JSON for ShardSchema. $1 and $2 are table names to resolve, and
+-- $3 is the name prefix of indexes that are still being built.
+WITH index_key AS (
+  SELECT i.indexrelid, k.position, a.attname, i.indoption[k.position - 1] AS option,
+         -- True for the leading columns that are ordered as ORDER BY orders them.
+         bool_and(a.attname IS NOT NULL AND o.opcdefault
+                  AND i.indcollation[k.position - 1] = a.attcollation)
+           OVER (PARTITION BY i.indexrelid ORDER BY k.position) AS is_plain
+    FROM pg_catalog.pg_index i
+   CROSS JOIN LATERAL generate_series(1, i.indnkeyatts) k(position)
+    JOIN pg_catalog.pg_opclass o ON o.oid = i.indclass[k.position - 1]
+    LEFT JOIN pg_catalog.pg_attribute a
+           ON a.attrelid = i.indrelid AND a.attnum = i.indkey[k.position - 1]
+   WHERE i.indrelid >= 16384
+), user_index AS (
+  SELECT i.*, c.relname, c.relam, k.*
+    FROM pg_catalog.pg_index i
+    JOIN pg_catalog.pg_class c ON c.oid = i.indexrelid
+    JOIN (SELECT indexrelid AS key_index, bool_and(is_plain) AS is_plain,
+                 json_agg(attname ORDER BY position) FILTER (WHERE attname IS NOT NULL) AS columns,
+                 json_agg(json_build_object('column', attname, 'descending', option & 1 <> 0,
+                                            'nulls_first', option & 2 <> 0) ORDER BY position)
+                   FILTER (WHERE is_plain) AS keys
+            FROM index_key GROUP BY indexrelid) k ON k.key_index = i.indexrelid
+   WHERE NOT starts_with(c.relname, $3)
+), relation AS (
+  SELECT c.oid::int8,
+         json_build_object('schema', n.nspname, 'name', c.relname) AS name,
+         CASE WHEN c.relkind IN ('v', 'm') THEN 'a view'
+              WHEN c.relkind = 'f' THEN 'a foreign table'
+              WHEN c.relkind = 'p' THEN 'a partitioned table'
+              WHEN c.relhassubclass THEN 'table inheritance'
+              WHEN c.relpersistence <> 'p' THEN 'an unlogged table'
+              WHEN c.relrowsecurity THEN 'row-level security'
+              WHEN EXISTS (SELECT FROM pg_catalog.pg_trigger WHERE tgrelid = c.oid AND NOT tgisinternal)
+                THEN 'a trigger'
+         END AS unsupported_feature,
+         c.relreplident = 'f' AS has_full_identity,
+         c.relreplident = 'd' AS has_default_identity,
+         EXISTS (SELECT FROM pg_catalog.pg_index
+                  WHERE indrelid = c.oid AND indisprimary AND indimmediate) AS has_immediate_primary_key,
+         EXISTS (SELECT FROM pg_catalog.pg_trigger
+                  WHERE tgrelid = c.oid AND tgdeferrable) AS has_deferrable_constraints,
+         EXISTS (SELECT FROM pg_catalog.pg_constraint
+                  WHERE confrelid = c.oid
+                    AND (confupdtype NOT IN ('a', 'r') OR confdeltype NOT IN ('a', 'r'))) AS has_cascades,
+         EXISTS (SELECT FROM pg_catalog.pg_index
+                  WHERE indrelid = c.oid AND indisexclusion) AS has_exclusion_constraint,
+         ARRAY(
+           SELECT json_build_object(
+                    'number', a.attnum,
+                    'uses_sequence', coalesce(e.sql LIKE '%nextval(%', false),
+                    'deterministic', coalesce(l.collisdeterministic, true),
+                    'column', json_build_object(
+                      'name', a.attname,
+                      'type_oid', a.atttypid::int4,
+                      -- The name must not depend on the search path of the session that uses it.
+                      'type_name', CASE WHEN t.typnamespace = 'pg_catalog'::regnamespace
+                                          OR NOT pg_type_is_visible(t.oid) THEN ''
+                                        ELSE t.typnamespace::regnamespace || '.'
+                                   END || format_type(a.atttypid, a.atttypmod),
+                      'not_null', a.attnotnull,
+                      'collation', nullif(l.collname, 'default'),
+                      'default_expression', e.sql,
+                      'generation', CASE WHEN a.attidentity = 'a' THEN 'IDENTITY_ALWAYS'
+                                         WHEN a.attgenerated <> '' THEN 'COMPUTED'
+                                         WHEN a.attidentity = 'd' THEN 'IDENTITY_BY_DEFAULT'
+                                         WHEN e.sql LIKE 'nextval(%' AND e.sql = format(
+                                                'nextval(%L::regclass)',
+                                                pg_get_serial_sequence(c.oid::regclass::text, a.attname)::regclass)
+                                           THEN 'IDENTITY_BY_DEFAULT'
+                                         ELSE 'NONE' END))
+             FROM pg_catalog.pg_attribute a
+             JOIN pg_catalog.pg_type t ON t.oid = a.atttypid
+             LEFT JOIN pg_catalog.pg_collation l ON l.oid = a.attcollation
+             LEFT JOIN pg_catalog.pg_attrdef d ON d.adrelid = c.oid AND d.adnum = a.attnum
+            CROSS JOIN LATERAL (SELECT coalesce(pg_get_expr(d.adbin, c.oid), t.typdefault) AS sql) e
+            WHERE a.attrelid = c.oid AND a.attnum > 0 AND NOT a.attisdropped
+            ORDER BY a.attnum) AS attributes,
+         ARRAY(
+           SELECT json_build_object('name', relname, 'keys', keys, 'primary', indisprimary,
+                                    'unique', indisunique AND is_plain)
+             FROM user_index
+            WHERE indrelid = c.oid AND indisvalid AND indpred IS NULL AND keys IS NOT NULL
+              AND relam = (SELECT oid FROM pg_catalog.pg_am WHERE amname = 'btree')
+            ORDER BY relname) AS indexes,
+         ARRAY(
+           SELECT json_build_object('name', relname, 'columns', coalesce(columns, '[]'))
+             FROM user_index WHERE indrelid = c.oid AND indisunique ORDER BY relname) AS unique_keys,
+         ARRAY(
+           SELECT json_build_object(
+                    'name', f.conname,
+                    'target', json_build_object('schema', tn.nspname, 'name', t.relname),
+                    'columns', json_agg(a.attname ORDER BY k.position),
+                    'target_columns', json_agg(ta.attname ORDER BY k.position),
+                    'assigns_columns', bool_or(f.confupdtype IN ('n', 'd') OR f.confdeltype IN ('n', 'd')),
+                    'cascades_updates', bool_or(f.confupdtype = 'c'))
+             FROM pg_catalog.pg_constraint f
+            CROSS JOIN LATERAL unnest(f.conkey, f.confkey) WITH ORDINALITY k(source, target, position)
+             JOIN pg_catalog.pg_class t ON t.oid = f.confrelid
+             JOIN pg_catalog.pg_namespace tn ON tn.oid = t.relnamespace
+             JOIN pg_catalog.pg_attribute a ON a.attrelid = c.oid AND a.attnum = k.source
+             JOIN pg_catalog.pg_attribute ta ON ta.attrelid = t.oid AND ta.attnum = k.target
+            WHERE f.conrelid = c.oid AND f.contype = 'f'
+            GROUP BY f.conname, tn.nspname, t.relname) AS foreign_keys
+    FROM pg_catalog.pg_class c
+    JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace
+   WHERE c.oid >= 16384 AND n.nspname <> 'kiloshard' AND c.relkind IN ('r', 'p', 'v', 'm', 'f')
+   ORDER BY n.nspname, c.relname
+)
+SELECT json_build_object('relations', coalesce(json_agg(relation), '[]'),
+                         'target_oid', coalesce(to_regclass($1)::oid::int8, 0),
+                         'parent_oid', coalesce(to_regclass($2)::oid::int8, 0))
+  FROM relation

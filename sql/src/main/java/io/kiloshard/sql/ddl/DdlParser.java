@@ -1,0 +1,211 @@
+package io.kiloshard.sql.ddl;
+
+import io.kiloshard.core.catalog.SqlText;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.sql.ddl.DdlStatement.SchemaChange;
+import io.kiloshard.sql.lexer.Token;
+import io.kiloshard.sql.lexer.TokenCursor;
+import io.kiloshard.sql.lexer.TokenKind;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Classifies schema statements and removes Kiloshard's options from them. */
+public final class DdlParser {
+  private static final Set<String> COMMANDS =
+      Set.of(
+          "create",
+          "alter",
+          "drop",
+          "comment",
+          "grant",
+          "revoke",
+          "truncate",
+          "lock",
+          "vacuum",
+          "analyze",
+          "analyse",
+          "reindex");
+  private static final Set<String> TABLE_OPTIONS = Set.of("shard_key", "parent", "reference");
+
+  private final String sql;
+  private final TokenCursor cursor;
+
+  private DdlParser(String sql) {
+    this.sql = sql;
+    cursor = new TokenCursor(sql);
+  }
+
+  public static boolean isDdl(List<Token> tokens) {
+    return !tokens.isEmpty()
+        && tokens.getFirst().kind() == TokenKind.WORD
+        && COMMANDS.contains(tokens.getFirst().value());
+  }
+
+  public static DdlStatement parse(String sql) {
+    return new DdlParser(sql).parseStatement();
+  }
+
+  private DdlStatement parseStatement() {
+    String command = cursor.next().value().toUpperCase(Locale.ROOT);
+    return switch (command) {
+      case "CREATE" -> parseCreate();
+      case "ALTER" -> cursor.accept("table") ? parseAlterTable() : parseOtherObject(command);
+      case "DROP" -> parseDrop();
+      case "TRUNCATE" -> new DdlStatement.Truncate(sql);
+      case "LOCK" -> new DdlStatement.Lock(sql);
+      case "VACUUM", "REINDEX" -> new DdlStatement.Maintenance(sql, command);
+      case "ANALYZE", "ANALYSE" -> new DdlStatement.Maintenance(sql, "ANALYZE");
+      default -> new SchemaChange(sql);
+    };
+  }
+
+  private DdlStatement parseCreate() {
+    if (cursor.accept("table")) {
+      return parseCreateTable();
+    }
+    boolean unique = cursor.accept("unique");
+    return cursor.accept("index", "concurrently")
+        ? parseConcurrentIndex(unique)
+        : parseOtherObject("CREATE");
+  }
+
+  private DdlStatement parseDrop() {
+    // A plain drop is atomic across shards, and its lock wait is bounded.
+    return cursor.accept("index", "concurrently")
+        ? new SchemaChange("DROP INDEX" + sql.substring(cursor.getPreviousEnd()))
+        : parseOtherObject("DROP");
+  }
+
+  private DdlStatement parseOtherObject(String command) {
+    if (cursor.isAtAny(
+        "table", "index", "sequence", "schema", "type", "domain", "extension", "statistics")) {
+      return new SchemaChange(sql);
+    }
+    cursor.accept("or", "replace");
+    String objectKind = cursor.expectIdentifier();
+    if (cursor.isAtAny("table", "view", "sequence", "trigger")) {
+      objectKind += " " + cursor.next().value();
+    }
+    throw SqlException.unsupported(
+        command + " " + objectKind.toUpperCase(Locale.ROOT) + " is not supported across shards",
+        "Use permanent tables, indexes, sequences, schemas, types and domains, and keep other logic in the application.");
+  }
+
+  private DdlStatement parseCreateTable() {
+    cursor.accept("if", "not", "exists");
+    String table = parseTableName();
+    var change = new SchemaChange(sql, table, null, Set.of());
+    while (!cursor.isAtEnd()) {
+      if (cursor.isAt("as")) {
+        throw SqlException.unsupported(
+            "CREATE TABLE AS is not supported across shards",
+            "Create the table, then use INSERT ... SELECT.");
+      }
+      int clauseStart = cursor.peek().start();
+      if (cursor.accept("with")) {
+        StorageOptions options = StorageOptions.parse(cursor, TABLE_OPTIONS);
+        String clause =
+            options.remaining().isEmpty()
+                ? ""
+                : "WITH (" + String.join(", ", options.remaining()) + ")";
+        String shardSql =
+            sql.substring(0, clauseStart) + clause + sql.substring(cursor.getPreviousEnd());
+        change = new SchemaChange(shardSql, table, createPlacement(options, false), Set.of());
+      } else {
+        cursor.skipBalanced();
+      }
+    }
+    return change;
+  }
+
+  private DdlStatement parseAlterTable() {
+    cursor.accept("if", "exists");
+    cursor.accept("only");
+    String table = parseTableName();
+    cursor.accept("*");
+    String shardSql = sql;
+    Placement placement = null;
+    var convertedColumns = new HashSet<String>();
+    do {
+      int actionStart = cursor.peek().start();
+      if (placement == null && cursor.isAt("set", "(")) {
+        cursor.next();
+        StorageOptions options = StorageOptions.parse(cursor, TABLE_OPTIONS);
+        if (!options.extracted().isEmpty()) {
+          placement = createPlacement(options, true);
+          shardSql =
+              sql.substring(0, actionStart)
+                  + formatLockingAction(options)
+                  + sql.substring(cursor.getPreviousEnd());
+        }
+      } else if (cursor.accept("alter")) {
+        cursor.accept("column");
+        String column = cursor.expectIdentifier();
+        if (skipToUsingClause()) {
+          convertedColumns.add(column);
+        }
+      }
+      while (skipToUsingClause()) {
+        cursor.next();
+      }
+    } while (cursor.accept(","));
+    return new SchemaChange(shardSql, table, placement, convertedColumns);
+  }
+
+  /** SET WITHOUT OIDS changes nothing, but takes the exclusive lock that keeps the table empty. */
+  private static String formatLockingAction(StorageOptions options) {
+    return "SET WITHOUT OIDS"
+        + (options.remaining().isEmpty()
+            ? ""
+            : ", SET (" + String.join(", ", options.remaining()) + ")");
+  }
+
+  /** Advances within one ALTER TABLE action, and returns false at the action's end. */
+  private boolean skipToUsingClause() {
+    while (!cursor.isAtEnd() && !cursor.isAtAny(",", "using")) {
+      cursor.skipBalanced();
+    }
+    return cursor.isAt("using");
+  }
+
+  private DdlStatement parseConcurrentIndex(boolean unique) {
+    boolean ifNotExists = cursor.accept("if", "not", "exists");
+    String name = cursor.isAt("on") ? null : cursor.expectIdentifier();
+    cursor.expect("on");
+    cursor.accept("only");
+    String table = parseTableName();
+    String definition = sql.substring(cursor.getPreviousEnd());
+    if (cursor.accept("using")) {
+      cursor.next();
+    }
+    cursor.expect("(");
+    var columns = new ArrayList<String>();
+    do {
+      if (cursor.peek().isIdentifier() && !cursor.peek(1).is("(") && !cursor.peek(1).is(".")) {
+        columns.add(cursor.next().value());
+      }
+      while (!cursor.isAtAny(",", ")")) {
+        cursor.skipBalanced();
+      }
+    } while (cursor.accept(","));
+    return new DdlStatement.ConcurrentIndex(name, unique, ifNotExists, table, definition, columns);
+  }
+
+  private String parseTableName() {
+    return cursor.expectQualifiedName().stream()
+        .map(SqlText::quoteIdentifier)
+        .collect(Collectors.joining("."));
+  }
+
+  private static Placement createPlacement(StorageOptions options, boolean replacesExisting) {
+    return new Placement(
+        options.extracted().get("shard_key"),
+        options.extracted().get("parent"),
+        options.getBoolean("reference"),
+        replacesExisting);
+  }
+}

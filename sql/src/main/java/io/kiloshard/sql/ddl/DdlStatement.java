@@ -1,0 +1,56 @@
+package io.kiloshard.sql.ddl;
+
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A statement about the schema. Only what the shards must not see, or what their catalogs cannot
+ * reveal afterwards, is parsed; PostgreSQL interprets the rest.
+ */
+public sealed interface DdlStatement {
+
+  /**
+   * Runs on every shard in one transaction and raises the catalog version.
+   *
+   * @param table the quoted name of the table that is created or altered
+   * @param convertedColumns the columns of {@code table} that a USING clause rewrites
+   */
+  record SchemaChange(
+      String sql,
+      @Nullable String table,
+      @Nullable Placement placement,
+      Set<String> convertedColumns)
+      implements DdlStatement {
+    public SchemaChange(String sql) {
+      this(sql, null, null, Set.of());
+    }
+  }
+
+  /**
+   * Like a schema change, since a move in progress must restart, but new shards need not run it.
+   */
+  record Truncate(String sql) implements DdlStatement {}
+
+  /** Takes table locks on every shard. */
+  record Lock(String sql) implements DdlStatement {}
+
+  /** Runs on every shard, outside a transaction. */
+  record Maintenance(String sql, String command) implements DdlStatement {}
+
+  /**
+   * {@code CREATE INDEX CONCURRENTLY}.
+   *
+   * @param table the quoted table name
+   * @param definition the text after the table name
+   * @param columns the keys that are plain columns
+   */
+  record ConcurrentIndex(
+      @Nullable String name,
+      boolean unique,
+      boolean ifNotExists,
+      String table,
+      String definition,
+      List<String> columns)
+      implements DdlStatement {}
+}
