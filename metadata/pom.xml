@@ -31,6 +31,13 @@
       <artifactId>snappy-java</artifactId>
     </dependency>
     <dependency>
+      <!-- Named in a signature of ZooKeeper's AuthenticationProvider; unused at run time. -->
+      <groupId>javax.servlet</groupId>
+      <artifactId>javax.servlet-api</artifactId>
+      <version>3.1.0</version>
+      <scope>provided</scope>
+    </dependency>
+    <dependency>
       <groupId>io.kiloshard</groupId>
       <artifactId>kiloshard-core</artifactId>
       <version>${project.version}</version>

@@ -1,8 +1,10 @@
 package io.kiloshard.metadata;
 
 import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.json.Json;
 import io.kiloshard.core.routing.RoutingTable;
+import io.netty.util.NetUtil;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -34,7 +36,14 @@ public final class MetadataStore implements AutoCloseable {
 
   /** Returns at once. The store connects and reconnects in the background. */
   public static MetadataStore connect(ClusterConfig config) {
-    return new MetadataStore(ZooKeeperClients.startClient(config));
+    return new MetadataStore(
+        ZooKeeperClients.startClient(config, config.getMetadataConnectString()));
+  }
+
+  static MetadataStore connectToMember(ClusterConfig config, NodeConfig member) {
+    return new MetadataStore(
+        ZooKeeperClients.startClient(
+            config, NetUtil.toSocketAddressString(member.host(), member.port())));
   }
 
   public boolean isConnected() {

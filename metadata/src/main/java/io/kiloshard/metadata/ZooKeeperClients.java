@@ -20,10 +20,10 @@ final class ZooKeeperClients {
 
   private ZooKeeperClients() {}
 
-  static CuratorFramework startClient(ClusterConfig config) {
+  static CuratorFramework startClient(ClusterConfig config, String connectString) {
     CuratorFramework client =
         CuratorFrameworkFactory.builder()
-            .connectString(config.getMetadataConnectString())
+            .connectString(connectString)
             .ensembleTracker(false)
             .sessionTimeoutMs(SESSION_TIMEOUT_MILLIS)
             .connectionTimeoutMs(CONNECTION_TIMEOUT_MILLIS)
