@@ -1,0 +1,126 @@
+package io.kiloshard.agent.runtime;
+
+import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.routing.RoutingTable;
+import io.kiloshard.core.rpc.ControlClient;
+import io.kiloshard.core.rpc.ControlMethods;
+import io.kiloshard.metadata.MetadataStore;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.channel.EventLoop;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
+
+/** What the shards of one agent process share. Thread-safe. */
+public final class AgentContext {
+  /** Prepares a shard before it serves. It may block; an exception restarts the activation. */
+  @FunctionalInterface
+  public interface ActivationHook {
+    void prepareShard(ShardRuntime runtime) throws SQLException;
+  }
+
+  private final ClusterConfig config;
+  private final String name;
+  private final EventLoop eventLoop;
+  private final ControlClient controlClient;
+  private final MetadataStore metadataStore;
+  private final MeterRegistry meterRegistry;
+  private final ControlMethods controlMethods = new ControlMethods();
+  private final List<ActivationHook> activationHooks = new CopyOnWriteArrayList<>();
+  private final Map<Integer, ShardRuntime> activeShards = new ConcurrentHashMap<>();
+  private volatile RoutingTable routingTable;
+
+  public AgentContext(
+      ClusterConfig config,
+      String name,
+      EventLoop eventLoop,
+      ControlClient controlClient,
+      MetadataStore metadataStore,
+      MeterRegistry meterRegistry) {
+    this.config = config;
+    this.name = name;
+    this.eventLoop = eventLoop;
+    this.controlClient = controlClient;
+    this.metadataStore = metadataStore;
+    this.meterRegistry = meterRegistry;
+    routingTable = config.createInitialRoutingTable();
+  }
+
+  public ClusterConfig getConfig() {
+    return config;
+  }
+
+  public String getName() {
+    return name;
+  }
+
+  /** Returns the one event loop that serves all shards of this agent. */
+  public EventLoop getEventLoop() {
+    return eventLoop;
+  }
+
+  public ControlMethods getControlMethods() {
+    return controlMethods;
+  }
+
+  public ControlClient getControlClient() {
+    return controlClient;
+  }
+
+  public MetadataStore getMetadataStore() {
+    return metadataStore;
+  }
+
+  public MeterRegistry getMeterRegistry() {
+    return meterRegistry;
+  }
+
+  /** Returns the newest routing table that this agent has seen. */
+  public RoutingTable getRoutingTable() {
+    return routingTable;
+  }
+
+  /** Adopts {@code table} unless a newer version is known. */
+  public synchronized void updateRoutingTable(RoutingTable table) {
+    if (table.version() >= routingTable.version()) {
+      routingTable = table;
+    }
+  }
+
+  /** Returns the runtime of a shard that is being served, or fails with 53000. */
+  public ShardRuntime getShard(int shardId) {
+    ShardRuntime runtime = findShard(shardId);
+    if (runtime == null) {
+      throw new SqlException(SqlState.UNAVAILABLE, name + " is not serving shard " + shardId);
+    }
+    return runtime;
+  }
+
+  public @Nullable ShardRuntime findShard(int shardId) {
+    ShardRuntime runtime = activeShards.get(shardId);
+    return runtime != null && runtime.isOpen() ? runtime : null;
+  }
+
+  public List<ShardRuntime> listShards() {
+    return activeShards.values().stream().filter(ShardRuntime::isOpen).toList();
+  }
+
+  /** Adds a hook. Hooks run in the order of registration, once for each runtime. */
+  public void addActivationHook(ActivationHook hook) {
+    activationHooks.add(hook);
+  }
+
+  /** Runs the activation hooks, then serves the shard until {@code runtime} closes. */
+  public void activateShard(ShardRuntime runtime) throws SQLException {
+    for (ActivationHook hook : activationHooks) {
+      hook.prepareShard(runtime);
+    }
+    activeShards.put(runtime.getShardId(), runtime);
+    runtime.addCloseHook(() -> activeShards.remove(runtime.getShardId(), runtime));
+  }
+}

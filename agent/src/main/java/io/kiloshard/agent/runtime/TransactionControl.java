@@ -1,0 +1,38 @@
+package io.kiloshard.agent.runtime;
+
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.shard.PreparedName;
+import io.kiloshard.core.shard.TransactionId;
+import java.time.Duration;
+import java.util.List;
+
+/** What recovery needs from the transactions of one shard. Every method blocks the caller. */
+public interface TransactionControl {
+  /**
+   * An open transaction, or an autocommit statement that runs alone under a local ID.
+   *
+   * @param pid the backend's process ID, or 0 while {@code waitingForBackend}
+   * @param waitingForBackend whether it waits for any other listed transaction to free a backend
+   * @param statementMillis how long the current statement has been running, or 0 when idle
+   */
+  record BackendUse(
+      int pid, TransactionId transactionId, boolean waitingForBackend, long statementMillis) {}
+
+  /** A prepared transaction. The age of an inherited one counts from the activation. */
+  record PreparedTransaction(PreparedName name, Duration age) {}
+
+  List<BackendUse> listBackends();
+
+  List<PreparedTransaction> listPrepared();
+
+  /** Ends the transaction if it is open, then returns whether its decision row exists. */
+  boolean resolve(TransactionId id);
+
+  /** Returns once the transaction is no longer prepared. */
+  void finishPrepared(PreparedName name, boolean commit);
+
+  /**
+   * Rolls back a transaction that has not begun to commit. Its requests fail with {@code error}.
+   */
+  void abortTransaction(TransactionId id, SqlException error);
+}

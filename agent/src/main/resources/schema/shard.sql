@@ -1,0 +1,67 @@
+-- The identity, the agent epochs and the commit decisions of a shard.
+
+CREATE SCHEMA kiloshard;
+GRANT USAGE ON SCHEMA kiloshard TO PUBLIC;
+
+-- The default "$user" entry would resolve to this schema for the user kiloshard.
+ALTER DATABASE kiloshard SET search_path = public;
+
+-- Backends are shared between clients, so a client may neither keep tables in one nor signal one.
+REVOKE TEMPORARY ON DATABASE kiloshard FROM PUBLIC;
+REVOKE EXECUTE ON FUNCTION pg_cancel_backend(integer), pg_terminate_backend(integer, bigint)
+  FROM PUBLIC;
+
+-- One group role for each access level.
+CREATE ROLE kiloshard_read_only;
+CREATE ROLE kiloshard_application IN ROLE kiloshard_read_only;
+CREATE ROLE kiloshard_migration IN ROLE kiloshard_application;
+GRANT CREATE ON DATABASE kiloshard TO kiloshard_migration;
+GRANT CREATE ON SCHEMA public TO kiloshard_migration;
+
+CREATE TABLE kiloshard.shard (
+  singleton      boolean PRIMARY KEY DEFAULT true CHECK (singleton),
+  format_version integer NOT NULL,
+  identity       text NOT NULL,
+  token_hash     bytea,
+  -- Set when a commit counter has proved that this disk lacks acknowledged commits.
+  stale          boolean NOT NULL DEFAULT false,
+  -- Commit counters of lower epochs are ignored, because an operator has accepted their loss.
+  accepted_epoch bigint NOT NULL DEFAULT 0
+);
+
+-- One row for each time that an agent began to serve the shard.
+CREATE TABLE kiloshard.epochs (
+  epoch             bigint PRIMARY KEY,
+  first_xid         bigint NOT NULL,
+  server_started_at timestamptz NOT NULL DEFAULT pg_postmaster_start_time()
+);
+
+-- A row means that the cross-shard transaction has committed.
+CREATE TABLE kiloshard.decisions (
+  transaction_id uuid PRIMARY KEY
+);
+
+-- Every new connection calls this, so that a replaced agent or a restarted server is noticed.
+CREATE FUNCTION kiloshard.is_current_epoch(candidate bigint) RETURNS boolean
+LANGUAGE sql STABLE SECURITY DEFINER
+RETURN (SELECT epoch = candidate AND server_started_at = pg_postmaster_start_time()
+          FROM kiloshard.epochs ORDER BY epoch DESC LIMIT 1);
+
+-- Guards the functions that write bookkeeping inside a client's transaction.
+CREATE FUNCTION kiloshard.check_token(token text) RETURNS void
+LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM FROM kiloshard.shard WHERE token_hash = sha256(convert_to(token, 'UTF8'));
+  IF NOT FOUND THEN
+    RAISE insufficient_privilege USING MESSAGE = 'permission denied for schema kiloshard';
+  END IF;
+END
+$$;
+
+CREATE FUNCTION kiloshard.record_decision(token text, transaction_id uuid) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM kiloshard.check_token(token);
+  INSERT INTO kiloshard.decisions VALUES (transaction_id);
+END
+$$;
