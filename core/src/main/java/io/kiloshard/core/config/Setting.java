@@ -14,6 +14,8 @@ public enum Setting {
 
   /** Statement shapes in each proxy's plan cache. */
   PLAN_CACHE_SIZE(10_000, 1, 10_000_000),
+  /** Most bytes of intermediate results that one query across shards may hold in a proxy. */
+  INTERMEDIATE_RESULT_BYTES(16 << 20, 1 << 10, 1 << 29),
 
   // Bucket moves
 

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
@@ -42,6 +43,11 @@ abstract class RoutingGateway implements ShardGateway {
   @Override
   public void stageCatalog(Catalog catalog) {
     Objects.requireNonNull(getTransaction()).stageCatalog(catalog);
+  }
+
+  @Override
+  public Executor getEventLoop() {
+    return getClient().getEventLoop();
   }
 
   @Override

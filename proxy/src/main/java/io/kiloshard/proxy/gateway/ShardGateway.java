@@ -9,6 +9,7 @@ import io.kiloshard.core.shard.ShardStatement;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 
 /**
@@ -25,6 +26,9 @@ public interface ShardGateway {
    * transaction. Compare catalogs by identity: uncommitted ones can share a version.
    */
   Catalog getCatalog();
+
+  /** Returns the session's event loop, to which work on another thread must return. */
+  Executor getEventLoop();
 
   /** Records the catalog that this transaction has stored. The proxy adopts it on commit. */
   void stageCatalog(Catalog catalog);

@@ -14,6 +14,13 @@ public final class StatementStatistics {
     requestCount++;
   }
 
+  /** Excludes the work so far, such as that of planning. */
+  public void resetCounters() {
+    shardIds.clear();
+    rowCount = 0;
+    requestCount = 0;
+  }
+
   public int getShardCount() {
     return shardIds.cardinality();
   }

@@ -7,6 +7,7 @@ import io.kiloshard.core.error.SqlState;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -61,6 +62,17 @@ public final class Lexer {
       statements.add(sql.substring(start, end));
     }
     return statements;
+  }
+
+  /** Returns the zero-based indexes of the parameters among {@code tokens}. */
+  public static BitSet findParameters(List<Token> tokens) {
+    var indexes = new BitSet();
+    for (Token token : tokens) {
+      if (token.kind() == TokenKind.PARAMETER) {
+        indexes.set(Integer.parseInt(token.value()) - 1);
+      }
+    }
+    return indexes;
   }
 
   /** Tests whether {@code token} is an operator, as opposed to punctuation. */

@@ -5,6 +5,7 @@ import java.util.List;
 /**
  * One entry of a WITH clause.
  *
+ * @param span the entry with the WITH keyword or the comma before it
  * @param bodySpan the body with its parentheses
  * @param isRecursive whether the clause says RECURSIVE, so that the body may refer to the entry
  */

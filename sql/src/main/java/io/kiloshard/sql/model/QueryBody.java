@@ -11,6 +11,7 @@ public sealed interface QueryBody {
   /**
    * One SELECT block. {@code TABLE name} is a block whose star has an empty span.
    *
+   * @param whereEnd the offset where the WHERE clause ends, or where it would be inserted
    * @param groupBy ROLLUP, CUBE and GROUPING SETS appear as operations over their expressions
    * @param groupBySpan the text after GROUP BY
    * @param windowsSpan the text after WINDOW
@@ -22,6 +23,7 @@ public sealed interface QueryBody {
       List<SelectItem> items,
       List<FromItem> from,
       @Nullable Expression where,
+      int whereEnd,
       List<Expression> groupBy,
       @Nullable Span groupBySpan,
       boolean hasGroupingSets,
@@ -30,8 +32,14 @@ public sealed interface QueryBody {
       @Nullable Span windowsSpan)
       implements QueryBody {}
 
-  /** A chain of UNION, INTERSECT and EXCEPT. Precedence is left to the text. */
-  record SetOperation(Span span, List<Query> operands, boolean isUnionAll) implements QueryBody {}
+  /**
+   * A chain of UNION, INTERSECT and EXCEPT. Precedence is left to the text.
+   *
+   * @param isUnionAll whether every operator is UNION ALL
+   * @param isDistinct whether no operator has ALL
+   */
+  record SetOperation(Span span, List<Query> operands, boolean isUnionAll, boolean isDistinct)
+      implements QueryBody {}
 
   record Values(Span span, List<ValuesRow> rows) implements QueryBody {}
 

@@ -138,7 +138,8 @@ public final class Parser {
     return lengths;
   }
 
-  private static void checkDepth(int depth) {
+  /** Throws 54001 if {@code depth} has reached {@link #MAX_DEPTH}. */
+  public static void checkDepth(int depth) {
     if (depth >= MAX_DEPTH) {
       throw new SqlException(
           SqlState.STATEMENT_TOO_COMPLEX,

@@ -31,17 +31,20 @@ final class QueryParser {
     int bodyStart = parser.getOffset();
     var operands = new ArrayList<>(List.of(parseSetOperand()));
     boolean isUnionAll = true;
+    boolean isDistinct = true;
     while (cursor.isAtAny("union", "intersect", "except")) {
       isUnionAll &= cursor.isAt("union", "all");
       cursor.next();
-      cursor.acceptAny("all", "distinct");
+      isDistinct &= !cursor.accept("all");
+      cursor.accept("distinct");
       operands.add(parseSetOperand());
     }
     Query inner =
         operands.size() == 1
             ? operands.getFirst()
             : wrapBody(
-                new QueryBody.SetOperation(parser.getSpanFrom(bodyStart), operands, isUnionAll));
+                new QueryBody.SetOperation(
+                    parser.getSpanFrom(bodyStart), operands, isUnionAll, isDistinct));
     Query query = parseResultClauses(start, with.isEmpty() ? inner.with() : with, inner);
     parser.restoreDepth(depth);
     return query;

@@ -52,6 +52,7 @@ final class SelectParser {
       from = parser.fromItems.parseClause("from");
     }
     Expression where = parser.statements.parseWhere();
+    int whereEnd = cursor.getPreviousEnd();
     Span groupBySpan = cursor.accept("group", "by") ? parseGroupBy() : null;
     Expression having = cursor.accept("having") ? parser.expressions.parseExpression() : null;
     Span windowsSpan = cursor.accept("window") ? parseWindows() : null;
@@ -62,6 +63,7 @@ final class SelectParser {
         items,
         from,
         where,
+        whereEnd,
         groupBy,
         groupBySpan,
         hasGroupingSets,
@@ -93,19 +95,8 @@ final class SelectParser {
   private Span parseGroupBy() {
     int start = parser.getOffset();
     cursor.acceptAny("all", "distinct");
-    parser.parseList(this::parseGroupingElement).forEach(this::addGroupingElement);
+    groupBy.addAll(parser.parseList(this::parseGroupingElement));
     return parser.getSpanFrom(start);
-  }
-
-  /** PostgreSQL reads {@code GROUP BY (a, b)} as {@code GROUP BY a, b}. */
-  private void addGroupingElement(Expression element) {
-    if (element instanceof Operation row
-        && row.operator() == Operator.ROW
-        && cursor.getSql().charAt(row.span().start()) == '(') {
-      row.operands().forEach(this::addGroupingElement);
-    } else {
-      groupBy.add(element);
-    }
   }
 
   private Expression parseGroupingElement() {

@@ -44,11 +44,19 @@ final class StatementParser {
 
   /** Parses WITH if it is next. */
   List<CommonTable> parseWith() {
-    if (!cursor.accept("with")) {
+    if (!cursor.isAt("with")) {
       return List.of();
     }
-    boolean isRecursive = Keywords.isColumnName(cursor.peek(1)) && cursor.accept("recursive");
-    return parser.parseList(() -> parseCommonTable(isRecursive));
+    boolean isRecursive = cursor.peek(1).is("recursive") && Keywords.isColumnName(cursor.peek(2));
+    var entries = new ArrayList<CommonTable>();
+    do {
+      int start = cursor.next().start();
+      if (isRecursive && entries.isEmpty()) {
+        cursor.expect("recursive");
+      }
+      entries.add(parseCommonTable(start, isRecursive));
+    } while (cursor.isAt(","));
+    return entries;
   }
 
   /** Parses WHERE if it is next. */
@@ -60,8 +68,7 @@ final class StatementParser {
     return cursor.accept("where") ? parser.expressions.parseExpression() : null;
   }
 
-  private CommonTable parseCommonTable(boolean isRecursive) {
-    int start = parser.getOffset();
+  private CommonTable parseCommonTable(int start, boolean isRecursive) {
     String name = cursor.expectIdentifier();
     List<String> columnNames = cursor.isAt("(") ? cursor.expectIdentifierList() : List.of();
     cursor.expect("as");

@@ -1,0 +1,64 @@
+package io.kiloshard.proxy.query;
+
+import io.kiloshard.core.shard.Description;
+import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.core.shard.Result;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+
+/** A statement whose last parameters the proxy supplies, and which the client does not see. */
+final class BoundQuery implements PreparedQuery {
+  /** PostgreSQL counts time from 2000-01-01 UTC. */
+  private static final long POSTGRES_EPOCH_MICROS = 946_684_800_000_000L;
+
+  private final PreparedQuery query;
+  private final Description description;
+  private final BiFunction<QueryContext, Parameters, Parameters> binder;
+
+  private BoundQuery(
+      PreparedQuery query,
+      int clientParameterCount,
+      BiFunction<QueryContext, Parameters, Parameters> binder) {
+    this.query = query;
+    this.binder = binder;
+    Description full = query.getDescription();
+    description =
+        new Description(Arrays.copyOf(full.parameterTypes(), clientParameterCount), full.fields());
+  }
+
+  /** Supplies all parameters of {@code template} from the literals of one statement. */
+  static PreparedQuery bindLiterals(PreparedQuery template, Parameters literals) {
+    return new BoundQuery(
+        template, 0, (_, parameters) -> literals.withResultFormats(parameters.resultFormats()));
+  }
+
+  /** Supplies the start time of the transaction as the last parameter of {@code query}. */
+  static PreparedQuery bindTransactionTime(PreparedQuery query) {
+    return new BoundQuery(
+        query,
+        query.getDescription().parameterTypes().length - 1,
+        (context, parameters) -> {
+          long micros = context.getTransactionStartMicros() - POSTGRES_EPOCH_MICROS;
+          return parameters.appendValue(
+              Parameters.BINARY_FORMAT, ByteBuffer.allocate(Long.BYTES).putLong(micros).array());
+        });
+  }
+
+  @Override
+  public Description getDescription() {
+    return description;
+  }
+
+  @Override
+  public CompletableFuture<Result> execute(QueryContext context, Parameters parameters) {
+    return query.execute(context, binder.apply(context, parameters));
+  }
+
+  @Override
+  public CompletableFuture<List<String>> explain(QueryContext context, Parameters parameters) {
+    return query.explain(context, binder.apply(context, parameters));
+  }
+}

@@ -1,0 +1,135 @@
+package io.kiloshard.proxy.query;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.core.shard.Result;
+import io.kiloshard.pgwire.value.SortKey;
+import io.kiloshard.proxy.gateway.Futures;
+import io.kiloshard.proxy.gateway.ShardGateway;
+import io.kiloshard.proxy.paging.ScatterPlan;
+import io.kiloshard.sql.plan.DistributedPlan;
+import io.kiloshard.sql.plan.Intermediate;
+import io.kiloshard.sql.plan.Merge;
+import io.kiloshard.sql.plan.Step;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The equivalent plans of a statement that needs several buckets. Thread-safe. */
+final class DistributedQuery {
+  private final List<DistributedPlan> plans;
+  private final int maxIntermediateBytes;
+  private final IdentityHashMap<Step, ScatterPlan> scatterPlans = new IdentityHashMap<>();
+
+  DistributedQuery(List<DistributedPlan> plans, int maxIntermediateBytes) {
+    this.plans = plans;
+    this.maxIntermediateBytes = maxIntermediateBytes;
+    for (DistributedPlan plan : plans) {
+      plan.intermediates().forEach(intermediate -> addScatterPlan(intermediate.step()));
+      addScatterPlan(plan.lastStep());
+    }
+  }
+
+  int getMaxIntermediateBytes() {
+    return maxIntermediateBytes;
+  }
+
+  ScatterPlan getScatterPlan(Step step) {
+    return requireNonNull(scatterPlans.get(step));
+  }
+
+  CompletableFuture<Result> execute(ShardGateway gateway, Parameters parameters) {
+    return executePlan(0, gateway, parameters);
+  }
+
+  /** Describes the first plan. Buckets that depend on an earlier step are an upper bound. */
+  List<String> explain(ShardGateway gateway, Parameters parameters) {
+    DistributedPlan plan = plans.getFirst();
+    Parameters padded = parameters;
+    while (padded.values().length < plan.parameterTypes().length) {
+      // An empty value is no valid array, so it stands for all buckets.
+      padded = padded.appendValue(Parameters.BINARY_FORMAT, new byte[0]);
+    }
+    var resolver = new BucketResolver(plan.parameterTypes(), padded);
+    var lines = new ArrayList<String>();
+    for (Intermediate intermediate : plan.intermediates()) {
+      boolean isPrefix = plan.readsPrefix() && lines.isEmpty();
+      explainStep(intermediate.step(), gateway, resolver, lines);
+      int first = intermediate.firstParameterIndex();
+      lines.add(
+          "  Result: $%d to $%d%s"
+              .formatted(
+                  first + 1,
+                  first + intermediate.columns().size(),
+                  isPrefix ? ", extended until the page is full" : ""));
+    }
+    explainStep(plan.lastStep(), gateway, resolver, lines);
+    return lines;
+  }
+
+  private void explainStep(
+      Step step, ShardGateway gateway, BucketResolver resolver, List<String> lines) {
+    Merge merge = step.merge();
+    if (step.isScatter()) {
+      BucketSet buckets = resolver.resolveNonEmpty(step.buckets());
+      int shardCount = gateway.countShards(buckets);
+      lines.add(
+          "%s (buckets=%d shards=%d)"
+              .formatted(merge == null ? "Atomic Scatter" : "Scatter", buckets.size(), shardCount));
+      if (merge != null) {
+        getScatterPlan(step)
+            .explain(
+                shardCount,
+                resolver.resolveOffset(merge.range()),
+                resolver.resolveLimit(merge.range()))
+            .forEach(line -> lines.add("  " + line));
+        return;
+      }
+    } else {
+      lines.add(RoutedQuery.formatRoute(resolver.findSingleBucket(step.buckets())));
+    }
+    lines.add("  Shard Query: " + step.statement().sql());
+  }
+
+  private CompletableFuture<Result> executePlan(
+      int index, ShardGateway gateway, Parameters parameters) {
+    CompletableFuture<Result> result =
+        Futures.callSafely(
+            new PlanExecution(this, plans.get(index), gateway, parameters)::executePlan);
+    if (index + 1 == plans.size()) {
+      return result;
+    }
+    return result.exceptionallyCompose(
+        failure ->
+            SqlException.from(failure).hasSqlState(SqlState.PROGRAM_LIMIT_EXCEEDED)
+                ? executePlan(index + 1, gateway, parameters)
+                : failedFuture(failure));
+  }
+
+  private void addScatterPlan(Step step) {
+    Merge merge = step.merge();
+    if (merge == null) {
+      return;
+    }
+    var sortKeys = new ArrayList<SortKey>();
+    for (Merge.SortColumn column : merge.sortColumns()) {
+      int columnIndex = merge.visibleColumnCount() + sortKeys.size();
+      sortKeys.add(
+          new SortKey(columnIndex, column.typeOid(), column.descending(), column.nullsFirst()));
+    }
+    scatterPlans.put(
+        step,
+        new ScatterPlan(
+            step.statement(),
+            merge.visibleColumnCount(),
+            sortKeys,
+            merge.range().withTies(),
+            merge.locking()));
+  }
+}

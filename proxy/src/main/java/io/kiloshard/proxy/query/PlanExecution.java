@@ -1,0 +1,196 @@
+package io.kiloshard.proxy.query;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.kiloshard.core.config.Setting;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.core.shard.Result;
+import io.kiloshard.core.shard.RowBatch;
+import io.kiloshard.core.shard.ShardCall;
+import io.kiloshard.proxy.gateway.Futures;
+import io.kiloshard.proxy.gateway.ShardGateway;
+import io.kiloshard.proxy.gateway.ShardResult;
+import io.kiloshard.proxy.merge.Results;
+import io.kiloshard.sql.plan.DistributedPlan;
+import io.kiloshard.sql.plan.Intermediate;
+import io.kiloshard.sql.plan.LimitClause;
+import io.kiloshard.sql.plan.Merge;
+import io.kiloshard.sql.plan.Step;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** One run of a distributed plan. Each step's result becomes parameters of the later steps. */
+final class PlanExecution {
+  /** A generic plan assumes short arrays, and would join two long ones by nested loops. */
+  private static final Map<String, String> CUSTOM_PLAN =
+      Map.of("plan_cache_mode", "force_custom_plan");
+
+  private static final int MAX_GENERIC_PLAN_BYTES = 16 << 10;
+  private static final int PREFIX_GROWTH_FACTOR = 8;
+
+  private final DistributedQuery query;
+  private final DistributedPlan plan;
+  private final ShardGateway gateway;
+  private final Parameters clientParameters;
+  private final short[] formats;
+  private final byte[][] values;
+  private final BucketResolver resolver;
+  private long heldBytes;
+  private long prefixLength;
+  private boolean isPrefixTruncated;
+
+  PlanExecution(
+      DistributedQuery query,
+      DistributedPlan plan,
+      ShardGateway gateway,
+      Parameters clientParameters) {
+    this.query = query;
+    this.plan = plan;
+    this.gateway = gateway;
+    this.clientParameters = clientParameters;
+    values = Arrays.copyOf(clientParameters.values(), plan.parameterTypes().length);
+    formats = new short[values.length];
+    for (int index = 0; index < formats.length; index++) {
+      formats[index] =
+          index < clientParameters.values().length
+              ? clientParameters.getFormat(index)
+              : Parameters.BINARY_FORMAT;
+    }
+    resolver =
+        new BucketResolver(
+            plan.parameterTypes(),
+            new Parameters(formats, values, clientParameters.resultFormats()));
+  }
+
+  CompletableFuture<Result> executePlan() {
+    if (!plan.readsPrefix()) {
+      return executeSteps();
+    }
+    LimitClause range = requireNonNull(plan.intermediates().getFirst().step().merge()).range();
+    long limit = resolver.resolveLimit(range);
+    prefixLength =
+        Math.min(resolver.resolveOffset(range), Integer.MAX_VALUE)
+            + Math.min(limit, Integer.MAX_VALUE);
+    return fillPage(limit);
+  }
+
+  /** Ends at the latest when the prefix exceeds the limit on intermediate results. */
+  private CompletableFuture<Result> fillPage(long limit) {
+    return executeSteps()
+        .thenCompose(result -> Results.collectRows(result, query.getMaxIntermediateBytes()))
+        .thenCompose(
+            page -> {
+              if (page.rows().rowCount() >= limit || !isPrefixTruncated) {
+                return completedFuture(page);
+              }
+              prefixLength *= PREFIX_GROWTH_FACTOR;
+              return fillPage(limit);
+            });
+  }
+
+  private CompletableFuture<Result> executeSteps() {
+    heldBytes = 0;
+    return Futures.runSequentially(plan.intermediates(), this::materializeRows)
+        .thenCompose(_ -> executeStep(plan.lastStep(), clientParameters.resultFormats(), false));
+  }
+
+  private CompletableFuture<Result> executeStep(
+      Step step, short[] resultFormats, boolean isPrefix) {
+    int count = step.statement().parameterTypes().length;
+    byte[][] used = new byte[count][];
+    Arrays.setAll(used, index -> step.usedParameters().get(index) ? values[index] : null);
+    var arguments = new Parameters(Arrays.copyOf(formats, count), used, resultFormats);
+    ShardGateway target =
+        heldBytes > MAX_GENERIC_PLAN_BYTES ? gateway.withSettings(CUSTOM_PLAN) : gateway;
+    var call = new ShardCall(step.statement(), arguments);
+    if (!step.isScatter()) {
+      return RoutedQuery.executeOnBucket(target, resolver.findSingleBucket(step.buckets()), call);
+    }
+    BucketSet buckets = resolver.resolveNonEmpty(step.buckets());
+    Merge merge = step.merge();
+    if (merge == null) {
+      return target.runAtomically(
+          scope ->
+              scope
+                  .scatter(buckets, _ -> call)
+                  .thenApply(
+                      replies ->
+                          Results.concatenate(replies.stream().map(ShardResult::result).toList())));
+    }
+    long offset = isPrefix ? 0 : resolver.resolveOffset(merge.range());
+    long limit = isPrefix ? prefixLength : resolver.resolveLimit(merge.range());
+    return query.getScatterPlan(step).execute(target, buckets, arguments, offset, limit);
+  }
+
+  private CompletableFuture<Void> materializeRows(Intermediate intermediate) {
+    boolean isPrefix =
+        plan.readsPrefix()
+            && intermediate.firstParameterIndex() == clientParameters.values().length;
+    var rows = new ColumnArrays(intermediate.columns());
+    return executeStep(intermediate.step(), getResultFormats(intermediate), isPrefix)
+        .thenCompose(
+            result ->
+                Results.consumeBatches(result, batch -> appendBatch(intermediate, rows, batch)))
+        .thenRun(
+            () -> {
+              if (isPrefix) {
+                isPrefixTruncated = rows.getRowCount() == prefixLength;
+              }
+              heldBytes += rows.getByteCount();
+              rows.drainArrays(values, intermediate.firstParameterIndex());
+            });
+  }
+
+  /**
+   * At the size limit, partial aggregates of equal groups are combined, which must free a quarter.
+   */
+  private CompletableFuture<Void> appendBatch(
+      Intermediate intermediate, ColumnArrays rows, RowBatch batch) {
+    rows.appendRows(batch);
+    long availableBytes = query.getMaxIntermediateBytes() - heldBytes;
+    Step combiner = intermediate.combiner();
+    if (combiner == null || rows.getByteCount() <= availableBytes) {
+      return checkSize(rows, availableBytes);
+    }
+    rows.drainArrays(values, intermediate.firstParameterIndex());
+    return executeStep(combiner, getResultFormats(intermediate), false)
+        .thenCompose(
+            result ->
+                Results.consumeBatches(
+                    result,
+                    combined -> {
+                      rows.appendRows(combined);
+                      return checkSize(rows, availableBytes * 3 / 4);
+                    }))
+        .thenAccept(_ -> {});
+  }
+
+  private CompletableFuture<Void> checkSize(ColumnArrays rows, long availableBytes) {
+    return rows.getByteCount() <= availableBytes
+        ? CompletableFuture.allOf()
+        : failedFuture(
+            new SqlException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "the rows that this statement moves between shards exceed %s (%d)"
+                        .formatted(
+                            Setting.INTERMEDIATE_RESULT_BYTES, query.getMaxIntermediateBytes()))
+                .withHint("Filter the rows further, or join and group by the shard key."));
+  }
+
+  private static short[] getResultFormats(Intermediate intermediate) {
+    short[] resultFormats = new short[intermediate.columns().size()];
+    for (int index = 0; index < resultFormats.length; index++) {
+      resultFormats[index] =
+          intermediate.columns().get(index).isBinary()
+              ? Parameters.BINARY_FORMAT
+              : Parameters.TEXT_FORMAT;
+    }
+    return resultFormats;
+  }
+}

@@ -1,0 +1,163 @@
+package io.kiloshard.proxy.query;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.kiloshard.core.catalog.Table;
+import io.kiloshard.core.catalog.TypeOids;
+import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.config.Setting;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.shard.Description;
+import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.sql.analysis.Analysis;
+import io.kiloshard.sql.analysis.Source;
+import io.kiloshard.sql.lexer.Lexer;
+import io.kiloshard.sql.lexer.Token;
+import io.kiloshard.sql.model.Insert;
+import io.kiloshard.sql.model.Query;
+import io.kiloshard.sql.model.Statement;
+import io.kiloshard.sql.parser.ExplainCommand;
+import io.kiloshard.sql.parser.Parser;
+import io.kiloshard.sql.plan.WriteGuard;
+import io.kiloshard.sql.rewrite.LiteralTemplate;
+import io.kiloshard.sql.rewrite.TransactionTime;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Turns the text of a data statement into a planned query. One instance serves all event loops. */
+public final class QueryEngine {
+  private final PlanCache cache;
+  private final int maxIntermediateBytes;
+
+  public QueryEngine(ClusterConfig config) {
+    cache = new PlanCache(config.getInt(Setting.PLAN_CACHE_SIZE));
+    maxIntermediateBytes = config.getInt(Setting.INTERMEDIATE_RESULT_BYTES);
+  }
+
+  /**
+   * Plans one statement for the catalog and the search path of {@code context}.
+   *
+   * @param parameterTypes the OIDs that the client declared; missing and zero entries are inferred
+   */
+  public CompletableFuture<PreparedQuery> prepare(
+      QueryContext context, String sql, int[] parameterTypes) {
+    PlanCache.Key key = PlanCache.createKey(context, sql, parameterTypes);
+    PreparedQuery cached = cache.findPlan(key);
+    if (cached != null) {
+      return completedFuture(cached);
+    }
+    try {
+      return prepareUncached(context, key);
+    } catch (SqlException refusal) {
+      return confirmRefusal(context, key, refusal);
+    }
+  }
+
+  /** Each rewrite prepares its own result, until no rewrite applies. */
+  private CompletableFuture<PreparedQuery> prepareUncached(
+      QueryContext context, PlanCache.Key key) {
+    String sql = key.sql();
+    int[] types = key.parameterTypes();
+    List<Token> tokens = Lexer.tokenize(sql);
+    ExplainCommand explain = ExplainCommand.parseCommand(sql, tokens);
+    if (explain != null) {
+      return prepare(context, explain.statement(), types)
+          .thenApply(query -> new ExplainQuery(query, explain.analyzes()));
+    }
+    Statement statement = Parser.parseStatement(sql, tokens);
+    int parameterCount = Math.max(types.length, Lexer.findParameters(tokens).length());
+    LiteralTemplate template =
+        parameterCount == 0 ? LiteralTemplate.extractLiterals(sql, statement) : null;
+    if (template != null) {
+      return prepareRewritten(context, key, template.getSql(), template.getParameterTypes())
+          .thenApply(query -> BoundQuery.bindLiterals(query, template.getParameters()));
+    }
+    String timedSql = TransactionTime.replaceCalls(sql, tokens, parameterCount + 1);
+    CompletableFuture<PreparedQuery> planned;
+    if (timedSql == null) {
+      planned = planStatement(context, key, statement);
+    } else {
+      int[] timedTypes = Arrays.copyOf(types, parameterCount + 1);
+      timedTypes[parameterCount] = TypeOids.TIMESTAMPTZ;
+      planned =
+          prepareRewritten(context, key, timedSql, timedTypes)
+              .thenApply(BoundQuery::bindTransactionTime);
+    }
+    return planned.thenApply(query -> cache.storePlan(key, query));
+  }
+
+  private CompletableFuture<PreparedQuery> planStatement(
+      QueryContext context, PlanCache.Key key, Statement statement) {
+    Analysis original =
+        Analysis.analyzeStatement(key.sql(), statement, key.catalog(), key.searchPath());
+    String sql = WriteGuard.guardWrites(original);
+    Analysis analysis =
+        sql.equals(key.sql())
+            ? original
+            : Analysis.analyzeStatement(
+                sql, Parser.parseStatement(sql), key.catalog(), key.searchPath());
+    Table target =
+        statement instanceof Query ? null : analysis.root().getSources().getFirst().getTable();
+    if (target != null && target.kind() == Table.Kind.REFERENCE) {
+      throw SqlException.unsupported(
+          "writes to reference tables are not supported", "Use an unsharded table.");
+    }
+    if (statement instanceof Insert
+        && analysis.root().getSubtreeSources().stream().anyMatch(Source::isDistributed)) {
+      throw SqlException.unsupported(
+          "INSERT with a sharded table is not supported", "Use an unsharded table.");
+    }
+    return describeStatement(context, sql, key.parameterTypes())
+        .thenApply(description -> new RoutedQuery(analysis, description, maxIntermediateBytes));
+  }
+
+  /**
+   * An error's position refers to the rewritten text, so the client's own text is described to get
+   * the same error again. In a transaction block that is impossible, as the first error aborts it.
+   */
+  private CompletableFuture<PreparedQuery> prepareRewritten(
+      QueryContext context, PlanCache.Key original, String sql, int[] parameterTypes) {
+    return prepare(context, sql, parameterTypes)
+        .exceptionallyCompose(
+            failure -> {
+              var fields = new LinkedHashMap<>(SqlException.from(failure).getFields());
+              if (fields.remove('P') == null) {
+                return failedFuture(failure);
+              }
+              var error = new SqlException(fields);
+              return context.isInTransactionBlock()
+                  ? failedFuture(error)
+                  : confirmRefusal(context, original, error);
+            });
+  }
+
+  /**
+   * Lets a shard judge the statement before it is refused. That reveals a stale catalog, and gives
+   * an invalid statement PostgreSQL's own error.
+   */
+  private static CompletableFuture<PreparedQuery> confirmRefusal(
+      QueryContext context, PlanCache.Key key, SqlException refusal) {
+    if (refusal.hasSqlState(SqlState.STATEMENT_TOO_COMPLEX)) {
+      return failedFuture(refusal);
+    }
+    SqlException error =
+        refusal.hasSqlState(SqlState.SYNTAX_ERROR)
+            ? SqlException.unsupported(
+                refusal.getMessage().replace("syntax error", "unsupported syntax"),
+                "See docs/sql.md for the supported statements.")
+            : refusal;
+    return describeStatement(context, key.sql(), key.parameterTypes())
+        .thenCompose(_ -> failedFuture(error));
+  }
+
+  private static CompletableFuture<Description> describeStatement(
+      QueryContext context, String sql, int[] parameterTypes) {
+    return context
+        .getGateway()
+        .describe(ShardStatement.of(ShardStatement.Access.READ, sql, parameterTypes));
+  }
+}

@@ -1,0 +1,127 @@
+package io.kiloshard.proxy.query;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.kiloshard.core.routing.Buckets;
+import io.kiloshard.core.shard.Description;
+import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.core.shard.Result;
+import io.kiloshard.core.shard.ShardCall;
+import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.proxy.gateway.ShardGateway;
+import io.kiloshard.proxy.merge.Results;
+import io.kiloshard.sql.analysis.Analysis;
+import io.kiloshard.sql.analysis.BucketConstraint;
+import io.kiloshard.sql.plan.DistributedPlanner;
+import io.kiloshard.sql.plan.Route;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A statement that runs unchanged on one shard whenever its parameters confine it to one bucket.
+ * Its distributed plan is made when an execution first needs it. Thread-safe.
+ */
+final class RoutedQuery implements PreparedQuery {
+  private final Analysis analysis;
+  private final Description description;
+  private final BucketConstraint buckets;
+  private final ShardStatement statement;
+  private final int maxIntermediateBytes;
+  private volatile @Nullable DistributedQuery distributedQuery;
+
+  RoutedQuery(Analysis analysis, Description description, int maxIntermediateBytes) {
+    this.analysis = analysis;
+    this.description = description;
+    this.maxIntermediateBytes = maxIntermediateBytes;
+    Route route = Route.planRoute(analysis);
+    buckets = route.buckets();
+    statement = ShardStatement.of(route.access(), analysis.sql(), description.parameterTypes());
+  }
+
+  @Override
+  public Description getDescription() {
+    return description;
+  }
+
+  @Override
+  public CompletableFuture<Result> execute(QueryContext context, Parameters parameters) {
+    ShardGateway gateway = context.getGateway();
+    int bucket = findBucket(parameters);
+    return bucket == BucketResolver.MANY_BUCKETS
+        ? planDistributed(context).thenCompose(query -> query.execute(gateway, parameters))
+        : executeOnBucket(gateway, bucket, new ShardCall(statement, parameters));
+  }
+
+  @Override
+  public CompletableFuture<List<String>> explain(QueryContext context, Parameters parameters) {
+    ShardGateway gateway = context.getGateway();
+    int bucket = findBucket(parameters);
+    if (bucket == BucketResolver.MANY_BUCKETS) {
+      return planDistributed(context).thenApply(query -> query.explain(gateway, parameters));
+    }
+    var explain =
+        ShardStatement.of(
+            ShardStatement.Access.READ,
+            "EXPLAIN (COSTS OFF) " + statement.sql(),
+            statement.parameterTypes());
+    return executeOnBucket(gateway, bucket, new ShardCall(explain, parameters.withResultFormats()))
+        .thenCompose(result -> Results.collectRows(result, maxIntermediateBytes))
+        .thenApply(
+            result -> {
+              var lines =
+                  new ArrayList<>(
+                      List.of(
+                          formatRoute(bucket),
+                          "  Shard Query: " + statement.sql(),
+                          "  Shard Plan:"));
+              result
+                  .rows()
+                  .decodeRows()
+                  .forEach(row -> lines.add("    " + new String(row[0], UTF_8)));
+              return lines;
+            });
+  }
+
+  /** Runs {@code call} on one bucket or, if it reads and needs no bucket, on any shard. */
+  static CompletableFuture<Result> executeOnBucket(
+      ShardGateway gateway, int bucket, ShardCall call) {
+    if (bucket != BucketResolver.NO_BUCKET) {
+      return gateway.execute(bucket, call);
+    }
+    return call.statement().access() == ShardStatement.Access.READ
+        ? gateway.executeOnAnyShard(call)
+        : gateway.execute(Buckets.HOME_BUCKET, call);
+  }
+
+  static String formatRoute(int bucket) {
+    return bucket == BucketResolver.NO_BUCKET
+        ? "Any Shard"
+        : "Single Shard (bucket=" + bucket + ")";
+  }
+
+  private int findBucket(Parameters parameters) {
+    return new BucketResolver(description.parameterTypes(), parameters).findSingleBucket(buckets);
+  }
+
+  /**
+   * Sessions do not share an unfinished plan, since its failure may be particular to one of them.
+   */
+  private CompletableFuture<DistributedQuery> planDistributed(QueryContext context) {
+    DistributedQuery planned = distributedQuery;
+    if (planned != null) {
+      return completedFuture(planned);
+    }
+    var describer = new ShardDescriber(context.getGateway(), context.getGateway().getEventLoop());
+    return CompletableFuture.supplyAsync(
+            () ->
+                new DistributedQuery(
+                    DistributedPlanner.planStatement(analysis, description, describer),
+                    maxIntermediateBytes),
+            Thread::startVirtualThread)
+        .whenCompleteAsync(
+            (query, _) -> distributedQuery = query, context.getGateway().getEventLoop());
+  }
+}

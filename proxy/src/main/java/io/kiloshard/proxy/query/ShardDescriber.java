@@ -1,0 +1,105 @@
+package io.kiloshard.proxy.query;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.kiloshard.core.catalog.TypeOids;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.shard.Description;
+import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.core.shard.ShardCall;
+import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.pgwire.value.SortKey;
+import io.kiloshard.proxy.gateway.ShardGateway;
+import io.kiloshard.sql.plan.ColumnDescriber;
+import io.kiloshard.sql.plan.ResultColumn;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.StringJoiner;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+
+/** Describes a plan's steps through a session's gateway, for a planner on another thread. */
+final class ShardDescriber implements ColumnDescriber {
+  private static final String DEFAULT_COLLATION = "\"default\"";
+  private static final Set<String> BYTEWISE_COLLATIONS =
+      Set.of(DEFAULT_COLLATION, "\"C\"", "\"POSIX\"");
+
+  private final ShardGateway gateway;
+  private final Executor eventLoop;
+
+  ShardDescriber(ShardGateway gateway, Executor eventLoop) {
+    this.gateway = gateway;
+    this.eventLoop = eventLoop;
+  }
+
+  @Override
+  public List<ResultColumn> describeColumns(ShardStatement query) {
+    try {
+      return completedFuture(query)
+          .thenComposeAsync(
+              _ ->
+                  gateway
+                      .describe(query)
+                      .thenCompose(
+                          description -> probeColumns(query, requireNonNull(description.fields()))),
+              eventLoop)
+          .join();
+    } catch (CompletionException e) {
+      throw SqlException.from(e);
+    }
+  }
+
+  /**
+   * A RowDescription has neither type names nor collations. An outer join with none of the query's
+   * rows yields one row of NULLs that has both.
+   */
+  private CompletableFuture<List<ResultColumn>> probeColumns(
+      ShardStatement query, List<Description.Field> fields) {
+    if (fields.isEmpty()) {
+      return completedFuture(List.of());
+    }
+    var items = new StringJoiner(", ");
+    var names = new StringJoiner(", ");
+    for (int index = 0; index < fields.size(); index++) {
+      Description.Field field = fields.get(index);
+      String name = "c" + index;
+      names.add(name);
+      items.add(
+          TypeOids.isUserDefined(field.typeOid())
+              ? "pg_typeof(" + name + ")::text"
+              : "format_type(" + field.typeOid() + ", " + field.typeModifier() + ")");
+      items.add("pg_collation_for(" + name + "::text)");
+    }
+    String sql =
+        "SELECT %s FROM (SELECT) one LEFT JOIN (SELECT * FROM (%s) q LIMIT 0) q(%s) ON true"
+            .formatted(items, query.sql(), names);
+    var probe = ShardStatement.of(ShardStatement.Access.READ, sql, query.parameterTypes());
+    return gateway
+        .executeOnAnyShard(
+            new ShardCall(probe, Parameters.ofText(new String[query.parameterTypes().length])))
+        .thenApply(result -> createColumns(fields, result.rows().decodeRows().getFirst()));
+  }
+
+  private static List<ResultColumn> createColumns(
+      List<Description.Field> fields, byte[][] probeRow) {
+    var columns = new ArrayList<ResultColumn>();
+    for (Description.Field field : fields) {
+      String typeName = new String(probeRow[2 * columns.size()], UTF_8);
+      byte[] collationName = probeRow[2 * columns.size() + 1];
+      String collation =
+          collationName == null ? DEFAULT_COLLATION : new String(collationName, UTF_8);
+      columns.add(
+          new ResultColumn(
+              field.name(),
+              field.typeOid(),
+              typeName,
+              collation.equals(DEFAULT_COLLATION) ? null : collation,
+              SortKey.isComparable(field.typeOid()) && BYTEWISE_COLLATIONS.contains(collation)));
+    }
+    return columns;
+  }
+}

@@ -1,0 +1,39 @@
+package io.kiloshard.sql.analysis;
+
+import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.sql.model.Statement;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * A statement with its names resolved and its tables restricted to buckets.
+ *
+ * @param writes the blocks of the INSERT, UPDATE and DELETE statements, those in WITH included
+ */
+public record Analysis(String sql, Block root, List<Block> writes, Set<Feature> features) {
+  /** Properties of the whole statement. */
+  public enum Feature {
+    /** Has FOR UPDATE or FOR SHARE. */
+    LOCKS_ROWS,
+    /** Has FOR UPDATE or FOR SHARE below its top level. */
+    LOCKS_SUBQUERY_ROWS,
+    /** Calls a function that changes a sequence or takes an advisory lock. */
+    WRITES_HOME,
+    /** Uses object identifiers, which are stable only if they always come from one shard. */
+    PREFERS_HOME,
+    /** Has an unqualified name that may belong to a relation with unknown columns. */
+    AMBIGUOUS_NAMES
+  }
+
+  public static Analysis analyzeStatement(
+      String sql, Statement statement, Catalog catalog, List<String> searchPath) {
+    var binder = new Binder(sql, catalog, searchPath);
+    var root = new Block(statement, null);
+    binder.bindBlock(root, null);
+    return new Analysis(sql, root, binder.writes, binder.features);
+  }
+
+  public boolean hasFeature(Feature feature) {
+    return features.contains(feature);
+  }
+}

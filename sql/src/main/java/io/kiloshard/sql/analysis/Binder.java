@@ -1,0 +1,255 @@
+package io.kiloshard.sql.analysis;
+
+import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.sql.analysis.Analysis.Feature;
+import io.kiloshard.sql.analysis.Block.Trait;
+import io.kiloshard.sql.model.Assignment;
+import io.kiloshard.sql.model.CommonTable;
+import io.kiloshard.sql.model.Expression;
+import io.kiloshard.sql.model.Insert;
+import io.kiloshard.sql.model.Modification;
+import io.kiloshard.sql.model.Query;
+import io.kiloshard.sql.model.QueryBody;
+import io.kiloshard.sql.model.SortItem;
+import io.kiloshard.sql.model.Span;
+import io.kiloshard.sql.model.Statement;
+import io.kiloshard.sql.model.Window;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Resolves the names of a statement, block by block, by PostgreSQL's scoping rules. A name that it
+ * cannot resolve restricts nothing, and the shard reports it if it is wrong.
+ */
+final class Binder {
+  /** WITH entries are bound once for each reference, which can multiply the blocks. */
+  private static final int MAX_RELATION_COUNT = 5_000;
+
+  final String sql;
+  final Catalog catalog;
+  final List<String> searchPath;
+  final Set<Feature> features = EnumSet.noneOf(Feature.class);
+  final List<Block> writes = new ArrayList<>();
+  final ExpressionBinder expressions = new ExpressionBinder(this);
+  private final FromBinder fromItems = new FromBinder(this);
+  private int relationCount;
+
+  Binder(String sql, Catalog catalog, List<String> searchPath) {
+    this.sql = sql;
+    this.catalog = catalog;
+    this.searchPath = searchPath;
+  }
+
+  void bindBlock(Block block, @Nullable Scope outer) {
+    countRelation();
+    List<CommonTable> with = block.statement.with();
+    var scope = new Scope(outer, block, Namespace.EMPTY, with);
+    for (int index = 0; index < with.size(); index++) {
+      CommonTable entry = with.get(index);
+      if (!(entry.body() instanceof Query)) {
+        bindNested(entry.bodySpan(), entry.body(), scope.createCommonTableScope(index));
+      }
+    }
+    switch (block.statement) {
+      case Query query -> bindQuery(query, scope);
+      case Modification modification -> bindModification(modification, scope);
+      case Insert insert -> bindInsert(insert, scope);
+    }
+  }
+
+  void bindNested(Span span, Statement statement, Scope scope) {
+    var nested = new Block(statement, scope.block());
+    scope.block().nestedBlocks.add(new Block.Nested(span, nested));
+    bindBlock(nested, scope);
+  }
+
+  void countRelation() {
+    if (++relationCount > MAX_RELATION_COUNT) {
+      throw new SqlException(
+          SqlState.STATEMENT_TOO_COMPLEX,
+          "statement has more than " + MAX_RELATION_COUNT + " subqueries and table references");
+    }
+  }
+
+  private void bindQuery(Query query, Scope outerScope) {
+    Block block = outerScope.block();
+    Scope scope = outerScope;
+    switch (query.body()) {
+      case QueryBody.Select select -> scope = bindSelect(select, outerScope);
+      case QueryBody.SetOperation operation -> bindSetOperation(operation, outerScope);
+      case QueryBody.Values values -> {
+        values.rows().forEach(row -> expressions.bindExpressions(row.cells(), outerScope));
+        for (int number = 1; number <= values.rows().getFirst().cells().size(); number++) {
+          block.outputs.add(new Block.Output("column" + number, new Term(null, null)));
+        }
+      }
+    }
+    for (SortItem item : query.orderBy()) {
+      block.sortTerms.add(bindSortTerm(item.expression(), scope));
+    }
+    expressions.bindExpression(query.limit(), outerScope);
+    expressions.bindExpression(query.offset(), outerScope);
+    if (query.hasRowLimit()) {
+      block.markNondeterministic();
+    }
+    if (query.locking() != null) {
+      features.add(Feature.LOCKS_ROWS);
+      if (block.parent != null) {
+        features.add(Feature.LOCKS_SUBQUERY_ROWS);
+      }
+    }
+  }
+
+  private void bindSetOperation(QueryBody.SetOperation operation, Scope scope) {
+    Block block = scope.block();
+    int firstIndex = block.nestedBlocks.size();
+    operation.operands().forEach(operand -> bindNested(operand.span(), operand, scope));
+    if (operation.isDistinct()) {
+      block.nestedBlocks.forEach(operand -> operand.block().traits.add(Trait.IGNORES_DUPLICATES));
+    }
+    Block first = block.nestedBlocks.get(firstIndex).block();
+    for (Block.Output output : first.outputs) {
+      // Output names can repeat, so a query over the operation names its columns by position.
+      var column = new SourceColumn(null, output.name(), "c" + (block.outputs.size() + 1));
+      block.outputs.add(new Block.Output(output.name(), new Term(null, column)));
+    }
+    if (first.hasTrait(Trait.UNKNOWN_OUTPUTS)) {
+      block.traits.add(Trait.UNKNOWN_OUTPUTS);
+    }
+  }
+
+  private Scope bindSelect(QueryBody.Select select, Scope outerScope) {
+    Block block = outerScope.block();
+    Scope scope = fromItems.bindItems(select.from(), outerScope);
+    bindWhere(select.where(), scope);
+    select.items().forEach(item -> expressions.bindSelectItem(item, scope));
+    select.groupBy().forEach(element -> bindGrouping(element, scope));
+    expressions.bindExpression(select.having(), scope);
+    for (Window window : select.windows().values()) {
+      expressions.bindExpressions(window.getExpressions(), scope);
+    }
+    if (select.groupBySpan() != null || select.having() != null) {
+      block.traits.add(Trait.AGGREGATED);
+    }
+    for (Expression expression : select.distinctOn()) {
+      block.distinctTerms.add(bindSortTerm(expression, scope));
+      block.markNondeterministic();
+    }
+    if (select.isDistinct() && select.distinctOn().isEmpty()) {
+      block.distinctTerms.addAll(block.getOutputTerms());
+    }
+    return scope;
+  }
+
+  private void bindWhere(@Nullable Expression where, Scope scope) {
+    if (where != null) {
+      expressions.bindExpression(where, scope);
+      new ConditionAnalyzer(scope.block(), scope.namespace().sources()).applyCondition(where);
+    }
+  }
+
+  /** In GROUP BY, an input column takes precedence over an output of the same name. */
+  private void bindGrouping(Expression element, Scope scope) {
+    if (element instanceof Expression.Operation operation && isGroupingList(operation)) {
+      operation.operands().forEach(operand -> bindGrouping(operand, scope));
+      return;
+    }
+    Block block = scope.block();
+    String name = findBareName(element);
+    Term term;
+    if (name != null && Namespace.findColumn(scope.namespace().columns(), name) != null) {
+      expressions.bindExpression(element, scope);
+      term = block.createTerm(element);
+    } else {
+      term = bindResultTerm(element, scope);
+      boolean isSameColumn = term.column() != null && term.column().name.equals(name);
+      if (name != null && scope.namespace().isOpaque() && !isSameColumn) {
+        block.traits.add(Trait.INDIVISIBLE);
+        term = new Term(element, null);
+      }
+    }
+    block.groupings.add(new Block.Grouping(element.span(), term));
+  }
+
+  private boolean isGroupingList(Expression.Operation operation) {
+    return operation.operator() == Expression.Operator.GROUPING_SET
+        || (operation.operator() == Expression.Operator.ROW
+            && sql.charAt(operation.span().start()) == '(');
+  }
+
+  /** Resolves an output's name, an output's ordinal, or else an expression over the input. */
+  private Term bindResultTerm(Expression expression, Scope scope) {
+    Block block = scope.block();
+    String name = findBareName(expression);
+    String ordinal =
+        expression instanceof Expression.Literal literal
+                && literal.kind() == Expression.LiteralKind.NUMBER
+            ? literal.value().replaceFirst("^0+", "")
+            : null;
+    if (!block.hasTrait(Trait.UNKNOWN_OUTPUTS)) {
+      for (int index = 0; index < block.outputs.size(); index++) {
+        Block.Output output = block.outputs.get(index);
+        if (output.name().equals(name) || Integer.toString(index + 1).equals(ordinal)) {
+          return output.term();
+        }
+      }
+    }
+    expressions.bindExpression(expression, scope);
+    return block.createTerm(expression);
+  }
+
+  /** Returns an earlier term that equals the expression, since PostgreSQL evaluates both as one. */
+  private Term bindSortTerm(Expression expression, Scope scope) {
+    Block block = scope.block();
+    Term term = bindResultTerm(expression, scope);
+    TermSignature signature = TermSignature.of(sql, block, term);
+    return block.getOutputTerms().contains(term)
+        ? term
+        : Stream.of(block.getOutputTerms(), block.distinctTerms, block.sortTerms)
+            .flatMap(List::stream)
+            .filter(earlier -> TermSignature.of(sql, block, earlier).equals(signature))
+            .findFirst()
+            .orElse(term);
+  }
+
+  private void bindModification(Modification modification, Scope outerScope) {
+    writes.add(outerScope.block());
+    Namespace target = fromItems.bindTable(modification.table(), outerScope.block());
+    Scope scope = fromItems.bindItems(modification.from(), outerScope.withNamespace(target));
+    bindWhere(modification.where(), scope);
+    bindAssignments(modification.assignments(), scope);
+    modification.returning().forEach(item -> expressions.bindSelectItem(item, scope));
+  }
+
+  private void bindInsert(Insert insert, Scope outerScope) {
+    writes.add(outerScope.block());
+    Scope scope = outerScope.withNamespace(fromItems.bindTable(insert.table(), outerScope.block()));
+    if (insert.source() != null) {
+      bindNested(insert.sourceSpan(), insert.source(), outerScope);
+    }
+    if (insert.onConflict() != null) {
+      bindAssignments(insert.onConflict().assignments(), scope);
+      expressions.bindExpression(insert.onConflict().where(), scope);
+    }
+    insert.returning().forEach(item -> expressions.bindSelectItem(item, scope));
+  }
+
+  private void bindAssignments(List<Assignment> assignments, Scope scope) {
+    for (Assignment assignment : assignments) {
+      expressions.bindExpressions(assignment.subscripts(), scope);
+      expressions.bindExpression(assignment.value(), scope);
+    }
+  }
+
+  private static @Nullable String findBareName(Expression expression) {
+    return expression instanceof Expression.ColumnReference column && column.names().size() == 1
+        ? column.names().getFirst()
+        : null;
+  }
+}

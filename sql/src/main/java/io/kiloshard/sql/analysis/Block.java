@@ -1,0 +1,232 @@
+package io.kiloshard.sql.analysis;
+
+import io.kiloshard.sql.model.CommonTable;
+import io.kiloshard.sql.model.Expression;
+import io.kiloshard.sql.model.Expression.FunctionCall;
+import io.kiloshard.sql.model.FromItem;
+import io.kiloshard.sql.model.Query;
+import io.kiloshard.sql.model.QueryBody;
+import io.kiloshard.sql.model.Span;
+import io.kiloshard.sql.model.Statement;
+import io.kiloshard.sql.model.Window;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One level of a statement, with its names resolved. A WITH entry has a separate block for each
+ * reference, because each reference can be restricted to different buckets.
+ */
+public final class Block {
+  /** A column of the result, after stars are expanded. */
+  public record Output(String name, Term term) {}
+
+  /** An entry of GROUP BY, and the term that its name or ordinal stands for. */
+  public record Grouping(Span span, Term term) {}
+
+  /** A block in an expression or a set operation. A parenthesized query can replace the span. */
+  public record Nested(Span span, Block block) {}
+
+  /** Properties that the binder finds. */
+  public enum Trait {
+    /** Refers to a column or a recursive WITH entry of an enclosing block. */
+    CORRELATED,
+    /** Has GROUP BY, HAVING or an aggregate. */
+    AGGREGATED,
+    /** Is the body of a WITH entry that refers to itself. */
+    RECURSIVE,
+    /** Has, at any depth, a construct whose result can differ between two evaluations. */
+    NONDETERMINISTIC,
+    /** Has a star that expands to unknown columns, so the outputs are incomplete. */
+    UNKNOWN_OUTPUTS,
+    /** Is used where duplicate rows make no difference, as in IN and UNION. */
+    IGNORES_DUPLICATES,
+    /** Is the operand of EXISTS. */
+    TESTED_FOR_EXISTENCE,
+    /** Uses its rows in a way that named columns cannot carry, such as a whole-row reference. */
+    INDIVISIBLE
+  }
+
+  final Statement statement;
+  final @Nullable Block parent;
+  final Set<Trait> traits = EnumSet.noneOf(Trait.class);
+  final List<Source> sources = new ArrayList<>();
+  final List<Nested> nestedBlocks = new ArrayList<>();
+  final List<Source> subtreeSources = new ArrayList<>();
+  final List<Output> outputs = new ArrayList<>();
+  final List<Grouping> groupings = new ArrayList<>();
+  final List<Term> sortTerms = new ArrayList<>();
+  final List<Term> distinctTerms = new ArrayList<>();
+  final List<FunctionCall> aggregates = new ArrayList<>();
+  final List<Window> windows = new ArrayList<>();
+  final Map<Span, SourceColumn> references = new LinkedHashMap<>();
+  @Nullable CommonTable commonTable;
+  int outerReferenceCount;
+
+  Block(Statement statement, @Nullable Block parent) {
+    this.statement = statement;
+    this.parent = parent;
+  }
+
+  public Statement getStatement() {
+    return statement;
+  }
+
+  /** Returns null unless this block is a SELECT. */
+  public QueryBody.@Nullable Select getSelect() {
+    return statement instanceof Query query && query.body() instanceof QueryBody.Select select
+        ? select
+        : null;
+  }
+
+  public boolean hasTrait(Trait trait) {
+    return traits.contains(trait);
+  }
+
+  /** Returns the WITH entry whose body this block is. */
+  public @Nullable CommonTable getCommonTable() {
+    return commonTable;
+  }
+
+  /** Tests for a WITH entry whose references must all see the result of one evaluation. */
+  public boolean isEvaluatedOnce() {
+    return commonTable != null && hasTrait(Trait.NONDETERMINISTIC);
+  }
+
+  /** Returns the leaves of FROM. The first source of a write is its target. */
+  public List<Source> getSources() {
+    return sources;
+  }
+
+  /** Returns the sources of this block and of every block inside it. */
+  public List<Source> getSubtreeSources() {
+    return subtreeSources;
+  }
+
+  public List<Nested> getNestedBlocks() {
+    return nestedBlocks;
+  }
+
+  public List<Output> getOutputs() {
+    return outputs;
+  }
+
+  public List<String> getOutputNames() {
+    return outputs.stream().map(Output::name).toList();
+  }
+
+  public List<Term> getOutputTerms() {
+    return outputs.stream().map(Output::term).toList();
+  }
+
+  public List<Grouping> getGroupings() {
+    return groupings;
+  }
+
+  /** Returns one term for each entry of ORDER BY. */
+  public List<Term> getSortTerms() {
+    return sortTerms;
+  }
+
+  /** Returns the terms of DISTINCT ON, or all outputs for a plain DISTINCT. */
+  public List<Term> getDistinctTerms() {
+    return distinctTerms;
+  }
+
+  public List<FunctionCall> getAggregates() {
+    return aggregates;
+  }
+
+  public boolean hasWindows() {
+    return !windows.isEmpty();
+  }
+
+  /** Returns every reference to a column of this block, those from subqueries included. */
+  public Map<Span, SourceColumn> getReferences() {
+    return references;
+  }
+
+  public Term createTerm(Expression expression) {
+    return new Term(expression, findColumn(expression));
+  }
+
+  /** Returns the column, of this or an enclosing block, if {@code expression} is a reference. */
+  public @Nullable SourceColumn findColumn(Expression expression) {
+    SourceColumn column = references.get(expression.span());
+    return column != null || parent == null ? column : parent.findColumn(expression);
+  }
+
+  /** Tests whether {@code expression} is a deterministic function of one row of {@code source}. */
+  boolean dependsOnlyOn(Expression expression, Source source) {
+    return !expression.containsMatch(
+        node -> {
+          if (node instanceof Expression.ColumnReference) {
+            SourceColumn column = findColumn(node);
+            return column == null || column.source != source;
+          }
+          return node instanceof Expression.Subquery
+              || node instanceof Expression.Star
+              || Functions.isVolatile(node);
+        });
+  }
+
+  /** Tests whether each group and each window partition lies in one bucket of {@code table}. */
+  public boolean groupsWithinBuckets(Source table) {
+    QueryBody.Select select = getSelect();
+    if (select == null || select.hasGroupingSets()) {
+      return false;
+    }
+    if (hasTrait(Trait.AGGREGATED)
+        && groupings.stream().noneMatch(grouping -> grouping.term().isKeyOf(table))) {
+      return false;
+    }
+    for (Window window : windows) {
+      Window base =
+          window.baseName() == null
+              ? window
+              : select.windows().getOrDefault(window.baseName(), window);
+      if (base.partitionBy().stream().noneMatch(key -> createTerm(key).isKeyOf(table))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Tests whether no clause of this SELECT combines rows from two buckets of {@code table}. */
+  public boolean keepsBucketsApart(Source table) {
+    return statement instanceof Query query
+        && !query.hasRowLimit()
+        && !isEvaluatedOnce()
+        && groupsWithinBuckets(table)
+        && (distinctTerms.isEmpty()
+            || distinctTerms.stream().anyMatch(term -> term.isKeyOf(table)));
+  }
+
+  Source addSource(FromItem item) {
+    var source = new Source(this, item);
+    sources.add(source);
+    for (Block block = this; block != null; block = block.parent) {
+      block.subtreeSources.add(source);
+    }
+    return source;
+  }
+
+  /** Marks this block and every enclosing block. */
+  void markNondeterministic() {
+    for (Block block = this; block != null; block = block.parent) {
+      block.traits.add(Trait.NONDETERMINISTIC);
+    }
+  }
+
+  /** Marks the blocks from this one up to, but not including, {@code owner}. */
+  void markCorrelated(Block owner) {
+    for (Block block = this; block != null && block != owner; block = block.parent) {
+      block.traits.add(Trait.CORRELATED);
+      block.outerReferenceCount++;
+    }
+  }
+}

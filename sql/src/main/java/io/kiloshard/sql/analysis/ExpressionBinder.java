@@ -1,0 +1,192 @@
+package io.kiloshard.sql.analysis;
+
+import io.kiloshard.sql.analysis.Analysis.Feature;
+import io.kiloshard.sql.analysis.Block.Trait;
+import io.kiloshard.sql.analysis.Namespace.Relation;
+import io.kiloshard.sql.model.Expression;
+import io.kiloshard.sql.model.Expression.ColumnReference;
+import io.kiloshard.sql.model.Expression.FunctionCall;
+import io.kiloshard.sql.model.SelectItem;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Resolves the columns, stars, calls and subqueries of expressions. */
+final class ExpressionBinder {
+  private final Binder binder;
+
+  ExpressionBinder(Binder binder) {
+    this.binder = binder;
+  }
+
+  void bindExpressions(List<Expression> expressions, Scope scope) {
+    for (Expression expression : expressions) {
+      bindExpression(expression, scope);
+    }
+  }
+
+  void bindExpression(@Nullable Expression expression, Scope scope) {
+    if (expression == null) {
+      return;
+    }
+    switch (expression) {
+      case ColumnReference reference when reference.names().size() == 1 ->
+          bindUnqualified(reference, scope);
+      case ColumnReference reference -> bindQualified(reference, scope);
+      case Expression.Star star -> bindWholeRow(star.qualifier(), scope);
+      case Expression.Subquery subquery ->
+          binder.bindNested(subquery.span(), subquery.query(), scope);
+      case FunctionCall call -> {
+        bindCall(call, scope);
+        return;
+      }
+      // (argument).name calls the function of that name.
+      case Expression.FieldSelection selection ->
+          Functions.checkAllowed(Objects.toString(selection.field(), ""));
+      case Expression.Cast cast when cast.typeName().startsWith("reg") ->
+          binder.features.add(Feature.PREFERS_HOME);
+      default -> {}
+    }
+    bindExpressions(expression.getChildren(), scope);
+    if (expression instanceof Expression.Operation operation) {
+      if (operation.operator() == Expression.Operator.EXISTS) {
+        scope.block().nestedBlocks.getLast().block().traits.add(Trait.TESTED_FOR_EXISTENCE);
+      } else if (operation.operator() == Expression.Operator.IN_QUERY) {
+        scope.block().nestedBlocks.getLast().block().traits.add(Trait.IGNORES_DUPLICATES);
+      }
+    }
+  }
+
+  /** Binds {@code item} and adds its outputs to the scope's block. */
+  void bindSelectItem(SelectItem item, Scope scope) {
+    Block block = scope.block();
+    Expression expression = item.expression();
+    if (expression instanceof Expression.Star star) {
+      expandStar(star.qualifier(), scope);
+      return;
+    }
+    bindExpression(expression, scope);
+    block.outputs.add(
+        new Block.Output(ColumnNames.getOutputName(item), block.createTerm(expression)));
+    if (expression instanceof Expression.FieldSelection selection && selection.field() == null) {
+      block.traits.add(Trait.UNKNOWN_OUTPUTS);
+    }
+  }
+
+  private static void expandStar(List<String> qualifier, Scope scope) {
+    List<SourceColumn> columns = scope.namespace().columns();
+    boolean isOpaque = scope.namespace().isOpaque();
+    if (!qualifier.isEmpty()) {
+      Relation relation = findOwner(qualifier, scope).namespace().findRelation(qualifier);
+      columns = relation == null ? List.of() : relation.columns();
+      isOpaque = relation == null || relation.isOpaque();
+    }
+    Block block = scope.block();
+    for (SourceColumn column : columns) {
+      column.isReferenced = true;
+      block.outputs.add(new Block.Output(column.name, new Term(null, column)));
+    }
+    if (isOpaque) {
+      block.traits.add(Trait.UNKNOWN_OUTPUTS);
+      block.outputs.add(new Block.Output("", new Term(null, null)));
+    }
+  }
+
+  private void bindCall(FunctionCall call, Scope scope) {
+    Functions.checkAllowed(call.getName());
+    Block block = scope.block();
+    int referenceCount = block.references.size();
+    int outerReferenceCount = block.outerReferenceCount;
+    bindExpressions(call.getChildren(), scope);
+    if (call.window() != null) {
+      block.windows.add(call.window());
+      block.markNondeterministic();
+    } else if (Functions.isAggregate(call)) {
+      block.aggregates.add(call);
+      block.traits.add(Trait.AGGREGATED);
+      if (block.references.size() == referenceCount
+          && block.outerReferenceCount > outerReferenceCount) {
+        // An aggregate over only outer columns belongs to one of the enclosing blocks.
+        for (Block outer = block.parent; outer != null; outer = outer.parent) {
+          outer.traits.addAll(List.of(Trait.AGGREGATED, Trait.INDIVISIBLE));
+        }
+      }
+    } else if (Functions.isVolatile(call)) {
+      block.markNondeterministic();
+    }
+    if (Functions.writesHome(call)) {
+      binder.features.add(Feature.WRITES_HOME);
+    } else if (Functions.readsHome(call)) {
+      binder.features.add(Feature.PREFERS_HOME);
+    }
+  }
+
+  private void bindQualified(ColumnReference reference, Scope scope) {
+    List<String> qualifier = reference.names().subList(0, reference.names().size() - 1);
+    Scope owner = findOwner(qualifier, scope);
+    Relation relation = owner.namespace().findRelation(qualifier);
+    SourceColumn column =
+        relation == null
+            ? null
+            : Namespace.findColumn(relation.columns(), reference.names().getLast());
+    if (column == null && relation != null && !relation.isOpaque()) {
+      // A system column, or a function applied to the whole row.
+      bindWholeRow(qualifier, scope);
+    }
+    addReference(reference, column, owner.block());
+  }
+
+  private void bindUnqualified(ColumnReference reference, Scope scope) {
+    Scope firstOpaque = null;
+    for (Scope owner = scope; owner != null; owner = owner.parent()) {
+      Namespace namespace = owner.namespace();
+      SourceColumn column = Namespace.findColumn(namespace.columns(), reference.names().getLast());
+      if (firstOpaque != null && (column != null || namespace.isOpaque())) {
+        binder.features.add(Feature.AMBIGUOUS_NAMES);
+      } else if (column != null) {
+        scope.block().markCorrelated(owner.block());
+        addReference(reference, column, owner.block());
+        return;
+      } else if (namespace.isOpaque()) {
+        firstOpaque = owner;
+      }
+    }
+    bindWholeRow(reference.names(), scope);
+    if (firstOpaque != null) {
+      scope.block().markCorrelated(firstOpaque.block());
+      addReference(reference, null, firstOpaque.block());
+    } else {
+      scope.block().traits.add(Trait.INDIVISIBLE);
+    }
+  }
+
+  private static void bindWholeRow(List<String> qualifier, Scope scope) {
+    Scope owner = findOwner(qualifier, scope);
+    Relation relation = owner.namespace().findRelation(qualifier);
+    if (relation != null) {
+      relation.columns().forEach(column -> column.isReferenced = true);
+      owner.block().traits.add(Trait.INDIVISIBLE);
+    }
+  }
+
+  private void addReference(ColumnReference reference, @Nullable SourceColumn known, Block owner) {
+    SourceColumn column =
+        known != null
+            ? known
+            : new SourceColumn(
+                null, reference.names().getLast(), reference.span().getText(binder.sql));
+    column.isReferenced = true;
+    owner.references.put(reference.span(), column);
+  }
+
+  /** Returns the innermost scope that has the relation, or else {@code scope}. */
+  private static Scope findOwner(List<String> qualifier, Scope scope) {
+    for (Scope owner = scope; owner != null; owner = owner.parent()) {
+      if (owner.namespace().findRelation(qualifier) != null) {
+        scope.block().markCorrelated(owner.block());
+        return owner;
+      }
+    }
+    return scope;
+  }
+}

@@ -1,0 +1,78 @@
+package io.kiloshard.sql.analysis;
+
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.sql.model.Expression;
+import io.kiloshard.sql.model.Expression.FunctionCall;
+import java.util.regex.Pattern;
+
+/** Classifies PostgreSQL's built-in functions by name. Users cannot define other functions. */
+public final class Functions {
+  private static final Pattern AGGREGATES =
+      Pattern.compile(
+          "any_value|avg|bit_(and|or|xor)|bool_(and|or)|corr|count|covar_(pop|samp)|every|max|min"
+              + "|regr_\\w+|stddev(_pop|_samp)?|sum|var_(pop|samp)|variance|xmlagg|grouping"
+              + "|\\w+_agg(_unique)?(_strict)?|json_(array|object)agg");
+
+  private static final Pattern VOLATILE =
+      Pattern.compile(
+          "random(_normal)?|gen_random_uuid|uuidv[47]|clock_timestamp|timeofday"
+              + "|array_(sample|shuffle)|pg_sleep\\w*");
+
+  /** Sequences and advisory locks exist only in the home bucket. */
+  private static final Pattern HOME_WRITERS =
+      Pattern.compile("nextval|setval|pg_(try_)?advisory_xact_lock(_shared)?");
+
+  /** These read object identifiers or server state, which differ between shards. */
+  private static final Pattern HOME_READERS =
+      Pattern.compile(
+          "pg_(?!sleep)\\w+|to_reg\\w+|has_\\w+_privilege|format_type|\\w+_description");
+
+  /** Backends are shared between clients, so nothing may outlive a transaction in one. */
+  private static final Pattern SESSION_STATE =
+      Pattern.compile(
+          "set_config|setseed|currval|lastval|pg_notify|pg_(try_)?advisory_(un)?lock\\w*"
+              + "|pg_(cancel|terminate)_backend|pg_logical_emit_message|pg_export_snapshot");
+
+  /** These reach rows that the planner cannot see, or store data that no move would copy. */
+  private static final Pattern HIDDEN_ACCESS =
+      Pattern.compile(
+          "(query|table|schema|database|cursor)_to_xml\\w*|ts_stat|ts_rewrite|lo_\\w+"
+              + "|loread|lowrite");
+
+  private Functions() {}
+
+  /** Tests for an aggregate call or GROUPING. An aggregate with OVER is a window call instead. */
+  public static boolean isAggregate(FunctionCall call) {
+    return call.window() == null
+        && (!call.orderBy().isEmpty() || AGGREGATES.matcher(call.getName()).matches());
+  }
+
+  /** Tests for a call whose result can differ between two evaluations in one statement. */
+  public static boolean isVolatile(Expression expression) {
+    return expression instanceof FunctionCall call
+        && (VOLATILE.matcher(call.getName()).matches() || writesHome(call));
+  }
+
+  static boolean writesHome(FunctionCall call) {
+    return HOME_WRITERS.matcher(call.getName()).matches();
+  }
+
+  static boolean readsHome(FunctionCall call) {
+    return HOME_READERS.matcher(call.getName()).matches();
+  }
+
+  /** Throws 0A000 for a function that a shard must not run for a client. */
+  public static void checkAllowed(String name) {
+    if (SESSION_STATE.matcher(name).matches()) {
+      throw SqlException.unsupported(
+          "function " + name + " is not supported here, because it uses connection state",
+          "Call set_config and session advisory locks alone in a SELECT, with constants or"
+              + " parameters. Use RETURNING instead of currval and lastval.");
+    }
+    if (HIDDEN_ACCESS.matcher(name).matches()) {
+      throw SqlException.unsupported(
+          "function " + name + " is not supported, because it would reach only one shard",
+          "Run the query directly, and store large objects in bytea columns.");
+    }
+  }
+}

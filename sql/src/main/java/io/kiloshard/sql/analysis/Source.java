@@ -1,0 +1,124 @@
+package io.kiloshard.sql.analysis;
+
+import io.kiloshard.core.catalog.Column;
+import io.kiloshard.core.catalog.SqlText;
+import io.kiloshard.core.catalog.Table;
+import io.kiloshard.sql.model.Expression;
+import io.kiloshard.sql.model.FromItem;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One use of a table, subquery or function in FROM. Each fact recorded here permits ignoring some
+ * of its rows without changing the statement's result.
+ */
+public final class Source {
+  /** Only the rows whose {@code column} equals some value of {@code partner} matter. */
+  public record Lookup(SourceColumn column, SourceColumn partner) {}
+
+  final Block block;
+  final FromItem item;
+  final List<SourceColumn> columns = new ArrayList<>();
+  final List<Expression> filters = new ArrayList<>();
+  final List<BucketConstraint> constraints = new ArrayList<>();
+  final List<Lookup> lookups = new ArrayList<>();
+
+  /** A row of this table matters only together with a row of each leader from the same bucket. */
+  final Set<Source> leaders = new LinkedHashSet<>();
+
+  @Nullable Table table;
+  @Nullable Block subquery;
+  boolean isHome;
+  boolean isNullable;
+
+  Source(Block block, FromItem item) {
+    this.block = block;
+    this.item = item;
+  }
+
+  public FromItem getItem() {
+    return item;
+  }
+
+  public @Nullable Table getTable() {
+    return table;
+  }
+
+  /** Returns the block of a derived table or of a WITH entry. */
+  public @Nullable Block getSubquery() {
+    return subquery;
+  }
+
+  /** Returns the name that qualifies a table's columns, as SQL. */
+  public String getQualifier() {
+    return SqlText.quoteIdentifier(((FromItem.TableReference) item).getVisibleName());
+  }
+
+  public boolean isDistributed() {
+    return table != null && table.isDistributed();
+  }
+
+  /** Tests for an unsharded table or a system relation. */
+  public boolean isHome() {
+    return isHome;
+  }
+
+  /** Tests whether an outer join can replace this source's columns by NULL. */
+  public boolean isNullable() {
+    return isNullable;
+  }
+
+  /** Returns the leading columns whose names are known. */
+  public List<SourceColumn> getColumns() {
+    return columns;
+  }
+
+  public List<SourceColumn> getReferencedColumns() {
+    return columns.stream().filter(column -> column.isReferenced).toList();
+  }
+
+  /** Returns the primary key's columns, or an empty list. */
+  public List<SourceColumn> getPrimaryKey() {
+    if (table == null) {
+      return List.of();
+    }
+    List<String> tableColumns = table.columns().stream().map(Column::name).toList();
+    return table.findPrimaryKey().stream()
+        .flatMap(index -> index.getColumnNames().stream())
+        .map(name -> columns.get(tableColumns.indexOf(name)))
+        .toList();
+  }
+
+  /** Returns deterministic conditions on this source alone that every relevant row satisfies. */
+  public List<Expression> getFilters() {
+    return filters;
+  }
+
+  public List<Lookup> getLookups() {
+    return lookups;
+  }
+
+  /** Tests whether this table is {@code leader}, or is joined to it within buckets. */
+  public boolean followsTable(Source leader) {
+    return findTransitiveLeaders().contains(leader);
+  }
+
+  /** Returns the buckets that hold this table's relevant rows. */
+  public BucketConstraint getConstraint() {
+    return BucketConstraint.createIntersection(
+        findTransitiveLeaders().stream().flatMap(leader -> leader.constraints.stream()).toList());
+  }
+
+  private Set<Source> findTransitiveLeaders() {
+    var reached = new LinkedHashSet<>(List.of(this));
+    var pending = new ArrayDeque<>(reached);
+    while (!pending.isEmpty()) {
+      pending.remove().leaders.stream().filter(reached::add).forEach(pending::add);
+    }
+    return reached;
+  }
+}

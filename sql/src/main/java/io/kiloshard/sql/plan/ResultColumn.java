@@ -1,0 +1,47 @@
+package io.kiloshard.sql.plan;
+
+import io.kiloshard.core.catalog.TypeOids;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A column of a step's result, as a shard describes it.
+ *
+ * @param typeName the type as SQL, with its modifier
+ * @param collation the collation as SQL, or null for the database's default
+ * @param isComparable whether the proxy's merge reproduces the column's sort order
+ */
+public record ResultColumn(
+    String name, int typeOid, String typeName, @Nullable String collation, boolean isComparable) {
+  private static final int TEXT_ARRAY = 1009;
+
+  /** The text of these types is slow to convert or depends on the session's settings. */
+  private static final Map<Integer, Integer> BINARY_ARRAY_TYPES =
+      Map.ofEntries(
+          Map.entry(TypeOids.BYTEA, 1001),
+          Map.entry(TypeOids.INT2, 1005),
+          Map.entry(TypeOids.INT4, 1007),
+          Map.entry(TypeOids.INT8, 1016),
+          Map.entry(TypeOids.FLOAT4, 1021),
+          Map.entry(TypeOids.FLOAT8, 1022),
+          Map.entry(TypeOids.TIMESTAMP, 1115),
+          Map.entry(TypeOids.DATE, 1182),
+          Map.entry(TypeOids.TIMESTAMPTZ, 1185),
+          Map.entry(TypeOids.INTERVAL, 1187),
+          Map.entry(TypeOids.NUMERIC, 1231),
+          Map.entry(TypeOids.UUID, 2951));
+
+  /** Tests whether values travel between steps in binary format. Others travel as text. */
+  public boolean isBinary() {
+    return BINARY_ARRAY_TYPES.containsKey(typeOid);
+  }
+
+  /** Returns the element type of the array parameter that carries the column to later steps. */
+  public int getElementType() {
+    return isBinary() ? typeOid : TypeOids.TEXT;
+  }
+
+  int getArrayType() {
+    return BINARY_ARRAY_TYPES.getOrDefault(typeOid, TEXT_ARRAY);
+  }
+}

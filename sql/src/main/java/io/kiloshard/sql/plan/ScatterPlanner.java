@@ -1,0 +1,163 @@
+package io.kiloshard.sql.plan;
+
+import io.kiloshard.core.shard.ShardStatement.Access;
+import io.kiloshard.sql.analysis.Block;
+import io.kiloshard.sql.analysis.Block.Trait;
+import io.kiloshard.sql.analysis.Functions;
+import io.kiloshard.sql.analysis.Term;
+import io.kiloshard.sql.model.Expression;
+import io.kiloshard.sql.model.Query;
+import io.kiloshard.sql.model.QueryBody;
+import io.kiloshard.sql.model.SelectItem;
+import io.kiloshard.sql.model.Span;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Plans a block whose output rows the shards can compute. The proxy merges them as a stream where
+ * it can; otherwise a final query applies DISTINCT, ORDER BY and LIMIT.
+ */
+final class ScatterPlanner {
+  private final QueryPlanner planner;
+  private final PlanBuilder builder;
+  private final Block block;
+  private final Query query;
+  private final Anchor anchor;
+
+  ScatterPlanner(QueryPlanner planner, Block block, Anchor anchor) {
+    this.planner = planner;
+    this.builder = planner.getBuilder();
+    this.block = block;
+    this.query = (Query) block.getStatement();
+    this.anchor = anchor;
+  }
+
+  /** Returns null if the block sorts or deduplicates outputs whose positions are unknown. */
+  @Nullable Step planScatter() {
+    if (!block.hasTrait(Trait.UNKNOWN_OUTPUTS)) {
+      Step merged = planMerge();
+      return merged != null ? merged : planFinalQuery();
+    }
+    return block.getSelect() != null && query.orderBy().isEmpty() ? planMerge() : null;
+  }
+
+  private @Nullable Step planMerge() {
+    LimitClause range =
+        block.hasTrait(Trait.TESTED_FOR_EXISTENCE) && !query.hasRowLimit()
+            ? LimitClause.FIRST_ROW
+            : LimitClause.extractRange(query, builder.getParameterTypes());
+    if (range == null || needsFinalDistinct() || sortsByVolatileOutput()) {
+      return null;
+    }
+    String locking = query.locking() == null ? "" : query.locking().getText(planner.getSql());
+    Step scatter =
+        planner.createScatter(
+            anchor,
+            locking.isEmpty() ? Access.READ : Access.WRITE,
+            writer -> renderSelect(writer, block.getSortTerms()));
+    return builder.mergeRows(scatter, query.orderBy(), range, locking);
+  }
+
+  private boolean needsFinalDistinct() {
+    QueryBody.Select select = block.getSelect();
+    return select != null
+        && select.isDistinct()
+        && (!select.distinctOn().isEmpty()
+            || block.getDistinctTerms().stream()
+                .noneMatch(term -> term.isKeyOf(anchor.tables().getFirst())));
+  }
+
+  /** A hidden copy of such an output would have another value than the visible one. */
+  private boolean sortsByVolatileOutput() {
+    List<Span> nondeterministicSubqueries =
+        block.getNestedBlocks().stream()
+            .filter(nested -> nested.block().hasTrait(Trait.NONDETERMINISTIC))
+            .map(Block.Nested::span)
+            .toList();
+    Predicate<Expression> isVolatile =
+        node -> Functions.isVolatile(node) || nondeterministicSubqueries.contains(node.span());
+    return block.getSortTerms().stream()
+        .anyMatch(term -> term.containsMatch(isVolatile) && block.getOutputTerms().contains(term));
+  }
+
+  private Step planFinalQuery() {
+    List<Term> outputs = block.getOutputTerms();
+    List<Term> hidden =
+        Stream.concat(block.getDistinctTerms().stream(), block.getSortTerms().stream())
+            .filter(term -> !outputs.contains(term))
+            .distinct()
+            .toList();
+    Step scatter = planner.createScatter(anchor, writer -> renderTopRows(writer, hidden));
+    Intermediate rows = builder.addIntermediate(builder.concatenateRows(scatter));
+    List<String> names = rows.getColumnNames().subList(0, outputs.size());
+    return planner.createFinalStep(
+        block,
+        writer -> {
+          var clauses =
+              new ResultClauses(
+                  block,
+                  writer,
+                  term -> Intermediate.formatColumn(outputs.size() + hidden.indexOf(term)));
+          return "SELECT "
+              + clauses.formatDistinct()
+              + Intermediate.formatSelectList(names, index -> writer.renderOutput(block, index))
+              + " FROM "
+              + rows.formatRelation()
+              + clauses.formatOrderBy()
+              + clauses.formatRowRange();
+        });
+  }
+
+  private String renderTopRows(StepWriter writer, List<Term> hidden) {
+    ResultClauses clauses = createShardClauses(writer, hidden);
+    String limit = clauses.formatShardLimit();
+    QueryBody.Select select = block.getSelect();
+    boolean needsOrder = !limit.isEmpty() || (select != null && !select.distinctOn().isEmpty());
+    return renderSelect(writer, hidden) + (needsOrder ? clauses.formatOrderBy() : "") + limit;
+  }
+
+  /** Renders the block without ORDER BY and LIMIT, with {@code hidden} after its outputs. */
+  private String renderSelect(StepWriter writer, List<Term> hidden) {
+    var items = new ArrayList<String>();
+    QueryBody.Select select = block.getSelect();
+    String input;
+    if (select == null) {
+      List<String> columns =
+          block.getOutputTerms().stream().map(term -> writer.renderTerm(block, term)).toList();
+      items.add(Intermediate.formatSelectList(block.getOutputNames(), columns::get));
+      input =
+          "(%s) u(%s)"
+              .formatted(writer.renderSpan(block, query.body().span()), String.join(", ", columns));
+    } else {
+      for (SelectItem item : select.items()) {
+        String text = writer.renderSpan(block, item.span());
+        items.add(text.isEmpty() ? "*" : text);
+      }
+      input =
+          writer.renderSpan(
+              block, new Span(select.from().getFirst().span().start(), select.span().end()));
+    }
+    if (items.isEmpty() && !planner.isRoot(block)) {
+      // An intermediate result needs a column to have a row count.
+      items.add("1");
+    }
+    for (int index = 0; index < hidden.size(); index++) {
+      items.add(writer.renderTerm(block, hidden.get(index)) + " AS kiloshard_sort_" + (index + 1));
+    }
+    String distinct = createShardClauses(writer, hidden).formatDistinct();
+    if (distinct.isEmpty() && block.hasTrait(Trait.IGNORES_DUPLICATES) && !query.hasRowLimit()) {
+      distinct = "DISTINCT ";
+    }
+    return "SELECT " + distinct + String.join(", ", items) + " FROM " + input;
+  }
+
+  private ResultClauses createShardClauses(StepWriter writer, List<Term> hidden) {
+    return new ResultClauses(
+        block,
+        writer,
+        term -> Integer.toString(block.getOutputs().size() + hidden.indexOf(term) + 1));
+  }
+}

@@ -1,0 +1,175 @@
+package io.kiloshard.sql.plan;
+
+import static io.kiloshard.core.catalog.SqlText.quoteIdentifier;
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
+
+import io.kiloshard.core.catalog.SqlText;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.sql.analysis.Block;
+import io.kiloshard.sql.analysis.Block.Trait;
+import io.kiloshard.sql.analysis.Source;
+import io.kiloshard.sql.analysis.SourceColumn;
+import io.kiloshard.sql.analysis.Term;
+import io.kiloshard.sql.model.CommonTable;
+import io.kiloshard.sql.model.Expression;
+import io.kiloshard.sql.model.FromItem;
+import io.kiloshard.sql.model.Modification;
+import io.kiloshard.sql.model.QueryBody;
+import io.kiloshard.sql.model.Span;
+import io.kiloshard.sql.model.Splicer;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Renders parts of the client's text for one step. A table or subquery that the step cannot read in
+ * place is replaced by the result of earlier steps, and WITH entries are inlined.
+ *
+ * @param filterParameter the number of the bucket bitmap parameter, or 0 for no bucket filter
+ */
+record StepWriter(QueryPlanner planner, Anchor anchor, int filterParameter) {
+  String renderSpan(Block block, Span span) {
+    return renderSpan(block, span, Map.of());
+  }
+
+  String renderSpan(Block block, Span span, Map<Span, String> replacements) {
+    var splicer = new Splicer(planner.getSql());
+    replacements.forEach(splicer::replace);
+    addEdits(
+        splicer,
+        block,
+        part ->
+            span.contains(part)
+                && replacements.keySet().stream().noneMatch(replaced -> replaced.contains(part)));
+    return splicer.render(span);
+  }
+
+  String renderTerm(Block block, Term term) {
+    return term.expression() != null
+        ? renderSpan(block, term.expression().span())
+        : requireNonNull(term.column()).getSql();
+  }
+
+  String renderBlock(Block block) {
+    String text = renderSpan(block, block.getStatement().span());
+    if (!block.hasTrait(Trait.RECURSIVE)) {
+      return text;
+    }
+    CommonTable entry = requireNonNull(block.getCommonTable());
+    String name = quoteIdentifier(entry.name());
+    return "WITH RECURSIVE %s%s AS (%s) TABLE %s"
+        .formatted(name, formatColumnList(entry.columnNames().stream()), text, name);
+  }
+
+  private boolean isScatter() {
+    return !anchor.tables().isEmpty();
+  }
+
+  private void addEdits(Splicer splicer, Block block, Predicate<Span> isRendered) {
+    block.getStatement().with().forEach(entry -> splicer.replace(entry.span(), ""));
+    for (Source source : block.getSources()) {
+      if (isRendered.test(source.getItem().span())) {
+        addSourceEdits(splicer, block, source);
+      }
+    }
+    for (Block.Nested nested : block.getNestedBlocks()) {
+      if (isRendered.test(nested.span())) {
+        addSubqueryEdits(splicer, nested.block(), nested.span());
+      }
+    }
+  }
+
+  private void addSourceEdits(Splicer splicer, Block block, Source source) {
+    Block subquery = source.getSubquery();
+    Span span = source.getItem().span();
+    if (subquery != null && source.getItem() instanceof FromItem.DerivedTable derived) {
+      addSubqueryEdits(splicer, subquery, derived.querySpan());
+    } else if (subquery != null) {
+      splicer.replace(span, renderCommonTable(source, subquery));
+    } else if (!anchor.coversSource(source)) {
+      splicer.replace(span, planner.getFetcher().renderFetchedTable(source, anchor));
+    } else if (filterParameter > 0 && anchor.tables().contains(source)) {
+      addBucketFilter(splicer, block, source);
+    }
+  }
+
+  private void addSubqueryEdits(Splicer splicer, Block subquery, Span span) {
+    if (needsOwnPlan(subquery)) {
+      splicer.replace(span, '(' + renderPlanned(subquery) + ')');
+    } else {
+      addEdits(splicer, subquery, part -> true);
+    }
+  }
+
+  private String renderCommonTable(Source reference, Block body) {
+    if (body.hasTrait(Trait.CORRELATED)) {
+      throw SqlException.unsupported(
+          "a WITH query that refers to an outer query is not supported across shards",
+          "Write it as a subquery in FROM.");
+    }
+    return "(%s) AS %s%s"
+        .formatted(
+            needsOwnPlan(body) ? renderPlanned(body) : renderBlock(body),
+            reference.getQualifier(),
+            formatColumnList(reference.getColumns().stream().map(SourceColumn::getName)));
+  }
+
+  /** Shards must not each evaluate a subquery that could give them different results. */
+  private boolean needsOwnPlan(Block subquery) {
+    List<Source> sources = subquery.getSubtreeSources();
+    if (subquery.hasTrait(Trait.CORRELATED)
+        || sources.stream()
+            .anyMatch(source -> source.isDistributed() && anchor.coversSource(source))) {
+      return false;
+    }
+    return !sources.stream().allMatch(anchor::coversSource)
+        || planner.isMaterialized(subquery)
+        || (isScatter() && subquery.hasTrait(Trait.NONDETERMINISTIC));
+  }
+
+  private String renderPlanned(Block subquery) {
+    if (!isScatter() && !planner.isMaterialized(subquery)) {
+      Step step = planner.planQuery(subquery);
+      if (!step.isScatter()) {
+        return step.statement().sql();
+      }
+    }
+    Intermediate rows = planner.materializeQuery(subquery);
+    return rows.formatQuery(rows.getColumnNames(), index -> renderOutput(subquery, index));
+  }
+
+  /** Refers to an output in an intermediate result. An untyped literal must stay so in a UNION. */
+  String renderOutput(Block block, int index) {
+    if (!block.hasTrait(Trait.UNKNOWN_OUTPUTS)
+        && index < block.getOutputs().size()
+        && block.getOutputs().get(index).term().expression()
+            instanceof Expression.Literal literal) {
+      return literal.span().getText(planner.getSql());
+    }
+    return Intermediate.formatColumn(index);
+  }
+
+  private void addBucketFilter(Splicer splicer, Block block, Source source) {
+    String filter =
+        requireNonNull(source.getTable())
+            .formatBucketFilter(source.getQualifier(), filterParameter);
+    QueryBody.Select select = block.getSelect();
+    Expression where =
+        select != null ? select.where() : ((Modification) block.getStatement()).where();
+    if (where != null) {
+      splicer.insert(where.span().start(), "(");
+      splicer.insert(where.span().end(), ") AND " + filter);
+    } else {
+      int offset =
+          select != null ? select.whereEnd() : ((Modification) block.getStatement()).whereEnd();
+      splicer.insert(offset, " WHERE " + filter);
+    }
+  }
+
+  private static String formatColumnList(Stream<String> names) {
+    String list = names.map(SqlText::quoteIdentifier).collect(joining(", "));
+    return list.isEmpty() ? "" : '(' + list + ')';
+  }
+}

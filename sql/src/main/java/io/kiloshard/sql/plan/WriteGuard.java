@@ -1,0 +1,86 @@
+package io.kiloshard.sql.plan;
+
+import io.kiloshard.core.catalog.SqlText;
+import io.kiloshard.core.catalog.Table;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.sql.analysis.Analysis;
+import io.kiloshard.sql.analysis.Block;
+import io.kiloshard.sql.analysis.KeyKind;
+import io.kiloshard.sql.analysis.Source;
+import io.kiloshard.sql.model.Assignment;
+import io.kiloshard.sql.model.Expression;
+import io.kiloshard.sql.model.Insert;
+import io.kiloshard.sql.model.Modification;
+import io.kiloshard.sql.model.Span;
+import io.kiloshard.sql.model.Splicer;
+import io.kiloshard.sql.model.Statement;
+import java.util.List;
+
+/** Keeps a write from putting a row in the wrong bucket or on only one copy of a table. */
+public final class WriteGuard {
+  private WriteGuard() {}
+
+  /**
+   * Returns the statement's text with each assignment to a shard key or routing ID wrapped in a
+   * function that fails if the value changes. ORMs assign every column, so the same value must
+   * work.
+   */
+  public static String guardWrites(Analysis analysis) {
+    String sql = analysis.sql();
+    var splicer = new Splicer(sql);
+    for (Block write : analysis.writes()) {
+      Source target = write.getSources().getFirst();
+      Table table = target.getTable();
+      if (table == null) {
+        continue;
+      }
+      if (write != analysis.root()) {
+        checkWriteInWith(write.getStatement(), table);
+      }
+      for (Assignment assignment : getAssignments(write.getStatement())) {
+        for (int index = 0; index < assignment.columns().size(); index++) {
+          String column = assignment.columns().get(index);
+          if (KeyKind.findForColumn(table, column) != null) {
+            Span value = findValue(assignment, index).span();
+            String oldValue = target.getQualifier() + '.' + SqlText.quoteIdentifier(column);
+            splicer.insert(value.start(), "kiloshard.keep_key(" + oldValue + ", ");
+            splicer.insert(value.end(), ", " + SqlText.quoteLiteral(column) + ")");
+          }
+        }
+      }
+    }
+    return splicer.render(new Span(0, sql.length()));
+  }
+
+  private static void checkWriteInWith(Statement write, Table table) {
+    if (table.kind() == Table.Kind.REFERENCE
+        || (table.isDistributed() && write instanceof Insert)) {
+      throw SqlException.unsupported(
+          "this write to table " + table.name() + " is not supported inside WITH",
+          "Run it as a separate statement in the same transaction.");
+    }
+  }
+
+  private static List<Assignment> getAssignments(Statement write) {
+    if (write instanceof Insert insert && insert.onConflict() != null) {
+      return insert.onConflict().assignments();
+    }
+    return write instanceof Modification modification ? modification.assignments() : List.of();
+  }
+
+  private static Expression findValue(Assignment assignment, int columnIndex) {
+    Expression value = assignment.isRow() ? null : assignment.value();
+    if (assignment.isRow()
+        && assignment.value() instanceof Expression.Operation row
+        && row.operands().size() == assignment.columns().size()) {
+      value = row.operands().get(columnIndex);
+    }
+    if (value == null || value instanceof Expression.DefaultValue) {
+      throw SqlException.unsupported(
+          "assigning DEFAULT or a subquery's row to column \"%s\" is not supported, because the column decides the row's bucket"
+              .formatted(assignment.columns().get(columnIndex)),
+          "Leave the column out of the SET list.");
+    }
+    return value;
+  }
+}

@@ -1,0 +1,170 @@
+package io.kiloshard.sql.rewrite;
+
+import io.kiloshard.core.catalog.TypeOids;
+import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.sql.model.Expression;
+import io.kiloshard.sql.model.Expression.Literal;
+import io.kiloshard.sql.model.Expression.LiteralKind;
+import io.kiloshard.sql.model.Expression.Operation;
+import io.kiloshard.sql.model.Expression.Operator;
+import io.kiloshard.sql.model.Insert;
+import io.kiloshard.sql.model.Modification;
+import io.kiloshard.sql.model.Query;
+import io.kiloshard.sql.model.QueryBody;
+import io.kiloshard.sql.model.Span;
+import io.kiloshard.sql.model.Splicer;
+import io.kiloshard.sql.model.Statement;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A statement whose literals are replaced by parameters, so that statements of one shape share a
+ * plan here and on the shards. It replaces a literal only where PostgreSQL types a parameter in the
+ * same way, and never in a clause whose expressions must match those of another.
+ */
+public final class LiteralTemplate {
+  private static final int MAX_LITERAL_COUNT = 1_000;
+  private static final int MAX_EXACT_INTEGER_DIGITS = 19;
+
+  private final String sql;
+  private final Splicer splicer;
+  private final List<String> values = new ArrayList<>();
+  private final List<Integer> types = new ArrayList<>();
+
+  private LiteralTemplate(String sql) {
+    this.sql = sql;
+    this.splicer = new Splicer(sql);
+  }
+
+  /**
+   * Returns null if {@code statement}, which must have no parameter, has no literal or too many.
+   */
+  public static @Nullable LiteralTemplate extractLiterals(String sql, Statement statement) {
+    var template = new LiteralTemplate(sql);
+    template.visitStatement(statement);
+    return template.values.isEmpty() || template.values.size() > MAX_LITERAL_COUNT
+        ? null
+        : template;
+  }
+
+  public String getSql() {
+    return splicer.render(new Span(0, sql.length()));
+  }
+
+  public int[] getParameterTypes() {
+    int[] oids = new int[types.size()];
+    Arrays.setAll(oids, types::get);
+    return oids;
+  }
+
+  public Parameters getParameters() {
+    return Parameters.ofText(values.toArray(String[]::new));
+  }
+
+  private void visitStatement(Statement statement) {
+    switch (statement) {
+      case Query query -> {
+        if (query.body() instanceof QueryBody.Select select) {
+          visitValue(select.where());
+        }
+        // LIMIT stays: it rarely varies, and a generic plan needs its value.
+        visitValue(query.offset());
+      }
+      case Modification modification -> {
+        modification.assignments().forEach(assignment -> visitValue(assignment.value()));
+        visitValue(modification.where());
+      }
+      case Insert insert -> {
+        if (insert.source() != null && insert.source().body() instanceof QueryBody.Values rows) {
+          rows.rows().forEach(row -> row.cells().forEach(this::visitValue));
+        }
+      }
+    }
+  }
+
+  /** Visits an expression whose context gives a type to an untyped string. */
+  private void visitValue(@Nullable Expression expression) {
+    switch (expression) {
+      case Literal literal when literal.kind() == LiteralKind.STRING ->
+          splicer.replace(literal.span(), addParameter(literal, TypeOids.UNSPECIFIED));
+      case Literal literal when literal.kind() == LiteralKind.NUMBER -> {
+        int type = getNumberType(literal.value());
+        if (type != TypeOids.UNSPECIFIED) {
+          splicer.replace(literal.span(), addParameter(literal, type));
+        }
+      }
+      case Expression.Cast cast when !cast.hasModifier() -> visitCast(cast);
+      case Operation operation -> visitOperation(operation);
+      case null, default -> {}
+    }
+  }
+
+  private void visitCast(Expression.Cast cast) {
+    Span operand = cast.operand().span();
+    if (cast.typeName().equals("interval")) {
+      return;
+    }
+    if (operand.end() < cast.span().end()) {
+      visitValue(cast.operand());
+    } else if (List.of("timestamptz", "timestamp", "date", "uuid").contains(cast.typeName())) {
+      String parameter = addParameter((Literal) cast.operand(), TypeOids.UNSPECIFIED);
+      splicer.replace(cast.span(), parameter + "::" + cast.typeName());
+    }
+  }
+
+  private void visitOperation(Operation operation) {
+    List<Expression> operands = operation.operands();
+    Expression first = operands.isEmpty() ? operation : operands.getFirst();
+    switch (operation.operator()) {
+      case AND, OR, ARRAY -> operands.forEach(this::visitValue);
+      case EQUAL, LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL, IN_LIST, IN_ARRAY, OTHER -> {
+        boolean comparesFields = operation.operator() != Operator.OTHER && isRow(first);
+        // BETWEEN, IN and IS NULL give their first operand several types or none.
+        if (!(first instanceof Literal)) {
+          visitValue(first);
+        }
+        for (Expression operand : operands.subList(1, operands.size())) {
+          (comparesFields && isRow(operand) ? operand.getChildren() : List.of(operand))
+              .forEach(this::visitValue);
+        }
+      }
+      default -> {}
+    }
+  }
+
+  private static boolean isRow(Expression expression) {
+    return expression instanceof Operation operation && operation.operator() == Operator.ROW;
+  }
+
+  private String addParameter(Literal literal, int type) {
+    values.add(literal.value());
+    types.add(type);
+    return "$" + values.size();
+  }
+
+  /** Returns the type of a plain decimal literal, and UNSPECIFIED for any other spelling. */
+  private static int getNumberType(String number) {
+    boolean hasPoint = false;
+    int start = number.startsWith("-") ? 1 : 0;
+    for (int index = start; index < number.length(); index++) {
+      char character = number.charAt(index);
+      hasPoint |= character == '.';
+      if (character != '.' && (character < '0' || character > '9')) {
+        return TypeOids.UNSPECIFIED;
+      }
+    }
+    if (hasPoint) {
+      return TypeOids.NUMERIC;
+    }
+    if (number.length() - start > MAX_EXACT_INTEGER_DIGITS) {
+      return TypeOids.UNSPECIFIED;
+    }
+    int bitCount = new BigInteger(number).bitLength();
+    return bitCount < Integer.SIZE
+        ? TypeOids.INT4
+        : bitCount < Long.SIZE ? TypeOids.INT8 : TypeOids.NUMERIC;
+  }
+}

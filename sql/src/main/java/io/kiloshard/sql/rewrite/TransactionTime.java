@@ -1,0 +1,55 @@
+package io.kiloshard.sql.rewrite;
+
+import io.kiloshard.sql.lexer.Token;
+import io.kiloshard.sql.lexer.TokenCursor;
+import io.kiloshard.sql.lexer.TokenKind;
+import io.kiloshard.sql.model.Span;
+import io.kiloshard.sql.model.Splicer;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replaces {@code now()} and its relatives by one timestamptz parameter, because each shard starts
+ * its part of a transaction at another time. The parameter is wrapped in an identity function of
+ * the original name, which keeps implicit column names and which PostgreSQL inlines.
+ */
+public final class TransactionTime {
+  private static final Map<String, String> KEYWORD_TYPES =
+      Map.of(
+          "current_timestamp", "timestamptz",
+          "localtimestamp", "timestamp",
+          "current_date", "date",
+          "current_time", "timetz",
+          "localtime", "time");
+
+  private TransactionTime() {}
+
+  /** Returns the rewritten text, or null if the statement does not use the transaction's time. */
+  public static @Nullable String replaceCalls(String sql, List<Token> tokens, int parameterNumber) {
+    var splicer = new Splicer(sql);
+    var cursor = new TokenCursor(sql, tokens);
+    boolean isChanged = false;
+    while (!cursor.isAtEnd()) {
+      int start = cursor.peek().start();
+      cursor.accept("pg_catalog", ".");
+      Token name = cursor.next();
+      String type = name.kind() == TokenKind.WORD ? KEYWORD_TYPES.get(name.value()) : null;
+      if (type != null && cursor.isAt("(")) {
+        type += '(' + cursor.peek(1).value() + ')';
+        cursor.skipBalanced();
+      } else if ((name.is("now") || name.is("transaction_timestamp")) && cursor.accept("(", ")")) {
+        type = "timestamptz";
+      } else if ((name.is("as") || name.is(".")) && cursor.peek().isIdentifier()) {
+        cursor.next();
+      }
+      if (type != null) {
+        splicer.replace(
+            new Span(start, cursor.getPreviousEnd()),
+            "kiloshard.%s($%d::%s)".formatted(name.value(), parameterNumber, type));
+        isChanged = true;
+      }
+    }
+    return isChanged ? splicer.render(new Span(0, sql.length())) : null;
+  }
+}
