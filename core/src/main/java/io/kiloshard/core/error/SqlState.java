@@ -7,6 +7,7 @@ public final class SqlState {
   public static final String FEATURE_NOT_SUPPORTED = "0A000";
   public static final String INVALID_PARAMETER_VALUE = "22023";
   public static final String INVALID_TEXT_REPRESENTATION = "22P02";
+  public static final String INVALID_BINARY_REPRESENTATION = "22P03";
   public static final String BAD_COPY_FILE_FORMAT = "22P04";
   public static final String NOT_NULL_VIOLATION = "23502";
   public static final String CHECK_VIOLATION = "23514";

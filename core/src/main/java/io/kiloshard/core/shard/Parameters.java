@@ -55,6 +55,15 @@ public record Parameters(short[] formats, byte[] @Nullable [] values, short[] re
     return new Parameters(newFormats, newValues, resultFormats);
   }
 
+  /** Keeps the formats of the first {@code visibleCount} columns, and makes the others binary. */
+  public Parameters withBinaryColumns(int visibleCount, int columnCount) {
+    short[] newFormats = new short[columnCount];
+    for (int index = 0; index < columnCount; index++) {
+      newFormats[index] = index < visibleCount ? getResultFormat(index) : BINARY_FORMAT;
+    }
+    return withResultFormats(newFormats);
+  }
+
   public Parameters withResultFormats(short... newResultFormats) {
     return new Parameters(formats, values, newResultFormats);
   }

@@ -72,18 +72,18 @@ final class BinaryCodec implements CopyCodec {
 
   @Override
   public void writeExtendedRow(
-      ByteBuf output, byte[] @Nullable [] leadingValues, byte[] data, int start, int end) {
+      ByteBuf output, byte[][] leadingValues, byte[] data, int start, int end) {
     output.writeShort(leadingValues.length + DataRows.getShort(data, start));
     writeFields(output, leadingValues);
     output.writeBytes(data, start + Short.BYTES, end - start - Short.BYTES);
   }
 
   @Override
-  public void writeRow(ByteBuf output, byte[] @Nullable [] values, boolean[] forceQuote) {
+  public void writeRow(ByteBuf output, byte[][] values, boolean[] forceQuote) {
     writeFields(output.writeShort(values.length), values);
   }
 
-  private static void writeFields(ByteBuf output, byte[] @Nullable [] values) {
+  private static void writeFields(ByteBuf output, byte[][] values) {
     for (byte[] value : values) {
       if (value == null) {
         output.writeInt(NULL_LENGTH);

@@ -49,9 +49,8 @@ interface CopyCodec {
   default void writeTrailer(ByteBuf output) {}
 
   /** Writes a row of the input with {@code leadingValues} before its own fields. */
-  void writeExtendedRow(
-      ByteBuf output, byte[] @Nullable [] leadingValues, byte[] data, int start, int end);
+  void writeExtendedRow(ByteBuf output, byte[][] leadingValues, byte[] data, int start, int end);
 
   /** Writes a row of values. CSV quotes those for which {@code forceQuote} is set. */
-  void writeRow(ByteBuf output, byte[] @Nullable [] values, boolean[] forceQuote);
+  void writeRow(ByteBuf output, byte[][] values, boolean[] forceQuote);
 }

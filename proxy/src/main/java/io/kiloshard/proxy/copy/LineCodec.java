@@ -78,7 +78,7 @@ abstract sealed class LineCodec implements CopyCodec permits TextCodec, CsvCodec
 
   @Override
   public void writeExtendedRow(
-      ByteBuf output, byte[] @Nullable [] leadingValues, byte[] data, int start, int end) {
+      ByteBuf output, byte[][] leadingValues, byte[] data, int start, int end) {
     for (byte[] value : leadingValues) {
       writeField(output, value, false);
       output.writeByte(delimiter);
@@ -87,7 +87,7 @@ abstract sealed class LineCodec implements CopyCodec permits TextCodec, CsvCodec
   }
 
   @Override
-  public void writeRow(ByteBuf output, byte[] @Nullable [] values, boolean[] forceQuote) {
+  public void writeRow(ByteBuf output, byte[][] values, boolean[] forceQuote) {
     for (int index = 0; index < values.length; index++) {
       if (index > 0) {
         output.writeByte(delimiter);

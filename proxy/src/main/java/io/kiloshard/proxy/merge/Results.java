@@ -35,13 +35,7 @@ public final class Results {
     return consumeBatches(
             result,
             rows -> {
-              if (rows.length() > maxBytes - output.getLength()) {
-                throw new SqlException(
-                        SqlState.PROGRAM_LIMIT_EXCEEDED,
-                        "an intermediate result exceeds the limit of " + maxBytes + " bytes")
-                    .withHint("Restrict the statement to fewer rows, or to one shard key.");
-              }
-              output.appendBatch(rows);
+              appendWithinLimit(output, rows, maxBytes);
               return DONE;
             })
         .thenApply(commandTag -> new Result(output.build(), commandTag, null));
@@ -56,6 +50,17 @@ public final class Results {
     var commandTag = new CompletableFuture<String>();
     consumeNextBatch(result, consumer, commandTag);
     return commandTag;
+  }
+
+  /** Appends {@code rows}, or throws 54000 if {@code output} would exceed {@code maxBytes}. */
+  public static void appendWithinLimit(RowBatchBuilder output, RowBatch rows, int maxBytes) {
+    if (rows.length() > maxBytes - output.getLength()) {
+      throw new SqlException(
+              SqlState.PROGRAM_LIMIT_EXCEEDED,
+              "an intermediate result exceeds the limit of " + maxBytes + " bytes")
+          .withHint("Restrict the statement to fewer rows, or to one shard key.");
+    }
+    output.appendBatch(rows);
   }
 
   /** Discards the remaining rows of every result. */

@@ -70,7 +70,7 @@ public final class ScatterPlan {
   public CompletableFuture<Result> execute(
       ShardGateway gateway, BucketSet buckets, Parameters parameters, long offset, long limit) {
     var range = new RowRange(limit == 0 ? 0 : offset, limit, withTies);
-    Parameters arguments = addHiddenColumnFormats(parameters);
+    Parameters arguments = parameters.withBinaryColumns(visibleColumnCount, columnCount);
     if (!canSearchPage(range)) {
       return streamRows(gateway, buckets, arguments, range);
     }
@@ -126,14 +126,5 @@ public final class ScatterPlan {
                     statements.getRowComparator(),
                     visibleColumnCount,
                     range));
-  }
-
-  private Parameters addHiddenColumnFormats(Parameters parameters) {
-    short[] formats = new short[columnCount];
-    for (int index = 0; index < columnCount; index++) {
-      formats[index] =
-          index < visibleColumnCount ? parameters.getResultFormat(index) : Parameters.BINARY_FORMAT;
-    }
-    return parameters.withResultFormats(formats);
   }
 }

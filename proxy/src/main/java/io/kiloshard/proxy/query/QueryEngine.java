@@ -10,9 +10,15 @@ import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.Description;
+import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.proxy.copy.CopyEngine;
+import io.kiloshard.proxy.insert.InsertEngine;
+import io.kiloshard.proxy.merge.Results;
+import io.kiloshard.proxy.reference.ReferenceWrite;
 import io.kiloshard.sql.analysis.Analysis;
 import io.kiloshard.sql.analysis.Source;
+import io.kiloshard.sql.insert.InsertDefaults;
 import io.kiloshard.sql.lexer.Lexer;
 import io.kiloshard.sql.lexer.Token;
 import io.kiloshard.sql.model.Insert;
@@ -27,6 +33,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Turns the text of a data statement into a planned query. One instance serves all event loops. */
 public final class QueryEngine {
@@ -57,6 +64,15 @@ public final class QueryEngine {
     }
   }
 
+  public int getMaxIntermediateBytes() {
+    return maxIntermediateBytes;
+  }
+
+  /** Reads an intermediate result to its end, within the configured size limit. */
+  public CompletableFuture<Result> collectRows(Result result) {
+    return Results.collectRows(result, maxIntermediateBytes);
+  }
+
   /** Each rewrite prepares its own result, until no rewrite applies. */
   private CompletableFuture<PreparedQuery> prepareUncached(
       QueryContext context, PlanCache.Key key) {
@@ -67,6 +83,9 @@ public final class QueryEngine {
     if (explain != null) {
       return prepare(context, explain.statement(), types)
           .thenApply(query -> new ExplainQuery(query, explain.analyzes()));
+    }
+    if (!tokens.isEmpty() && tokens.getFirst().is("copy")) {
+      return CopyEngine.prepare(this, context, sql);
     }
     Statement statement = Parser.parseStatement(sql, tokens);
     int parameterCount = Math.max(types.length, Lexer.findParameters(tokens).length());
@@ -94,25 +113,36 @@ public final class QueryEngine {
       QueryContext context, PlanCache.Key key, Statement statement) {
     Analysis original =
         Analysis.analyzeStatement(key.sql(), statement, key.catalog(), key.searchPath());
+    Table target =
+        statement instanceof Query ? null : original.root().getSources().getFirst().getTable();
+    if (target != null && statement instanceof Insert insert) {
+      String expandedSql = InsertDefaults.expandDefaults(key.sql(), insert, target);
+      if (expandedSql != null) {
+        return prepareRewritten(context, key, expandedSql, key.parameterTypes());
+      }
+    }
     String sql = WriteGuard.guardWrites(original);
     Analysis analysis =
         sql.equals(key.sql())
             ? original
             : Analysis.analyzeStatement(
                 sql, Parser.parseStatement(sql), key.catalog(), key.searchPath());
-    Table target =
-        statement instanceof Query ? null : analysis.root().getSources().getFirst().getTable();
-    if (target != null && target.kind() == Table.Kind.REFERENCE) {
-      throw SqlException.unsupported(
-          "writes to reference tables are not supported", "Use an unsharded table.");
-    }
-    if (statement instanceof Insert
-        && analysis.root().getSubtreeSources().stream().anyMatch(Source::isDistributed)) {
-      throw SqlException.unsupported(
-          "INSERT with a sharded table is not supported", "Use an unsharded table.");
-    }
+
     return describeStatement(context, sql, key.parameterTypes())
-        .thenApply(description -> new RoutedQuery(analysis, description, maxIntermediateBytes));
+        .thenCompose(description -> createQuery(context, analysis, target, description));
+  }
+
+  private CompletableFuture<PreparedQuery> createQuery(
+      QueryContext context, Analysis analysis, @Nullable Table target, Description description) {
+    if (target != null
+        && analysis.root().getStatement() instanceof Insert
+        && analysis.root().getSubtreeSources().stream().anyMatch(Source::isDistributed)) {
+      return InsertEngine.prepare(this, context, analysis, target, description);
+    }
+    return completedFuture(
+        target != null && target.kind() == Table.Kind.REFERENCE
+            ? new ReferenceWrite(analysis, target, description, maxIntermediateBytes)
+            : new RoutedQuery(analysis, description, maxIntermediateBytes));
   }
 
   /**

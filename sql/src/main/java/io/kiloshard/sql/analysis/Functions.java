@@ -18,6 +18,12 @@ public final class Functions {
           "random(_normal)?|gen_random_uuid|uuidv[47]|clock_timestamp|timeofday"
               + "|array_(sample|shuffle)|pg_sleep\\w*");
 
+  private static final Pattern SET_RETURNING =
+      Pattern.compile(
+          "generate_(series|subscripts)|unnest|regexp_(matches|split_to_table)|string_to_table"
+              + "|jsonb?_(array_elements|each)(_text)?|jsonb?_object_keys|jsonb?_\\w+_recordset"
+              + "|jsonb_path_query(_tz)?|ts_(debug|parse|token_type)|aclexplode");
+
   /** Sequences and advisory locks exist only in the home bucket. */
   private static final Pattern HOME_WRITERS =
       Pattern.compile("nextval|setval|pg_(try_)?advisory_xact_lock(_shared)?");
@@ -53,7 +59,13 @@ public final class Functions {
         && (VOLATILE.matcher(call.getName()).matches() || writesHome(call));
   }
 
-  static boolean writesHome(FunctionCall call) {
+  /** Tests for a call of a set-returning function. */
+  public static boolean returnsSet(Expression expression) {
+    return expression instanceof FunctionCall call
+        && SET_RETURNING.matcher(call.getName()).matches();
+  }
+
+  public static boolean writesHome(FunctionCall call) {
     return HOME_WRITERS.matcher(call.getName()).matches();
   }
 

@@ -31,6 +31,10 @@ public record CopyOptions(
     MATCH
   }
 
+  public boolean isBinary() {
+    return format == Format.BINARY;
+  }
+
   /** Returns the option list with which a shard reads the data rows, which have no header line. */
   public String formatInputOptions() {
     var sql = new StringBuilder("(FORMAT ").append(format);

@@ -51,24 +51,19 @@ public final class CopyParser {
         parseKeywordOption();
       }
     }
-    String whereClause = isInput && cursor.isAt("where") ? parseWhereClause() : "";
+    if (isInput && cursor.isAt("where")) {
+      throw SqlException.unsupported(
+          "COPY FROM with WHERE is not supported",
+          "Filter the input, or use INSERT ... SELECT from a staging table.");
+    }
     cursor.expectEnd();
-    return new CopyStatement(
-        isInput, tableName, columns, query, options.buildOptions(isInput), whereClause);
+    return new CopyStatement(isInput, tableName, columns, query, options.buildOptions(isInput));
   }
 
   private String parseQuery() {
     int start = cursor.peek().end();
     cursor.skipBalanced();
     return cursor.getSql().substring(start, cursor.getPreviousEnd() - 1);
-  }
-
-  private String parseWhereClause() {
-    int start = cursor.peek().start();
-    while (!cursor.isAtEnd() && !cursor.isAt(";")) {
-      cursor.next();
-    }
-    return cursor.getSql().substring(start, cursor.getPreviousEnd());
   }
 
   private void parseOptionList() {

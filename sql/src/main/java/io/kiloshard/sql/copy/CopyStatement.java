@@ -8,12 +8,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tableName the parts of the qualified name; empty when {@code query} is the source
  * @param columns empty without a column list
- * @param whereClause with its keyword, or empty
  */
 public record CopyStatement(
     boolean isInput,
     List<String> tableName,
     List<String> columns,
     @Nullable String query,
-    CopyOptions options,
-    String whereClause) {}
+    CopyOptions options) {}

@@ -61,7 +61,8 @@ public final class WriteGuard {
     }
   }
 
-  private static List<Assignment> getAssignments(Statement write) {
+  /** Returns the SET list of an UPDATE or of ON CONFLICT DO UPDATE. */
+  public static List<Assignment> getAssignments(Statement write) {
     if (write instanceof Insert insert && insert.onConflict() != null) {
       return insert.onConflict().assignments();
     }

@@ -1,0 +1,189 @@
+package io.kiloshard.proxy.copy;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.kiloshard.core.catalog.Column;
+import io.kiloshard.core.catalog.Table;
+import io.kiloshard.core.catalog.TypeOids;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.routing.Buckets;
+import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.core.shard.Result;
+import io.kiloshard.core.shard.ShardCall;
+import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.pgwire.value.ShardKeys;
+import io.kiloshard.proxy.copy.CopyReader.Batch;
+import io.kiloshard.proxy.gateway.ShardGateway;
+import io.kiloshard.proxy.insert.RowRouter;
+import io.kiloshard.proxy.insert.RowsByBucket;
+import io.kiloshard.proxy.query.QueryContext;
+import io.kiloshard.proxy.reference.ReferenceCopies;
+import io.kiloshard.sql.copy.CopyOptions;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Sends each row of a COPY batch to the shards that store it, as one COPY statement per shard. */
+final class CopyDistributor {
+  private final CopyIn plan;
+  private final Table table;
+  private final CopyOptions options;
+  private final QueryContext context;
+  private final CopyCodec codec;
+  private final SuppliedColumns supplied;
+  private final ShardStatement statement;
+  private final ByteBuf encodeBuffer = Unpooled.buffer();
+
+  // Each index is -1 if the column is absent.
+  private final int keyFieldIndex;
+  private final int idFieldIndex;
+  private final int suppliedKeyIndex;
+
+  CopyDistributor(CopyIn plan, QueryContext context, CopyCodec codec) {
+    this.plan = plan;
+    this.context = context;
+    this.codec = codec;
+    table = plan.table();
+    options = plan.options();
+    supplied = new SuppliedColumns(table, plan.columns(), options.isBinary());
+    var columns = new ArrayList<>(supplied.getNames());
+    suppliedKeyIndex = columns.indexOf(table.shardKey());
+    keyFieldIndex = table.shardKey() == null ? -1 : plan.columns().indexOf(table.shardKey());
+    idFieldIndex = table.routingId() == null ? -1 : plan.columns().indexOf(table.routingId());
+    columns.addAll(plan.columns());
+    statement =
+        ShardStatement.of(
+            ShardStatement.Access.WRITE,
+            "COPY %s (%s) FROM STDIN %s"
+                .formatted(
+                    table.name().toSql(),
+                    CopyEngine.quoteNames(columns, ", "),
+                    options.formatInputOptions()));
+  }
+
+  /** Returns the number of rows that were stored. */
+  CompletableFuture<Long> loadRows(Batch batch) {
+    if (batch.getRowCount() == 0) {
+      return CompletableFuture.completedFuture(0L);
+    }
+    return supplied
+        .generateValues(plan.engine(), context, batch.getRowCount())
+        .thenCompose(values -> sendRows(batch, values))
+        .exceptionally(
+            failure -> {
+              throw removeLineNumber(SqlException.from(failure));
+            });
+  }
+
+  private CompletableFuture<Long> sendRows(Batch batch, SuppliedColumns.Values values) {
+    ShardGateway gateway = context.getGateway();
+    if (!table.isDistributed()) {
+      ShardCall call =
+          createCall(
+              batch,
+              values,
+              IntStream.range(0, batch.getRowCount()).toArray(),
+              _ -> Buckets.HOME_BUCKET);
+      return table.kind() == Table.Kind.REFERENCE
+          ? ReferenceCopies.executeOnShards(gateway, gateway.getCatalog().shardIds(), call)
+              .thenApply(results -> results.getFirst().getAffectedRowCount())
+          : gateway.execute(Buckets.HOME_BUCKET, call).thenApply(Result::getAffectedRowCount);
+    }
+    int[] buckets = routeRows(batch, values);
+    var rows = new RowsByBucket(buckets);
+    return gateway
+        .scatter(
+            rows.getBuckets(),
+            share -> createCall(batch, values, rows.findRows(share), rowIndex -> buckets[rowIndex]))
+        .thenApply(
+            replies ->
+                replies.stream().mapToLong(reply -> reply.result().getAffectedRowCount()).sum());
+  }
+
+  private int[] routeRows(Batch batch, SuppliedColumns.Values values) {
+    var router = new RowRouter(table);
+    Column keyColumn = table.getShardKeyColumn();
+    int[] buckets = new int[batch.getRowCount()];
+    for (int rowIndex = 0; rowIndex < buckets.length; rowIndex++) {
+      byte[] key =
+          keyFieldIndex < 0
+              ? values.encodeRow(rowIndex, Buckets.HOME_BUCKET)[suppliedKeyIndex]
+              : readField(batch, rowIndex, keyFieldIndex);
+      buckets[rowIndex] =
+          checkDecoded(
+              router.findBucket(keyColumn.typeOid(), options.isBinary(), key),
+              keyColumn.name(),
+              key);
+      byte[] id =
+          idFieldIndex < 0 || idFieldIndex == keyFieldIndex
+              ? null
+              : readField(batch, rowIndex, idFieldIndex);
+      if (id != null) {
+        int idBucket = ShardKeys.getIdBucket(TypeOids.INT8, options.isBinary(), id);
+        router.checkIdBucket(
+            checkDecoded(idBucket, plan.columns().get(idFieldIndex), id), buckets[rowIndex]);
+      }
+    }
+    return buckets;
+  }
+
+  private byte @Nullable [] readField(Batch batch, int rowIndex, int fieldIndex) {
+    byte[] value =
+        codec.readField(batch.data(), batch.getStart(rowIndex), batch.getEnd(rowIndex), fieldIndex);
+    String column = plan.columns().get(fieldIndex);
+    if (value == null) {
+      return options.forceNotNull().contains(column) ? options.nullText().getBytes(UTF_8) : null;
+    }
+    return options.forceNull().contains(column)
+            && Arrays.equals(value, options.nullText().getBytes(UTF_8))
+        ? null
+        : value;
+  }
+
+  private int checkDecoded(int bucket, String columnName, byte @Nullable [] value) {
+    if (bucket != ShardKeys.UNKNOWN) {
+      return bucket;
+    }
+    SqlException error =
+        options.isBinary() || value == null
+            ? new SqlException(
+                SqlState.INVALID_BINARY_REPRESENTATION, "incorrect binary data format")
+            : new SqlException(
+                SqlState.INVALID_TEXT_REPRESENTATION,
+                "invalid input syntax for type %s: \"%s\""
+                    .formatted(
+                        table.findColumn(columnName).orElseThrow().typeName(),
+                        new String(value, UTF_8)));
+    throw error.withField('W', "COPY " + table.name().name() + ", column " + columnName);
+  }
+
+  private ShardCall createCall(
+      Batch batch, SuppliedColumns.Values values, int[] rowIndexes, IntUnaryOperator rowBuckets) {
+    codec.writeSignature(encodeBuffer.clear());
+    for (int rowIndex : rowIndexes) {
+      codec.writeExtendedRow(
+          encodeBuffer,
+          values.encodeRow(rowIndex, rowBuckets.applyAsInt(rowIndex)),
+          batch.data(),
+          batch.getStart(rowIndex),
+          batch.getEnd(rowIndex));
+    }
+    codec.writeTrailer(encodeBuffer);
+    return new ShardCall(statement, Parameters.EMPTY, ByteBufUtil.getBytes(encodeBuffer), 0);
+  }
+
+  /**
+   * A shard counts the lines of its own part, so its number would point at the wrong input line.
+   */
+  private static SqlException removeLineNumber(SqlException error) {
+    String where = error.getFields().get('W');
+    return where == null ? error : error.withField('W', where.replaceFirst(", line \\d+", ""));
+  }
+}

@@ -1,0 +1,132 @@
+package io.kiloshard.proxy.copy;
+
+import io.kiloshard.core.catalog.Table;
+import io.kiloshard.core.shard.Description;
+import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.core.shard.Result;
+import io.kiloshard.proxy.insert.AtomicContext;
+import io.kiloshard.proxy.query.PreparedQuery;
+import io.kiloshard.proxy.query.QueryContext;
+import io.kiloshard.proxy.query.QueryEngine;
+import io.kiloshard.proxy.reference.ReferenceCopies;
+import io.kiloshard.sql.copy.CopyOptions;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Runs COPY FROM STDIN as one transaction. The next batch is read from the client while the shards
+ * load the previous one.
+ *
+ * @param columns the columns of the client's data
+ */
+record CopyIn(QueryEngine engine, Table table, List<String> columns, CopyOptions options)
+    implements PreparedQuery {
+  /** Large enough that a shard's cost per COPY statement is small beside its cost for the rows. */
+  private static final int BATCH_BYTES_PER_SHARD = 32 << 10;
+
+  private static final int MIN_BATCH_BYTES = 512 << 10;
+  private static final int MAX_BATCH_BYTES = 2 << 20;
+
+  /** Bounds the generated values of a batch of very short rows. */
+  private static final int MAX_BATCH_ROWS = 50_000;
+
+  @Override
+  public Description getDescription() {
+    return Description.NO_DATA;
+  }
+
+  @Override
+  public CompletableFuture<Result> execute(QueryContext context, Parameters parameters) {
+    return AtomicContext.runAtomically(
+        context,
+        atomicContext -> {
+          var execution = new Execution(this, atomicContext);
+          return table.kind() == Table.Kind.REFERENCE
+              ? ReferenceCopies.lockCopies(atomicContext.getGateway(), table)
+                  .thenCompose(_ -> execution.loadInput())
+              : execution.loadInput();
+        });
+  }
+
+  /** The state of one execution. */
+  private static final class Execution {
+    private final CopyIn plan;
+    private final QueryContext context;
+    private final CopyCodec codec;
+    private final CopyReader reader;
+    private final CopyDistributor distributor;
+    private final CompletableFuture<Result> result = new CompletableFuture<>();
+    private boolean isHeaderPending;
+    private long rowCount;
+
+    Execution(CopyIn plan, QueryContext context) {
+      this.plan = plan;
+      this.context = context;
+      codec = CopyCodec.create(plan.options);
+      long shardCount = context.getGateway().getCatalog().shardIds().size();
+      reader =
+          new CopyReader(
+              context::readCopyData,
+              codec,
+              Math.clamp(shardCount * BATCH_BYTES_PER_SHARD, MIN_BATCH_BYTES, MAX_BATCH_BYTES));
+      distributor = new CopyDistributor(plan, context, codec);
+      isHeaderPending = plan.options.header() != CopyOptions.Header.ABSENT;
+    }
+
+    CompletableFuture<Result> loadInput() {
+      context.startCopyIn(plan.options.isBinary(), plan.columns.size());
+      forwardFailure(reader.readBatch().thenAccept(this::loadBatch));
+      return result;
+    }
+
+    private void loadBatch(CopyReader.Batch input) {
+      CopyReader.Batch batch = skipHeader(input);
+      int endRow = Math.min(batch.getRowCount(), MAX_BATCH_ROWS);
+      CompletableFuture<Void> loaded =
+          distributor.loadRows(batch.sliceRows(0, endRow)).thenAccept(count -> rowCount += count);
+      if (endRow < batch.getRowCount()) {
+        forwardFailure(
+            loaded.thenRun(() -> loadBatch(batch.sliceRows(endRow, batch.getRowCount()))));
+      } else if (batch.isLast()) {
+        forwardFailure(loaded.thenRun(() -> result.complete(Result.ofCommand("COPY " + rowCount))));
+      } else {
+        CompletableFuture<CopyReader.Batch> next = reader.readBatch();
+        forwardFailure(loaded.thenCompose(_ -> next).thenAccept(this::loadBatch));
+      }
+    }
+
+    private void forwardFailure(CompletableFuture<Void> step) {
+      step.whenComplete(
+          (_, failure) -> {
+            if (failure != null) {
+              reader.stopReading();
+              result.completeExceptionally(failure);
+            }
+          });
+    }
+
+    private CopyReader.Batch skipHeader(CopyReader.Batch batch) {
+      if (!isHeaderPending || batch.getRowCount() == 0) {
+        return batch;
+      }
+      isHeaderPending = false;
+      for (int index = 0;
+          plan.options.header() == CopyOptions.Header.MATCH && index < plan.columns.size();
+          index++) {
+        String expected = plan.columns.get(index);
+        byte[] actual = codec.readField(batch.data(), batch.getStart(0), batch.getEnd(0), index);
+        if (!Arrays.equals(actual, expected.getBytes(StandardCharsets.UTF_8))) {
+          throw CopyCodec.createFormatError(
+              "column name mismatch in header line field "
+                  + (index + 1)
+                  + ": expected \""
+                  + expected
+                  + '"');
+        }
+      }
+      return batch.sliceRows(1, batch.getRowCount());
+    }
+  }
+}

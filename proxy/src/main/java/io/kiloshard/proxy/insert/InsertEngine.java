@@ -1,0 +1,115 @@
+package io.kiloshard.proxy.insert;
+
+import io.kiloshard.core.catalog.Table;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.shard.Description;
+import io.kiloshard.proxy.query.PreparedQuery;
+import io.kiloshard.proxy.query.QueryContext;
+import io.kiloshard.proxy.query.QueryEngine;
+import io.kiloshard.sql.analysis.Analysis;
+import io.kiloshard.sql.analysis.Functions;
+import io.kiloshard.sql.insert.InsertDefaults;
+import io.kiloshard.sql.model.Assignment;
+import io.kiloshard.sql.model.Expression;
+import io.kiloshard.sql.model.Insert;
+import io.kiloshard.sql.model.QueryBody.ValuesRow;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Plans an INSERT that writes or reads a sharded table. */
+public final class InsertEngine {
+  private static final String SEPARATE_STATEMENT_HINT =
+      "Use a separate statement in the same transaction.";
+
+  private InsertEngine() {}
+
+  /**
+   * Creates the plan.
+   *
+   * @param description the statement's description by a shard, which also proves that it is valid
+   */
+  public static CompletableFuture<PreparedQuery> prepare(
+      QueryEngine engine,
+      QueryContext context,
+      Analysis analysis,
+      Table table,
+      Description description) {
+    var insert = (Insert) analysis.root().getStatement();
+    checkSupported(analysis, insert);
+    List<ValuesRow> rows = InsertDefaults.findValuesRows(insert);
+    if (rows == null) {
+      return SelectInsert.prepare(engine, context, analysis.sql(), insert, description);
+    }
+    if (table.kind() == Table.Kind.REFERENCE
+        || rows.stream()
+            .flatMap(row -> row.cells().stream())
+            .anyMatch(InsertEngine::yieldsSeveralValues)) {
+      throw SqlException.unsupported(
+          "this VALUES list for table " + table.name() + " is not supported across shards",
+          "Use INSERT ... SELECT.");
+    }
+    return CompletableFuture.completedFuture(
+        new ValuesInsert(engine, analysis.sql(), insert, table, description, false));
+  }
+
+  /** Returns the statement's WITH clause followed by a space, or nothing. */
+  static String getWithClause(String sql, Insert insert) {
+    return insert.with().isEmpty()
+        ? ""
+        : sql.substring(insert.span().start(), insert.with().getLast().bodySpan().end()) + ' ';
+  }
+
+  /** A set-returning function would multiply a row together with its generated ID. */
+  private static boolean yieldsSeveralValues(Expression cell) {
+    return SelectInsert.isStar(cell) || cell.containsMatch(Functions::returnsSet);
+  }
+
+  /**
+   * ON CONFLICT and RETURNING run on the row's shard, which has only the reference tables in full.
+   */
+  private static void checkSupported(Analysis analysis, Insert insert) {
+    if (analysis.writes().size() > 1) {
+      throw SqlException.unsupported(
+          "a write inside WITH is not supported in an INSERT across shards",
+          SEPARATE_STATEMENT_HINT);
+    }
+    var expressions = new ArrayList<Expression>();
+    insert.returning().forEach(item -> expressions.add(item.expression()));
+    Insert.OnConflict onConflict = insert.onConflict();
+    if (onConflict != null) {
+      for (Assignment assignment : onConflict.assignments()) {
+        expressions.add(assignment.value());
+        expressions.addAll(assignment.subscripts());
+      }
+      if (onConflict.where() != null) {
+        expressions.add(onConflict.where());
+      }
+    }
+    boolean writesHome =
+        analysis.hasFeature(Analysis.Feature.WRITES_HOME)
+            && expressions.stream()
+                .anyMatch(expression -> expression.containsMatch(InsertEngine::mayWriteHome));
+    boolean readsOtherBuckets =
+        analysis.root().getSubtreeSources().stream()
+            .anyMatch(
+                source ->
+                    (source.isDistributed() || source.isHome())
+                        && source.getItem().span().start() >= insert.sourceSpan().end());
+    boolean mayReadWithClause =
+        !insert.with().isEmpty()
+            && expressions.stream()
+                .anyMatch(
+                    expression -> expression.containsMatch(Expression.Subquery.class::isInstance));
+    if (writesHome || readsOtherBuckets || mayReadWithClause) {
+      throw SqlException.unsupported(
+          "sequences, WITH queries and tables other than reference tables are not supported in ON CONFLICT or RETURNING across shards",
+          SEPARATE_STATEMENT_HINT);
+    }
+  }
+
+  private static boolean mayWriteHome(Expression expression) {
+    return expression instanceof Expression.Subquery
+        || expression instanceof Expression.FunctionCall call && Functions.writesHome(call);
+  }
+}

@@ -1,0 +1,246 @@
+package io.kiloshard.proxy.insert;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
+
+import io.kiloshard.core.catalog.TypeOids;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.shard.Description;
+import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.core.shard.Result;
+import io.kiloshard.core.shard.RowBatch;
+import io.kiloshard.pgwire.value.RowBatchBuilder;
+import io.kiloshard.proxy.merge.Results;
+import io.kiloshard.proxy.query.PreparedQuery;
+import io.kiloshard.proxy.query.QueryContext;
+import io.kiloshard.proxy.query.QueryEngine;
+import io.kiloshard.sql.insert.RenumberedSql;
+import io.kiloshard.sql.insert.SqlTemplate;
+import io.kiloshard.sql.model.Expression;
+import io.kiloshard.sql.model.Expression.LiteralKind;
+import io.kiloshard.sql.model.Insert;
+import io.kiloshard.sql.model.QueryBody;
+import io.kiloshard.sql.model.SelectItem;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Runs INSERT ... SELECT in bounded memory: streams the query's rows, and inserts them as a series
+ * of VALUES lists in one transaction. Thread-safe.
+ */
+final class SelectInsert implements PreparedQuery {
+  private static final int VALUES_PER_CHUNK = 16_000;
+  private static final int BYTES_PER_CHUNK = 4 << 20;
+
+  private final QueryEngine engine;
+  private final Description description;
+  private final RenumberedSql sourceSql;
+  private final PreparedQuery source;
+  private final SqlTemplate prefix;
+  private final SqlTemplate suffix;
+  private final int[] columnTypes;
+  private final int rowsPerChunk;
+  private final boolean updatesOnConflict;
+
+  private SelectInsert(
+      QueryEngine engine,
+      String sql,
+      Insert insert,
+      Description description,
+      RenumberedSql sourceSql,
+      PreparedQuery source) {
+    this.engine = engine;
+    this.description = description;
+    this.sourceSql = sourceSql;
+    this.source = source;
+    prefix =
+        new SqlTemplate(
+            "INSERT INTO "
+                + sql.substring(insert.table().span().start(), insert.sourceSpan().start())
+                + " VALUES ");
+    suffix = new SqlTemplate(sql.substring(insert.sourceSpan().end(), insert.span().end()));
+    columnTypes =
+        requireNonNull(source.getDescription().fields()).stream()
+            .mapToInt(Description.Field::typeOid)
+            .toArray();
+    if (columnTypes.length == 0) {
+      throw SqlException.unsupported(
+          "INSERT ... SELECT without columns is not supported across shards",
+          "Select at least one column.");
+    }
+    if (requireNonNull(insert.source()).body() instanceof QueryBody.Select select) {
+      clearLiteralTypes(select.items());
+    }
+    rowsPerChunk = VALUES_PER_CHUNK / columnTypes.length;
+    updatesOnConflict = insert.onConflict() != null && !insert.onConflict().assignments().isEmpty();
+  }
+
+  static CompletableFuture<PreparedQuery> prepare(
+      QueryEngine engine,
+      QueryContext context,
+      String sql,
+      Insert insert,
+      Description description) {
+    String query = insert.sourceSpan().getText(sql);
+    if (!insert.with().isEmpty()) {
+      query = InsertEngine.getWithClause(sql, insert) + "SELECT * FROM (" + query + ") AS source";
+    }
+    RenumberedSql sourceSql = new SqlTemplate(query).renderSql();
+    return engine
+        .prepare(context, sourceSql.sql(), sourceSql.selectTypes(description.parameterTypes()))
+        .thenApply(source -> new SelectInsert(engine, sql, insert, description, sourceSql, source));
+  }
+
+  @Override
+  public Description getDescription() {
+    return description;
+  }
+
+  @Override
+  public CompletableFuture<Result> execute(QueryContext context, Parameters parameters) {
+    short[] formats = new short[columnTypes.length];
+    for (int index = 0; index < formats.length; index++) {
+      formats[index] = getColumnFormat(index);
+    }
+    Parameters sourceParameters = sourceSql.selectParameters(parameters).withResultFormats(formats);
+    return AtomicContext.runAtomically(
+        context,
+        atomicContext -> {
+          var execution = new Execution(atomicContext, parameters);
+          return source
+              .execute(atomicContext, sourceParameters)
+              .thenCompose(result -> Results.consumeBatches(result, execution::acceptRows))
+              .thenCompose(_ -> execution.insertPendingRows())
+              .thenApply(_ -> execution.createResult());
+        });
+  }
+
+  @Override
+  public CompletableFuture<List<String>> explain(QueryContext context, Parameters parameters) {
+    return source
+        .explain(context, sourceSql.selectParameters(parameters))
+        .thenApply(
+            lines ->
+                Stream.concat(
+                        Stream.of("Routed Insert (rows per chunk=" + rowsPerChunk + ")"),
+                        lines.stream().map(line -> "  " + line))
+                    .toList());
+  }
+
+  /** An untyped literal takes the target column's type, although alone the query makes it text. */
+  private void clearLiteralTypes(List<SelectItem> items) {
+    int[] starIndexes =
+        IntStream.range(0, items.size())
+            .filter(index -> isStar(items.get(index).expression()))
+            .toArray();
+    for (int index = 0; index < items.size(); index++) {
+      if (items.get(index).expression() instanceof Expression.Literal literal
+          && (literal.kind() == LiteralKind.STRING || literal.kind() == LiteralKind.NULL)) {
+        if (starIndexes.length == 0 || index < starIndexes[0]) {
+          columnTypes[index] = TypeOids.UNSPECIFIED;
+        } else if (index > starIndexes[starIndexes.length - 1]) {
+          columnTypes[index + columnTypes.length - items.size()] = TypeOids.UNSPECIFIED;
+        }
+      }
+    }
+  }
+
+  static boolean isStar(Expression expression) {
+    return expression instanceof Expression.Star
+        || expression instanceof Expression.FieldSelection selection && selection.field() == null;
+  }
+
+  private short getColumnFormat(int columnIndex) {
+    return columnTypes[columnIndex] == TypeOids.UNSPECIFIED
+        ? Parameters.TEXT_FORMAT
+        : Parameters.BINARY_FORMAT;
+  }
+
+  private RenumberedSql renderChunk(int rowCount) {
+    var rows = new ArrayList<SqlTemplate>(rowCount);
+    for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+      int firstNumber = description.parameterTypes().length + rowIndex * columnTypes.length + 1;
+      rows.add(
+          new SqlTemplate(
+              IntStream.range(firstNumber, firstNumber + columnTypes.length)
+                  .mapToObj(number -> "$" + number)
+                  .collect(joining(", ", "(", ")"))));
+    }
+    return SqlTemplate.renderList(prefix, rows, suffix);
+  }
+
+  /** The state of one execution. */
+  private final class Execution {
+    private final QueryContext context;
+    private final Parameters clientParameters;
+    private final RowBatchBuilder returnedRows = new RowBatchBuilder();
+    private final List<byte[][]> pendingRows = new ArrayList<>();
+    private int pendingBytes;
+    private long insertedCount;
+
+    Execution(QueryContext context, Parameters clientParameters) {
+      this.context = context;
+      this.clientParameters = clientParameters;
+    }
+
+    CompletableFuture<Void> acceptRows(RowBatch rows) {
+      int freeCount = pendingBytes >= BYTES_PER_CHUNK ? 0 : rowsPerChunk - pendingRows.size();
+      RowBatch accepted = rows.sliceRows(0, Math.min(rows.rowCount(), freeCount));
+      pendingRows.addAll(accepted.decodeRows());
+      pendingBytes += accepted.length();
+      if (accepted.rowCount() == rows.rowCount()) {
+        return CompletableFuture.allOf();
+      }
+      // A shard detects that a row is updated twice only within one statement.
+      if (updatesOnConflict) {
+        throw new SqlException(
+                SqlState.PROGRAM_LIMIT_EXCEEDED,
+                "INSERT ... SELECT with ON CONFLICT DO UPDATE is limited to %s values and %s bytes"
+                    .formatted(VALUES_PER_CHUNK, BYTES_PER_CHUNK))
+            .withHint("Run the statement for smaller ranges of rows.");
+      }
+      return insertPendingRows()
+          .thenCompose(_ -> acceptRows(rows.sliceRows(freeCount, rows.rowCount())));
+    }
+
+    CompletableFuture<Void> insertPendingRows() {
+      if (pendingRows.isEmpty()) {
+        return CompletableFuture.allOf();
+      }
+      int index = description.parameterTypes().length;
+      var arguments =
+          InsertArguments.extendParameters(
+              description.parameterTypes(),
+              clientParameters,
+              pendingRows.size() * columnTypes.length);
+      for (byte[][] row : pendingRows) {
+        for (int columnIndex = 0; columnIndex < row.length; columnIndex++, index++) {
+          arguments.setValue(index, columnTypes[columnIndex], row[columnIndex]);
+          arguments.parameters().formats()[index] = getColumnFormat(columnIndex);
+        }
+      }
+      RenumberedSql chunk = renderChunk(pendingRows.size());
+      pendingRows.clear();
+      pendingBytes = 0;
+      return engine
+          .prepare(context, chunk.sql(), chunk.selectTypes(arguments.types()))
+          .thenCompose(
+              query -> query.execute(context, chunk.selectParameters(arguments.parameters())))
+          .thenCompose(engine::collectRows)
+          .thenAccept(
+              result -> {
+                insertedCount += result.getAffectedRowCount();
+                Results.appendWithinLimit(
+                    returnedRows, result.rows(), engine.getMaxIntermediateBytes());
+              });
+    }
+
+    Result createResult() {
+      return new Result(returnedRows.build(), "INSERT 0 " + insertedCount, null);
+    }
+  }
+}

@@ -1,0 +1,215 @@
+package io.kiloshard.proxy.insert;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.kiloshard.core.catalog.Table;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.shard.Description;
+import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.core.shard.Result;
+import io.kiloshard.core.shard.RowBatch;
+import io.kiloshard.core.shard.ShardCall;
+import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.core.shard.ShardStatement.Access;
+import io.kiloshard.pgwire.value.RowBatchBuilder;
+import io.kiloshard.pgwire.value.ShardKeys;
+import io.kiloshard.proxy.gateway.ShardGateway;
+import io.kiloshard.proxy.gateway.ShardResult;
+import io.kiloshard.proxy.merge.Results;
+import io.kiloshard.proxy.query.PreparedQuery;
+import io.kiloshard.proxy.query.QueryContext;
+import io.kiloshard.proxy.query.QueryEngine;
+import io.kiloshard.sql.insert.RenumberedSql;
+import io.kiloshard.sql.insert.SqlTemplate;
+import io.kiloshard.sql.insert.ValuesPlan;
+import io.kiloshard.sql.insert.ValuesPlanner;
+import io.kiloshard.sql.model.Insert;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Runs INSERT ... VALUES: generates IDs, and sends each row to its bucket's owner. Thread-safe. */
+final class ValuesInsert implements PreparedQuery {
+  /** Below PostgreSQL's limit of 1,664 entries in a select list. */
+  private static final int CELLS_PER_QUERY = 1_000;
+
+  private static final SqlTemplate NO_SUFFIX = new SqlTemplate("");
+
+  private final QueryEngine engine;
+  private final String sql;
+  private final Insert insert;
+  private final Table table;
+  private final Description description;
+  private final ValuesPlan plan;
+  private final @Nullable RowRouter router;
+
+  /** The statement for all rows, once an execution has had them in one bucket. */
+  private volatile @Nullable WholeInsert wholeInsert;
+
+  private record WholeInsert(RenumberedSql text, ShardStatement statement) {}
+
+  ValuesInsert(
+      QueryEngine engine,
+      String sql,
+      Insert insert,
+      Table table,
+      Description description,
+      boolean evaluatesAllKeys) {
+    this.engine = engine;
+    this.sql = sql;
+    this.insert = insert;
+    this.table = table;
+    this.description = description;
+    plan =
+        ValuesPlanner.planValues(
+            sql, insert, table, description.parameterTypes().length, evaluatesAllKeys);
+    router = table.isDistributed() ? new RowRouter(table) : null;
+  }
+
+  @Override
+  public Description getDescription() {
+    return description;
+  }
+
+  @Override
+  public CompletableFuture<Result> execute(QueryContext context, Parameters parameters) {
+    int[] types = description.parameterTypes();
+    var arguments =
+        InsertArguments.extendParameters(
+            types, parameters, plan.generatedIdCount() + plan.evaluatedCells().size());
+    if (plan.generatedIdCount() == 0) {
+      return evaluateAndInsert(context, arguments, 0);
+    }
+    return context
+        .allocateIds(plan.generatedIdCount())
+        .thenCompose(
+            ids -> {
+              arguments.setIds(types.length, ids);
+              return evaluateAndInsert(context, arguments, 0);
+            });
+  }
+
+  @Override
+  public CompletableFuture<List<String>> explain(QueryContext context, Parameters parameters) {
+    return completedFuture(
+        List.of(
+            "Routed Insert (rows=%s, generated IDs=%s, evaluated values=%s)"
+                .formatted(
+                    plan.rows().size(), plan.generatedIdCount(), plan.evaluatedCells().size()),
+            "  Shard Query: " + plan.renderInsert(plan.rows().subList(0, 1)).sql()));
+  }
+
+  private CompletableFuture<Result> evaluateAndInsert(
+      QueryContext context, InsertArguments arguments, int startCell) {
+    List<SqlTemplate> cells = plan.evaluatedCells();
+    if (startCell == cells.size()) {
+      return insertRows(context, arguments);
+    }
+    int endCell = Math.min(startCell + CELLS_PER_QUERY, cells.size());
+    int firstIndex = arguments.types().length - cells.size() + startCell;
+    var prefix = new SqlTemplate(InsertEngine.getWithClause(sql, insert) + "SELECT ");
+    RenumberedSql select =
+        SqlTemplate.renderList(prefix, cells.subList(startCell, endCell), NO_SUFFIX);
+    Parameters parameters =
+        select.selectParameters(arguments.parameters()).withResultFormats(Parameters.BINARY_FORMAT);
+    return engine
+        .prepare(context, select.sql(), select.selectTypes(arguments.types()))
+        .thenCompose(
+            query ->
+                query
+                    .execute(context, parameters)
+                    .thenCompose(engine::collectRows)
+                    .thenCompose(
+                        result -> {
+                          List<Description.Field> fields =
+                              requireNonNull(query.getDescription().fields());
+                          if (result.rows().rowCount() != 1
+                              || fields.size() != endCell - startCell) {
+                            throw SqlException.unsupported(
+                                "a VALUES entry that yields several rows or columns is not supported across shards",
+                                "Use INSERT ... SELECT.");
+                          }
+                          byte[][] values = result.rows().decodeRows().getFirst();
+                          for (int index = 0; index < values.length; index++) {
+                            arguments.setValue(
+                                firstIndex + index, fields.get(index).typeOid(), values[index]);
+                          }
+                          return evaluateAndInsert(context, arguments, endCell);
+                        }));
+  }
+
+  private CompletableFuture<Result> insertRows(QueryContext context, InsertArguments arguments) {
+    int[] buckets = new int[plan.rows().size()];
+    boolean hasOneBucket = true;
+    for (int index = 0; index < buckets.length; index++) {
+      buckets[index] = arguments.routeRow(plan.rows().get(index), router);
+      if (buckets[index] == ShardKeys.UNKNOWN) {
+        return new ValuesInsert(engine, sql, insert, table, description, true)
+            .execute(context, arguments.parameters());
+      }
+      hasOneBucket &= buckets[index] == buckets[0];
+    }
+    return hasOneBucket
+        ? context.getGateway().execute(buckets[0], createWholeCall(arguments))
+        : context.getGateway().runAtomically(gateway -> scatterRows(gateway, arguments, buckets));
+  }
+
+  private ShardCall createWholeCall(InsertArguments arguments) {
+    WholeInsert whole = wholeInsert;
+    if (whole == null) {
+      RenumberedSql text = plan.renderInsert(plan.rows());
+      Access access = table.hasDeferrableConstraints() ? Access.WRITE : Access.BATCHED_WRITE;
+      whole =
+          new WholeInsert(
+              text, ShardStatement.of(access, text.sql(), text.selectTypes(arguments.types())));
+      wholeInsert = whole;
+    }
+    return new ShardCall(whole.statement(), whole.text().selectParameters(arguments.parameters()));
+  }
+
+  private CompletableFuture<Result> scatterRows(
+      ShardGateway gateway, InsertArguments arguments, int[] buckets) {
+    var rows = new RowsByBucket(buckets);
+    return gateway
+        .scatter(
+            rows.getBuckets(),
+            share -> {
+              RenumberedSql text =
+                  plan.renderInsert(
+                      Arrays.stream(rows.findRows(share)).mapToObj(plan.rows()::get).toList());
+              return new ShardCall(
+                  ShardStatement.of(Access.WRITE, text.sql(), text.selectTypes(arguments.types())),
+                  text.selectParameters(arguments.parameters()));
+            })
+        .thenCompose(
+            replies ->
+                engine
+                    .collectRows(
+                        Results.concatenate(replies.stream().map(ShardResult::result).toList()))
+                    // ON CONFLICT may skip rows, and then nothing tells which input row an output
+                    // row is for.
+                    .thenApply(
+                        result ->
+                            result.rows().rowCount() == buckets.length
+                                ? restoreValuesOrder(result, replies, rows)
+                                : result));
+  }
+
+  /** ORMs match the rows of RETURNING to their objects by position. */
+  private static Result restoreValuesOrder(
+      Result result, List<ShardResult> replies, RowsByBucket rows) {
+    RowBatch remaining = result.rows();
+    var orderedRows = new RowBatch[remaining.rowCount()];
+    for (ShardResult reply : replies) {
+      for (int rowIndex : rows.findRows(reply.buckets())) {
+        orderedRows[rowIndex] = remaining.sliceRows(0, 1);
+        remaining = remaining.sliceRows(1, remaining.rowCount());
+      }
+    }
+    var output = new RowBatchBuilder();
+    Arrays.stream(orderedRows).forEach(output::appendBatch);
+    return new Result(output.build(), result.commandTag(), null);
+  }
+}

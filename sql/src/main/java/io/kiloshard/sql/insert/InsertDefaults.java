@@ -1,0 +1,114 @@
+package io.kiloshard.sql.insert;
+
+import static java.util.stream.Collectors.joining;
+
+import io.kiloshard.core.catalog.Column;
+import io.kiloshard.core.catalog.SqlText;
+import io.kiloshard.core.catalog.Table;
+import io.kiloshard.sql.lexer.Lexer;
+import io.kiloshard.sql.lexer.Token;
+import io.kiloshard.sql.model.Expression;
+import io.kiloshard.sql.model.Insert;
+import io.kiloshard.sql.model.Query;
+import io.kiloshard.sql.model.QueryBody;
+import io.kiloshard.sql.model.QueryBody.ValuesRow;
+import io.kiloshard.sql.model.Splicer;
+import io.kiloshard.sql.rewrite.TransactionTime;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Writes out the column defaults that cannot be left to the shard that stores the row. */
+public final class InsertDefaults {
+  private InsertDefaults() {}
+
+  /**
+   * Tests whether an omitted column's value must be known before the row is sent. That holds for
+   * shard keys, global IDs, sequence values and the transaction's time, and for every default of a
+   * reference table, whose copies must be identical.
+   */
+  public static boolean isSuppliedByProxy(Table table, Column column) {
+    if (column.generation() == Column.Generation.COMPUTED) {
+      return false;
+    }
+    if (column.isIdentity() || column.name().equals(table.shardKey())) {
+      return table.kind() != Table.Kind.UNSHARDED;
+    }
+    String expression = column.defaultExpression();
+    if (expression == null) {
+      return false;
+    }
+    List<Token> tokens = Lexer.tokenize(expression);
+    return table.kind() == Table.Kind.REFERENCE
+        || table.isDistributed() && tokens.stream().anyMatch(token -> token.is("nextval"))
+        || TransactionTime.replaceCalls(expression, tokens, 1) != null;
+  }
+
+  /** Returns the rows of a plain VALUES list, or null for any other source. */
+  public static @Nullable List<ValuesRow> findValuesRows(Insert insert) {
+    Query source = insert.source();
+    return source != null
+            && source.with().isEmpty()
+            && source.orderBy().isEmpty()
+            && !source.hasRowLimit()
+            && source.body() instanceof QueryBody.Values values
+        ? values.rows()
+        : null;
+  }
+
+  /**
+   * Returns an equivalent INSERT ... VALUES whose column list has every column that the proxy
+   * supplies, or null if there is nothing to change. A global ID remains DEFAULT.
+   */
+  public static @Nullable String expandDefaults(String sql, Insert insert, Table table) {
+    List<ValuesRow> rows = insert.source() == null ? List.of() : findValuesRows(insert);
+    List<Column> supplied =
+        table.columns().stream().filter(column -> isSuppliedByProxy(table, column)).toList();
+    if (rows == null || supplied.isEmpty()) {
+      return null;
+    }
+    var names = new ArrayList<>(insert.columns());
+    if (names.isEmpty() && !rows.isEmpty()) {
+      table.columns().stream()
+          .limit(rows.getFirst().cells().size())
+          .forEach(column -> names.add(column.name()));
+    }
+    if (rows.stream().anyMatch(row -> row.cells().size() != names.size())) {
+      return null;
+    }
+    var splicer = new Splicer(sql);
+    var addedCells = new ArrayList<String>();
+    for (Column column : supplied) {
+      int index = names.indexOf(column.name());
+      if (index < 0) {
+        names.add(column.name());
+        addedCells.add(formatDefault(column));
+      } else {
+        rows.stream()
+            .map(row -> row.cells().get(index))
+            .filter(cell -> cell instanceof Expression.DefaultValue)
+            .forEach(cell -> splicer.replace(cell.span(), formatDefault(column)));
+      }
+    }
+    if (!names.equals(insert.columns())) {
+      splicer.replace(
+          insert.columnsSpan(),
+          names.stream().map(SqlText::quoteIdentifier).collect(joining(", ", "(", ")")));
+    }
+    String addedText = String.join(", ", addedCells);
+    if (rows.isEmpty()) {
+      splicer.replace(insert.sourceSpan(), "VALUES (" + addedText + ")");
+    } else if (!addedCells.isEmpty()) {
+      rows.forEach(row -> splicer.insert(row.span().end() - 1, ", " + addedText));
+    }
+    String expanded = splicer.render(insert.span());
+    return expanded.equals(insert.span().getText(sql)) ? null : expanded;
+  }
+
+  private static String formatDefault(Column column) {
+    if (column.isIdentity()) {
+      return "DEFAULT";
+    }
+    return column.defaultExpression() == null ? "NULL" : column.defaultExpression();
+  }
+}
