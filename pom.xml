@@ -31,6 +31,8 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <excludedGroups>long</excludedGroups>
+    <surefire.failIfNoSpecifiedTests>false</surefire.failIfNoSpecifiedTests>
   </properties>
 
   <dependencyManagement>
@@ -172,7 +174,6 @@
         <version>3.5.6</version>
         <configuration>
           <argLine>--enable-native-access=ALL-UNNAMED</argLine>
-          <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <systemPropertyVariables>
             <jqwik.database>${project.build.directory}/jqwik-database</jqwik.database>
             <jqwik.reporting.onlyfailures>true</jqwik.reporting.onlyfailures>
@@ -195,6 +196,13 @@
   </build>
 
   <profiles>
+    <profile>
+      <!-- Also runs the tests tagged "long". -->
+      <id>long</id>
+      <properties>
+        <excludedGroups />
+      </properties>
+    </profile>
     <profile>
       <!-- Error Prone on all code, NullAway on the main sources. -->
       <id>lint</id>

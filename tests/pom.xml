@@ -8,6 +8,10 @@
   </parent>
   <artifactId>kiloshard-tests</artifactId>
 
+  <properties>
+    <cluster.test.forks>1</cluster.test.forks>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.kiloshard</groupId>
@@ -22,4 +26,21 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <forkCount>${cluster.test.forks}</forkCount>
+        </configuration>
+      </plugin>
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <configuration>
+          <skipIfEmpty>true</skipIfEmpty>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

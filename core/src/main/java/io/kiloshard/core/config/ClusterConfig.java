@@ -8,9 +8,11 @@ import io.kiloshard.core.routing.Address;
 import io.kiloshard.core.routing.RoutingTable;
 import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.core.routing.ShardNode;
+import java.net.URLEncoder;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -101,6 +103,17 @@ public record ClusterConfig(
         version, secret, dataDirectory, tls, users, newSettings, postgresql, nodes);
   }
 
+  /** Adds entries to the sections {@code settings} and {@code postgresql}, or replaces them. */
+  public ClusterConfig withOverrides(
+      Map<Setting, String> settingOverrides, Map<String, String> postgresOverrides) {
+    var newSettings = new HashMap<>(settings);
+    newSettings.putAll(settingOverrides);
+    var newParameters = new HashMap<>(postgresql);
+    newParameters.putAll(postgresOverrides);
+    return new ClusterConfig(
+        version, secret, dataDirectory, tls, users, newSettings, newParameters, nodes);
+  }
+
   public Optional<NodeConfig> findNode(String name) {
     return nodes.stream().filter(node -> node.name().equals(name)).findFirst();
   }
@@ -119,6 +132,12 @@ public record ClusterConfig(
   public int getNodeIndex(String name) {
     NodeConfig node = getNode(name);
     return getNodes(node.role()).indexOf(node);
+  }
+
+  /** Counts the nodes with the role and host of {@code node}, itself included. */
+  public int countColocatedNodes(NodeConfig node) {
+    return (int)
+        getNodes(node.role()).stream().filter(other -> other.host().equals(node.host())).count();
   }
 
   /** Returns the directory for the node's durable state, which may not exist yet. */
@@ -177,6 +196,20 @@ public record ClusterConfig(
    */
   public Path getSocketDirectory() {
     return Path.of("/tmp", ".kiloshard-" + deriveSecret("socket-directory").substring(0, 16));
+  }
+
+  /** Returns a libpq URL for each proxy, with the first user's credentials. */
+  public List<String> formatProxyUrls() {
+    UserConfig user = users.getFirst();
+    String password = URLEncoder.encode(user.password(), UTF_8).replace("+", "%20");
+    String query = tls.clients() ? "?sslmode=require" : "";
+    return getNodes(Role.PROXY).stream()
+        .map(
+            node ->
+                "postgresql://%s:%s@%s:%d/%s%s"
+                    .formatted(
+                        user.name(), password, node.host(), node.port(), DATABASE_NAME, query))
+        .toList();
   }
 
   /** Returns ZooKeeper's connect string. */

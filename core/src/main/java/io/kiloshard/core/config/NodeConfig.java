@@ -47,7 +47,8 @@ public record NodeConfig(
         name.matches("[a-z0-9][a-z0-9-]{0,39}"),
         "name",
         "name '" + name + "' must be 1 to 40 lower-case letters, digits or hyphens");
-    checkValue(host.matches("[\\w.:-]+"), "host", "host '" + host + "' is not a name or address");
+    checkValue(
+        host.matches("[\\w.-]+"), "host", "host '" + host + "' is not a host name or IPv4 address");
     checkValue(
         (role == Role.SHARD) == (agent != null),
         "agent",

@@ -1,0 +1,72 @@
+package io.kiloshard.cli.command;
+
+import io.kiloshard.core.error.SqlException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
+import java.sql.SQLException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.ScopeType;
+
+/** The root command and its error reporting. */
+@Command(
+    name = "kiloshard",
+    description = "Makes many PostgreSQL servers act as one database.",
+    mixinStandardHelpOptions = true,
+    versionProvider = KiloshardCommand.class,
+    scope = ScopeType.INHERIT,
+    sortOptions = false,
+    subcommands = {
+      UpCommand.class,
+      DownCommand.class,
+      NodeCommand.class,
+      RunCommand.class,
+      SuperviseCommand.class,
+    })
+public final class KiloshardCommand implements CommandLine.IVersionProvider {
+  public static CommandLine createCommandLine() {
+    return new CommandLine(new KiloshardCommand())
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExecutionExceptionHandler((error, commandLine, _) -> reportError(error, commandLine));
+  }
+
+  @Override
+  public String[] getVersion() {
+    return new String[] {"kiloshard " + getClass().getPackage().getImplementationVersion()};
+  }
+
+  /** Prints a stack trace only for exception types that indicate a defect. */
+  private static int reportError(Exception error, CommandLine commandLine) {
+    switch (error) {
+      case IOException _,
+          UncheckedIOException _,
+          SqlException _,
+          SQLException _,
+          IllegalArgumentException _,
+          IllegalStateException _ ->
+          commandLine.getErr().println("error: " + joinCauseMessages(error));
+      default -> error.printStackTrace(commandLine.getErr());
+    }
+    commandLine.getErr().flush();
+    return ExitCode.SOFTWARE;
+  }
+
+  private static String joinCauseMessages(Throwable error) {
+    Throwable cause = error.getCause();
+    // The message of a FileSystemException is often only the path.
+    String message =
+        error.getMessage() == null || error instanceof FileSystemException
+            ? error.toString()
+            : error.getMessage();
+    if (cause == null) {
+      return message;
+    }
+    String causeMessage = joinCauseMessages(cause);
+    if (message.equals(cause.toString())) {
+      return causeMessage;
+    }
+    return message.contains(causeMessage) ? message : message + ": " + causeMessage;
+  }
+}

@@ -1,0 +1,100 @@
+package io.kiloshard.cli.command;
+
+import io.kiloshard.cli.node.ShardLauncher;
+import io.kiloshard.cli.node.Signals;
+import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.config.NodeConfig;
+import io.kiloshard.core.config.Role;
+import io.kiloshard.id.IdServer;
+import io.kiloshard.metadata.MetadataServer;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "run", description = "Run one node in the foreground.")
+final class RunCommand implements Callable<Integer> {
+  private static final Logger LOG = LoggerFactory.getLogger(RunCommand.class);
+
+  @Mixin ClusterOptions options;
+
+  @Parameters(paramLabel = "ROLE", description = "One of: ${COMPLETION-CANDIDATES}.")
+  Role role;
+
+  @Option(
+      names = "--node",
+      paramLabel = "NAME",
+      description = "The node to run (default: this host's only node with ROLE).")
+  @Nullable String nodeName;
+
+  @Override
+  public Integer call() throws Exception {
+    ClusterConfig config = options.readConfig();
+    NodeConfig node = config.getNode(nodeName == null ? findOnlyLocalNode() : nodeName);
+    if (node.role() != role) {
+      throw new IllegalArgumentException(
+          "node %s has role %s, not %s".formatted(node.name(), node.role(), role));
+    }
+    if (role == Role.SHARD) {
+      return runPostgres(config, node);
+    }
+    closeOnExit(startServer(config, node.name()));
+    LOG.info("Started {}", node.name());
+    Thread.sleep(Long.MAX_VALUE);
+    return ExitCode.OK;
+  }
+
+  private AutoCloseable startServer(ClusterConfig config, String name) throws Exception {
+    return switch (role) {
+      case ID_SERVER -> IdServer.start(config, name);
+      case METADATA -> MetadataServer.start(config, name);
+      default -> throw new IllegalArgumentException("role " + role + " has no Java server");
+    };
+  }
+
+  private String findOnlyLocalNode() throws IOException {
+    List<String> names =
+        options.openCluster().getLocalNodes().stream()
+            .filter(node -> node.role() == role)
+            .map(NodeConfig::name)
+            .toList();
+    if (names.size() != 1) {
+      throw new IllegalArgumentException(
+          "this host has %d nodes with role %s %s; select one with --node"
+              .formatted(names.size(), role, names));
+    }
+    return names.getFirst();
+  }
+
+  private static int runPostgres(ClusterConfig config, NodeConfig node)
+      throws IOException, InterruptedException {
+    Process process = new ShardLauncher(config).prepareProcess(node).inheritIO().start();
+    closeOnExit(
+        () -> {
+          if (process.isAlive()) {
+            Signals.sendSignal("INT", List.of(process.pid()));
+            process.waitFor();
+          }
+        });
+    return process.waitFor();
+  }
+
+  private static void closeOnExit(AutoCloseable server) {
+    Runnable closeServer =
+        () -> {
+          try {
+            server.close();
+          } catch (Exception e) {
+            LOG.error("Shutdown failed", e);
+          }
+        };
+    Runtime.getRuntime().addShutdownHook(new Thread(closeServer, "shutdown"));
+  }
+}

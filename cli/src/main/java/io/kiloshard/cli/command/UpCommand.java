@@ -1,0 +1,153 @@
+package io.kiloshard.cli.command;
+
+import static io.kiloshard.cli.command.ClusterOptions.checkRange;
+
+import io.kiloshard.cli.local.LocalCluster;
+import io.kiloshard.cli.local.LocalTopology;
+import io.kiloshard.cli.local.NodeProbe;
+import io.kiloshard.cli.node.HostResources;
+import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.config.ConfigFile;
+import io.kiloshard.core.config.NodeConfig;
+import io.kiloshard.core.config.Setting;
+import io.kiloshard.core.routing.Buckets;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "up",
+    description = "Start every node on this host, creating the cluster if necessary.")
+final class UpCommand implements Callable<Integer> {
+  private static final int CORES_PER_AGENT = 6;
+  private static final int CORES_PER_PROXY_EVENT_LOOP = 4;
+  private static final List<String> TOPOLOGY_OPTIONS =
+      List.of("--shards", "--agents", "--proxies", "--standbys", "--port");
+
+  @Mixin ClusterOptions options;
+
+  @Option(names = "--shards", paramLabel = "N", description = "Shards (default: ${DEFAULT-VALUE}).")
+  int shardCount = 4;
+
+  @Option(
+      names = "--agents",
+      paramLabel = "N",
+      description = "Agents (default: one per " + CORES_PER_AGENT + " cores).")
+  @Nullable Integer agentCount;
+
+  @Option(
+      names = "--proxies",
+      paramLabel = "N",
+      description = "Proxies (default: ${DEFAULT-VALUE}).")
+  int proxyCount = 2;
+
+  @Option(
+      names = "--standbys",
+      paramLabel = "N",
+      description = "Standbys of each shard (default: ${DEFAULT-VALUE}).")
+  int standbyCount;
+
+  @Option(
+      names = "--port",
+      paramLabel = "PORT",
+      description = "Port of the first proxy (default: ${DEFAULT-VALUE}).")
+  int port = 6432;
+
+  @Option(
+      names = "--set",
+      paramLabel = "KEY=VALUE",
+      description = "Store a setting in the configuration.")
+  Map<Setting, String> settings = new HashMap<>();
+
+  @Option(
+      names = "--postgresql",
+      paramLabel = "KEY=VALUE",
+      description = "Store a PostgreSQL parameter in the configuration.")
+  Map<String, String> postgresParameters = new HashMap<>();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (options.configFile == null && Files.notExists(options.getConfigFile())) {
+      createConfig();
+    } else if (TOPOLOGY_OPTIONS.stream().anyMatch(options::hasOption)) {
+      options
+          .getProgressOutput()
+          .println("Resuming the cluster with the nodes and ports in " + options.getConfigFile());
+    }
+    LocalCluster cluster = options.openCluster();
+    ClusterConfig config = cluster.getConfig().withOverrides(settings, postgresParameters);
+    if (!config.equals(cluster.getConfig())) {
+      if (options.configFile != null) {
+        throw new IllegalArgumentException(
+            "--set and --postgresql do not modify a --config file; edit it instead");
+      }
+      cluster = cluster.updateConfig(config);
+    }
+    startCluster(cluster);
+    config.formatProxyUrls().forEach(options.getOutput()::println);
+    return ExitCode.OK;
+  }
+
+  private void createConfig() throws IOException {
+    checkRange("--shards", shardCount, 1, Buckets.COUNT);
+    int coreCount = HostResources.detectResources().coreCount();
+    int agents =
+        agentCount == null ? Math.clamp(coreCount / CORES_PER_AGENT, 1, shardCount) : agentCount;
+    checkRange("--agents", agents, 1, Buckets.COUNT);
+    checkRange("--proxies", proxyCount, 1, 1000);
+    checkRange("--standbys", standbyCount, 0, LocalTopology.MAX_STANDBY_COUNT);
+    checkRange("--port", port, 1024, 65_535);
+    LocalTopology topology = LocalTopology.create(port, proxyCount, agents);
+    for (int index = 0; index < shardCount; index++) {
+      topology.addShard(standbyCount, false);
+    }
+    NodeProbe.checkPortsFree(topology.getNodes());
+    int eventLoopCount = Math.clamp(coreCount / CORES_PER_PROXY_EVENT_LOOP / proxyCount, 1, 16);
+    Path directory = options.dataDirectory.toAbsolutePath().normalize();
+    ClusterConfig config =
+        topology
+            .createConfig(directory)
+            .withSettings(Map.of(Setting.PROXY_EVENT_LOOPS, Integer.toString(eventLoopCount)))
+            .withOverrides(settings, postgresParameters);
+    if (config.nodes().stream()
+        .anyMatch(node -> Files.exists(config.getNodeDirectory(node.name())))) {
+      throw new IOException(
+          directory + " contains node data but no " + ClusterOptions.CONFIG_FILE_NAME);
+    }
+    Files.createDirectories(directory);
+    ConfigFile.writeConfig(options.getConfigFile(), config);
+  }
+
+  /** After a failure or an interrupt, stops the nodes that were not running before. */
+  private void startCluster(LocalCluster cluster) throws IOException, InterruptedException {
+    List<NodeConfig> nodes = cluster.getLocalNodes();
+    if (nodes.isEmpty()) {
+      throw new IllegalArgumentException(
+          "no node in " + cluster.getConfigFile() + " has an address of this host");
+    }
+    List<NodeConfig> stoppedNodes =
+        nodes.stream().filter(node -> !cluster.isRunning(node)).toList();
+    boolean wasDown = stoppedNodes.size() == nodes.size();
+    if (wasDown) {
+      NodeProbe.checkPortsFree(nodes);
+    }
+    try (var rollback =
+            new ExitCleanup(
+                wasDown ? cluster::stopCluster : () -> cluster.stopNodes(stoppedNodes));
+        var progress = new ProgressBar(options.getProgressOutput(), "Starting")) {
+      cluster.startNodes(nodes);
+      cluster.waitUntilReady(
+          nodes, readyCount -> progress.updateProgress(readyCount, nodes.size(), "nodes ready"));
+      rollback.cancel();
+    }
+  }
+}

@@ -1,0 +1,102 @@
+package io.kiloshard.cli.local;
+
+import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.config.NodeConfig;
+import io.kiloshard.core.config.Role;
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.InetAddress;
+import java.net.NetworkInterface;
+import java.net.Proxy;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Optional;
+import java.util.Properties;
+import java.util.stream.Gatherers;
+
+/** Network checks of configured nodes. */
+public final class NodeProbe {
+  private static final int TIMEOUT_SECONDS = 2;
+  private static final int MAX_CONCURRENT_PROBES = 32;
+
+  private NodeProbe() {}
+
+  /** Returns those of {@code nodes} that do not serve at present. */
+  public static List<NodeConfig> findUnreadyNodes(ClusterConfig config, List<NodeConfig> nodes) {
+    return nodes.stream()
+        .gather(
+            Gatherers.mapConcurrent(
+                MAX_CONCURRENT_PROBES,
+                node -> Optional.of(node).filter(_ -> !isReady(config, node))))
+        .flatMap(Optional::stream)
+        .toList();
+  }
+
+  /** Returns whether {@code host} resolves to an address of this machine. */
+  static boolean isLocalHost(String host) {
+    try {
+      InetAddress address = InetAddress.getByName(host);
+      return address.isLoopbackAddress() || NetworkInterface.getByInetAddress(address) != null;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  /** Throws if a port of one of {@code nodes} cannot be bound. */
+  public static void checkPortsFree(List<NodeConfig> nodes) throws IOException {
+    for (NodeConfig node : nodes) {
+      for (int port : node.listPorts()) {
+        try (ServerSocket socket = new ServerSocket()) {
+          socket.bind(node.getListenAddress(port));
+        } catch (IOException e) {
+          throw new IOException(
+              "node %s cannot listen on %s:%d".formatted(node.name(), node.getListenHost(), port),
+              e);
+        }
+      }
+    }
+  }
+
+  private static boolean isReady(ClusterConfig config, NodeConfig node) {
+    try {
+      return node.role() == Role.SHARD ? acceptsLogin(config, node) : reportsReady(node);
+    } catch (IOException | SQLException | URISyntaxException e) {
+      return false;
+    }
+  }
+
+  private static boolean acceptsLogin(ClusterConfig config, NodeConfig node)
+      throws SQLException, URISyntaxException {
+    Properties properties = config.createSuperuserProperties();
+    properties.setProperty("connectTimeout", Integer.toString(TIMEOUT_SECONDS));
+    properties.setProperty("socketTimeout", Integer.toString(TIMEOUT_SECONDS));
+    URI uri =
+        new URI(
+            "postgresql",
+            null,
+            node.host(),
+            node.port(),
+            "/" + ClusterConfig.DATABASE_NAME,
+            null,
+            null);
+    try (var _ = DriverManager.getConnection("jdbc:" + uri, properties)) {
+      return true;
+    }
+  }
+
+  private static boolean reportsReady(NodeConfig node) throws IOException, URISyntaxException {
+    URI uri = new URI("http", null, node.host(), node.httpPort(), "/ready", null, null);
+    var connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
+    try {
+      connection.setConnectTimeout(TIMEOUT_SECONDS * 1000);
+      connection.setReadTimeout(TIMEOUT_SECONDS * 1000);
+      return connection.getResponseCode() == HttpURLConnection.HTTP_OK;
+    } finally {
+      connection.disconnect();
+    }
+  }
+}

@@ -1,0 +1,110 @@
+package io.kiloshard.cli.local;
+
+import io.kiloshard.cli.node.JavaLauncher;
+import io.kiloshard.cli.node.ShardLauncher;
+import io.kiloshard.core.config.NodeConfig;
+import io.kiloshard.core.config.Role;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps every node of this host running unless it is marked as stopped. It follows changes to the
+ * configuration file and adopts the processes of an earlier supervisor.
+ */
+public final class Supervisor {
+  /** The name of its pid and log files, which is not a valid node name. */
+  static final String PROCESS_NAME = "_supervisor";
+
+  private static final Logger LOG = LoggerFactory.getLogger(Supervisor.class);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+  private static final Duration STABLE_UPTIME = Duration.ofSeconds(30);
+  private static final int MAX_BACKOFF_INTERVALS = 20;
+
+  private final Map<String, Thread> nodeThreads = new HashMap<>();
+  private final RunDirectory runDirectory;
+  private volatile LocalCluster cluster;
+  private FileTime configModificationTime = FileTime.fromMillis(0);
+
+  public Supervisor(LocalCluster cluster) {
+    this.cluster = cluster;
+    this.runDirectory = cluster.getRunDirectory();
+  }
+
+  /** Runs until the process is terminated or the data directory is deleted. */
+  public void superviseNodes() throws InterruptedException {
+    while (Files.exists(Path.of(cluster.getConfig().dataDirectory()))) {
+      reloadConfig();
+      nodeThreads.values().removeIf(thread -> !thread.isAlive());
+      for (NodeConfig node : cluster.getLocalNodes()) {
+        nodeThreads.computeIfAbsent(
+            node.name(), name -> Thread.ofVirtual().name(name).start(() -> superviseNode(name)));
+      }
+      Thread.sleep(POLL_INTERVAL);
+    }
+    // The pid files are gone, so no command could stop the nodes any more.
+    ProcessHandle.current().children().forEach(ProcessHandle::destroy);
+  }
+
+  private void reloadConfig() {
+    try {
+      FileTime modificationTime = Files.getLastModifiedTime(cluster.getConfigFile());
+      if (!modificationTime.equals(configModificationTime)) {
+        configModificationTime = modificationTime;
+        cluster = LocalCluster.open(cluster.getConfigFile());
+      }
+    } catch (IOException | IllegalArgumentException e) {
+      LOG.warn("Keeping the previous configuration: {}", e.toString());
+    }
+  }
+
+  private void superviseNode(String name) {
+    try {
+      while (cluster.getConfig().findNode(name).isPresent()) {
+        if (!runDirectory.isStopped(name) && runDirectory.findProcess(name).isEmpty()) {
+          runNodeWithBackoff(name);
+        }
+        Thread.sleep(POLL_INTERVAL);
+      }
+    } catch (IOException | InterruptedException e) {
+      LOG.error("Supervision of {} failed: {}", name, e.toString());
+    }
+  }
+
+  private void runNodeWithBackoff(String name) throws IOException, InterruptedException {
+    long startNanos = System.nanoTime();
+    String cause;
+    try {
+      Optional<Process> process = runDirectory.launchProcess(name, prepareProcess(cluster, name));
+      if (process.isEmpty()) {
+        return;
+      }
+      cause = "exited with code " + process.get().waitFor();
+    } catch (IOException | RuntimeException e) {
+      cause = "could not be started: " + e;
+    }
+    if (!runDirectory.isStopped(name)) {
+      LOG.warn("Node {} {}", name, cause);
+      boolean wasStable = System.nanoTime() - startNanos > STABLE_UPTIME.toNanos();
+      int previousFailureCount = wasStable ? 0 : runDirectory.getFailureCount(name);
+      runDirectory.recordFailure(name, previousFailureCount + 1, "Node " + name + " " + cause);
+      Thread.sleep(
+          POLL_INTERVAL.multipliedBy(Math.min(2 * previousFailureCount, MAX_BACKOFF_INTERVALS)));
+    }
+  }
+
+  private static ProcessBuilder prepareProcess(LocalCluster cluster, String name)
+      throws IOException {
+    NodeConfig node = cluster.getConfig().getNode(name);
+    return node.role() == Role.SHARD
+        ? new ShardLauncher(cluster.getConfig()).prepareProcess(node)
+        : JavaLauncher.prepareNodeProcess(cluster.getConfigFile(), cluster.getConfig(), node);
+  }
+}

@@ -1,0 +1,86 @@
+package io.kiloshard.cli.node;
+
+import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.config.NodeConfig;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/** Builds the commands of child JVMs, which use this process's JDK and class path. */
+public final class JavaLauncher {
+  private static final String MAIN_CLASS = "io.kiloshard.cli.Main";
+  private static final Pattern WHITESPACE = Pattern.compile("\\s+");
+  private static final List<String> COMMON_OPTIONS =
+      List.of(
+          "--enable-native-access=ALL-UNNAMED",
+          "--sun-misc-unsafe-memory-access=allow",
+          "-XX:+ExitOnOutOfMemoryError",
+          // Writes to the memory-mapped statistics file can block a safepoint on a busy disk.
+          "-XX:+PerfDisableSharedMem");
+  private static final List<String> CONTROL_PATH_OPTIONS =
+      List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-Xms32m", "-Xmx512m");
+
+  private JavaLauncher() {}
+
+  /**
+   * Returns the command that runs {@code node}. KILOSHARD_ROLE_JAVA_OPTIONS, with ROLE such as
+   * PROXY or ID_SERVER, appends JVM options.
+   */
+  public static ProcessBuilder prepareNodeProcess(
+      Path configFile, ClusterConfig config, NodeConfig node) {
+    List<String> options = new ArrayList<>(getRoleOptions(config, node));
+    WHITESPACE
+        .splitAsStream(
+            System.getenv().getOrDefault("KILOSHARD_" + node.role().name() + "_JAVA_OPTIONS", ""))
+        .filter(option -> !option.isEmpty())
+        .forEach(option -> addOption(options, option));
+    return prepareProcess(
+        options,
+        "run",
+        node.role().toString(),
+        "--config",
+        configFile.toString(),
+        "--node",
+        node.name());
+  }
+
+  public static ProcessBuilder prepareSupervisorProcess(Path configFile) {
+    return prepareProcess(CONTROL_PATH_OPTIONS, "supervise", "--config", configFile.toString());
+  }
+
+  private static List<String> getRoleOptions(ClusterConfig config, NodeConfig node) {
+    long heapMegabytes =
+        HostResources.detectResources().memoryMegabytes() / 8 / config.countColocatedNodes(node);
+    return switch (node.role()) {
+      case PROXY ->
+          List.of(
+              "-XX:+UseSerialGC", "-Xms48m", "-Xmx" + Math.clamp(heapMegabytes, 96, 2048) + "m");
+      case AGENT ->
+          List.of("-XX:+UseG1GC", "-Xms256m", "-Xmx" + Math.clamp(heapMegabytes, 512, 4096) + "m");
+      case ID_SERVER -> List.of("-XX:+UseSerialGC", "-Xms64m", "-Xmx256m");
+      case CONTROLLER, METADATA, SHARD -> CONTROL_PATH_OPTIONS;
+    };
+  }
+
+  /** A later option overrides an earlier one, except that the JVM rejects two collectors. */
+  private static void addOption(List<String> options, String option) {
+    String collectorPattern = "-XX:\\+Use\\w+GC";
+    if (option.matches(collectorPattern)) {
+      options.removeIf(existing -> existing.matches(collectorPattern));
+    }
+    options.add(option);
+  }
+
+  private static ProcessBuilder prepareProcess(List<String> options, String... arguments) {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(COMMON_OPTIONS);
+    command.addAll(options);
+    command.add(MAIN_CLASS);
+    command.addAll(List.of(arguments));
+    ProcessBuilder builder = new ProcessBuilder(command);
+    builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+    return builder;
+  }
+}

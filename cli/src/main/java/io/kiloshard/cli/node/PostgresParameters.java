@@ -1,0 +1,74 @@
+package io.kiloshard.cli.node;
+
+import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.config.NodeConfig;
+import io.kiloshard.core.config.Setting;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** Computes the postgresql.conf and pg_hba.conf of a shard node. */
+final class PostgresParameters {
+  private static final String HEADER =
+      "# Generated at every start. Set overrides in the cluster configuration.\n";
+
+  private PostgresParameters() {}
+
+  static String formatConfiguration(ClusterConfig config, NodeConfig node, HostResources host) {
+    Map<String, Object> parameters = new TreeMap<>();
+    parameters.put("cluster_name", node.name());
+    parameters.put("listen_addresses", node.getListenHost());
+    parameters.put("port", node.port());
+    parameters.put("unix_socket_directories", config.getSocketDirectory());
+    parameters.put("ssl", config.tls().internal());
+    parameters.put("timezone", "UTC");
+    parameters.put("log_timezone", "UTC");
+    parameters.put("default_text_search_config", "pg_catalog.english");
+
+    parameters.put("fsync", "on");
+    parameters.put("synchronous_commit", "on");
+    parameters.put("max_connections", config.getInt(Setting.SHARD_MAX_CONNECTIONS));
+    parameters.put("max_prepared_transactions", config.getInt(Setting.SHARD_MAX_CONNECTIONS));
+    parameters.put("wal_level", "logical");
+    parameters.put("max_wal_senders", 16);
+    parameters.put("max_replication_slots", 16);
+    // The slot of a stalled move must not fill the disk.
+    parameters.put("max_slot_wal_keep_size", "8GB");
+
+    // Statements and parameters can contain credentials.
+    parameters.put("log_min_error_statement", "panic");
+    parameters.put("log_parameter_max_length", 0);
+
+    int shardCount = config.countColocatedNodes(node);
+    parameters.put(
+        "shared_buffers", Math.clamp(host.memoryMegabytes() / 4 / shardCount, 16, 2048) + "MB");
+    parameters.put("max_wal_size", Math.clamp(16_384 / shardCount, 64, 2048) + "MB");
+    parameters.put("min_wal_size", "32MB");
+    parameters.put("checkpoint_timeout", "15min");
+    // Compilation takes longer than a typical statement.
+    parameters.put("jit", "off");
+
+    return HEADER
+        + formatParameters(parameters)
+        + formatParameters(new TreeMap<>(config.postgresql()));
+  }
+
+  static String formatAuthenticationRules(ClusterConfig config) {
+    return HEADER
+        + """
+        local all,replication all scram-sha-256
+        %s all,replication all all scram-sha-256
+        """
+            .formatted(config.tls().internal() ? "hostssl" : "host");
+  }
+
+  private static String formatParameters(Map<String, ?> parameters) {
+    return parameters.entrySet().stream()
+        .map(entry -> entry.getKey() + " = " + quoteValue(entry.getValue().toString()) + "\n")
+        .collect(Collectors.joining());
+  }
+
+  private static String quoteValue(String value) {
+    return "'" + value.replace("\\", "\\\\").replace("'", "''").replace("\n", "\\n") + "'";
+  }
+}

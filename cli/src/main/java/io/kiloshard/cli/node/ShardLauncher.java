@@ -1,0 +1,112 @@
+package io.kiloshard.cli.node;
+
+import static io.kiloshard.core.config.ClusterConfig.DATABASE_NAME;
+import static io.kiloshard.core.config.ClusterConfig.SUPERUSER_NAME;
+import static java.util.Objects.requireNonNull;
+
+import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.config.NodeConfig;
+import io.kiloshard.core.file.DurableFiles;
+import io.kiloshard.core.postgres.PostgresInstallation;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+
+/** Creates the data directories of shard nodes and prepares their PostgreSQL processes. */
+public final class ShardLauncher {
+  /**
+   * Small segments limit both an idle shard's disk use and the commit that zero-fills a new one.
+   */
+  private static final int WAL_SEGMENT_MEGABYTES = 4;
+
+  private final ClusterConfig config;
+  private final PostgresInstallation installation;
+
+  public ShardLauncher(ClusterConfig config) throws IOException {
+    this.config = config;
+    this.installation = PostgresInstallation.findInstallation();
+  }
+
+  /** Gives each of {@code nodes} that has no database an empty one, copied from a single initdb. */
+  public void createMissingDirectories(List<NodeConfig> nodes) throws IOException {
+    List<Path> missingDirectories =
+        nodes.stream()
+            .map(node -> config.getNodeDirectory(node.name()))
+            .filter(directory -> !Files.exists(directory.resolve("PG_VERSION")))
+            .toList();
+    if (missingDirectories.isEmpty()) {
+      return;
+    }
+    Path root = Files.createDirectories(Path.of(config.dataDirectory()));
+    Path template = Files.createTempDirectory(root, ".template");
+    try {
+      installation.initializeDirectory(
+          template,
+          SUPERUSER_NAME,
+          config.deriveShardPassword(SUPERUSER_NAME),
+          WAL_SEGMENT_MEGABYTES);
+      checkVersion(template);
+      installation.executeOffline(
+          template, "CREATE DATABASE " + DATABASE_NAME + " STRATEGY file_copy");
+      missingDirectories.parallelStream().forEach(directory -> copyTemplate(template, directory));
+    } finally {
+      DurableFiles.deleteTree(template);
+    }
+  }
+
+  /** Writes the node's configuration files and returns its postgres command. */
+  public ProcessBuilder prepareProcess(NodeConfig node) throws IOException {
+    createMissingDirectories(List.of(node));
+    Path directory = config.getNodeDirectory(node.name());
+    installation.createPrivateDirectory(config.getSocketDirectory());
+    writePrivateFile(
+        directory.resolve("postgresql.conf"),
+        PostgresParameters.formatConfiguration(config, node, HostResources.detectResources()));
+    writePrivateFile(
+        directory.resolve("pg_hba.conf"), PostgresParameters.formatAuthenticationRules(config));
+    if (config.tls().internal()) {
+      // PostgreSQL requires a key file that only its own account can read.
+      copyPrivateFile(
+          requireNonNull(config.tls().certificateFile()), directory.resolve("server.crt"));
+      copyPrivateFile(requireNonNull(config.tls().keyFile()), directory.resolve("server.key"));
+    }
+    return installation.createProcess("postgres", directory);
+  }
+
+  private static void checkVersion(Path directory) throws IOException {
+    int majorVersion = Integer.parseInt(Files.readString(directory.resolve("PG_VERSION")).strip());
+    if (majorVersion < PostgresInstallation.MIN_MAJOR_VERSION) {
+      throw new IOException(
+          "PostgreSQL %d is installed, but %d or newer is required"
+              .formatted(majorVersion, PostgresInstallation.MIN_MAJOR_VERSION));
+    }
+  }
+
+  /** The rename makes a crash leave either a complete directory or none. */
+  private void copyTemplate(Path template, Path directory) {
+    Path copy = directory.resolveSibling("." + directory.getFileName() + ".partial");
+    try {
+      DurableFiles.deleteTree(copy);
+      PostgresInstallation.runToCompletion(
+          new ProcessBuilder("cp", "-a", template.toString(), copy.toString()), "");
+      PostgresInstallation.runToCompletion(
+          installation.createProcess("initdb", copy, "--sync-only"), "");
+      Files.move(copy, directory, StandardCopyOption.ATOMIC_MOVE);
+      DurableFiles.syncPath(Path.of(config.dataDirectory()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void copyPrivateFile(String source, Path target) throws IOException {
+    writePrivateFile(target, Files.readString(Path.of(source)));
+  }
+
+  private void writePrivateFile(Path file, String content) throws IOException {
+    DurableFiles.writeAtomically(file, content);
+    installation.transferOwnership(file);
+  }
+}

@@ -1,0 +1,68 @@
+package io.kiloshard.tests.harness;
+
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+
+/** JDBC shorthands for tests. */
+public final class Sql {
+  private Sql() {}
+
+  public static void executeSql(Connection connection, String... statements) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      for (String sql : statements) {
+        statement.execute(sql);
+      }
+    }
+  }
+
+  /** Returns the number of affected rows. */
+  public static int executeUpdate(Connection connection, String sql, Object... parameters)
+      throws SQLException {
+    try (PreparedStatement statement = prepareStatement(connection, sql, parameters)) {
+      return statement.executeUpdate();
+    }
+  }
+
+  /** Returns every row, with each value as text or null. */
+  public static List<List<String>> queryRows(
+      Connection connection, String sql, Object... parameters) throws SQLException {
+    try (PreparedStatement statement = prepareStatement(connection, sql, parameters);
+        ResultSet result = statement.executeQuery()) {
+      int columnCount = result.getMetaData().getColumnCount();
+      List<List<String>> rows = new ArrayList<>();
+      while (result.next()) {
+        List<String> row = new ArrayList<>();
+        for (int column = 1; column <= columnCount; column++) {
+          row.add(result.getString(column));
+        }
+        rows.add(row);
+      }
+      return rows;
+    }
+  }
+
+  /** Returns the first column of the first row. */
+  public static String queryString(Connection connection, String sql, Object... parameters)
+      throws SQLException {
+    return queryRows(connection, sql, parameters).getFirst().getFirst();
+  }
+
+  public static long queryLong(Connection connection, String sql, Object... parameters)
+      throws SQLException {
+    return Long.parseLong(queryString(connection, sql, parameters));
+  }
+
+  private static PreparedStatement prepareStatement(
+      Connection connection, String sql, Object... parameters) throws SQLException {
+    PreparedStatement statement = connection.prepareStatement(sql);
+    for (int index = 0; index < parameters.length; index++) {
+      statement.setObject(index + 1, parameters[index]);
+    }
+    return statement;
+  }
+}
