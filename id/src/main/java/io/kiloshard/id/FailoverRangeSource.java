@@ -15,8 +15,8 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Uses one ID server until it fails or is slow, then also asks the next; the first reply wins and
- * the other ranges are discarded. Confined to one event loop.
+ * Uses one ID server until it fails or falls silent, then also asks the next; the first reply wins
+ * and the other ranges are discarded. Confined to one event loop.
  */
 final class FailoverRangeSource implements RangeSource {
   private static final long HEDGE_DELAY_MILLIS = 50;
@@ -26,6 +26,7 @@ final class FailoverRangeSource implements RangeSource {
   private final EventLoop loop;
   private final List<ReconnectingConnection> servers;
   private final long[] highestPositions = new long[Ids.MAX_SERVER_COUNT];
+  private final long[] replyCounts;
   private int preferredIndex;
 
   FailoverRangeSource(EventLoop loop, List<InetSocketAddress> addresses, RpcSecurity security) {
@@ -34,6 +35,7 @@ final class FailoverRangeSource implements RangeSource {
         addresses.stream()
             .map(address -> new ReconnectingConnection(loop, address, security))
             .toList();
+    this.replyCounts = new long[servers.size()];
     this.preferredIndex = ThreadLocalRandom.current().nextInt(servers.size());
   }
 
@@ -68,7 +70,7 @@ final class FailoverRangeSource implements RangeSource {
         return;
       }
       int serverIndex = (firstIndex + attemptCount++) % servers.size();
-      scheduleAttempt(HEDGE_DELAY_MILLIS);
+      scheduleHedge(serverIndex);
       if ((pendingServerMask & 1 << serverIndex) == 0) {
         pendingServerMask |= 1 << serverIndex;
         servers
@@ -94,6 +96,7 @@ final class FailoverRangeSource implements RangeSource {
 
     private void handleReply(int serverIndex, IdRange range, @Nullable Throwable failure) {
       pendingServerMask &= ~(1 << serverIndex);
+      replyCounts[serverIndex]++;
       if (result.isDone()) {
         return;
       }
@@ -107,6 +110,20 @@ final class FailoverRangeSource implements RangeSource {
         lastFailure = SqlException.from(failure).getMessage();
         scheduleAttempt(attemptCount < servers.size() ? 0 : RETRY_DELAY_MILLIS);
       }
+    }
+
+    /** Hedging against a server that is busy rather than silent would multiply an overload. */
+    private void scheduleHedge(int serverIndex) {
+      long replyCount = replyCounts[serverIndex];
+      Runnable check =
+          () -> {
+            if (replyCounts[serverIndex] > replyCount) {
+              scheduleHedge(serverIndex);
+            } else {
+              startAttempt();
+            }
+          };
+      nextAttempt = loop.schedule(check, HEDGE_DELAY_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     private void scheduleAttempt(long delayMillis) {

@@ -82,9 +82,10 @@ final class SegmentLeaser {
     var ceiling =
         new Ceiling(Ceiling.FORMAT_VERSION, segment.ceilingMillis(), newGeneration, holderToken);
     if (store.replaceCeiling(ceiling, expectedVersion)) {
-      generation = newGeneration;
+
       store.writeHighWaterMark(segment.ceilingMillis());
       allocator.setSegment(segment);
+      generation = newGeneration;
     }
   }
 }

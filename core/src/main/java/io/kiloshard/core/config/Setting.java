@@ -24,9 +24,6 @@ public enum Setting {
 
   // IDs, recovery and failover
 
-  /** How far ahead of its clock an ID server leases. */
-  ID_LEASE_MILLIS(10_000, 100, 3_600_000),
-
   // Agents
 
   /** PostgreSQL's {@code max_connections} and {@code max_prepared_transactions} on each shard. */

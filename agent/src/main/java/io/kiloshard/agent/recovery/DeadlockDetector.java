@@ -1,0 +1,140 @@
+package io.kiloshard.agent.recovery;
+
+import io.kiloshard.agent.runtime.AgentContext;
+import io.kiloshard.agent.runtime.ShardRuntime;
+import io.kiloshard.agent.runtime.TransactionControl;
+import io.kiloshard.agent.runtime.TransactionControl.BackendUse;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.rpc.Empty;
+import io.kiloshard.core.shard.TransactionId;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+
+/**
+ * Ends deadlocks that span shards or include a wait for a pooled backend. Each shard samples its
+ * own waits. An agent that has waits gathers all samples, and aborts the victims that wait on its
+ * shards.
+ */
+final class DeadlockDetector {
+  static final Duration INTERVAL = Duration.ofMillis(200);
+
+  private static final String LIST_WAITS_METHOD = "recovery.list_waits";
+  private static final Duration GATHER_TIMEOUT = Duration.ofMillis(400);
+  private static final long MIN_WAIT_MILLIS = 100;
+
+  record WaitList(List<Wait> waits) {}
+
+  private final AgentContext agent;
+  private final Map<Integer, List<Wait>> waitsByShard = new ConcurrentHashMap<>();
+  private Set<TransactionId> previousVictims = Set.of();
+
+  DeadlockDetector(AgentContext agent) {
+    this.agent = agent;
+    agent
+        .getControlMethods()
+        .register(LIST_WAITS_METHOD, Empty.class, _ -> new WaitList(listLocalWaits()));
+  }
+
+  void sampleWaits(ShardRuntime shard) throws SQLException {
+    List<Wait> waits = new ArrayList<>();
+    try {
+      List<BackendUse> uses = shard.getService(TransactionControl.class).listBackends();
+      Map<Integer, TransactionId> idsByPid = new HashMap<>();
+      uses.stream()
+          .filter(use -> !use.waitingForBackend())
+          .forEach(use -> idsByPid.put(use.pid(), use.transactionId()));
+      Set<TransactionId> backendHolders = Set.copyOf(idsByPid.values());
+      List<Integer> slowPids = new ArrayList<>();
+      for (BackendUse use : uses) {
+        if (use.statementMillis() < MIN_WAIT_MILLIS) {
+          continue;
+        }
+        if (use.waitingForBackend()) {
+          waits.add(new Wait(shard.getShardId(), use.transactionId(), true, backendHolders));
+        } else {
+          slowPids.add(use.pid());
+        }
+      }
+      if (!slowPids.isEmpty() && idsByPid.size() > 1) {
+        waits.addAll(
+            shard.withConnection(
+                connection -> queryLockWaits(connection, shard.getShardId(), slowPids, idsByPid)));
+      }
+    } finally {
+      waitsByShard.put(shard.getShardId(), waits);
+    }
+  }
+
+  void abortVictims() {
+    List<Wait> localWaits = listLocalWaits();
+    Set<TransactionId> suspects = previousVictims;
+    previousVictims = localWaits.isEmpty() ? Set.of() : WaitGraph.findVictims(gatherWaits());
+    // The samples are not simultaneous, so a victim must be found in two consecutive rounds.
+    for (Wait wait : localWaits) {
+      if (suspects.contains(wait.waiter()) && previousVictims.contains(wait.waiter())) {
+        agent.getMeterRegistry().counter("kiloshard.deadlocks").increment();
+        var error =
+            new SqlException(SqlState.DEADLOCK_DETECTED, "deadlock detected")
+                .withField(
+                    'D',
+                    "The transaction is part of a wait cycle across shards or pooled connections.");
+        agent
+            .getShard(wait.shardId())
+            .getService(TransactionControl.class)
+            .abortTransaction(wait.waiter(), error);
+      }
+    }
+  }
+
+  private List<Wait> gatherWaits() {
+    return Agents.collectReplies(agent, LIST_WAITS_METHOD, WaitList.class, GATHER_TIMEOUT).stream()
+        .flatMap(reply -> reply.waits().stream())
+        .toList();
+  }
+
+  private List<Wait> listLocalWaits() {
+    return agent.listShards().stream()
+        .flatMap(shard -> waitsByShard.getOrDefault(shard.getShardId(), List.of()).stream())
+        .toList();
+  }
+
+  /** Omits blockers that end by themselves: shared commits and prepared transactions. */
+  private static List<Wait> queryLockWaits(
+      Connection connection, int shardId, List<Integer> pids, Map<Integer, TransactionId> idsByPid)
+      throws SQLException {
+    List<Wait> waits = new ArrayList<>();
+    try (var query =
+        connection.prepareStatement("SELECT pid, pg_blocking_pids(pid) FROM unnest(?) AS pid")) {
+      query.setArray(1, connection.createArrayOf("int4", pids.toArray()));
+      try (var rows = query.executeQuery()) {
+        while (rows.next()) {
+          Set<TransactionId> blockers =
+              Arrays.stream((Integer[]) rows.getArray(2).getArray())
+                  .map(idsByPid::get)
+                  .filter(Objects::nonNull)
+                  .collect(Collectors.toSet());
+          if (!blockers.isEmpty()) {
+            waits.add(
+                new Wait(
+                    shardId,
+                    Objects.requireNonNull(idsByPid.get(rows.getInt(1))),
+                    false,
+                    blockers));
+          }
+        }
+      }
+    }
+    return waits;
+  }
+}

@@ -1,0 +1,54 @@
+package io.kiloshard.agent.recovery;
+
+import io.kiloshard.agent.runtime.TransactionControl;
+import io.kiloshard.agent.runtime.TransactionControl.PreparedTransaction;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.shard.PreparedName;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Finishes the prepared transactions of one shard that their proxy has not finished in time. */
+final class OrphanResolver {
+  static final Duration INTERVAL = Duration.ofMillis(500);
+
+  /** Resolving early is safe, but rolls back a transaction whose proxy is merely slow. */
+  static final Duration ORPHAN_AGE = Duration.ofSeconds(3);
+
+  private static final Logger LOG = LoggerFactory.getLogger(OrphanResolver.class);
+
+  private final TransactionControl transactions;
+  private final RecoveryCluster cluster;
+  private final Executor executor;
+  private final Set<PreparedName> resolving = ConcurrentHashMap.newKeySet();
+
+  OrphanResolver(TransactionControl transactions, RecoveryCluster cluster, Executor executor) {
+    this.transactions = transactions;
+    this.cluster = cluster;
+    this.executor = executor;
+  }
+
+  /** Starts one task per orphan, so that an unreachable decision shard delays only its own. */
+  void resolveOrphans() {
+    for (PreparedTransaction prepared : transactions.listPrepared()) {
+      if (prepared.age().compareTo(ORPHAN_AGE) >= 0 && resolving.add(prepared.name())) {
+        executor.execute(() -> resolveOrphan(prepared.name()));
+      }
+    }
+  }
+
+  private void resolveOrphan(PreparedName name) {
+    try {
+      boolean committed = cluster.resolveOutcome(name);
+      transactions.finishPrepared(name, committed);
+      LOG.info("Resolved the orphaned transaction {}: {}", name, committed ? "commit" : "rollback");
+    } catch (SqlException e) {
+      LOG.debug("Cannot resolve {} yet: {}", name, e.getMessage());
+    } finally {
+      resolving.remove(name);
+    }
+  }
+}

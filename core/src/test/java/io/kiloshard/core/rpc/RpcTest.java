@@ -1,0 +1,143 @@
+package io.kiloshard.core.rpc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.net.Transport;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import java.io.DataOutputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class RpcTest {
+  private static final RpcSecurity SECURITY = new RpcSecurity("secret", null, null);
+  private static final byte ECHO_LENGTH = 1;
+  private static final byte NEVER_REPLY = 2;
+  private static final byte BLOCK_EVENT_LOOP = 3;
+
+  private final EventLoopGroup serverGroup = Transport.createEventLoopGroup("server", 1);
+  private final EventLoopGroup clientGroup = Transport.createEventLoopGroup("client", 1);
+  private final EventLoop loop = clientGroup.next();
+  private final ControlMethods methods = new ControlMethods();
+  private final CompletableFuture<Void> unblocked = new CompletableFuture<>();
+  private final CompletableFuture<Byte> firstRequestType = new CompletableFuture<>();
+  private final InetSocketAddress address =
+      RpcServer.start(
+              serverGroup,
+              new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+              SECURITY,
+              methods,
+              this::createHandler)
+          .getAddress();
+
+  @AfterEach
+  void stopEventLoops() {
+    unblocked.complete(null);
+    Transport.stopEventLoopGroup(clientGroup);
+    Transport.stopEventLoopGroup(serverGroup);
+  }
+
+  @Test
+  void matchesRepliesThatOvertakeEarlierRequests() {
+    RpcConnection connection = RpcConnection.connect(loop, address, SECURITY).join();
+    var unanswered = sendRequest(connection, NEVER_REPLY, 0);
+    assertThat(sendRequest(connection, ECHO_LENGTH, 20_000_000).join()).isEqualTo(20_000_000);
+    assertThat(unanswered).isNotDone();
+  }
+
+  @Test
+  void distinguishesSentFromUnsentRequestsWhenPeerStopsResponding() {
+    RpcConnection connection = RpcConnection.connect(loop, address, SECURITY).join();
+    assertThat(getFailure(sendRequest(connection, BLOCK_EVENT_LOOP, 0)).wasSent()).isTrue();
+    assertThat(getFailure(sendRequest(connection, ECHO_LENGTH, 0)).wasSent()).isFalse();
+  }
+
+  @Test
+  void keepsIdleConnectionOpenBeyondReadTimeout() throws Exception {
+    RpcConnection connection = RpcConnection.connect(loop, address, SECURITY).join();
+    Thread.sleep(3500);
+    assertThat(sendRequest(connection, ECHO_LENGTH, 1).join()).isEqualTo(1);
+  }
+
+  @Test
+  void rejectsWrongSecret() {
+    RpcException failure =
+        getFailure(RpcConnection.connect(loop, address, new RpcSecurity("other", null, null)));
+    assertThat(failure.wasSent()).isFalse();
+    assertThat(failure).hasMessageContaining("handshake failed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, -1, 1_000_000})
+  void closesConnectionThatSendsRequestBeforeAuthenticating(int payloadLength) throws Exception {
+    try (var socket = new Socket(address.getAddress(), address.getPort())) {
+      var out = new DataOutputStream(socket.getOutputStream());
+      out.writeInt(payloadLength);
+      out.writeByte(ECHO_LENGTH);
+      out.writeInt(1);
+      assertThat(socket.getInputStream().readAllBytes()).as("only the hello frame").hasSize(29);
+    }
+    assertThat(firstRequestType).isNotDone();
+  }
+
+  @Test
+  void deliversControlRepliesErrorsAndTimeouts() {
+    SqlException error = SqlException.unsupported("message é", "hint");
+    methods.register("double", Integer.class, value -> value * 2);
+    methods.register(
+        "fail",
+        Empty.class,
+        _ -> {
+          throw error;
+        });
+    methods.register("block", Empty.class, request -> unblocked.thenApply(_ -> request).join());
+    try (var client = new ControlClient(SECURITY)) {
+      assertThat(client.call(address, "double", 21, Integer.class)).isEqualTo(42);
+      assertThatThrownBy(() -> client.call(address, "fail", new Empty(), Empty.class))
+          .isInstanceOfSatisfying(
+              SqlException.class,
+              actual -> assertThat(actual.getFields()).isEqualTo(error.getFields()));
+      assertThat(
+              getFailure(
+                      client.callAsync(
+                          address, "block", new Empty(), Empty.class, Duration.ofMillis(50)))
+                  .wasSent())
+          .isTrue();
+    }
+  }
+
+  private RpcHandler createHandler(RpcPeer peer) {
+    return (type, requestId, payload) -> {
+      firstRequestType.complete(type);
+      if (type == ECHO_LENGTH) {
+        peer.reply(requestId, out -> out.writeInt(payload.readableBytes()));
+      } else if (type == BLOCK_EVENT_LOOP) {
+        unblocked.join();
+      }
+    };
+  }
+
+  private CompletableFuture<Integer> sendRequest(
+      RpcConnection connection, byte type, int payloadLength) {
+    return CompletableFuture.completedFuture(connection)
+        .thenComposeAsync(
+            opened -> opened.call(type, out -> out.writeZero(payloadLength), ByteBuf::readInt),
+            loop);
+  }
+
+  private static RpcException getFailure(CompletableFuture<?> future) {
+    return future.handle((_, failure) -> (RpcException) SqlException.from(failure)).join();
+  }
+}

@@ -1,0 +1,126 @@
+package io.kiloshard.id;
+
+import io.kiloshard.core.net.Transport;
+import io.kiloshard.core.rpc.RpcSecurity;
+import io.kiloshard.core.testing.Polling;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.LongStream;
+import org.HdrHistogram.Recorder;
+
+/** Open-loop load of one row ID per network request, checked for order in real time. */
+final class IdLoad implements AutoCloseable {
+  private static final int LOOP_COUNT = 2;
+  private static final int CLIENTS_PER_LOOP = 8;
+  private static final int MAX_BURST = 500;
+
+  /** Microseconds from the intended send time to the reply. */
+  final Recorder latencies = new Recorder(3);
+
+  final Queue<String> violations = new ArrayBlockingQueue<>(10);
+
+  private final EventLoopGroup group = Transport.createEventLoopGroup("load", LOOP_COUNT);
+  private final AtomicLongArray highestIds = new AtomicLongArray(Ids.MAX_SERVER_COUNT);
+  private final AtomicInteger pendingCount = new AtomicInteger();
+  private final List<Worker> workers = new ArrayList<>();
+  private volatile boolean stopped;
+
+  IdLoad(List<InetSocketAddress> addresses, RpcSecurity security, int idsPerSecond) {
+    for (int index = 0; index < LOOP_COUNT; index++) {
+      EventLoop loop = group.next();
+      var worker = new Worker(TimeUnit.SECONDS.toNanos(LOOP_COUNT) / idsPerSecond);
+      // Clients stay with a healthy server, so only new ones reach a server that has restarted.
+      Runnable replaceClient =
+          () -> {
+            var client = new FailoverRangeSource(loop, addresses, security);
+            client
+                .fetchRange(Ids.Kind.ROW, 1)
+                .thenRun(() -> worker.clients.set(worker.sentCount % CLIENTS_PER_LOOP, client));
+          };
+      worker.clients.addAll(
+          Collections.nCopies(
+              CLIENTS_PER_LOOP, new FailoverRangeSource(loop, addresses, security)));
+      loop.scheduleAtFixedRate(replaceClient, 0, 200, TimeUnit.MILLISECONDS);
+      loop.scheduleWithFixedDelay(worker::sendDueRequests, 250, 250, TimeUnit.MICROSECONDS);
+      workers.add(worker);
+    }
+  }
+
+  long getHighestId(int serverNumber) {
+    return highestIds.get(serverNumber);
+  }
+
+  /** Stops the load and returns all received IDs in increasing order. */
+  long[] collectIds() {
+    stopped = true;
+    Polling.waitUntil("every request is answered", () -> pendingCount.get() == 0);
+    close();
+    return workers.stream().flatMapToLong(worker -> worker.receivedIds.build()).sorted().toArray();
+  }
+
+  @Override
+  public void close() {
+    Transport.stopEventLoopGroup(group);
+  }
+
+  private final class Worker {
+    private final LongStream.Builder receivedIds = LongStream.builder();
+    private final long intervalNanos;
+    private final List<FailoverRangeSource> clients = new ArrayList<>();
+    private long nextSendNanos = System.nanoTime();
+    private int sentCount;
+
+    Worker(long intervalNanos) {
+      this.intervalNanos = intervalNanos;
+    }
+
+    void sendDueRequests() {
+      // A bounded burst lets the event loop read replies while it catches up.
+      long limitNanos = Math.min(System.nanoTime(), nextSendNanos + MAX_BURST * intervalNanos);
+      for (; !stopped && nextSendNanos <= limitNanos; nextSendNanos += intervalNanos) {
+        sendRequest(nextSendNanos);
+      }
+    }
+
+    private void sendRequest(long intendedNanos) {
+      long[] earlierIds = new long[Ids.MAX_SERVER_COUNT];
+      Arrays.setAll(earlierIds, highestIds::get);
+      pendingCount.incrementAndGet();
+      clients
+          .get(sentCount++ % clients.size())
+          .fetchRange(Ids.Kind.ROW, 1)
+          .whenComplete(
+              (range, failure) -> {
+                latencies.recordValue(
+                    TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - intendedNanos));
+                if (failure == null) {
+                  recordId(range, earlierIds);
+                } else {
+                  violations.offer(failure.toString());
+                }
+                pendingCount.decrementAndGet();
+              });
+    }
+
+    private void recordId(IdRange range, long[] earlierIds) {
+      long[] id = new long[1];
+      range.drainTo(id, 0);
+      int serverNumber = Ids.getServerNumber(id[0]);
+      if (id[0] <= earlierIds[serverNumber]) {
+        violations.offer("ID " + id[0] + " was issued after " + earlierIds[serverNumber]);
+      }
+      highestIds.accumulateAndGet(serverNumber, id[0], Math::max);
+      receivedIds.add(id[0]);
+    }
+  }
+}
