@@ -1,0 +1,64 @@
+package io.kiloshard.sql.ddl;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.sql.ddl.DdlStatement.SchemaChange;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class DdlParserTest {
+  @Test
+  void shouldRemoveOnlyPlacementOptions() {
+    assertThat(
+            DdlParser.parse(
+                "CREATE TABLE s.T (a int, UNIQUE (a) WITH (fillfactor = 50)) WITH (SHARD_KEY = 'a', fillfactor=90)"))
+        .isEqualTo(
+            new SchemaChange(
+                "CREATE TABLE s.T (a int, UNIQUE (a) WITH (fillfactor = 50)) WITH (fillfactor=90)",
+                "\"s\".\"t\"",
+                new Placement("a", null, false, false),
+                Set.of()));
+  }
+
+  @Test
+  void shouldFindConvertedColumns() {
+    var change =
+        (SchemaChange)
+            DdlParser.parse(
+                "ALTER TABLE t ALTER a TYPE numeric(9, 2), ALTER COLUMN b TYPE int8 USING coalesce(b, 1), ADD c int");
+    assertThat(change.convertedColumns()).containsExactly("b");
+  }
+
+  @Test
+  void shouldListOnlyPlainIndexColumns() {
+    var index =
+        (DdlStatement.ConcurrentIndex)
+            DdlParser.parse(
+                "CREATE UNIQUE INDEX CONCURRENTLY ON t USING btree (a DESC, lower(b), (c + 1)) INCLUDE (d)");
+    assertThat(index.columns()).containsExactly("a");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "CREATE UNLOGGED TABLE t (a int) | 0A000",
+        "CREATE TABLE t AS SELECT 1 | 0A000",
+        "CREATE OR REPLACE VIEW v AS SELECT 1 | 0A000",
+        "ALTER SYSTEM SET fsync = off | 0A000",
+        "CREATE TABLE t (a int) WITH (reference = maybe) | 22023",
+        "CREATE TABLE t (a int) WITH (reference, shard_key = a) | 22023",
+        "CREATE TABLE t (a int) WITH (parent = p) | 22023",
+        "CREATE TABLE t (a int | 42601"
+      })
+  void shouldRejectStatement(String sql, String expectedSqlState) {
+    assertThatThrownBy(() -> DdlParser.parse(sql))
+        .isInstanceOfSatisfying(
+            SqlException.class,
+            error -> assertThat(error.getSqlState()).isEqualTo(expectedSqlState));
+  }
+}
