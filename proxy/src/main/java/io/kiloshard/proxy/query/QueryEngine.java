@@ -115,8 +115,11 @@ public final class QueryEngine {
         Analysis.analyzeStatement(key.sql(), statement, key.catalog(), key.searchPath());
     Table target =
         statement instanceof Query ? null : original.root().getSources().getFirst().getTable();
-    if (target != null && statement instanceof Insert insert) {
-      String expandedSql = InsertDefaults.expandDefaults(key.sql(), insert, target);
+    if (target != null) {
+      String expandedSql = TransactionTime.expandAssignedDefaults(key.sql(), statement, target);
+      if (expandedSql == null && statement instanceof Insert insert) {
+        expandedSql = InsertDefaults.expandDefaults(key.sql(), insert, target);
+      }
       if (expandedSql != null) {
         return prepareRewritten(context, key, expandedSql, key.parameterTypes());
       }

@@ -21,6 +21,8 @@ public record Analysis(String sql, Block root, List<Block> writes, Set<Feature> 
     WRITES_HOME,
     /** Uses object identifiers, which are stable only if they always come from one shard. */
     PREFERS_HOME,
+    /** Uses a value that has a different meaning on each shard, such as ctid. */
+    SHARD_LOCAL_VALUE,
     /** Has an unqualified name that may belong to a relation with unknown columns. */
     AMBIGUOUS_NAMES
   }

@@ -148,11 +148,11 @@ final class ConditionAnalyzer {
     if (key == null) {
       return Map.of();
     }
-    if (KeyValue.stripCasts(array, key.kind()) instanceof Operation constructor
+    if (KeyValue.stripCasts(array, key.kind(), true) instanceof Operation constructor
         && constructor.operator() == Operator.ARRAY) {
       return deriveFromList(tested, constructor.operands());
     }
-    KeyValue value = KeyValue.extractValue(array, key.kind());
+    KeyValue value = KeyValue.extractArray(array, key.kind());
     return value == null
         ? Map.of()
         : Map.of(key.table(), new BucketConstraint.KeyArray(key.kind(), value));

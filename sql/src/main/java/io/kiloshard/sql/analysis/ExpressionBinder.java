@@ -9,10 +9,13 @@ import io.kiloshard.sql.model.Expression.FunctionCall;
 import io.kiloshard.sql.model.SelectItem;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves the columns, stars, calls and subqueries of expressions. */
 final class ExpressionBinder {
+  private static final Set<String> SHARD_LOCAL_COLUMNS = Set.of("ctid", "tableoid");
+
   private final Binder binder;
 
   ExpressionBinder(Binder binder) {
@@ -30,9 +33,7 @@ final class ExpressionBinder {
       return;
     }
     switch (expression) {
-      case ColumnReference reference when reference.names().size() == 1 ->
-          bindUnqualified(reference, scope);
-      case ColumnReference reference -> bindQualified(reference, scope);
+      case ColumnReference reference -> bindColumn(reference, scope);
       case Expression.Star star -> bindWholeRow(star.qualifier(), scope);
       case Expression.Subquery subquery ->
           binder.bindNested(subquery.span(), subquery.query(), scope);
@@ -114,10 +115,24 @@ final class ExpressionBinder {
     } else if (Functions.isVolatile(call)) {
       block.markNondeterministic();
     }
+    if (Functions.isShardLocal(call)) {
+      binder.features.add(Feature.SHARD_LOCAL_VALUE);
+    }
     if (Functions.writesHome(call)) {
       binder.features.add(Feature.WRITES_HOME);
     } else if (Functions.readsHome(call)) {
       binder.features.add(Feature.PREFERS_HOME);
+    }
+  }
+
+  private void bindColumn(ColumnReference reference, Scope scope) {
+    if (SHARD_LOCAL_COLUMNS.contains(reference.names().getLast())) {
+      binder.features.add(Feature.SHARD_LOCAL_VALUE);
+    }
+    if (reference.names().size() == 1) {
+      bindUnqualified(reference, scope);
+    } else {
+      bindQualified(reference, scope);
     }
   }
 

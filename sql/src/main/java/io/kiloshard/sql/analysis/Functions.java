@@ -5,7 +5,10 @@ import io.kiloshard.sql.model.Expression;
 import io.kiloshard.sql.model.Expression.FunctionCall;
 import java.util.regex.Pattern;
 
-/** Classifies PostgreSQL's built-in functions by name. Users cannot define other functions. */
+/**
+ * Classifies by name the functions of PostgreSQL and its trusted extensions. Users cannot define
+ * others.
+ */
 public final class Functions {
   private static final Pattern AGGREGATES =
       Pattern.compile(
@@ -16,7 +19,8 @@ public final class Functions {
   private static final Pattern VOLATILE =
       Pattern.compile(
           "random(_normal)?|gen_random_uuid|uuidv[47]|clock_timestamp|timeofday"
-              + "|array_(sample|shuffle)|pg_sleep\\w*");
+              + "|array_(sample|shuffle)|pg_sleep\\w*"
+              + "|uuid_generate_v[14]\\w*|gen_random_bytes|gen_salt|normal_rand");
 
   private static final Pattern SET_RETURNING =
       Pattern.compile(
@@ -33,17 +37,20 @@ public final class Functions {
       Pattern.compile(
           "pg_(?!sleep)\\w+|to_reg\\w+|has_\\w+_privilege|format_type|\\w+_description");
 
+  private static final Pattern SHARD_LOCAL =
+      Pattern.compile("statement_timestamp|pg_backend_pid|txid_\\w+|pg_current_\\w+");
+
   /** Backends are shared between clients, so nothing may outlive a transaction in one. */
   private static final Pattern SESSION_STATE =
       Pattern.compile(
           "set_config|setseed|currval|lastval|pg_notify|pg_(try_)?advisory_(un)?lock\\w*"
-              + "|pg_(cancel|terminate)_backend|pg_logical_emit_message|pg_export_snapshot");
+              + "|pg_(cancel|terminate)_backend|pg_logical_emit_message|pg_export_snapshot|set_limit");
 
   /** These reach rows that the planner cannot see, or store data that no move would copy. */
   private static final Pattern HIDDEN_ACCESS =
       Pattern.compile(
           "(query|table|schema|database|cursor)_to_xml\\w*|ts_stat|ts_rewrite|lo_\\w+"
-              + "|loread|lowrite");
+              + "|loread|lowrite|crosstab\\d?|connectby");
 
   private Functions() {}
 
@@ -67,6 +74,10 @@ public final class Functions {
 
   public static boolean writesHome(FunctionCall call) {
     return HOME_WRITERS.matcher(call.getName()).matches();
+  }
+
+  static boolean isShardLocal(FunctionCall call) {
+    return SHARD_LOCAL.matcher(call.getName()).matches();
   }
 
   static boolean readsHome(FunctionCall call) {

@@ -15,7 +15,16 @@ public sealed interface KeyValue {
    * Returns the literal or parameter under casts that preserve a value of {@code kind}, or null.
    */
   static @Nullable KeyValue extractValue(Expression expression, KeyKind kind) {
-    return switch (stripCasts(expression, kind)) {
+    return convertOperand(stripCasts(expression, kind, false), kind);
+  }
+
+  /** As {@link #extractValue}, for an array of keys. */
+  static @Nullable KeyValue extractArray(Expression expression, KeyKind kind) {
+    return convertOperand(stripCasts(expression, kind, true), kind);
+  }
+
+  private static @Nullable KeyValue convertOperand(Expression operand, KeyKind kind) {
+    return switch (operand) {
       case Expression.Parameter parameter -> new Parameter(parameter.number() - 1);
       case Expression.Literal literal ->
           switch (literal.kind()) {
@@ -30,12 +39,12 @@ public sealed interface KeyValue {
   }
 
   /** Removes the casts that preserve a value, or each element of an array, of {@code kind}. */
-  static Expression stripCasts(Expression expression, KeyKind kind) {
+  static Expression stripCasts(Expression expression, KeyKind kind, boolean isArray) {
     Expression operand = expression;
     while (operand instanceof Expression.Cast cast
         && !cast.hasModifier()
         && kind.isPreservedByCast(cast.typeName())
-        && cast.isArray() == ((Expression.Cast) expression).isArray()) {
+        && cast.isArray() == isArray) {
       operand = cast.operand();
     }
     return operand;

@@ -125,11 +125,9 @@ public sealed interface Expression {
       @Nullable Expression filter,
       @Nullable Window window)
       implements Expression {
-    /** Returns the name, with its schema unless that is pg_catalog. */
+    /** Returns the name without its schema. */
     public String getName() {
-      return names.size() == 1 || names.get(names.size() - 2).equals("pg_catalog")
-          ? names.getLast()
-          : names.get(names.size() - 2) + '.' + names.getLast();
+      return names.getLast();
     }
 
     @Override

@@ -2,7 +2,9 @@ package io.kiloshard.sql.plan;
 
 import io.kiloshard.sql.analysis.Block;
 import io.kiloshard.sql.analysis.Block.Trait;
+import io.kiloshard.sql.analysis.Functions;
 import io.kiloshard.sql.analysis.Source;
+import io.kiloshard.sql.model.FromItem;
 import io.kiloshard.sql.model.Query;
 import io.kiloshard.sql.model.QueryBody;
 import java.util.ArrayList;
@@ -23,7 +25,15 @@ record Anchor(List<Source> tables) {
 
   /** Returns the anchor that leaves the least data to move, or null if the block has none. */
   static @Nullable Anchor chooseAnchor(Block block) {
-    return chooseBest(block, findCandidates(block));
+    return block.getSubtreeSources().stream().anyMatch(Anchor::isVolatileFunction)
+        ? null
+        : chooseBest(block, findCandidates(block));
+  }
+
+  /** PostgreSQL calls a function in FROM once, whereas each shard would call it again. */
+  private static boolean isVolatileFunction(Source source) {
+    return source.getItem() instanceof FromItem.FunctionTable function
+        && function.calls().stream().anyMatch(call -> call.containsMatch(Functions::isVolatile));
   }
 
   /** Tests whether a step with this anchor finds all relevant rows of {@code source} in place. */

@@ -67,6 +67,11 @@ public final class DistributedPlanner {
           "sequence and advisory lock functions are not supported together with sharded tables",
           "Call the function in a separate statement.");
     }
+    if (analysis.hasFeature(Feature.SHARD_LOCAL_VALUE)) {
+      throw SqlException.unsupported(
+          "ctid, tableoid, statement_timestamp() and transaction or process IDs are not supported across shards",
+          "Identify rows by their primary key, and use now() for the time.");
+    }
     if (analysis.hasFeature(Feature.AMBIGUOUS_NAMES)) {
       throw SqlException.unsupported(
           "an unqualified column in a subquery over a function or system relation is not supported across shards",

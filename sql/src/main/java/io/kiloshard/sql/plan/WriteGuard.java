@@ -37,7 +37,7 @@ public final class WriteGuard {
       if (write != analysis.root()) {
         checkWriteInWith(write.getStatement(), table);
       }
-      for (Assignment assignment : getAssignments(write.getStatement())) {
+      for (Assignment assignment : write.getStatement().getAssignments()) {
         for (int index = 0; index < assignment.columns().size(); index++) {
           String column = assignment.columns().get(index);
           if (KeyKind.findForColumn(table, column) != null) {
@@ -70,12 +70,7 @@ public final class WriteGuard {
   }
 
   private static Expression findValue(Assignment assignment, int columnIndex) {
-    Expression value = assignment.isRow() ? null : assignment.value();
-    if (assignment.isRow()
-        && assignment.value() instanceof Expression.Operation row
-        && row.operands().size() == assignment.columns().size()) {
-      value = row.operands().get(columnIndex);
-    }
+    Expression value = assignment.findValue(columnIndex);
     if (value == null || value instanceof Expression.DefaultValue) {
       throw SqlException.unsupported(
           "assigning DEFAULT or a subquery's row to column \"%s\" is not supported, because the column decides the row's bucket"

@@ -1,10 +1,16 @@
 package io.kiloshard.sql.rewrite;
 
+import io.kiloshard.core.catalog.Column;
+import io.kiloshard.core.catalog.Table;
+import io.kiloshard.sql.lexer.Lexer;
 import io.kiloshard.sql.lexer.Token;
 import io.kiloshard.sql.lexer.TokenCursor;
 import io.kiloshard.sql.lexer.TokenKind;
+import io.kiloshard.sql.model.Assignment;
+import io.kiloshard.sql.model.Expression;
 import io.kiloshard.sql.model.Span;
 import io.kiloshard.sql.model.Splicer;
+import io.kiloshard.sql.model.Statement;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +30,28 @@ public final class TransactionTime {
           "localtime", "time");
 
   private TransactionTime() {}
+
+  /**
+   * Writes out each SET column = DEFAULT whose default uses the time. Returns null if none does.
+   */
+  public static @Nullable String expandAssignedDefaults(String sql, Statement write, Table table) {
+    var splicer = new Splicer(sql);
+    for (Assignment assignment : write.getAssignments()) {
+      for (int index = 0; index < assignment.columns().size(); index++) {
+        String expression =
+            table
+                .findColumn(assignment.columns().get(index))
+                .map(Column::defaultExpression)
+                .orElse("");
+        if (assignment.findValue(index) instanceof Expression.DefaultValue value
+            && replaceCalls(expression, Lexer.tokenize(expression), 1) != null) {
+          splicer.replace(value.span(), expression);
+        }
+      }
+    }
+    String expanded = splicer.render(new Span(0, sql.length()));
+    return expanded.equals(sql) ? null : expanded;
+  }
 
   /** Returns the rewritten text, or null if the statement does not use the transaction's time. */
   public static @Nullable String replaceCalls(String sql, List<Token> tokens, int parameterNumber) {
