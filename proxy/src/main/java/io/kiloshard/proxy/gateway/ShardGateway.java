@@ -1,12 +1,10 @@
 package io.kiloshard.proxy.gateway;
 
 import io.kiloshard.core.catalog.Catalog;
-import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -20,7 +18,7 @@ import java.util.function.Function;
  * <p>Futures fail with a {@code SqlException}. A {@code StaleCatalogException} reaches the caller
  * only if the client's statement has had no effect, so it can be planned and run again.
  */
-public interface ShardGateway {
+public interface ShardGateway extends ScatterGateway {
   /**
    * Returns the catalog as of the statement's start, with the changes of this session's
    * transaction. Compare catalogs by identity: uncommitted ones can share a version.
@@ -33,9 +31,6 @@ public interface ShardGateway {
   /** Records the catalog that this transaction has stored. The proxy adopts it on commit. */
   void stageCatalog(Catalog catalog);
 
-  /** Returns how many shards own the buckets, according to the current routing hint. */
-  int countShards(BucketSet buckets);
-
   /** Describes a statement, on the home bucket's shard if it is available. */
   CompletableFuture<Description> describe(ShardStatement statement);
 
@@ -47,16 +42,6 @@ public interface ShardGateway {
 
   /** Runs a statement that needs no bucket on one of {@code Catalog.shardIds}. */
   CompletableFuture<Result> executeOnShard(int shardId, ShardCall call);
-
-  /**
-   * Runs a statement on each owner of the buckets. The results cover each bucket exactly once, and
-   * after a redirect one shard may contribute two. If one part fails, the others are closed. A
-   * write must be inside {@link #runAtomically}.
-   *
-   * @param callFactory creates the call for one shard's share of the buckets
-   */
-  CompletableFuture<List<ShardResult>> scatter(
-      BucketSet buckets, Function<BucketSet, ShardCall> callFactory);
 
   /**
    * Makes the calls of {@code body} all-or-nothing. Outside a transaction it starts one, which

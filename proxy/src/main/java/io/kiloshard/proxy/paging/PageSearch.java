@@ -3,7 +3,7 @@ package io.kiloshard.proxy.paging;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.RowBatch;
-import io.kiloshard.proxy.gateway.ShardGateway;
+import io.kiloshard.proxy.gateway.ScatterGateway;
 import io.kiloshard.proxy.merge.RowRange;
 import io.kiloshard.proxy.paging.WindowMerge.Goal;
 import io.kiloshard.proxy.paging.WindowMerge.Outcome;
@@ -29,7 +29,7 @@ final class PageSearch {
   private static final int BACKOFF_FACTOR = 4;
   private static final int MAX_BACKOFF_ROWS = 256;
 
-  private final ShardGateway gateway;
+  private final ScatterGateway gateway;
   private final PageStatements statements;
   private final Parameters parameters;
   private final RowRange range;
@@ -42,7 +42,7 @@ final class PageSearch {
   private int backoffRows;
 
   PageSearch(
-      ShardGateway gateway,
+      ScatterGateway gateway,
       PageStatements statements,
       Parameters parameters,
       RowRange range,

@@ -6,11 +6,10 @@ import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.pgwire.value.SortKey;
-import io.kiloshard.proxy.gateway.ShardGateway;
+import io.kiloshard.proxy.gateway.ScatterGateway;
 import io.kiloshard.proxy.gateway.ShardResult;
 import io.kiloshard.proxy.merge.MergeStream;
 import io.kiloshard.proxy.merge.RowRange;
-import io.kiloshard.proxy.query.QueryContext;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -62,13 +61,7 @@ public final class ScatterPlan {
 
   /** Returns the selected rows without the hidden columns. Neither count may be negative. */
   public CompletableFuture<Result> execute(
-      QueryContext context, BucketSet buckets, Parameters parameters, long offset, long limit) {
-    return execute(context.getGateway(), buckets, parameters, offset, limit);
-  }
-
-  /** As above, through a specific gateway. */
-  public CompletableFuture<Result> execute(
-      ShardGateway gateway, BucketSet buckets, Parameters parameters, long offset, long limit) {
+      ScatterGateway gateway, BucketSet buckets, Parameters parameters, long offset, long limit) {
     var range = new RowRange(limit == 0 ? 0 : offset, limit, withTies);
     Parameters arguments = parameters.withBinaryColumns(visibleColumnCount, columnCount);
     if (!canSearchPage(range)) {
@@ -115,7 +108,7 @@ public final class ScatterPlan {
   }
 
   private CompletableFuture<Result> streamRows(
-      ShardGateway gateway, BucketSet buckets, Parameters parameters, RowRange range) {
+      ScatterGateway gateway, BucketSet buckets, Parameters parameters, RowRange range) {
     var call = new ShardCall(statements.getLimitedStatement(range.getEnd()), parameters);
     return gateway
         .scatter(buckets, _ -> call)

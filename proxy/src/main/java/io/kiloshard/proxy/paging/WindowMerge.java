@@ -9,7 +9,7 @@ import io.kiloshard.pgwire.value.MergeHeap;
 import io.kiloshard.pgwire.value.RowBatchBuilder;
 import io.kiloshard.pgwire.value.RowComparator;
 import io.kiloshard.pgwire.value.RowCursor;
-import io.kiloshard.proxy.gateway.ShardGateway;
+import io.kiloshard.proxy.gateway.ScatterGateway;
 import io.kiloshard.proxy.gateway.ShardResult;
 import io.kiloshard.proxy.merge.Results;
 import java.util.ArrayList;
@@ -46,7 +46,7 @@ final class WindowMerge {
   private static final double SHARE_MARGIN = 1.1;
   private static final double REFILL_MARGIN = 1.5;
 
-  private final ShardGateway gateway;
+  private final ScatterGateway gateway;
   private final List<Window> windows;
   private final RowComparator comparator;
   private final Function<Window, ShardCall> callFactory;
@@ -59,7 +59,7 @@ final class WindowMerge {
    * The merge replaces an entry of {@code windows} by its parts if several shards answer for it.
    */
   WindowMerge(
-      ShardGateway gateway,
+      ScatterGateway gateway,
       List<Window> windows,
       RowComparator comparator,
       Function<Window, ShardCall> callFactory,

@@ -15,6 +15,7 @@ import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.proxy.copy.CopyEngine;
 import io.kiloshard.proxy.insert.InsertEngine;
 import io.kiloshard.proxy.merge.Results;
+import io.kiloshard.proxy.paging.KeysetQuery;
 import io.kiloshard.proxy.reference.ReferenceWrite;
 import io.kiloshard.sql.analysis.Analysis;
 import io.kiloshard.sql.analysis.Source;
@@ -24,6 +25,7 @@ import io.kiloshard.sql.lexer.Token;
 import io.kiloshard.sql.model.Insert;
 import io.kiloshard.sql.model.Query;
 import io.kiloshard.sql.model.Statement;
+import io.kiloshard.sql.paging.KeysetRewrite;
 import io.kiloshard.sql.parser.ExplainCommand;
 import io.kiloshard.sql.parser.Parser;
 import io.kiloshard.sql.plan.WriteGuard;
@@ -99,6 +101,10 @@ public final class QueryEngine {
     CompletableFuture<PreparedQuery> planned;
     if (timedSql == null) {
       planned = planStatement(context, key, statement);
+      KeysetRewrite keyset = KeysetRewrite.rewriteStatement(sql, statement);
+      if (keyset != null) {
+        planned = planned.thenCompose(query -> KeysetQuery.prepare(this, context, query, keyset));
+      }
     } else {
       int[] timedTypes = Arrays.copyOf(types, parameterCount + 1);
       timedTypes[parameterCount] = TypeOids.TIMESTAMPTZ;

@@ -1,0 +1,23 @@
+package io.kiloshard.proxy.gateway;
+
+import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.shard.ShardCall;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** The part of a {@link ShardGateway} that runs a statement on the owners of many buckets. */
+public interface ScatterGateway {
+  /** Returns how many shards own the buckets, according to the current routing hint. */
+  int countShards(BucketSet buckets);
+
+  /**
+   * Runs a statement on each owner of the buckets. The results cover each bucket exactly once, and
+   * after a redirect one shard may contribute two. If one part fails, the others are closed. A
+   * write must be inside {@link ShardGateway#runAtomically}.
+   *
+   * @param callFactory creates the call for one shard's share of the buckets
+   */
+  CompletableFuture<List<ShardResult>> scatter(
+      BucketSet buckets, Function<BucketSet, ShardCall> callFactory);
+}
