@@ -11,12 +11,18 @@ REVOKE TEMPORARY ON DATABASE kiloshard FROM PUBLIC;
 REVOKE EXECUTE ON FUNCTION pg_cancel_backend(integer), pg_terminate_backend(integer, bigint)
   FROM PUBLIC;
 
--- One group role for each access level.
+-- One role for each access level. Migration users act as kiloshard, which owns all user objects.
 CREATE ROLE kiloshard_read_only;
 CREATE ROLE kiloshard_application IN ROLE kiloshard_read_only;
-CREATE ROLE kiloshard_migration IN ROLE kiloshard_application;
-GRANT CREATE ON DATABASE kiloshard TO kiloshard_migration;
-GRANT CREATE ON SCHEMA public TO kiloshard_migration;
+CREATE ROLE kiloshard IN ROLE kiloshard_application;
+GRANT CREATE ON DATABASE kiloshard TO kiloshard;
+GRANT CREATE ON SCHEMA public TO kiloshard;
+ALTER DEFAULT PRIVILEGES FOR ROLE kiloshard GRANT USAGE ON SCHEMAS TO kiloshard_read_only;
+ALTER DEFAULT PRIVILEGES FOR ROLE kiloshard GRANT SELECT ON TABLES TO kiloshard_read_only;
+ALTER DEFAULT PRIVILEGES FOR ROLE kiloshard GRANT SELECT ON SEQUENCES TO kiloshard_read_only;
+ALTER DEFAULT PRIVILEGES FOR ROLE kiloshard
+  GRANT INSERT, UPDATE, DELETE ON TABLES TO kiloshard_application;
+ALTER DEFAULT PRIVILEGES FOR ROLE kiloshard GRANT USAGE ON SEQUENCES TO kiloshard_application;
 
 CREATE TABLE kiloshard.shard (
   singleton      boolean PRIMARY KEY DEFAULT true CHECK (singleton),

@@ -10,6 +10,7 @@ import io.kiloshard.metadata.MetadataStore;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.EventLoop;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -33,6 +34,7 @@ public final class AgentContext {
   private final ControlMethods controlMethods = new ControlMethods();
   private final List<ActivationHook> activationHooks = new CopyOnWriteArrayList<>();
   private final Map<Integer, ShardRuntime> activeShards = new ConcurrentHashMap<>();
+  private final List<Runnable> routingListeners = new ArrayList<>();
   private volatile RoutingTable routingTable;
 
   public AgentContext(
@@ -89,7 +91,14 @@ public final class AgentContext {
   public synchronized void updateRoutingTable(RoutingTable table) {
     if (table.version() >= routingTable.version()) {
       routingTable = table;
+      routingListeners.forEach(Runnable::run);
     }
+  }
+
+  /** Runs {@code listener} now and after each routing change. It must not block. */
+  public synchronized void watchRoutingTable(Runnable listener) {
+    routingListeners.add(listener);
+    listener.run();
   }
 
   /** Returns the runtime of a shard that is being served, or fails with 53000. */

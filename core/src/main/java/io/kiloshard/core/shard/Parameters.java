@@ -1,5 +1,6 @@
 package io.kiloshard.core.shard;
 
+import io.netty.buffer.ByteBuf;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +63,13 @@ public record Parameters(short[] formats, byte[] @Nullable [] values, short[] re
       newFormats[index] = index < visibleCount ? getResultFormat(index) : BINARY_FORMAT;
     }
     return withResultFormats(newFormats);
+  }
+
+  /** Appends the part of a Bind message that follows the portal and statement names. */
+  public void writeTo(ByteBuf output) {
+    WireValues.writeShorts(output, formats);
+    WireValues.writeValues(output, values);
+    WireValues.writeShorts(output, resultFormats);
   }
 
   public Parameters withResultFormats(short... newResultFormats) {

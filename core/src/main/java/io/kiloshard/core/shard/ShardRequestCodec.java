@@ -114,9 +114,7 @@ public final class ShardRequestCodec {
 
   private void writeCall(ByteBuf output, ShardCall call) {
     statements.writeValue(output, call.statement());
-    WireValues.writeShorts(output, call.parameters().formats());
-    WireValues.writeValues(output, call.parameters().values());
-    WireValues.writeShorts(output, call.parameters().resultFormats());
+    call.parameters().writeTo(output);
     WireValues.writeBytes(output, call.copyData());
     output.writeInt(call.rowLimit());
   }

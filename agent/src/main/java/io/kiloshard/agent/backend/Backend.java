@@ -1,0 +1,173 @@
+package io.kiloshard.agent.backend;
+
+import io.kiloshard.core.shard.SessionSettings;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A connection to a PostgreSQL backend. It runs one exchange at a time: any number of commands that
+ * end with one Sync. If the connection is lost, the exchange never completes and the loss listener
+ * is called instead. Confined to the event loop.
+ */
+public final class Backend {
+  /** PostgreSQL ignores a cancel request that arrives between two messages. */
+  private static final long CANCEL_REPEAT_MILLIS = 100;
+
+  long idleSinceNanos;
+  boolean hasBeenLeased;
+
+  private final Channel channel;
+  private final int pid;
+  private final Supplier<CompletableFuture<Void>> cancelSender;
+  private final Consumer<String> lossListener;
+  private final CommandEncoder encoder = new CommandEncoder();
+  private final ResponseDecoder decoder = new ResponseDecoder(this);
+  private SessionSettings settings;
+  private CompletableFuture<Outcome> exchange =
+      CompletableFuture.completedFuture(new Outcome(0, null));
+  private @Nullable CompletableFuture<Void> lastCancel;
+  private boolean cancellable;
+  private byte transactionStatus = 'I';
+  private boolean closed;
+
+  Backend(
+      Channel channel,
+      int pid,
+      String user,
+      Supplier<CompletableFuture<Void>> cancelSender,
+      Consumer<String> lossListener) {
+    this.channel = channel;
+    this.pid = pid;
+    this.cancelSender = cancelSender;
+    this.lossListener = lossListener;
+    settings = new SessionSettings(user, Map.of());
+    channel.pipeline().addLast(decoder);
+    channel.closeFuture().addListener(_ -> reportLoss(decoder.describeClose()));
+  }
+
+  public int getPid() {
+    return pid;
+  }
+
+  public SessionSettings getSettings() {
+    return settings;
+  }
+
+  public boolean isInTransaction() {
+    return transactionStatus != 'I';
+  }
+
+  public boolean isInValidTransaction() {
+    return transactionStatus == 'T';
+  }
+
+  /** Sends {@code commands} in one write. PostgreSQL skips those after the first that fails. */
+  public CompletableFuture<Outcome> runExchange(List<Command> commands) {
+    if (!exchange.isDone()) {
+      throw new IllegalStateException("backend " + pid + " is already running an exchange");
+    }
+    exchange = new CompletableFuture<>();
+    cancellable = false;
+    lastCancel = null;
+    decoder.beginExchange(commands);
+    ByteBuf output = channel.alloc().ioBuffer(1024);
+    encoder.encodeExchange(output, commands);
+    channel.writeAndFlush(output, channel.voidPromise());
+    return exchange;
+  }
+
+  /** Runs an exchange that commits no write, and so may be cancelled, also by an overflow. */
+  public CompletableFuture<Outcome> runCancellableExchange(List<Command> commands) {
+    CompletableFuture<Outcome> outcome = runExchange(commands);
+    cancellable = true;
+    return outcome;
+  }
+
+  /** Runs an exchange whose error fails the future. */
+  public CompletableFuture<Void> runCommands(List<Command> commands) {
+    return runExchange(commands)
+        .thenAccept(
+            outcome -> {
+              if (outcome.error() != null) {
+                throw outcome.error();
+              }
+            });
+  }
+
+  /** Sends cancel requests until the current cancellable exchange ends. */
+  public void cancelExchange() {
+    if (cancellable && lastCancel == null) {
+      sendCancel(exchange);
+    }
+  }
+
+  /** Closes a portal at the start of the next exchange. */
+  public void closePortalLater(int portalId) {
+    encoder.closePortalLater(portalId);
+  }
+
+  /** Discards all session state, such as settings and advisory locks. */
+  public CompletableFuture<Void> resetSession() {
+    invalidateStatements();
+    settings = new SessionSettings(settings.getUser(), Map.of());
+    return runCommands(List.of(Command.ofUnprepared("DISCARD ALL")));
+  }
+
+  /** On failure the previous settings remain, because the changes share one transaction. */
+  CompletableFuture<Void> applySettings(SessionSettings target) {
+    return runCommands(SettingCommands.changeSession(settings, target))
+        .thenRun(() -> settings = target);
+  }
+
+  void invalidateStatements() {
+    encoder.invalidateStatements();
+  }
+
+  void close() {
+    closed = true;
+    channel.close();
+  }
+
+  void reportLoss(String reason) {
+    if (!closed) {
+      close();
+      lossListener.accept("lost backend " + pid + ": " + reason);
+    }
+  }
+
+  void endExchange(Outcome outcome, int parsedCount, byte newTransactionStatus) {
+    transactionStatus = newTransactionStatus;
+    cancellable = false;
+    encoder.endExchange(parsedCount);
+    if (lastCancel == null) {
+      exchange.complete(outcome);
+    } else {
+      // A cancel request that is still in transit would hit the next exchange.
+      lastCancel.thenRun(() -> exchange.complete(outcome));
+    }
+  }
+
+  private void sendCancel(CompletableFuture<Outcome> target) {
+    if (target.isDone() || !cancellable || closed) {
+      return;
+    }
+    lastCancel = cancelSender.get();
+    lastCancel.whenComplete(
+        (_, failure) -> {
+          if (failure != null) {
+            reportLoss("a cancel request failed: " + failure.getMessage());
+          } else {
+            channel
+                .eventLoop()
+                .schedule(() -> sendCancel(target), CANCEL_REPEAT_MILLIS, TimeUnit.MILLISECONDS);
+          }
+        });
+  }
+}

@@ -1,0 +1,87 @@
+package io.kiloshard.agent.backend;
+
+import io.kiloshard.agent.runtime.ShardDatabase;
+import io.kiloshard.agent.runtime.ShardRuntime;
+import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.net.Transport;
+import io.kiloshard.core.routing.ShardNode;
+import io.kiloshard.pgwire.client.ClientConnector;
+import io.netty.handler.ssl.SslContext;
+import java.net.SocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Opens the backends of one shard runtime, and closes the runtime when one is lost. */
+public final class BackendConnector {
+  private final ShardRuntime runtime;
+  private final SocketAddress address;
+  private final @Nullable SslContext tls;
+  private final Map<String, ClientConnector> connectorsByUser = new HashMap<>();
+
+  /** Resolves the server's address, which may block. */
+  public BackendConnector(ShardRuntime runtime) {
+    this.runtime = runtime;
+    address = selectAddress(runtime.getInfo().getPrimaryNode());
+    tls = runtime.getAgent().getConfig().tls().createInternalClientContext();
+  }
+
+  /** Logs in as {@code user} and checks the agent epoch. Called on the event loop. */
+  public CompletableFuture<Backend> connect(String user) {
+    ClientConnector connector = connectorsByUser.computeIfAbsent(user, this::createConnector);
+    return connector
+        .connect(runtime.getEventLoop())
+        .thenCompose(
+            session ->
+                checkEpoch(
+                    new Backend(
+                        session.channel(),
+                        session.pid(),
+                        user,
+                        () -> connector.sendCancel(session),
+                        runtime::restart)));
+  }
+
+  private CompletableFuture<Backend> checkEpoch(Backend backend) {
+    Command check =
+        Command.ofUnprepared("SELECT kiloshard.is_current_epoch(" + runtime.getEpoch() + ")");
+    return backend
+        .runExchange(List.of(check))
+        .thenApply(
+            outcome -> {
+              if (outcome.error() != null || !"t".equals(check.getFirstValue())) {
+                backend.reportLoss("the agent epoch has ended");
+                throw runtime.createClosedError();
+              }
+              return backend;
+            });
+  }
+
+  private ClientConnector createConnector(String user) {
+    Map<String, String> parameters =
+        Map.of(
+            "user",
+            user,
+            "database",
+            ClusterConfig.DATABASE_NAME,
+            "application_name",
+            ShardDatabase.APPLICATION_NAME,
+            "client_encoding",
+            "UTF8");
+    return new ClientConnector(
+        address, tls, parameters, runtime.getAgent().getConfig().deriveShardPassword(user));
+  }
+
+  private static SocketAddress selectAddress(ShardNode node) {
+    String directory = node.socketDirectory();
+    Path socket =
+        directory == null ? null : Path.of(directory, ".s.PGSQL." + node.address().port());
+    return socket != null && Files.exists(socket)
+        ? Transport.createUnixAddress(socket.toString())
+        : node.address().toSocketAddress();
+  }
+}

@@ -1,0 +1,259 @@
+package io.kiloshard.agent.backend;
+
+import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.shard.SessionSettings;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+
+/**
+ * The backends of one shard runtime. Any backend can serve any {@link Purpose}, but each purpose
+ * has its own lease limit, so lock waiters cannot exhaust the backends that batches and commits
+ * need. Confined to the event loop.
+ */
+public final class BackendPool {
+  public static final SessionSettings SUPERUSER_SETTINGS =
+      new SessionSettings(ClusterConfig.SUPERUSER_NAME, Map.of());
+
+  /** Left for moves, recovery and operators. */
+  private static final int CONTROL_CONNECTION_PERCENT = 20;
+
+  private static final int MAX_SHARED_COUNT = 12;
+  private static final int MAX_RESERVED_COUNT = 8;
+  private static final int MAX_CONCURRENT_CONNECTS = 4;
+
+  /** An open backend is how the runtime notices a server restart. */
+  private static final int MIN_OPEN_COUNT = 2;
+
+  private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
+  private static final long RECENT_USE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** What a backend is leased for, in descending order of priority. */
+  public enum Purpose {
+    /** Ends prepared transactions and reads bookkeeping. Never waits for a lock. */
+    RESERVED,
+    /** Runs one batch of short statements. */
+    SHARED,
+    /** Belongs to one transaction, or to one statement that may wait or be slow. */
+    EXCLUSIVE
+  }
+
+  private record Waiter(SessionSettings settings, CompletableFuture<Backend> lease) {}
+
+  private static final class Quota {
+    final Queue<Waiter> waiters = new ArrayDeque<>();
+    int availableCount;
+
+    Quota(int limit) {
+      availableCount = limit;
+    }
+  }
+
+  private final Function<String, CompletableFuture<Backend>> connector;
+  private final Quota[] quotas;
+  private final int maxOpenCount;
+  private final Set<Backend> openBackends = new HashSet<>();
+
+  /** The most recently used backend is last. */
+  private final List<Backend> idleBackends = new ArrayList<>();
+
+  private int connectingCount;
+  private boolean closed;
+
+  /** Creates an empty pool. {@code connector} logs in as the given user. */
+  public BackendPool(Function<String, CompletableFuture<Backend>> connector, int maxConnections) {
+    this.connector = connector;
+    maxOpenCount = maxConnections * (100 - CONTROL_CONNECTION_PERCENT) / 100;
+    int reservedCount = Math.min(MAX_RESERVED_COUNT, maxOpenCount / 8);
+    int sharedCount = Math.min(MAX_SHARED_COUNT, maxOpenCount / 4);
+    quotas =
+        new Quota[] {
+          new Quota(reservedCount),
+          new Quota(sharedCount),
+          new Quota(maxOpenCount - reservedCount - sharedCount)
+        };
+  }
+
+  /** Leases a backend that has {@code settings}. Failing the future withdraws the request. */
+  public CompletableFuture<Backend> acquireBackend(Purpose purpose, SessionSettings settings) {
+    var lease = new CompletableFuture<Backend>();
+    quotas[purpose.ordinal()].waiters.add(new Waiter(settings, lease));
+    serveWaiters();
+    return lease;
+  }
+
+  /** Returns a backend that is outside a transaction block. */
+  public void releaseBackend(Purpose purpose, Backend backend) {
+    endLease(quotas[purpose.ordinal()], backend);
+  }
+
+  /** Runs one of the agent's own commands on a reserved backend. The future has its error. */
+  public CompletableFuture<Void> runReserved(SessionSettings settings, Command command) {
+    return acquireBackend(Purpose.RESERVED, settings)
+        .thenCompose(
+            backend ->
+                backend
+                    .runCommands(List.of(command))
+                    .whenComplete((_, _) -> releaseBackend(Purpose.RESERVED, backend)));
+  }
+
+  public boolean isExhausted(Purpose purpose) {
+    return quotas[purpose.ordinal()].availableCount == 0;
+  }
+
+  public int getOpenCount() {
+    return openBackends.size();
+  }
+
+  /** Makes every backend prepare its statements again, as their result types may have changed. */
+  public void invalidateStatements() {
+    openBackends.forEach(Backend::invalidateStatements);
+  }
+
+  /** Closes the backends that have been idle for too long, and forgets withdrawn requests. */
+  public void removeExpired(long nowNanos) {
+    while (openBackends.size() > MIN_OPEN_COUNT
+        && !idleBackends.isEmpty()
+        && nowNanos - idleBackends.getFirst().idleSinceNanos > IDLE_TIMEOUT_NANOS) {
+      closeOldestIdle();
+    }
+    for (Quota quota : quotas) {
+      quota.waiters.removeIf(waiter -> waiter.lease().isDone());
+    }
+  }
+
+  /** Closes every backend. Pending leases and exchanges never complete. */
+  public void close() {
+    closed = true;
+    openBackends.forEach(Backend::close);
+  }
+
+  private void endLease(Quota quota, Backend backend) {
+    quota.availableCount++;
+    backend.hasBeenLeased = true;
+    addIdle(backend);
+  }
+
+  private void addIdle(Backend backend) {
+    backend.idleSinceNanos = System.nanoTime();
+    idleBackends.add(backend);
+    serveWaiters();
+  }
+
+  private void serveWaiters() {
+    for (Quota quota : quotas) {
+      while (!closed && quota.availableCount > 0 && !quota.waiters.isEmpty()) {
+        Waiter waiter = quota.waiters.element();
+        if (waiter.lease().isDone()) {
+          quota.waiters.remove();
+          continue;
+        }
+        int index = findIdleIndex(waiter.settings());
+        if (index < 0) {
+          if (connectingCount < quota.waiters.size()) {
+            openBackend(waiter.settings().getUser());
+          }
+          break;
+        }
+        quota.availableCount--;
+        grantLease(quota, quota.waiters.remove(), idleBackends.remove(index));
+      }
+    }
+  }
+
+  /** Prefers the most recent backend with equal settings, then the user's least recent one. */
+  private int findIdleIndex(SessionSettings settings) {
+    int sameUserIndex = -1;
+    for (int index = idleBackends.size() - 1; index >= 0; index--) {
+      SessionSettings candidate = idleBackends.get(index).getSettings();
+      if (candidate.equals(settings)) {
+        return index;
+      }
+      if (candidate.getUser().equals(settings.getUser())) {
+        sameUserIndex = index;
+      }
+    }
+    return sameUserIndex;
+  }
+
+  private void grantLease(Quota quota, Waiter waiter, Backend backend) {
+    if (backend.getSettings().equals(waiter.settings())) {
+      waiter.lease().complete(backend);
+      return;
+    }
+    // Two kinds of settings that alternate on one backend would add a round trip to every lease.
+    if (idleBackends.isEmpty()
+        && connectingCount == 0
+        && backend.hasBeenLeased
+        && System.nanoTime() - backend.idleSinceNanos < RECENT_USE_NANOS) {
+      openBackend(waiter.settings().getUser());
+    }
+    backend
+        .applySettings(waiter.settings())
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                waiter.lease().completeExceptionally(failure);
+              }
+              if (!waiter.lease().complete(backend)) {
+                endLease(quota, backend);
+              }
+            });
+  }
+
+  private void openBackend(String user) {
+    if (connectingCount >= MAX_CONCURRENT_CONNECTS) {
+      return;
+    }
+    if (openBackends.size() + connectingCount >= maxOpenCount) {
+      if (idleBackends.isEmpty()) {
+        return;
+      }
+      closeOldestIdle();
+    }
+    connectingCount++;
+    connector
+        .apply(user)
+        .whenComplete(
+            (backend, failure) -> {
+              connectingCount--;
+              if (failure != null) {
+                failWaiters(user, SqlException.from(failure));
+              } else if (closed) {
+                backend.close();
+              } else {
+                openBackends.add(backend);
+                addIdle(backend);
+              }
+            });
+  }
+
+  private void failWaiters(String user, SqlException cause) {
+    var error =
+        new SqlException(
+            SqlState.UNAVAILABLE, "cannot connect to the shard: " + cause.getMessage());
+    for (Quota quota : quotas) {
+      for (Waiter waiter : List.copyOf(quota.waiters)) {
+        if (waiter.settings().getUser().equals(user)) {
+          waiter.lease().completeExceptionally(error);
+        }
+      }
+    }
+    serveWaiters();
+  }
+
+  private void closeOldestIdle() {
+    Backend backend = idleBackends.removeFirst();
+    openBackends.remove(backend);
+    backend.close();
+  }
+}

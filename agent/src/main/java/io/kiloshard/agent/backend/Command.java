@@ -1,0 +1,148 @@
+package io.kiloshard.agent.backend;
+
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.shard.Description;
+import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.core.shard.RowBatch;
+import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.core.shard.ShardStatement.Access;
+import io.netty.buffer.ByteBuf;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One statement of an exchange with a backend, and the result that it collects. */
+public final class Command {
+  /** Keeps a reply within the RPC frame limit. */
+  public static final int MAX_RESULT_BYTES = 128 << 20;
+
+  private static final byte[] NO_BYTES = {};
+
+  /** Null for a command that continues a suspended portal. */
+  final @Nullable ShardStatement statement;
+
+  final Parameters parameters;
+  byte @Nullable [] copyData;
+  boolean describeOnly;
+  boolean unnamed;
+  int portalId;
+  int rowLimit;
+
+  String commandTag = "";
+  boolean suspended;
+  Description description = Description.NO_DATA;
+
+  private int byteLimit = MAX_RESULT_BYTES;
+  private byte[] rowData = NO_BYTES;
+  private int rowDataLength;
+  private int rowCount;
+  private boolean overflowed;
+  private List<SqlException> notices = List.of();
+
+  public Command(@Nullable ShardStatement statement, Parameters parameters) {
+    this.statement = statement;
+    this.parameters = parameters;
+  }
+
+  public Command(ShardStatement statement) {
+    this(statement, Parameters.EMPTY);
+  }
+
+  /** Creates a command for SQL that is not worth keeping prepared. */
+  public static Command ofUnprepared(String sql) {
+    return new Command(createStatement(sql)).withUnnamedStatement();
+  }
+
+  /** Creates one of the agent's own statements. */
+  public static ShardStatement createStatement(String sql) {
+    return ShardStatement.of(Access.TRANSACTION_CONTROL, sql);
+  }
+
+  public Command withUnnamedStatement() {
+    unnamed = true;
+    return this;
+  }
+
+  public Command withDescribeOnly() {
+    describeOnly = true;
+    return withUnnamedStatement();
+  }
+
+  public Command withCopyData(byte @Nullable [] data) {
+    copyData = data;
+    return this;
+  }
+
+  public Command withPortal(int newPortalId, int newRowLimit) {
+    portalId = newPortalId;
+    rowLimit = newRowLimit;
+    return this;
+  }
+
+  /** Rows beyond {@code limit} bytes are discarded, and the command counts as overflowed. */
+  public Command withByteLimit(int limit) {
+    byteLimit = limit;
+    return this;
+  }
+
+  public RowBatch getRows() {
+    return rowCount == 0 ? RowBatch.EMPTY : new RowBatch(rowData, 0, rowDataLength, rowCount);
+  }
+
+  /** Returns the first column of the first row as text, or null for SQL NULL. */
+  public @Nullable String getFirstValue() {
+    byte[] value = getRows().decodeRows().getFirst()[0];
+    return value == null ? null : new String(value, StandardCharsets.UTF_8);
+  }
+
+  public String getCommandTag() {
+    return commandTag;
+  }
+
+  public Description getDescription() {
+    return description;
+  }
+
+  public List<SqlException> getNotices() {
+    return notices;
+  }
+
+  public boolean isSuspended() {
+    return suspended;
+  }
+
+  public boolean hasOverflowed() {
+    return overflowed;
+  }
+
+  void appendRows(ByteBuf source, int index, int length, int count) {
+    if (overflowed || length > byteLimit - rowDataLength) {
+      markOverflowed();
+      return;
+    }
+    int requiredLength = rowDataLength + length;
+    if (requiredLength > rowData.length) {
+      rowData = Arrays.copyOf(rowData, Math.clamp(2L * rowDataLength, requiredLength, byteLimit));
+    }
+    source.getBytes(index, rowData, rowDataLength, length);
+    rowDataLength = requiredLength;
+    rowCount += count;
+  }
+
+  void markOverflowed() {
+    overflowed = true;
+    rowData = NO_BYTES;
+    rowCount = 0;
+  }
+
+  void addNotice(SqlException notice, int maxNoticeCount) {
+    if (notices.isEmpty()) {
+      notices = new ArrayList<>();
+    }
+    if (notices.size() < maxNoticeCount) {
+      notices.add(notice);
+    }
+  }
+}

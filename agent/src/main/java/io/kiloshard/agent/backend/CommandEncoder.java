@@ -1,0 +1,97 @@
+package io.kiloshard.agent.backend;
+
+import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.pgwire.client.FrontendMessages;
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+
+/** Encodes the exchanges of one backend, and tracks which statements it has prepared. */
+final class CommandEncoder {
+  private static final int MAX_PREPARED_COUNT = 256;
+
+  /** In order of last use. */
+  private final LinkedHashMap<ShardStatement, String> preparedNames =
+      new LinkedHashMap<>(16, 0.75f, true);
+
+  /** The commands of the current exchange that sent a Parse message. */
+  private final List<Command> parsingCommands = new ArrayList<>();
+
+  private final List<String> obsoleteStatementNames = new ArrayList<>();
+  private final List<String> obsoletePortalNames = new ArrayList<>();
+  private long lastStatementNumber;
+
+  void encodeExchange(ByteBuf output, List<Command> commands) {
+    // These come first, where no earlier error can make PostgreSQL skip them.
+    while (!obsoleteStatementNames.isEmpty()) {
+      FrontendMessages.writeCloseStatement(output, obsoleteStatementNames.removeLast());
+    }
+    while (!obsoletePortalNames.isEmpty()) {
+      FrontendMessages.writeClosePortal(output, obsoletePortalNames.removeLast());
+    }
+    for (Command command : commands) {
+      encodeCommand(output, command);
+    }
+    FrontendMessages.writeSync(output);
+  }
+
+  /** Forgets the statements whose Parse message failed or was skipped. */
+  void endExchange(int parsedCount) {
+    for (int index = parsedCount; index < parsingCommands.size(); index++) {
+      Command command = parsingCommands.get(index);
+      if (!command.unnamed) {
+        preparedNames.remove(command.statement);
+      }
+    }
+    parsingCommands.clear();
+  }
+
+  void closePortalLater(int portalId) {
+    obsoletePortalNames.add(formatPortalName(portalId));
+  }
+
+  void invalidateStatements() {
+    obsoleteStatementNames.addAll(preparedNames.values());
+    preparedNames.clear();
+  }
+
+  private void encodeCommand(ByteBuf output, Command command) {
+    String portalName = formatPortalName(command.portalId);
+    if (command.statement != null) {
+      String statementName = prepareStatement(output, command, command.statement);
+      if (command.describeOnly) {
+        FrontendMessages.writeDescribeStatement(output, statementName);
+        return;
+      }
+      FrontendMessages.writeBind(output, portalName, statementName, command.parameters);
+    }
+    FrontendMessages.writeExecute(output, portalName, command.rowLimit);
+    if (command.copyData != null) {
+      FrontendMessages.writeCopyData(output, command.copyData);
+      FrontendMessages.writeCopyDone(output);
+    }
+  }
+
+  private String prepareStatement(ByteBuf output, Command command, ShardStatement statement) {
+    String name = "";
+    if (!command.unnamed) {
+      name = preparedNames.get(statement);
+      if (name != null) {
+        return name;
+      }
+      if (preparedNames.size() == MAX_PREPARED_COUNT) {
+        obsoleteStatementNames.add(preparedNames.pollFirstEntry().getValue());
+      }
+      name = "s" + ++lastStatementNumber;
+      preparedNames.put(statement, name);
+    }
+    parsingCommands.add(command);
+    FrontendMessages.writeParse(output, name, statement.sql(), statement.parameterTypes());
+    return name;
+  }
+
+  private static String formatPortalName(int portalId) {
+    return portalId == 0 ? "" : "p" + portalId;
+  }
+}

@@ -1,0 +1,46 @@
+package io.kiloshard.agent.backend;
+
+import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.core.shard.SessionSettings;
+import io.kiloshard.core.shard.ShardStatement;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Builds the commands that give a backend the settings of a session. */
+public final class SettingCommands {
+  private static final ShardStatement SET_FOR_SESSION =
+      Command.createStatement("SELECT pg_catalog.set_config($1, $2, false)");
+  private static final ShardStatement SET_FOR_TRANSACTION =
+      Command.createStatement("SELECT pg_catalog.set_config($1, $2, true)");
+
+  private SettingCommands() {}
+
+  /** Returns the names that have different values, or a value on one side only. */
+  public static Set<String> findDifferences(SessionSettings left, SessionSettings right) {
+    var names = new HashSet<>(left.getValues().keySet());
+    names.addAll(right.getValues().keySet());
+    names.removeIf(name -> Objects.equals(left.getValues().get(name), right.getValues().get(name)));
+    return names;
+  }
+
+  /** Sets {@code name} until the transaction ends. A null value selects the default. */
+  public static Command setForTransaction(String name, @Nullable String value) {
+    return createCommand(SET_FOR_TRANSACTION, name, value);
+  }
+
+  static List<Command> changeSession(SessionSettings current, SessionSettings target) {
+    return findDifferences(current, target).stream()
+        .map(name -> createCommand(SET_FOR_SESSION, name, target.getValues().get(name)))
+        .toList();
+  }
+
+  private static Command createCommand(
+      ShardStatement statement, String name, @Nullable String value) {
+    // A shared commit makes other clients' writes durable too, so no session may weaken it.
+    return new Command(
+        statement, Parameters.ofText(name, name.equals("synchronous_commit") ? null : value));
+  }
+}

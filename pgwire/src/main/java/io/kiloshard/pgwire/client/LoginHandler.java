@@ -1,0 +1,137 @@
+package io.kiloshard.pgwire.client;
+
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import java.nio.charset.StandardCharsets;
+import java.security.GeneralSecurityException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Negotiates TLS and authenticates, then removes itself from the pipeline. */
+final class LoginHandler extends ByteToMessageDecoder {
+  private static final int MAX_BUFFERED_BYTES = 64 * 1024;
+  private static final int AUTHENTICATION_OK = 0;
+  private static final int SASL = 10;
+  private static final int SASL_CONTINUE = 11;
+  private static final int SASL_FINAL = 12;
+
+  private final Map<String, String> startupParameters;
+  private final ScramClient scram;
+  private final CompletableFuture<ServerSession> result;
+  private final Map<String, String> serverParameters = new HashMap<>();
+
+  /** Null without TLS, and once the server has accepted it. */
+  private @Nullable ChannelHandler tlsHandler;
+
+  private boolean awaitingServerProof;
+  private int pid;
+  private int secretKey;
+
+  LoginHandler(
+      Map<String, String> startupParameters,
+      ScramClient scram,
+      @Nullable ChannelHandler tlsHandler,
+      CompletableFuture<ServerSession> result) {
+    this.startupParameters = startupParameters;
+    this.scram = scram;
+    this.tlsHandler = tlsHandler;
+    this.result = result;
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    context.writeAndFlush(
+        tlsHandler != null
+            ? FrontendMessages.encodeTlsRequest()
+            : FrontendMessages.encodeStartup(startupParameters));
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) throws Exception {
+    super.channelInactive(context);
+    result.completeExceptionally(
+        new SqlException(SqlState.UNAVAILABLE, "the server closed the connection during login"));
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+    result.completeExceptionally(
+        failure.getCause() instanceof SqlException error
+            ? error
+            : new SqlException(SqlState.UNAVAILABLE, failure.toString()));
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused)
+      throws GeneralSecurityException {
+    if (tlsHandler != null) {
+      // Bytes after the answer would be plain text that is taken for protected data.
+      if (input.readByte() != 'S' || input.isReadable()) {
+        throw new SqlException(SqlState.PROTOCOL_VIOLATION, "the server does not accept TLS");
+      }
+      context.pipeline().addFirst(tlsHandler);
+      tlsHandler = null;
+      context.writeAndFlush(FrontendMessages.encodeStartup(startupParameters));
+      return;
+    }
+    int size = ResponseBodies.findMessageSize(input, input.readerIndex());
+    if (size > 0) {
+      ByteBuf message = input.readSlice(size);
+      handleMessage(context, message.readByte(), message.skipBytes(Integer.BYTES));
+    } else if (input.readableBytes() > MAX_BUFFERED_BYTES) {
+      throw new SqlException(SqlState.PROTOCOL_VIOLATION, "oversized message during login");
+    }
+  }
+
+  private void handleMessage(ChannelHandlerContext context, byte type, ByteBuf body)
+      throws GeneralSecurityException {
+    switch (type) {
+      case 'R' ->
+          handleAuthentication(context, body.readInt(), body.toString(StandardCharsets.UTF_8));
+      case 'S' ->
+          serverParameters.put(ResponseBodies.readString(body), ResponseBodies.readString(body));
+      case 'K' -> {
+        pid = body.readInt();
+        secretKey = body.readInt();
+      }
+      case 'Z' -> {
+        context.pipeline().remove(this);
+        result.complete(new ServerSession(context.channel(), pid, secretKey, serverParameters));
+      }
+      case 'E' -> throw ResponseBodies.readError(body);
+      default -> {}
+    }
+  }
+
+  private void handleAuthentication(ChannelHandlerContext context, int code, String data)
+      throws GeneralSecurityException {
+    switch (code) {
+      case SASL -> {
+        awaitingServerProof = true;
+        context.writeAndFlush(
+            FrontendMessages.encodeSaslResponse(ScramClient.MECHANISM, scram.createFirstMessage()));
+      }
+      case SASL_CONTINUE ->
+          context.writeAndFlush(
+              FrontendMessages.encodeSaslResponse(null, scram.createFinalMessage(data)));
+      case SASL_FINAL -> {
+        scram.verifyServer(data);
+        awaitingServerProof = false;
+      }
+      default -> {
+        if (code != AUTHENTICATION_OK || awaitingServerProof) {
+          throw SqlException.unsupported(
+              "unexpected authentication request " + code,
+              "Configure scram-sha-256 in the server's pg_hba.conf.");
+        }
+      }
+    }
+  }
+}
