@@ -1,5 +1,6 @@
 package io.kiloshard.cli.command;
 
+import io.kiloshard.agent.AgentServer;
 import io.kiloshard.cli.node.ShardLauncher;
 import io.kiloshard.cli.node.Signals;
 import io.kiloshard.core.config.ClusterConfig;
@@ -53,6 +54,7 @@ final class RunCommand implements Callable<Integer> {
 
   private AutoCloseable startServer(ClusterConfig config, String name) throws Exception {
     return switch (role) {
+      case AGENT -> AgentServer.start(config, name);
       case ID_SERVER -> IdServer.start(config, name);
       case METADATA -> MetadataServer.start(config, name);
       default -> throw new IllegalArgumentException("role " + role + " has no Java server");

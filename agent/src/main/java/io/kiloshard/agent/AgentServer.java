@@ -1,0 +1,141 @@
+package io.kiloshard.agent;
+
+import io.kiloshard.agent.execution.ProxyConnection;
+import io.kiloshard.agent.execution.ShardExecutor;
+import io.kiloshard.agent.recovery.Recovery;
+import io.kiloshard.agent.runtime.AgentContext;
+import io.kiloshard.agent.runtime.ShardDatabase;
+import io.kiloshard.agent.schema.ShardSchema;
+import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.config.NodeConfig;
+import io.kiloshard.core.metrics.MetricsServer;
+import io.kiloshard.core.net.Transport;
+import io.kiloshard.core.routing.ShardInfo;
+import io.kiloshard.core.rpc.ControlClient;
+import io.kiloshard.core.rpc.Empty;
+import io.kiloshard.core.rpc.RpcSecurity;
+import io.kiloshard.core.rpc.RpcServer;
+import io.kiloshard.core.shard.InitializeShard;
+import io.kiloshard.metadata.MetadataStore;
+import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** An agent process. It serves the shards whose primary the routing table assigns to it. */
+public final class AgentServer implements AutoCloseable {
+  private final EventLoopGroup group = Transport.createEventLoopGroup("agent", 1);
+  private final Map<Integer, ShardSupervisor> supervisors = new HashMap<>();
+  private final MetricsServer metrics;
+  private final AgentContext context;
+  private final List<Runnable> closeActions = new ArrayList<>();
+  private boolean closed;
+
+  private AgentServer(ClusterConfig config, String nodeName) {
+    metrics = MetricsServer.start(config, nodeName);
+    context =
+        new AgentContext(
+            config,
+            nodeName,
+            group.next(),
+            new ControlClient(RpcSecurity.from(config)),
+            MetadataStore.connect(config),
+            metrics.getRegistry());
+  }
+
+  public static AgentServer start(ClusterConfig config, String nodeName) {
+    var agent = new AgentServer(config, nodeName);
+    try {
+      agent.installComponents();
+      agent.startServing();
+      return agent;
+    } catch (RuntimeException e) {
+      agent.close();
+      throw e;
+    }
+  }
+
+  public AgentContext getContext() {
+    return context;
+  }
+
+  @Override
+  public void close() {
+    synchronized (this) {
+      closed = true;
+      supervisors.values().forEach(ShardSupervisor::close);
+    }
+    closeActions.reversed().forEach(Runnable::run);
+    context.getMetadataStore().close();
+    context.getControlClient().close();
+    metrics.close();
+    Transport.stopEventLoopGroup(group);
+  }
+
+  private void installComponents() {
+    context
+        .getControlMethods()
+        .register(InitializeShard.METHOD, InitializeShard.class, this::initializeShard);
+    context.addActivationHook(ShardExecutor::install);
+    closeActions.add(Recovery.install(context)::close);
+  }
+
+  private void startServing() {
+    NodeConfig node = context.getConfig().getNode(context.getName());
+    RpcServer server =
+        RpcServer.start(
+            group,
+            node.getListenAddress(node.rpcPort()),
+            RpcSecurity.from(context.getConfig()),
+            context.getControlMethods(),
+            peer -> new ProxyConnection(context, peer));
+    closeActions.add(server::close);
+    context.watchRoutingTable(this::assignShards);
+    context.getMetadataStore().watchRoutingTable(context::updateRoutingTable);
+    metrics.setReadinessCheck(
+        () ->
+            listAssignedShards().stream().allMatch(shard -> context.findShard(shard.id()) != null));
+  }
+
+  private List<ShardInfo> listAssignedShards() {
+    return context.getRoutingTable().shards().stream()
+        .filter(shard -> shard.getPrimaryNode().agentName().equals(context.getName()))
+        .toList();
+  }
+
+  private synchronized void assignShards() {
+    if (closed) {
+      return;
+    }
+    var unassigned = new HashMap<>(supervisors);
+    for (ShardInfo shard : listAssignedShards()) {
+      ShardSupervisor supervisor = unassigned.remove(shard.id());
+      if (supervisor == null || !supervisor.hasSamePrimary(shard)) {
+        if (supervisor != null) {
+          supervisor.close();
+        }
+        supervisors.put(shard.id(), new ShardSupervisor(context, shard));
+      }
+    }
+    unassigned.values().forEach(ShardSupervisor::close);
+    supervisors.keySet().removeAll(unassigned.keySet());
+  }
+
+  private Empty initializeShard(InitializeShard request) throws SQLException, IOException {
+    try (Connection connection =
+        new ShardDatabase(context.getConfig(), request.shard().getPrimaryNode()).openConnection()) {
+      ShardSchema.initializeShard(connection, request);
+    }
+    synchronized (this) {
+      ShardSupervisor supervisor = supervisors.get(request.shard().id());
+      if (supervisor != null) {
+        supervisor.retryNow();
+      }
+    }
+    return new Empty();
+  }
+}

@@ -1,0 +1,116 @@
+package io.kiloshard.agent.execution;
+
+import io.kiloshard.agent.backend.BackendPool;
+import io.kiloshard.agent.backend.Command;
+import io.kiloshard.agent.runtime.ShardRuntime;
+import io.kiloshard.agent.schema.ShardSchema;
+import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.catalog.Table;
+import io.kiloshard.core.shard.ShardReply;
+import java.util.ArrayDeque;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * Keeps statements that were planned for one catalog from taking effect under the next. Batches are
+ * short, so they are drained before a catalog change commits. Other statements may be waiting for
+ * the change's own locks, so they are validated when they end. Confined to the event loop.
+ */
+final class CatalogBarrier {
+  private final ShardRuntime runtime;
+  private final BackendPool pool;
+  private final Queue<Runnable> heldActions = new ArrayDeque<>();
+  private final Queue<CompletableFuture<Void>> drainWaiters = new ArrayDeque<>();
+  private int raisedCount;
+  private int activeBatchCount;
+
+  CatalogBarrier(ShardRuntime runtime, BackendPool pool) {
+    this.runtime = runtime;
+    this.pool = pool;
+  }
+
+  /** Whether the runtime's catalog may be behind the shard's. */
+  boolean isRaised() {
+    return raisedCount > 0;
+  }
+
+  void runWhenLowered(Runnable action) {
+    if (isRaised()) {
+      heldActions.add(action);
+    } else {
+      action.run();
+    }
+  }
+
+  void beginBatch() {
+    activeBatchCount++;
+  }
+
+  void endBatch() {
+    activeBatchCount--;
+    notifyIfDrained();
+  }
+
+  /** Runs a commit that may change the catalog, and loads the catalog before it returns. */
+  CompletableFuture<ShardReply> commitCatalogChange(
+      Supplier<CompletableFuture<ShardReply>> commit) {
+    raisedCount++;
+    var drained = new CompletableFuture<Void>();
+    drainWaiters.add(drained);
+    notifyIfDrained();
+    return drained
+        .thenCompose(_ -> commit.get())
+        .thenCompose(reply -> reloadCatalog().thenApply(_ -> reply));
+  }
+
+  /** Whether a change since the statement's admission can affect its plan. */
+  boolean isStale(PendingStatement statement) {
+    Catalog admitted = statement.admittedCatalog;
+    Catalog current = runtime.getCatalog();
+    if (admitted == null || admitted.version() == current.version()) {
+      return false;
+    }
+    boolean sameMembers = admitted.shardIds().equals(current.shardIds());
+    String sql = normalizeText(statement.profile.statement.sql());
+    return Stream.concat(admitted.tables().stream(), current.tables().stream())
+        .filter(table -> sql.contains(normalizeText(table.name().name())) || sql.contains("u&"))
+        .anyMatch(
+            table ->
+                !admitted.findTable(table.name()).equals(current.findTable(table.name()))
+                    || !sameMembers
+                        && table.kind() == Table.Kind.REFERENCE
+                        && statement.mayWrite());
+  }
+
+  private static String normalizeText(String text) {
+    return text.replace("\"", "").toLowerCase(Locale.ROOT);
+  }
+
+  private void notifyIfDrained() {
+    while (activeBatchCount == 0 && !drainWaiters.isEmpty()) {
+      drainWaiters.remove().complete(null);
+    }
+  }
+
+  private CompletableFuture<Void> reloadCatalog() {
+    Command query = Command.ofUnprepared(ShardSchema.SELECT_CATALOG);
+    return pool.runReserved(BackendPool.SUPERUSER_SETTINGS, query)
+        .thenRun(
+            () -> {
+              Catalog catalog =
+                  ShardSchema.decodeCatalog(Objects.requireNonNull(query.getFirstValue()));
+              if (catalog.version() > runtime.getCatalog().version()) {
+                runtime.setCatalog(catalog);
+                pool.invalidateStatements();
+              }
+              raisedCount--;
+              while (!isRaised() && !heldActions.isEmpty()) {
+                heldActions.remove().run();
+              }
+            });
+  }
+}

@@ -1,0 +1,82 @@
+package io.kiloshard.agent.execution;
+
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.shard.ShardReply;
+import io.kiloshard.core.shard.ShardReply.Failed;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A request that has no reply yet. Confined to the event loop. */
+sealed class PendingRequest permits PendingStatement {
+  /** Identifies the connection that the request came from. */
+  final Object origin;
+
+  final long queryId;
+  final long receivedNanos = System.nanoTime();
+  int registryIndex = -1;
+
+  /** Whether a backend has the request. Only the end of that exchange may then finish it. */
+  boolean running;
+
+  /** Ends the request's current wait or execution early. */
+  @Nullable Runnable abortHandler;
+
+  @Nullable Runnable finishListener;
+  @Nullable SqlException abortError;
+
+  private final RequestRegistry registry;
+  private final Consumer<ShardReply> replySink;
+  private boolean finished;
+
+  PendingRequest(
+      RequestRegistry registry, Object origin, long queryId, Consumer<ShardReply> replySink) {
+    this.registry = registry;
+    this.origin = origin;
+    this.queryId = queryId;
+    this.replySink = replySink;
+  }
+
+  /** A finished request may still be in a queue, which then skips it. */
+  final boolean isFinished() {
+    return finished;
+  }
+
+  final void finish(ShardReply reply) {
+    if (finished) {
+      return;
+    }
+    finished = true;
+    registry.removeRequest(this);
+    releaseResources();
+    replySink.accept(reply);
+    if (finishListener != null) {
+      finishListener.run();
+    }
+  }
+
+  final void fail(SqlException error) {
+    finish(new Failed(error));
+  }
+
+  /** Fails the request with {@code error}, unless it is too late to prevent its effect. */
+  final void abort(SqlException error) {
+    if (finished || abortError != null) {
+      return;
+    }
+    abortError = error;
+    if (abortHandler != null) {
+      abortHandler.run();
+    } else if (!running) {
+      fail(error);
+    }
+  }
+
+  /** Called once, before the reply is sent. */
+  void releaseResources() {}
+
+  /** Returns the reply for the case that the shard's runtime closes now. */
+  ShardReply createShutdownReply(SqlException cause) {
+    return new Failed(cause.withField('C', SqlState.OUTCOME_UNKNOWN));
+  }
+}

@@ -1,0 +1,217 @@
+package io.kiloshard.agent.execution;
+
+import io.kiloshard.agent.backend.Backend;
+import io.kiloshard.agent.backend.BackendPool;
+import io.kiloshard.agent.backend.Command;
+import io.kiloshard.agent.backend.Outcome;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.shard.Isolation;
+import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.core.shard.SessionSettings;
+import io.kiloshard.core.shard.ShardReply;
+import io.kiloshard.core.shard.ShardReply.Completed;
+import io.kiloshard.core.shard.ShardReply.Failed;
+import io.kiloshard.core.shard.ShardReply.NotExecuted;
+import io.kiloshard.core.shard.ShardReply.Reason;
+import io.kiloshard.core.shard.ShardRequest.Fetch;
+import io.kiloshard.core.shard.ShardRequest.Participation;
+import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.core.shard.ShardStatement.Access;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The exclusive backend of one transaction, from its first statement to its end. The caller starts
+ * one operation at a time. Confined to the event loop.
+ */
+final class PinnedBackend {
+  private static final ShardStatement ROLLBACK = Command.createStatement("ROLLBACK");
+  private static final List<ShardStatement> BEGIN_BY_ISOLATION =
+      Arrays.stream(Isolation.values())
+          .map(level -> Command.createStatement("BEGIN ISOLATION LEVEL " + level.toSql()))
+          .toList();
+  private static final ShardStatement BEGIN = Command.createStatement("BEGIN");
+
+  private record Lease(Backend backend, TransactionSettings settings, Portals portals) {}
+
+  private final ShardResources shard;
+  private @Nullable Lease lease;
+  private boolean acquiring;
+  private boolean needsReset;
+
+  PinnedBackend(ShardResources shard) {
+    this.shard = shard;
+  }
+
+  int getPid() {
+    return lease == null ? 0 : lease.backend().getPid();
+  }
+
+  boolean isWaitingForPool() {
+    return acquiring && shard.pool().isExhausted(BackendPool.Purpose.EXCLUSIVE);
+  }
+
+  /** Returns the settings that select this backend again, if the transaction has begun. */
+  SessionSettings getSettings() {
+    return lease == null ? BackendPool.SUPERUSER_SETTINGS : lease.backend().getSettings();
+  }
+
+  /** Runs a statement, after BEGIN if it is the first and needs a transaction block. */
+  CompletableFuture<ShardReply> runStatement(PendingStatement statement, Command command) {
+    var commands = new ArrayList<Command>(2);
+    if (lease != null) {
+      return sendStatement(lease, statement, command, commands);
+    }
+    CompletableFuture<Backend> acquired =
+        shard.pool().acquireBackend(BackendPool.Purpose.EXCLUSIVE, statement.request.settings());
+    acquiring = true;
+    statement.abortHandler = () -> acquired.completeExceptionally(statement.abortError);
+    return acquired
+        .handle(
+            (backend, failure) -> {
+              acquiring = false;
+              statement.abortHandler = null;
+              if (failure != null) {
+                return createFailure(SqlException.from(failure));
+              }
+              lease =
+                  new Lease(backend, new TransactionSettings(backend.getSettings()), new Portals());
+              Participation participation = statement.request.transaction();
+              if (participation != null) {
+                commands.add(
+                    new Command(BEGIN_BY_ISOLATION.get(participation.isolation().ordinal())));
+              } else if (statement.needsCommit()) {
+                commands.add(new Command(BEGIN));
+              }
+              return sendStatement(lease, statement, command, commands);
+            })
+        .thenCompose(reply -> reply);
+  }
+
+  CompletableFuture<ShardReply> fetchRows(PendingRequest request, Fetch fetch) {
+    Lease current = lease;
+    if (current == null) {
+      return createFailure(Transaction.createUnknownError());
+    }
+    Command command =
+        current
+            .portals()
+            .limitCommand(new Command(null, Parameters.EMPTY), fetch.portalId(), fetch.rowLimit());
+    return runCancellable(current.backend(), request, List.of(command))
+        .thenApply(
+            outcome -> createPortalReply(current, request, fetch.portalId(), command, outcome));
+  }
+
+  void closePortal(int portalId) {
+    if (lease != null) {
+      lease.portals().closePortal(lease.backend(), portalId);
+    }
+  }
+
+  /**
+   * Runs {@code commands}, the last of which is COMMIT or PREPARE TRANSACTION, and releases the
+   * backend. It is never cancelled. A failure means that the transaction has been rolled back.
+   */
+  CompletableFuture<ShardReply> commit(List<Command> commands) {
+    if (lease == null || !lease.backend().isInValidTransaction()) {
+      return rollback().thenApply(_ -> new Failed(Transaction.createUnknownError()));
+    }
+    Command xidCommand = CommitCounter.createXidCommand();
+    var allCommands = new ArrayList<>(commands);
+    allCommands.add(commands.size() - 1, xidCommand);
+    return lease
+        .backend()
+        .runExchange(allCommands)
+        .thenCompose(
+            outcome -> {
+              SqlException error = outcome.error();
+              ShardReply reply =
+                  error != null
+                      ? new Failed(error)
+                      : Completed.ofCommand(
+                          commands.getLast().getCommandTag(),
+                          shard.commitCounter().recordCommit(xidCommand));
+              return rollback().thenApply(_ -> reply);
+            });
+  }
+
+  /** Rolls back the transaction block if there is one, and releases the backend. */
+  CompletableFuture<Void> rollback() {
+    CompletableFuture<Void> idle = CompletableFuture.completedFuture(null);
+    if (lease == null) {
+      return idle;
+    }
+    Backend backend = lease.backend();
+    lease = null;
+    if (backend.isInTransaction()) {
+      idle = backend.runCommands(List.of(new Command(ROLLBACK)));
+    }
+    if (needsReset) {
+      idle = idle.thenCompose(_ -> backend.resetSession());
+    }
+    return idle.thenRun(() -> shard.pool().releaseBackend(BackendPool.Purpose.EXCLUSIVE, backend));
+  }
+
+  private CompletableFuture<ShardReply> sendStatement(
+      Lease current, PendingStatement statement, Command command, List<Command> commands) {
+    if (statement.getAccess() != Access.TRANSACTION_CONTROL) {
+      current.settings().appendChanges(commands, statement.request.settings());
+    } else {
+      current.settings().markUnknown();
+    }
+    needsReset |= statement.profile.mayChangeSession;
+    commands.add(command);
+    boolean autocommit = statement.request.transaction() == null;
+    if (!autocommit && !statement.describeOnly) {
+      int portalId = current.portals().allocatePortalId();
+      current.portals().limitCommand(command, portalId, statement.request.call().rowLimit());
+      return runCancellable(current.backend(), statement, commands)
+          .thenApply(outcome -> createPortalReply(current, statement, portalId, command, outcome));
+    }
+    command.withByteLimit(PendingStatement.MAX_REPLY_BYTES);
+    return runCancellable(current.backend(), statement, commands)
+        .thenApply(
+            outcome -> {
+              if (command.hasOverflowed()) {
+                return new NotExecuted(Reason.NEEDS_PORTAL);
+              }
+              SqlException error = findError(statement, outcome);
+              return error != null ? new Failed(error) : statement.createReply(command, 0);
+            });
+  }
+
+  private static CompletableFuture<Outcome> runCancellable(
+      Backend backend, PendingRequest request, List<Command> commands) {
+    request.running = true;
+    request.abortHandler = backend::cancelExchange;
+    return backend
+        .runCancellableExchange(commands)
+        .whenComplete((_, _) -> request.abortHandler = null);
+  }
+
+  private static ShardReply createPortalReply(
+      Lease current, PendingRequest request, int portalId, Command command, Outcome outcome) {
+    SqlException error =
+        command.hasOverflowed()
+            ? PendingStatement.createOverflowError(SqlState.PROGRAM_LIMIT_EXCEEDED)
+            : findError(request, outcome);
+    return error != null
+        ? new Failed(error)
+        : current.portals().finishBatch(current.backend(), portalId, command);
+  }
+
+  /** Replaces the error that a cancellation caused by the reason for that cancellation. */
+  private static @Nullable SqlException findError(PendingRequest request, Outcome outcome) {
+    return outcome.error() != null && request.abortError != null
+        ? request.abortError
+        : outcome.error();
+  }
+
+  private static CompletableFuture<ShardReply> createFailure(SqlException error) {
+    return CompletableFuture.completedFuture(new Failed(error));
+  }
+}

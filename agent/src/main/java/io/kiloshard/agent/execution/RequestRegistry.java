@@ -1,0 +1,40 @@
+package io.kiloshard.agent.execution;
+
+import io.kiloshard.core.shard.ShardReply;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/** The pending requests of one shard, with constant-time removal. Confined to the event loop. */
+final class RequestRegistry {
+  private final List<PendingRequest> requests = new ArrayList<>();
+
+  <T extends PendingRequest> T addRequest(T request) {
+    request.registryIndex = requests.size();
+    requests.add(request);
+    return request;
+  }
+
+  /** Registers a request that no client can cancel. */
+  PendingRequest createRequest(Consumer<ShardReply> replySink) {
+    return addRequest(new PendingRequest(this, this, 0, replySink));
+  }
+
+  void removeRequest(PendingRequest request) {
+    PendingRequest last = requests.removeLast();
+    if (last.registryIndex != request.registryIndex) {
+      last.registryIndex = request.registryIndex;
+      requests.set(last.registryIndex, last);
+    }
+  }
+
+  int getRequestCount() {
+    return requests.size();
+  }
+
+  /** Returns a copy, so the caller may finish the requests. */
+  List<PendingRequest> findRequests(Predicate<PendingRequest> predicate) {
+    return requests.stream().filter(predicate).toList();
+  }
+}

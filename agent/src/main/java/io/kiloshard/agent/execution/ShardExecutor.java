@@ -1,0 +1,246 @@
+package io.kiloshard.agent.execution;
+
+import io.kiloshard.agent.backend.BackendConnector;
+import io.kiloshard.agent.backend.BackendPool;
+import io.kiloshard.agent.backend.Command;
+import io.kiloshard.agent.runtime.Queries;
+import io.kiloshard.agent.runtime.ShardRuntime;
+import io.kiloshard.agent.runtime.TransactionControl;
+import io.kiloshard.core.config.Setting;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.core.shard.PreparedName;
+import io.kiloshard.core.shard.SessionSettings;
+import io.kiloshard.core.shard.ShardCall;
+import io.kiloshard.core.shard.ShardReply;
+import io.kiloshard.core.shard.ShardReply.Completed;
+import io.kiloshard.core.shard.ShardReply.Failed;
+import io.kiloshard.core.shard.ShardRequest;
+import io.kiloshard.core.shard.ShardRequest.ClosePortal;
+import io.kiloshard.core.shard.ShardRequest.Describe;
+import io.kiloshard.core.shard.ShardRequest.End;
+import io.kiloshard.core.shard.ShardRequest.Execute;
+import io.kiloshard.core.shard.ShardRequest.Fetch;
+import io.kiloshard.core.shard.ShardRequest.Participation;
+import io.kiloshard.core.shard.ShardStatement;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** Serves the proxies' requests for one shard runtime. Confined to the event loop. */
+public final class ShardExecutor {
+  private static final int MAX_PENDING_COUNT = 8192;
+  private static final int MAX_PROFILE_COUNT = 1024;
+  private static final long SWEEP_INTERVAL_MILLIS = 250;
+
+  /** Longer than a cutover's hold and than the detection of a deadlock that involves the pool. */
+  private static final long QUEUE_TIMEOUT_MILLIS = 5000;
+
+  private final ShardResources shard;
+  private final TransactionTable transactions;
+  private final Map<ShardStatement, StatementProfile> profiles = new HashMap<>();
+  private final Map<SessionSettings, StatementBatcher> readBatchers = new HashMap<>();
+  private final Map<SessionSettings, StatementBatcher> writeBatchers = new HashMap<>();
+
+  private ShardExecutor(ShardResources shard) {
+    this.shard = shard;
+    transactions = new TransactionTable(shard);
+  }
+
+  /** Loads the shard's state and registers its services. Blocks the caller. */
+  public static void install(ShardRuntime runtime) throws SQLException {
+    var pool =
+        new BackendPool(
+            new BackendConnector(runtime)::connect,
+            runtime.getAgent().getConfig().getInt(Setting.SHARD_MAX_CONNECTIONS));
+    CommitCounter commitCounter =
+        runtime.withConnection(connection -> CommitCounter.load(connection, runtime.getEpoch()));
+    List<String> preparedNames =
+        runtime.withConnection(
+            connection ->
+                Queries.queryColumn(
+                    connection,
+                    String.class,
+                    "SELECT gid FROM pg_prepared_xacts WHERE database = current_database()"));
+    var resources =
+        new ShardResources(
+            runtime, pool, new CatalogBarrier(runtime, pool), commitCounter, new RequestRegistry());
+    ShardExecutor executor =
+        runtime.callOnLoop(() -> new ShardExecutor(resources).startServing(preparedNames));
+    // The first backend stays open, so that the runtime closes as soon as the server stops.
+    runtime.awaitOnLoop(
+        () -> pool.runReserved(BackendPool.SUPERUSER_SETTINGS, Command.ofUnprepared("SELECT")));
+    runtime.putService(TransactionControl.class, executor.transactions);
+    runtime.putService(ShardExecutor.class, executor);
+  }
+
+  /** Passes exactly one reply to {@code replySink}. {@code origin} identifies the connection. */
+  public void handleRequest(Object origin, ShardRequest request, Consumer<ShardReply> replySink) {
+    RequestRegistry requests = shard.requests();
+    switch (request) {
+      case Execute execute -> executeStatement(origin, execute, false, replySink);
+      case Describe describe ->
+          executeStatement(origin, convertDescribe(describe), true, replySink);
+      case Fetch fetch ->
+          transactions.fetchRows(
+              requests.addRequest(new PendingRequest(requests, origin, fetch.queryId(), replySink)),
+              fetch);
+      case ClosePortal close -> transactions.closePortal(requests.createRequest(replySink), close);
+      case End end -> transactions.endTransaction(requests.createRequest(replySink), end);
+      case ShardRequest.Cancel cancel -> {
+        var error =
+            new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to user request");
+        requests
+            .findRequests(
+                pending -> pending.origin.equals(origin) && pending.queryId == cancel.queryId())
+            .forEach(pending -> pending.abort(error));
+        replySink.accept(Completed.ofCommand("", 0));
+      }
+      case ShardRequest.GetTopology _ ->
+          shard.barrier().runWhenLowered(createTopologyAction(requests.createRequest(replySink)));
+    }
+  }
+
+  /** Ends the statements and open transactions of a connection that has closed. */
+  void abortRequests(Object origin) {
+    SqlException error = Transaction.createUnknownError();
+    transactions.abortTransactions(origin, error);
+    shard
+        .requests()
+        .findRequests(request -> request.origin.equals(origin))
+        .forEach(request -> request.abort(error));
+  }
+
+  private ShardExecutor startServing(List<String> preparedNames) {
+    preparedNames.forEach(
+        name -> PreparedName.parse(name).ifPresent(transactions::inheritPrepared));
+    var sweep =
+        shard
+            .runtime()
+            .getEventLoop()
+            .scheduleWithFixedDelay(
+                this::removeExpired,
+                SWEEP_INTERVAL_MILLIS,
+                SWEEP_INTERVAL_MILLIS,
+                TimeUnit.MILLISECONDS);
+    shard
+        .runtime()
+        .addCloseHook(
+            () -> {
+              sweep.cancel(false);
+              shard.pool().close();
+              SqlException cause = shard.runtime().createClosedError();
+              shard
+                  .requests()
+                  .findRequests(_ -> true)
+                  .forEach(request -> request.finish(request.createShutdownReply(cause)));
+            });
+    return this;
+  }
+
+  private Runnable createTopologyAction(PendingRequest request) {
+    return () ->
+        request.finish(
+            new ShardReply.Topology(
+                shard.runtime().getAgent().getRoutingTable(), shard.runtime().getCatalog()));
+  }
+
+  private static Execute convertDescribe(Describe describe) {
+    return new Execute(
+        describe.shardId(),
+        new ShardCall(describe.statement(), Parameters.EMPTY),
+        describe.settings(),
+        BucketSet.EMPTY,
+        describe.catalogVersion(),
+        describe.transaction(),
+        describe.queryId(),
+        0,
+        0);
+  }
+
+  private void executeStatement(
+      Object origin, Execute request, boolean describeOnly, Consumer<ShardReply> replySink) {
+    if (shard.requests().getRequestCount() >= MAX_PENDING_COUNT) {
+      replySink.accept(
+          new Failed(createOverloadError("has " + MAX_PENDING_COUNT + " pending requests")));
+      return;
+    }
+    var statement =
+        shard
+            .requests()
+            .addRequest(
+                new PendingStatement(
+                    shard.requests(),
+                    origin,
+                    request,
+                    getProfile(request.call().statement()),
+                    describeOnly,
+                    replySink));
+    Participation participation = request.transaction();
+    if (participation != null) {
+      transactions.executeStatement(statement, participation);
+    } else {
+      Admission.admitStatement(shard, statement, false, () -> runAutocommit(statement));
+    }
+  }
+
+  private void runAutocommit(PendingStatement statement) {
+    if (!statement.isBatchable()) {
+      transactions.executeAlone(statement);
+      return;
+    }
+    boolean writes = statement.mayWrite();
+    (writes ? writeBatchers : readBatchers)
+        .computeIfAbsent(
+            statement.request.settings(),
+            settings -> new StatementBatcher(shard, settings, writes, transactions::executeAlone))
+        .addStatement(statement);
+  }
+
+  private StatementProfile getProfile(ShardStatement statement) {
+    StatementProfile profile = profiles.get(statement);
+    if (profile == null) {
+      profile = new StatementProfile(statement);
+      if (profiles.size() == MAX_PROFILE_COUNT) {
+        profiles.clear();
+      }
+      if (profile.isWorthPreparing()) {
+        profiles.put(statement, profile);
+      }
+    }
+    return profile;
+  }
+
+  private void removeExpired() {
+    long nowNanos = System.nanoTime();
+    long deadlineNanos = nowNanos - TimeUnit.MILLISECONDS.toNanos(QUEUE_TIMEOUT_MILLIS);
+    shard
+        .requests()
+        .findRequests(
+            request ->
+                request instanceof PendingStatement
+                    && !request.running
+                    && request.receivedNanos - deadlineNanos < 0)
+        .forEach(
+            request ->
+                request.abort(
+                    createOverloadError(
+                        "had no free backend for " + QUEUE_TIMEOUT_MILLIS + " ms")));
+    shard.pool().removeExpired(nowNanos);
+    readBatchers.values().removeIf(StatementBatcher::isIdle);
+    writeBatchers.values().removeIf(StatementBatcher::isIdle);
+    if (shard.commitCounter().isNearlyExhausted()) {
+      shard.runtime().restart("the commit counter needs a new epoch");
+    }
+  }
+
+  private SqlException createOverloadError(String condition) {
+    return new SqlException(
+        SqlState.OVERLOADED, shard.runtime().getInfo().name() + " " + condition);
+  }
+}

@@ -1,0 +1,25 @@
+package io.kiloshard.agent.execution;
+
+import io.kiloshard.agent.backend.BackendPool;
+import io.kiloshard.agent.runtime.ShardRuntime;
+import io.kiloshard.core.error.SqlException;
+import java.util.concurrent.CompletableFuture;
+
+/** What the batches and transactions of one shard runtime share. */
+record ShardResources(
+    ShardRuntime runtime,
+    BackendPool pool,
+    CatalogBarrier barrier,
+    CommitCounter commitCounter,
+    RequestRegistry requests) {
+
+  /** A failed step leaves requests and backends in an unknown state, which only a restart ends. */
+  void restartOnFailure(CompletableFuture<?> step) {
+    step.whenComplete(
+        (_, failure) -> {
+          if (failure != null) {
+            runtime.restart(SqlException.from(failure).getMessage());
+          }
+        });
+  }
+}

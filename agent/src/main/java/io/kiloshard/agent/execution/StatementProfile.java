@@ -1,0 +1,53 @@
+package io.kiloshard.agent.execution;
+
+import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.core.shard.ShardStatement.Access;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** What one shard's executor has derived and learned about a statement. */
+final class StatementProfile {
+  /** A longer text usually has inlined values and runs once. */
+  private static final int MAX_PREPARED_LENGTH = 16 * 1024;
+
+  private static final Pattern SESSION_STATE_WRITE =
+      Pattern.compile("set_config|advisory_lock|setseed|pg_settings", Pattern.CASE_INSENSITIVE);
+
+  /** Matches what could observe a batch's timeouts or its shared transaction. */
+  private static final Pattern BATCH_STATE_READ =
+      Pattern.compile(
+          "^\\s*show\\b|current_setting|advisory_|xact_id|txid_|pg_sleep",
+          Pattern.CASE_INSENSITIVE);
+
+  final ShardStatement statement;
+
+  /** The variant with the bucket filter, whose last parameter has an explicit cast. */
+  final @Nullable ShardStatement filteredStatement;
+
+  /** Whether the backend must be reset afterwards. A false match only costs time. */
+  final boolean mayChangeSession;
+
+  final boolean batchable;
+
+  /** Set when the statement exceeds a batch's timeout, and cleared when it is fast again. */
+  boolean slow;
+
+  StatementProfile(ShardStatement statement) {
+    this.statement = statement;
+    String filteredSql = statement.filteredSql();
+    filteredStatement =
+        filteredSql == null
+            ? null
+            : ShardStatement.of(statement.access(), filteredSql, statement.parameterTypes());
+    mayChangeSession = SESSION_STATE_WRITE.matcher(statement.sql()).find();
+    batchable =
+        (statement.access() == Access.READ || statement.access() == Access.BATCHED_WRITE)
+            && isWorthPreparing()
+            && !mayChangeSession
+            && !BATCH_STATE_READ.matcher(statement.sql()).find();
+  }
+
+  boolean isWorthPreparing() {
+    return statement.sql().length() <= MAX_PREPARED_LENGTH;
+  }
+}

@@ -1,0 +1,347 @@
+package io.kiloshard.agent.execution;
+
+import io.kiloshard.agent.backend.BackendPool;
+import io.kiloshard.agent.backend.Command;
+import io.kiloshard.agent.runtime.TransactionControl;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.error.StaleCatalogException;
+import io.kiloshard.core.shard.PreparedName;
+import io.kiloshard.core.shard.SessionSettings;
+import io.kiloshard.core.shard.ShardReply;
+import io.kiloshard.core.shard.ShardReply.Completed;
+import io.kiloshard.core.shard.ShardReply.Failed;
+import io.kiloshard.core.shard.ShardReply.NotExecuted;
+import io.kiloshard.core.shard.ShardReply.Reason;
+import io.kiloshard.core.shard.ShardRequest.Fetch;
+import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.core.shard.ShardStatement.Access;
+import io.kiloshard.core.shard.TransactionId;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One shard's part of a transaction, from its first statement until it is neither open nor
+ * prepared. Its requests run one at a time in arrival order. Confined to the event loop.
+ */
+final class Transaction {
+  private static final ShardStatement COMMIT = Command.createStatement("COMMIT");
+
+  private enum State {
+    OPEN,
+    COMMITTING,
+    PREPARED,
+    ENDED
+  }
+
+  private record QueuedRequest(PendingRequest request, Runnable action) {}
+
+  final TransactionId id;
+  final Object origin;
+
+  private final ShardResources shard;
+  private final PinnedBackend backend;
+  private final Consumer<Transaction> endListener;
+  private final Queue<QueuedRequest> queue = new ArrayDeque<>(2);
+  private State state = State.OPEN;
+  private @Nullable PendingRequest currentRequest;
+  private @Nullable SqlException abortError;
+  private @Nullable PreparedName preparedName;
+  private SessionSettings finishSettings = BackendPool.SUPERUSER_SETTINGS;
+  private long preparedNanos;
+  private int statementCount;
+  private boolean changesCatalog;
+
+  Transaction(
+      ShardResources shard, TransactionId id, Object origin, Consumer<Transaction> endListener) {
+    this.shard = shard;
+    this.id = id;
+    this.origin = origin;
+    this.endListener = endListener;
+    backend = new PinnedBackend(shard);
+  }
+
+  static SqlException createUnknownError() {
+    return new SqlException(
+        SqlState.SERIALIZATION_FAILURE, "the shard has rolled the transaction back");
+  }
+
+  /** Adopts a transaction that an earlier epoch prepared. It may have changed anything. */
+  void inheritPrepared(PreparedName name) {
+    changesCatalog = true;
+    markPrepared(name);
+  }
+
+  /** Runs {@code action} after the earlier requests have finished. It must finish the request. */
+  void enqueueRequest(PendingRequest request, Runnable action) {
+    queue.add(new QueuedRequest(request, action));
+    if (currentRequest == null) {
+      runNextRequest();
+    }
+  }
+
+  void executeStatement(PendingStatement statement) {
+    enqueueOpenRequest(
+        statement,
+        () ->
+            Admission.admitStatement(
+                shard, statement, changesCatalog, () -> runStatement(statement)));
+  }
+
+  /** Runs an admitted autocommit statement as the whole transaction. */
+  void executeAlone(PendingStatement statement) {
+    enqueueRequest(
+        statement,
+        () -> {
+          long startNanos = System.nanoTime();
+          runAndValidate(
+              statement,
+              statement.createCommand(),
+              (reply, stale) -> {
+                statement.profile.slow &=
+                    TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos)
+                        >= StatementBatcher.STATEMENT_TIMEOUT_MILLIS / 2;
+                ShardReply validReply =
+                    stale && statement.getAccess() != Access.MAINTENANCE
+                        ? new NotExecuted(Reason.STALE_CATALOG)
+                        : reply;
+                state = State.COMMITTING;
+                if (statement.needsCommit() && validReply instanceof Completed result) {
+                  endWithReply(
+                      statement,
+                      backend
+                          .commit(List.of(new Command(COMMIT)))
+                          .thenApply(
+                              commitReply ->
+                                  commitReply instanceof Completed commit
+                                      ? new Completed(
+                                          result.rows(),
+                                          result.commandTag(),
+                                          0,
+                                          result.notices(),
+                                          commit.commitCounter())
+                                      : commitReply));
+                } else {
+                  endWithReply(statement, backend.rollback().thenApply(_ -> validReply));
+                }
+              });
+        });
+  }
+
+  void fetchRows(PendingRequest request, Fetch fetch) {
+    enqueueOpenRequest(
+        request,
+        () ->
+            shard.restartOnFailure(backend.fetchRows(request, fetch).thenAccept(request::finish)));
+  }
+
+  void closePortal(PendingRequest request, int portalId) {
+    enqueueRequest(
+        request,
+        () -> {
+          backend.closePortal(portalId);
+          request.finish(Completed.ofCommand("", 0));
+        });
+  }
+
+  /** Commits, with {@code decision} as the last statement if it is given. */
+  void commit(PendingRequest request, @Nullable Command decision) {
+    enqueueOpenRequest(
+        request,
+        () -> {
+          state = State.COMMITTING;
+          var commit = new Command(COMMIT);
+          endWithReply(
+              request,
+              runCommit(
+                  () ->
+                      backend.commit(
+                          decision == null ? List.of(commit) : List.of(decision, commit))));
+        });
+  }
+
+  void prepare(PendingRequest request, PreparedName name) {
+    enqueueOpenRequest(
+        request,
+        () -> {
+          state = State.COMMITTING;
+          finishSettings = backend.getSettings();
+          shard.restartOnFailure(
+              backend
+                  .commit(List.of(Command.ofUnprepared("PREPARE TRANSACTION '" + name + "'")))
+                  .thenAccept(
+                      reply -> {
+                        if (reply instanceof Completed) {
+                          markPrepared(name);
+                        } else {
+                          markEnded();
+                        }
+                        request.finish(reply);
+                      }));
+        });
+  }
+
+  void finishPrepared(PendingRequest request, boolean commit) {
+    enqueueRequest(
+        request,
+        () -> {
+          String tag = commit ? "COMMIT PREPARED" : "ROLLBACK PREPARED";
+          ShardReply reply = Completed.ofCommand(tag, shard.commitCounter().getValue());
+          if (state != State.PREPARED) {
+            request.finish(reply);
+            return;
+          }
+          // The session's own backend is still warm, but its role may have changed in the
+          // transaction.
+          Command command = Command.ofUnprepared(tag + " '" + preparedName + "'");
+          Supplier<CompletableFuture<ShardReply>> finish =
+              () ->
+                  shard
+                      .pool()
+                      .runReserved(finishSettings, command)
+                      .exceptionallyCompose(
+                          _ -> shard.pool().runReserved(BackendPool.SUPERUSER_SETTINGS, command))
+                      .thenApply(_ -> reply);
+          endWithReply(request, commit ? runCommit(finish) : finish.get());
+        });
+  }
+
+  /** Fails all requests with {@code error} and rolls back, unless the commit has begun. */
+  void abort(SqlException error) {
+    if (state != State.OPEN || abortError != null) {
+      return;
+    }
+    abortError = error;
+    PendingRequest interrupted = currentRequest;
+    PendingRequest rollback = shard.requests().createRequest(_ -> {});
+    enqueueRequest(
+        rollback,
+        () -> endWithReply(rollback, backend.rollback().thenApply(_ -> new Failed(error))));
+    if (interrupted != null) {
+      interrupted.abort(error);
+    }
+  }
+
+  Optional<TransactionControl.BackendUse> describeBackend(long nowNanos) {
+    if (backend.getPid() == 0 && !backend.isWaitingForPool()) {
+      return Optional.empty();
+    }
+    long statementMillis =
+        currentRequest == null
+            ? 0
+            : TimeUnit.NANOSECONDS.toMillis(nowNanos - currentRequest.receivedNanos);
+    return Optional.of(
+        new TransactionControl.BackendUse(
+            backend.getPid(), id, backend.isWaitingForPool(), statementMillis));
+  }
+
+  Optional<TransactionControl.PreparedTransaction> describePrepared(long nowNanos) {
+    return Optional.ofNullable(preparedName)
+        .map(
+            name ->
+                new TransactionControl.PreparedTransaction(
+                    name, Duration.ofNanos(nowNanos - preparedNanos)));
+  }
+
+  private void enqueueOpenRequest(PendingRequest request, Runnable action) {
+    enqueueRequest(
+        request,
+        () -> {
+          if (state == State.OPEN && abortError == null) {
+            action.run();
+          } else {
+            request.fail(abortError != null ? abortError : createUnknownError());
+          }
+        });
+  }
+
+  private void runNextRequest() {
+    currentRequest = null;
+    while (!queue.isEmpty() && shard.runtime().isOpen()) {
+      QueuedRequest next = queue.remove();
+      if (!next.request().isFinished()) {
+        currentRequest = next.request();
+        currentRequest.finishListener = this::runNextRequest;
+        next.action().run();
+        return;
+      }
+    }
+  }
+
+  private void runStatement(PendingStatement statement) {
+    changesCatalog |= statement.getAccess() == Access.DDL;
+    statementCount++;
+    Command command = statement.createCommand();
+    if (changesCatalog) {
+      // A prepared statement would keep the result type of another schema version.
+      command.withUnnamedStatement();
+    }
+    runAndValidate(
+        statement,
+        command,
+        (reply, stale) -> {
+          if (!stale) {
+            statement.finish(reply);
+          } else if (statementCount == 1) {
+            statementCount = 0;
+            shard.restartOnFailure(
+                backend
+                    .rollback()
+                    .thenRun(() -> statement.finish(new NotExecuted(Reason.STALE_CATALOG))));
+          } else {
+            var error = new StaleCatalogException();
+            abort(error);
+            statement.fail(error);
+          }
+        });
+  }
+
+  /** Passes the reply on, with whether a concurrent catalog change has made it invalid. */
+  private void runAndValidate(
+      PendingStatement statement, Command command, BiConsumer<ShardReply, Boolean> handler) {
+    shard.restartOnFailure(
+        backend
+            .runStatement(statement, command)
+            .thenAccept(
+                reply ->
+                    shard
+                        .barrier()
+                        .runWhenLowered(
+                            () -> handler.accept(reply, shard.barrier().isStale(statement)))));
+  }
+
+  private CompletableFuture<ShardReply> runCommit(Supplier<CompletableFuture<ShardReply>> commit) {
+    return changesCatalog ? shard.barrier().commitCatalogChange(commit) : commit.get();
+  }
+
+  private void endWithReply(PendingRequest request, CompletableFuture<ShardReply> lastStep) {
+    shard.restartOnFailure(
+        lastStep.thenAccept(
+            reply -> {
+              markEnded();
+              request.finish(reply);
+            }));
+  }
+
+  private void markPrepared(PreparedName name) {
+    state = State.PREPARED;
+    preparedName = name;
+    preparedNanos = System.nanoTime();
+  }
+
+  private void markEnded() {
+    if (state != State.ENDED) {
+      state = State.ENDED;
+      endListener.accept(this);
+    }
+  }
+}

@@ -1,0 +1,213 @@
+package io.kiloshard.agent.execution;
+
+import io.kiloshard.agent.backend.BackendPool;
+import io.kiloshard.agent.backend.Command;
+import io.kiloshard.agent.runtime.TransactionControl;
+import io.kiloshard.agent.schema.ShardRoles;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.core.shard.PreparedName;
+import io.kiloshard.core.shard.ShardReply;
+import io.kiloshard.core.shard.ShardReply.Completed;
+import io.kiloshard.core.shard.ShardReply.Failed;
+import io.kiloshard.core.shard.ShardReply.NotExecuted;
+import io.kiloshard.core.shard.ShardReply.Reason;
+import io.kiloshard.core.shard.ShardRequest.ClosePortal;
+import io.kiloshard.core.shard.ShardRequest.End;
+import io.kiloshard.core.shard.ShardRequest.Fetch;
+import io.kiloshard.core.shard.ShardRequest.Participation;
+import io.kiloshard.core.shard.ShardRequest.Step;
+import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.core.shard.TransactionId;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
+
+/**
+ * The open and prepared transactions of one shard runtime. It is confined to the event loop, to
+ * which the methods of {@link TransactionControl} hand their work.
+ */
+final class TransactionTable implements TransactionControl {
+  private static final ShardStatement RECORD_DECISION =
+      Command.createStatement("SELECT kiloshard.record_decision($1, $2)");
+  private static final ShardStatement SELECT_DECISION =
+      Command.createStatement("SELECT FROM kiloshard.decisions WHERE transaction_id = $1");
+  private static final String COMMIT_TAG = "COMMIT";
+  private static final String ROLLBACK_TAG = "ROLLBACK";
+
+  private final ShardResources shard;
+  private final String token;
+  private final Map<TransactionId, Transaction> transactions = new HashMap<>();
+
+  TransactionTable(ShardResources shard) {
+    this.shard = shard;
+    token = ShardRoles.deriveToken(shard.runtime().getAgent().getConfig());
+  }
+
+  void inheritPrepared(PreparedName name) {
+    createTransaction(name.transactionId(), this).inheritPrepared(name);
+  }
+
+  void executeStatement(PendingStatement statement, Participation participation) {
+    Transaction transaction = transactions.get(participation.id());
+    if (transaction != null) {
+      transaction.executeStatement(statement);
+    } else if (participation.mayBegin()) {
+      createTransaction(participation.id(), statement.origin).executeStatement(statement);
+    } else {
+      statement.fail(Transaction.createUnknownError());
+    }
+  }
+
+  /** Runs an admitted autocommit statement on a backend of its own. */
+  void executeAlone(PendingStatement statement) {
+    if (statement.abortError != null) {
+      statement.fail(statement.abortError);
+      return;
+    }
+    var localId =
+        new TransactionId(System.currentTimeMillis(), ThreadLocalRandom.current().nextLong());
+    createTransaction(localId, statement.origin).executeAlone(statement);
+  }
+
+  void fetchRows(PendingRequest request, Fetch fetch) {
+    Transaction transaction = transactions.get(fetch.transactionId());
+    if (transaction == null) {
+      request.fail(Transaction.createUnknownError());
+    } else {
+      transaction.fetchRows(request, fetch);
+    }
+  }
+
+  void closePortal(PendingRequest request, ClosePortal close) {
+    Transaction transaction = transactions.get(close.transactionId());
+    if (transaction == null) {
+      request.finish(Completed.ofCommand("", 0));
+    } else {
+      transaction.closePortal(request, close.portalId());
+    }
+  }
+
+  void endTransaction(PendingRequest request, End end) {
+    Transaction transaction = transactions.get(end.transactionId());
+    if (transaction == null) {
+      replyAfterEnd(request, end);
+      return;
+    }
+    switch (end.step()) {
+      case COMMIT -> transaction.commit(request, null);
+      case COMMIT_WITH_DECISION ->
+          transaction.commit(
+              request,
+              new Command(
+                  RECORD_DECISION, Parameters.ofText(token, end.transactionId().toString())));
+      case PREPARE -> transaction.prepare(request, end.getPreparedName());
+      case COMMIT_PREPARED -> transaction.finishPrepared(request, true);
+      case ROLLBACK_PREPARED -> transaction.finishPrepared(request, false);
+      case ROLLBACK, RESOLVE -> {
+        transaction.abort(Transaction.createUnknownError());
+        transaction.enqueueRequest(request, () -> replyAfterEnd(request, end));
+      }
+    }
+  }
+
+  void abortTransactions(Object origin, SqlException error) {
+    for (Transaction transaction : List.copyOf(transactions.values())) {
+      if (transaction.origin.equals(origin)) {
+        transaction.abort(error);
+      }
+    }
+  }
+
+  @Override
+  public List<BackendUse> listBackends() {
+    return describeTransactions(transaction -> transaction.describeBackend(System.nanoTime()));
+  }
+
+  @Override
+  public List<PreparedTransaction> listPrepared() {
+    return describeTransactions(transaction -> transaction.describePrepared(System.nanoTime()));
+  }
+
+  @Override
+  public boolean resolve(TransactionId id) {
+    return runStep(Step.RESOLVE, new PreparedName(id, shard.runtime().getShardId()))
+        .equals(COMMIT_TAG);
+  }
+
+  @Override
+  public void finishPrepared(PreparedName name, boolean commit) {
+    runStep(commit ? Step.COMMIT_PREPARED : Step.ROLLBACK_PREPARED, name);
+  }
+
+  @Override
+  public void abortTransaction(TransactionId id, SqlException error) {
+    shard
+        .runtime()
+        .getEventLoop()
+        .execute(
+            () -> {
+              Transaction transaction = transactions.get(id);
+              if (transaction != null) {
+                transaction.abort(error);
+              }
+            });
+  }
+
+  private <T> List<T> describeTransactions(Function<Transaction, Optional<T>> describer) {
+    return shard
+        .runtime()
+        .callOnLoop(
+            () -> transactions.values().stream().map(describer).flatMap(Optional::stream).toList());
+  }
+
+  /** Blocks for a step and returns its command tag. */
+  private String runStep(Step step, PreparedName name) {
+    var end =
+        new End(shard.runtime().getShardId(), step, name.transactionId(), name.decisionShardId());
+    ShardReply reply =
+        shard
+            .runtime()
+            .awaitOnLoop(
+                () -> {
+                  var future = new CompletableFuture<ShardReply>();
+                  endTransaction(shard.requests().createRequest(future::complete), end);
+                  return future;
+                });
+    if (reply instanceof Failed(SqlException error)) {
+      throw error;
+    }
+    return ((Completed) reply).commandTag();
+  }
+
+  private Transaction createTransaction(TransactionId id, Object origin) {
+    var transaction = new Transaction(shard, id, origin, ended -> transactions.remove(ended.id));
+    transactions.put(id, transaction);
+    return transaction;
+  }
+
+  private void replyAfterEnd(PendingRequest request, End end) {
+    switch (end.step()) {
+      case COMMIT, COMMIT_WITH_DECISION, PREPARE -> request.fail(Transaction.createUnknownError());
+      case COMMIT_PREPARED -> request.finish(Completed.ofCommand(COMMIT_TAG, 0));
+      case ROLLBACK, ROLLBACK_PREPARED -> request.finish(Completed.ofCommand(ROLLBACK_TAG, 0));
+      case RESOLVE -> {
+        var query = new Command(SELECT_DECISION, Parameters.ofText(end.transactionId().toString()));
+        shard
+            .pool()
+            .runReserved(BackendPool.SUPERUSER_SETTINGS, query)
+            .whenComplete(
+                (_, failure) ->
+                    request.finish(
+                        failure != null
+                            ? new NotExecuted(Reason.UNAVAILABLE)
+                            : Completed.ofCommand(
+                                query.getRows().rowCount() > 0 ? COMMIT_TAG : ROLLBACK_TAG, 0)));
+      }
+    }
+  }
+}

@@ -1,0 +1,90 @@
+package io.kiloshard.agent.schema;
+
+import io.kiloshard.agent.runtime.Queries;
+import io.kiloshard.core.catalog.SqlText;
+import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.config.UserConfig;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.postgresql.PGConnection;
+
+/** Makes the login roles of a shard match the configured users. */
+public final class ShardRoles {
+  /** Owns all user objects. Every migration user acts as this role. */
+  private static final String OWNER_ROLE = "kiloshard";
+
+  /** Matches the rows of pg_roles that clients' backends log in as. */
+  static final String CLIENT_ROLE_CONDITION =
+      "NOT rolsuper AND pg_has_role(oid, 'kiloshard_read_only', 'MEMBER')";
+
+  private ShardRoles() {}
+
+  public static void synchronizeRoles(Connection connection, ClusterConfig config)
+      throws SQLException {
+    connection.setAutoCommit(false);
+    List<String> existingRoles =
+        Queries.queryColumn(
+            connection,
+            String.class,
+            "SELECT rolname::text FROM pg_roles WHERE rolname !~ '^kiloshard_' AND "
+                + CLIENT_ROLE_CONDITION);
+    for (String name : existingRoles) {
+      revokeAccess(connection, name);
+    }
+    for (UserConfig user : config.users()) {
+      if (!existingRoles.contains(user.name())) {
+        Queries.execute(connection, "CREATE ROLE " + SqlText.quoteIdentifier(user.name()));
+      }
+      grantAccess(connection, user);
+      // The driver sends only a SCRAM verifier, so the password cannot reach the server's log.
+      connection
+          .unwrap(PGConnection.class)
+          .alterUserPassword(
+              user.name(), config.deriveShardPassword(user.name()).toCharArray(), "scram-sha-256");
+    }
+    Queries.execute(
+        connection,
+        "UPDATE kiloshard.shard SET token_hash = sha256(convert_to(?, 'UTF8'))",
+        deriveToken(config));
+    connection.setAutoCommit(true);
+  }
+
+  /** Returns the argument that {@code kiloshard.check_token} accepts. */
+  public static String deriveToken(ClusterConfig config) {
+    return config.deriveSecret("bookkeeping");
+  }
+
+  private static void revokeAccess(Connection connection, String name) throws SQLException {
+    String role = SqlText.quoteIdentifier(name);
+    Queries.execute(connection, "ALTER ROLE " + role + " NOLOGIN");
+    if (!name.equals(OWNER_ROLE)) {
+      Queries.execute(connection, "ALTER ROLE " + role + " RESET role");
+      for (String group :
+          Queries.queryColumn(
+              connection,
+              String.class,
+              "SELECT roleid::regrole::text FROM pg_auth_members WHERE member = ?::regrole",
+              role)) {
+        Queries.execute(connection, "REVOKE " + group + " FROM " + role);
+      }
+      // This membership is what identifies a client role, also while it cannot log in.
+      Queries.execute(connection, "GRANT kiloshard_read_only TO " + role);
+    }
+  }
+
+  private static void grantAccess(Connection connection, UserConfig user) throws SQLException {
+    String role = SqlText.quoteIdentifier(user.name());
+    Queries.execute(connection, "ALTER ROLE " + role + " LOGIN");
+    if (!user.name().equals(OWNER_ROLE)) {
+      Queries.execute(
+          connection,
+          switch (user.access()) {
+            case MIGRATION ->
+                "GRANT %1$s TO %2$s; ALTER ROLE %2$s SET role = %1$s".formatted(OWNER_ROLE, role);
+            case APPLICATION -> "GRANT kiloshard_application TO " + role;
+            case READ_ONLY -> "GRANT kiloshard_read_only TO " + role;
+          });
+    }
+  }
+}

@@ -1,0 +1,86 @@
+package io.kiloshard.agent.schema;
+
+import io.kiloshard.agent.runtime.Queries;
+import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.json.Json;
+import io.kiloshard.core.routing.ShardInfo;
+import io.kiloshard.core.shard.InitializeShard;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+
+/** Creates and checks the bookkeeping schema of a shard. */
+public final class ShardSchema {
+  public static final String SELECT_CATALOG = "SELECT document FROM kiloshard.catalog";
+
+  private static final int FORMAT_VERSION = 1;
+  private static final List<String> SCRIPTS =
+      List.of("shard.sql", "buckets.sql", "catalog.sql", "query.sql");
+
+  private ShardSchema() {}
+
+  /** Creates the schema in one transaction, unless the shard already has it for this identity. */
+  public static void initializeShard(Connection connection, InitializeShard request)
+      throws SQLException, IOException {
+    connection.setAutoCommit(false);
+    Queries.execute(
+        connection, "SELECT pg_advisory_xact_lock(hashtext('kiloshard.initialize'), 0)");
+    if (!isInitialized(connection)) {
+      for (String script : SCRIPTS) {
+        try (InputStream input = ShardSchema.class.getResourceAsStream("/schema/" + script)) {
+          Queries.execute(connection, new String(input.readAllBytes(), StandardCharsets.UTF_8));
+        }
+      }
+      Queries.execute(
+          connection,
+          "INSERT INTO kiloshard.shard (format_version, identity) VALUES (?, ?)",
+          FORMAT_VERSION,
+          request.shard().identity());
+      Queries.execute(
+          connection,
+          "INSERT INTO kiloshard.catalog VALUES (?, convert_from(?, 'UTF8'))",
+          request.catalog().version(),
+          Json.encode(request.catalog()));
+    }
+    checkIdentity(connection, request.shard());
+    connection.commit();
+  }
+
+  /** Fails with 53000 unless the server holds the data of {@code shard}. */
+  public static void checkIdentity(Connection connection, ShardInfo shard) throws SQLException {
+    if (!isInitialized(connection)) {
+      throw new SqlException(SqlState.UNAVAILABLE, shard.name() + " is empty");
+    }
+    Json.checkFormatVersion(
+        "the schema of " + shard.name(),
+        Queries.queryValue(connection, Integer.class, "SELECT format_version FROM kiloshard.shard"),
+        FORMAT_VERSION);
+    String identity =
+        Queries.queryValue(connection, String.class, "SELECT identity FROM kiloshard.shard");
+    if (!identity.equals(shard.identity())) {
+      throw new SqlException(
+          SqlState.UNAVAILABLE,
+          "%s has identity %s instead of %s".formatted(shard.name(), identity, shard.identity()));
+    }
+  }
+
+  public static Catalog readCatalog(Connection connection) throws SQLException {
+    return decodeCatalog(Queries.queryValue(connection, String.class, SELECT_CATALOG));
+  }
+
+  public static Catalog decodeCatalog(String document) {
+    return Json.decode(document.getBytes(StandardCharsets.UTF_8), Catalog.class);
+  }
+
+  private static boolean isInitialized(Connection connection) throws SQLException {
+    return Queries.queryValue(
+        connection,
+        Boolean.class,
+        "SELECT EXISTS (SELECT FROM pg_namespace WHERE nspname = 'kiloshard')");
+  }
+}
