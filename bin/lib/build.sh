@@ -30,7 +30,8 @@ build_jars() (
   echo "Building Kiloshard" >&2
   cd "$KILOSHARD_HOME" || exit
   rm -rf cli/target/lib
-  mvn --batch-mode --quiet --threads 1C --projects cli --also-make -Dmaven.test.skip package >&2 ||
+  mvn --batch-mode --quiet --threads 1C --projects cli --also-make \
+    -Dmaven.test.skip -Dassembly.skipAssembly package >&2 ||
     exit_with_error "the build failed"
   cp cli/target/kiloshard-cli-*.jar cli/target/lib
   mv cli/target/lib "$1"

@@ -22,6 +22,7 @@ import picocli.CommandLine.ScopeType;
       UpCommand.class,
       DownCommand.class,
       NodeCommand.class,
+      MetadataCommand.class,
       RunCommand.class,
       SuperviseCommand.class,
     })

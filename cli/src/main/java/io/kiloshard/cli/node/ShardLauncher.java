@@ -49,8 +49,7 @@ public final class ShardLauncher {
           config.deriveShardPassword(SUPERUSER_NAME),
           WAL_SEGMENT_MEGABYTES);
       checkVersion(template);
-      installation.executeOffline(
-          template, "CREATE DATABASE " + DATABASE_NAME + " STRATEGY file_copy");
+      installation.executeOffline(template, "ALTER DATABASE postgres RENAME TO " + DATABASE_NAME);
       missingDirectories.parallelStream().forEach(directory -> copyTemplate(template, directory));
     } finally {
       DurableFiles.deleteTree(template);

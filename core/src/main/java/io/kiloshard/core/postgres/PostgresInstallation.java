@@ -91,11 +91,11 @@ public final class PostgresInstallation {
     }
   }
 
-  /** Runs one line of SQL in database "postgres" of a stopped server, without fsync. */
+  /** Runs one line of SQL in database "template1" of a stopped server, without fsync. */
   public void executeOffline(Path dataDirectory, String sql) throws IOException {
     runToCompletion(
         createProcess(
-            "postgres", dataDirectory, "--single", "-F", "-c", "exit_on_error=on", "postgres"),
+            "postgres", dataDirectory, "--single", "-F", "-c", "exit_on_error=on", "template1"),
         sql + "\n");
   }
 

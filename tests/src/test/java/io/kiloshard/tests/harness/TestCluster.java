@@ -144,6 +144,13 @@ public final class TestCluster implements AutoCloseable {
     Polling.waitUntil(nodeName + " exits", () -> !process.isAlive());
   }
 
+  /** Sends SIGKILL to the main process of a node or of "_supervisor", but not to its children. */
+  public void killProcess(String name) {
+    ProcessIdentity process = getProcess(name);
+    Signals.sendSignal("KILL", List.of(process.pid()));
+    Polling.waitUntil(name + " exits", () -> !process.isAlive());
+  }
+
   /** Sends SIGKILL to the node's processes and keeps it down until {@link #startNode}. */
   public void crashNode(String nodeName) throws IOException {
     openLocalCluster().markStopped(List.of(getConfig().getNode(nodeName)));

@@ -1,0 +1,79 @@
+package io.kiloshard.tests;
+
+import static com.tngtech.archunit.base.DescribedPredicate.not;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ModuleDependencyTest {
+  private static final JavaClasses CLASSES =
+      new ClassFileImporter()
+          .withImportOption(
+              location -> !location.contains("/test-classes/") && !location.contains("-tests.jar"))
+          .importPackages("io.kiloshard");
+
+  @ParameterizedTest
+  @CsvSource({
+    "core, core",
+    "pgwire, core",
+    "sql, core",
+    "metadata, core",
+    "id, core metadata",
+    "agent, core pgwire metadata",
+    "proxy, core pgwire sql metadata id",
+    "controller, core sql metadata",
+    // The checkers must not share routing or catalog logic with the system that they check.
+    "bench, pgwire core.error core.net core.json",
+  })
+  void dependsOnlyOnAllowedModules(String module, String allowedModules) {
+    String[] allowedPackages =
+        Arrays.stream((module + " " + allowedModules).split(" "))
+            .map(ModuleDependencyTest::formatPackage)
+            .toArray(String[]::new);
+    noClasses()
+        .that()
+        .resideInAPackage(formatPackage(module))
+        .should()
+        .dependOnClassesThat(
+            resideInAPackage("io.kiloshard..").and(not(resideInAnyPackage(allowedPackages))))
+        .check(CLASSES);
+  }
+
+  @Test
+  void keepsPlannerFreeOfInputAndOutput() {
+    noClasses()
+        .that()
+        .resideInAPackage(formatPackage("sql"))
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(
+            "java.net..",
+            "java.nio.file..",
+            "java.sql..",
+            "io.netty.channel..",
+            formatPackage("core.rpc"))
+        .check(CLASSES);
+  }
+
+  @Test
+  void confinesZooKeeperToMetadataModule() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage(formatPackage("metadata"))
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage("org.apache.zookeeper..", "org.apache.curator..")
+        .check(CLASSES);
+  }
+
+  private static String formatPackage(String module) {
+    return "io.kiloshard." + module + "..";
+  }
+}

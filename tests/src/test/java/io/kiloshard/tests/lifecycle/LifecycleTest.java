@@ -1,0 +1,159 @@
+package io.kiloshard.tests.lifecycle;
+
+import static io.kiloshard.core.testing.Polling.waitUntil;
+import static io.kiloshard.tests.harness.Sql.executeSql;
+import static io.kiloshard.tests.harness.Sql.queryRows;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.kiloshard.cli.local.NodeProbe;
+import io.kiloshard.tests.harness.CommandResult;
+import io.kiloshard.tests.harness.TestCluster;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+class LifecycleTest {
+  private static final String SUPERVISOR = "_supervisor";
+
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void startCluster() throws SQLException {
+    cluster = TestCluster.builder().withShards(2).withAgents(1).withProxies(1).start();
+    try (Connection connection = cluster.openConnection()) {
+      executeSql(
+          connection,
+          "CREATE TABLE numbers (number bigint PRIMARY KEY) WITH (shard_key = 'number')",
+          IntStream.rangeClosed(1, 1000)
+              .mapToObj(number -> "(" + number + ")")
+              .collect(joining(",", "INSERT INTO numbers VALUES ", "")));
+    }
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void reportsEveryNodeAndBucket() {
+    JsonNode status = cluster.getStatus();
+
+    assertThat(
+            status
+                .get("nodes")
+                .valueStream()
+                .collect(groupingBy(node -> node.get("role").asText(), counting())))
+        .isEqualTo(
+            Map.of(
+                "proxy",
+                1L,
+                "agent",
+                1L,
+                "shard",
+                2L,
+                "id-server",
+                3L,
+                "controller",
+                2L,
+                "metadata",
+                3L));
+    assertThat(status.get("nodes").findValuesAsText("state")).containsOnly("up");
+    assertThat(status.get("nodes").findValuesAsText("pid")).doesNotHaveDuplicates();
+    assertThat(
+            status.get("shards").findValues("buckets").stream()
+                .flatMap(JsonNode::valueStream)
+                .map(JsonNode::asInt))
+        .containsExactlyInAnyOrderElementsOf(IntStream.range(0, 1024).boxed().toList());
+    assertThat(status.get("urls").valueStream().map(JsonNode::asText)).isEqualTo(cluster.getUrls());
+    assertThat(status.get("routing_version").asLong()).isPositive();
+  }
+
+  @Test
+  void keepsDataAcrossDownAndUpWithoutSupervisor() throws Exception {
+    cluster.killProcess(SUPERVISOR);
+    cluster.runCommand("down");
+
+    NodeProbe.checkPortsFree(cluster.getConfig().nodes());
+    assertThat(cluster.getStatus().get("nodes").findValuesAsText("state")).containsOnly("down");
+
+    assertThat(cluster.runCommand("up").lines()).isEqualTo(cluster.getUrls());
+    assertThat(hasAllRows()).isTrue();
+  }
+
+  @Test
+  void restartsKilledNodesButNotStoppedOnes() {
+    cluster.stopNode("id-server-2");
+    List<String> names =
+        List.of("proxy-0", "agent-0", "shard-1", "id-server-0", "controller-0", "metadata-0");
+    List<Long> oldPids = names.stream().map(cluster::getPid).toList();
+
+    names.forEach(cluster::killNode);
+    cluster.waitUntilReady();
+
+    assertThat(names.stream().map(cluster::getPid)).doesNotContainAnyElementsOf(oldPids);
+    waitUntil("all rows are readable", LifecycleTest::hasAllRows);
+    assertThat(cluster.isReady("id-server-2")).isFalse();
+
+    cluster.runCommand("node", "start", "id-server-2");
+    cluster.waitUntilReady();
+    assertThat(cluster.isReady("id-server-2")).isTrue();
+  }
+
+  @Test
+  void adoptsNodesOfKilledSupervisor() {
+    long proxyPid = cluster.getPid("proxy-0");
+    cluster.killProcess(SUPERVISOR);
+
+    cluster.runCommand("up");
+    assertThat(cluster.getPid("proxy-0")).isEqualTo(proxyPid);
+
+    cluster.killNode("proxy-0");
+    cluster.waitUntilReady();
+    assertThat(cluster.getPid("proxy-0")).isNotEqualTo(proxyPid);
+  }
+
+  @Test
+  void addsAndRemovesShard() throws SQLException {
+    assertThat(cluster.runCommand("shard", "add")).isEqualToIgnoringNewLines("shard-2");
+
+    assertThat(cluster.getStatus().get("shards").findValues("buckets"))
+        .extracting(JsonNode::size)
+        .containsExactlyInAnyOrder(341, 341, 342);
+    assertThat(hasAllRows()).isTrue();
+
+    cluster.runCommand("shard", "remove", "shard-2");
+
+    assertThat(cluster.getStatus().findValuesAsText("name")).doesNotContain("shard-2");
+    assertThat(cluster.getDirectory().resolve("shard-2")).doesNotExist();
+    assertThat(hasAllRows()).isTrue();
+  }
+
+  @Test
+  void rejectsUnknownNames() {
+    for (CommandResult result :
+        List.of(
+            cluster.tryCommand("node", "stop", "shard-9"),
+            cluster.tryCommand("shard", "remove", "shard-9"),
+            cluster.tryCommand("bucket", "move", "1", "--to", "shard-9"))) {
+      assertThat(result.exitCode()).isOne();
+      assertThat(result.errorOutput()).contains("shard-9").hasLineCount(1);
+    }
+  }
+
+  private static boolean hasAllRows() throws SQLException {
+    try (Connection connection = cluster.openConnection()) {
+      return queryRows(connection, "SELECT count(*), sum(number) FROM numbers")
+          .equals(List.of(List.of("1000", "500500")));
+    }
+  }
+}
