@@ -43,3 +43,13 @@ LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
   SELECT kiloshard.check_token(token);
   SELECT set_config('session_replication_role', 'replica', true);
 $$;
+
+-- A shard key's bucket. The planner inlines these.
+CREATE FUNCTION kiloshard.get_bucket(key bigint) RETURNS integer
+IMMUTABLE PARALLEL SAFE RETURN hashint8extended(key, 0) & 1023;
+
+CREATE FUNCTION kiloshard.get_bucket(key text) RETURNS integer
+IMMUTABLE PARALLEL SAFE RETURN hashtextextended(key COLLATE "C", 0) & 1023;
+
+CREATE FUNCTION kiloshard.get_bucket(key uuid) RETURNS integer
+IMMUTABLE PARALLEL SAFE RETURN uuid_hash_extended(key, 0) & 1023;

@@ -8,6 +8,7 @@ import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Role;
 import io.kiloshard.id.IdServer;
 import io.kiloshard.metadata.MetadataServer;
+import io.kiloshard.proxy.ProxyServer;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -55,6 +56,7 @@ final class RunCommand implements Callable<Integer> {
   private AutoCloseable startServer(ClusterConfig config, String name) throws Exception {
     return switch (role) {
       case AGENT -> AgentServer.start(config, name);
+      case PROXY -> ProxyServer.start(config, name);
       case ID_SERVER -> IdServer.start(config, name);
       case METADATA -> MetadataServer.start(config, name);
       default -> throw new IllegalArgumentException("role " + role + " has no Java server");

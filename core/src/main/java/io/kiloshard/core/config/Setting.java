@@ -9,6 +9,18 @@ public enum Setting {
 
   /** Event loop threads of each proxy. */
   PROXY_EVENT_LOOPS(2, 1, 256),
+  /** Client sessions of each proxy. */
+  PROXY_MAX_CONNECTIONS(10_000, 1, 1_000_000),
+  /** How long a stopping proxy waits for open transactions. */
+  PROXY_DRAIN_MILLIS(5_000, 0, 3_600_000),
+  /** Largest protocol message that a client may send. */
+  MAX_MESSAGE_BYTES(32 << 20, 1 << 16, 100 << 20),
+  /** Default of {@code statement_timeout}; 0 disables it. */
+  STATEMENT_TIMEOUT_MILLIS(0, 0, Integer.MAX_VALUE),
+  /** Default of {@code idle_in_transaction_session_timeout}; 0 disables it. */
+  IDLE_TRANSACTION_TIMEOUT_MILLIS(60_000, 0, Integer.MAX_VALUE),
+  /** Statements that take at least this long are logged. */
+  SLOW_QUERY_MILLIS(1_000, 0, Integer.MAX_VALUE),
 
   // Planning and paging
 

@@ -53,6 +53,10 @@ public class SqlException extends RuntimeException {
     return withField('H', hint);
   }
 
+  public SqlException withSeverity(String severity) {
+    return withField('S', severity).withField('V', severity);
+  }
+
   public SqlException withField(char fieldType, String value) {
     var copy = new LinkedHashMap<>(fields);
     copy.put(fieldType, value);

@@ -1,0 +1,99 @@
+package io.kiloshard.proxy;
+
+import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.config.NodeConfig;
+import io.kiloshard.core.config.Setting;
+import io.kiloshard.core.metrics.MetricsServer;
+import io.kiloshard.core.net.Transport;
+import io.kiloshard.core.rpc.ControlClient;
+import io.kiloshard.core.rpc.ControlMethods;
+import io.kiloshard.core.rpc.RpcSecurity;
+import io.kiloshard.core.rpc.RpcServer;
+import io.kiloshard.id.IdClient;
+import io.kiloshard.metadata.MetadataStore;
+import io.kiloshard.proxy.ddl.DdlEngine;
+import io.kiloshard.proxy.ddl.MembershipService;
+import io.kiloshard.proxy.gateway.ClusterView;
+import io.kiloshard.proxy.gateway.ShardClient;
+import io.kiloshard.proxy.protocol.SqlListener;
+import io.kiloshard.proxy.query.QueryEngine;
+import io.kiloshard.proxy.session.SessionServices;
+import io.kiloshard.proxy.setting.SettingResolver;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.util.concurrent.EventExecutor;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+
+/** A proxy process: the SQL port, and the clients of the shards, ID servers and metadata. */
+public final class ProxyServer implements AutoCloseable {
+  private final Duration drainTimeout;
+  private final MetricsServer metrics;
+  private final EventLoopGroup group;
+  private final MetadataStore metadata;
+  private final ControlClient controlClient;
+  private final SqlListener listener;
+  private final RpcServer rpcServer;
+
+  private ProxyServer(ClusterConfig config, NodeConfig node) {
+    drainTimeout = Duration.ofMillis(config.getLong(Setting.PROXY_DRAIN_MILLIS));
+    metrics = MetricsServer.start(config, node.name());
+    group = Transport.createEventLoopGroup("proxy", config.getInt(Setting.PROXY_EVENT_LOOPS));
+    var view = new ClusterView(config.createInitialRoutingTable());
+    metadata = MetadataStore.connect(config);
+    metadata.watchRoutingTable(view::updateRouting);
+
+    RpcSecurity security = RpcSecurity.from(config);
+    Map<EventLoop, SessionServices> services = createServices(config, group, view, security);
+    ShardClient shardClient = services.values().iterator().next().shardClient();
+    controlClient = new ControlClient(security);
+    var methods = new ControlMethods();
+    MembershipService.registerMethods(methods, config, shardClient);
+    listener =
+        new SqlListener(
+            config, node, group, services::get, metrics.getRegistry(), methods, controlClient);
+    rpcServer = RpcServer.start(group, node.getListenAddress(node.rpcPort()), security, methods);
+    metrics.setReadinessCheck(shardClient.loadCatalog()::isDone);
+  }
+
+  public static ProxyServer start(ClusterConfig config, String nodeName) {
+    return new ProxyServer(config, config.getNode(nodeName));
+  }
+
+  /** Lets open transactions finish, for at most {@code proxy_drain_millis}, and then stops. */
+  @Override
+  public void close() {
+    metrics.setReadinessCheck(() -> false);
+    try {
+      listener.drainConnections(drainTimeout);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    rpcServer.close();
+    controlClient.close();
+    Transport.stopEventLoopGroup(group);
+    metadata.close();
+    metrics.close();
+  }
+
+  private static Map<EventLoop, SessionServices> createServices(
+      ClusterConfig config, EventLoopGroup group, ClusterView view, RpcSecurity security) {
+    var queryEngine = new QueryEngine(config);
+    var ddlEngine = new DdlEngine(config);
+    var settingResolver = new SettingResolver(config);
+    var services = new HashMap<EventLoop, SessionServices>();
+    for (EventExecutor executor : group) {
+      EventLoop loop = (EventLoop) executor;
+      services.put(
+          loop,
+          new SessionServices(
+              new ShardClient(loop, view, security),
+              new IdClient(loop, config),
+              queryEngine,
+              ddlEngine,
+              settingResolver));
+    }
+    return services;
+  }
+}

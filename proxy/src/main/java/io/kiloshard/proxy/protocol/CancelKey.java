@@ -1,0 +1,13 @@
+package io.kiloshard.proxy.protocol;
+
+/**
+ * The BackendKeyData of a session. The high bits of {@code processId} are the index of its proxy,
+ * which makes it unique in the cluster.
+ */
+record CancelKey(int processId, int secretKey) {
+  static final int SESSION_NUMBER_BITS = 20;
+
+  int getProxyIndex() {
+    return processId >>> SESSION_NUMBER_BITS;
+  }
+}

@@ -1,0 +1,65 @@
+package io.kiloshard.proxy.protocol;
+
+import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.config.NodeConfig;
+import io.kiloshard.core.config.Role;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.rpc.ControlClient;
+import io.kiloshard.core.rpc.ControlMethods;
+import io.kiloshard.core.rpc.Empty;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Delivers a cancel request to its session, since a load balancer may send it to any proxy. */
+final class CancelRouter {
+  private static final Logger LOG = LoggerFactory.getLogger(CancelRouter.class);
+  private static final String METHOD = "session.cancel_by_key";
+  private static final int MAX_CONCURRENT_FORWARDS = 256;
+
+  private final ConnectionRegistry connections;
+  private final ControlClient controlClient;
+  private final List<NodeConfig> proxies;
+  private final Semaphore forwardPermits = new Semaphore(MAX_CONCURRENT_FORWARDS);
+
+  CancelRouter(
+      ClusterConfig config,
+      ConnectionRegistry connections,
+      ControlClient controlClient,
+      ControlMethods methods) {
+    this.connections = connections;
+    this.controlClient = controlClient;
+    proxies = config.getNodes(Role.PROXY);
+    methods.register(
+        METHOD,
+        CancelKey.class,
+        key -> {
+          connections.cancelStatement(key).join();
+          return new Empty();
+        });
+  }
+
+  /** Completes, on any thread, once the session has seen the request or cannot be reached. */
+  CompletableFuture<Void> routeCancel(CancelKey key) {
+    if (key.getProxyIndex() == connections.getProxyIndex()) {
+      return connections.cancelStatement(key);
+    }
+    if (key.getProxyIndex() >= proxies.size() || !forwardPermits.tryAcquire()) {
+      return CompletableFuture.allOf();
+    }
+    return CompletableFuture.runAsync(() -> forwardCancel(key), Thread::startVirtualThread);
+  }
+
+  private void forwardCancel(CancelKey key) {
+    NodeConfig proxy = proxies.get(key.getProxyIndex());
+    try {
+      controlClient.call(proxy.getRpcAddress(), METHOD, key, Empty.class);
+    } catch (SqlException e) {
+      LOG.warn("Cannot forward a cancel request to {}: {}", proxy.name(), e.getMessage());
+    } finally {
+      forwardPermits.release();
+    }
+  }
+}

@@ -1,0 +1,13 @@
+package io.kiloshard.proxy.protocol;
+
+import io.netty.handler.ssl.SslContext;
+import org.jspecify.annotations.Nullable;
+
+/** What all connections of a SQL port share. A {@code tls} context makes TLS mandatory. */
+record ListenerContext(
+    @Nullable SslContext tls,
+    Credentials credentials,
+    ConnectionRegistry connections,
+    CancelRouter cancelRouter,
+    StatementMetrics metrics,
+    int maxMessageBytes) {}

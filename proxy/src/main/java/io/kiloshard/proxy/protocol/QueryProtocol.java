@@ -1,0 +1,298 @@
+package io.kiloshard.proxy.protocol;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.shard.Description;
+import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.core.shard.Result;
+import io.kiloshard.proxy.gateway.Futures;
+import io.kiloshard.proxy.merge.Results;
+import io.kiloshard.proxy.session.ClientStatement;
+import io.kiloshard.proxy.session.Portal;
+import io.kiloshard.proxy.session.Session;
+import io.kiloshard.proxy.session.StatementText;
+import io.kiloshard.proxy.session.TransactionBlock;
+import io.kiloshard.proxy.setting.SettingResolver;
+import io.kiloshard.proxy.setting.SettingValues;
+import io.kiloshard.sql.command.Command;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The simple and extended query protocols. It handles one message at a time. */
+final class QueryProtocol {
+  private static final CompletableFuture<Void> DONE = CompletableFuture.allOf();
+  private static final int[] NO_TYPES = {};
+
+  private final Session session;
+  private final MessageOutput output;
+  private final CopyStream copyStream;
+  private final ActivityTracker activity;
+  private @Nullable SettingValues reportedSettings;
+
+  /** Whether a portal's RowDescription waits for the Execute that follows its Describe. */
+  private boolean isDescribeDeferred;
+
+  private boolean isSkippingUntilSync;
+  private boolean isReady;
+
+  QueryProtocol(
+      Session session, MessageOutput output, CopyStream copyStream, ActivityTracker activity) {
+    this.session = session;
+    this.output = output;
+    this.copyStream = copyStream;
+    this.activity = activity;
+  }
+
+  /**
+   * Tests whether handling {@code message} depends on the next one. Waiting for it cannot deadlock,
+   * because a client must send Flush or Sync before it expects a reply.
+   */
+  static boolean needsLookAhead(ClientMessage message) {
+    return message instanceof ClientMessage.Execute || message instanceof ClientMessage.Describe;
+  }
+
+  /** True between ReadyForQuery and the next message, outside a transaction. */
+  boolean isIdle() {
+    return isReady && !session.isInTransactionBlock();
+  }
+
+  /** Throws, or fails the future, with the error that {@link #handleError} must then report. */
+  CompletableFuture<Void> handleMessage(ClientMessage message, @Nullable ClientMessage next) {
+    if (isSkippingUntilSync && message != ClientMessage.Signal.SYNC || isCopyRemainder(message)) {
+      return DONE;
+    }
+    if (isReady) {
+      isReady = false;
+      session.clearCancellation();
+    }
+    return switch (message) {
+      case ClientMessage.Bind bind -> bindPortal(bind);
+      case ClientMessage.Execute execute ->
+          executePortal(execute, next == ClientMessage.Signal.SYNC);
+      case ClientMessage.Signal.SYNC -> {
+        isSkippingUntilSync = false;
+        yield session.getTransaction().commitImplicit().thenRun(this::writeReadyForQuery);
+      }
+      case ClientMessage.Query(String sql) -> executeQuery(sql);
+      case ClientMessage.Parse parse -> parseStatement(parse);
+      case ClientMessage.Describe(boolean isPortal, String name) ->
+          isPortal ? describePortal(name, next) : describeStatement(name);
+      case ClientMessage.Close close -> closeObject(close);
+      case ClientMessage.Invalid invalid -> throw invalid.error();
+      default -> {
+        output.flush();
+        yield DONE;
+      }
+    };
+  }
+
+  /** Aborts the statement and reports {@code error}. The future never fails. */
+  CompletableFuture<Void> handleError(ClientMessage message, SqlException error) {
+    isDescribeDeferred = false;
+    copyStream.abortCopy(error);
+    activity.finishStatement();
+    isSkippingUntilSync =
+        !(message instanceof ClientMessage.Query
+            || message == ClientMessage.Signal.SYNC
+            || message instanceof ClientMessage.Invalid invalid && invalid.expectsReady());
+    return session
+        .getTransaction()
+        .abortStatement()
+        .thenRun(
+            () -> {
+              // A FATAL error from a shard ends only that backend, not this connection.
+              BackendMessages.writeErrorResponse(output.getBuffer(), error.withSeverity("ERROR"));
+              if (isSkippingUntilSync) {
+                output.flush();
+              } else {
+                writeReadyForQuery();
+              }
+            });
+  }
+
+  void writeReadyForQuery() {
+    activity.finishStatement();
+    reportSettings();
+    TransactionBlock transaction = session.getTransaction();
+    BackendMessages.writeReadyForQuery(
+        output.getBuffer(), transaction.hasFailed() ? 'E' : transaction.isOpen() ? 'T' : 'I');
+    isReady = true;
+    output.flush();
+  }
+
+  void reportSettings() {
+    SettingValues settings = session.getSettingValues();
+    if (settings.equals(reportedSettings)) {
+      return;
+    }
+    for (String name : SettingResolver.REPORTED_NAMES) {
+      String key = name.toLowerCase(Locale.ROOT);
+      if (reportedSettings == null
+          || !settings.getValue(key).equals(reportedSettings.getValue(key))) {
+        BackendMessages.writeParameterStatus(output.getBuffer(), name, settings.getValue(key));
+      }
+    }
+    reportedSettings = settings;
+  }
+
+  /** A client keeps sending COPY data until it has read the error that ended the COPY. */
+  private static boolean isCopyRemainder(ClientMessage message) {
+    return message instanceof ClientMessage.CopyData
+        || message instanceof ClientMessage.CopyFail
+        || message == ClientMessage.Signal.COPY_DONE;
+  }
+
+  private CompletableFuture<Void> executeQuery(String sql) {
+    session.getStatements().removeStatement("");
+    List<StatementText> statements = StatementText.parseQuery(sql);
+    StatementText last = statements.getLast();
+    if (statements.size() == 1) {
+      return executeSimpleStatement(last, true);
+    }
+    return Futures.runSequentially(
+            statements.subList(0, statements.size() - 1),
+            text -> executeSimpleStatement(text, false))
+        .thenCompose(_ -> executeSimpleStatement(last, true));
+  }
+
+  private CompletableFuture<Void> executeSimpleStatement(StatementText text, boolean isLast) {
+    activity.startStatement(text.sql());
+    return session
+        .prepareStatement(text, NO_TYPES)
+        .thenCompose(
+            statement -> {
+              if (statement.getParameterTypes().length > 0) {
+                throw new SqlException(SqlState.UNDEFINED_PARAMETER, "there is no parameter $1");
+              }
+              Portal portal = session.bindPortal("", statement, selectSimpleFormat(text));
+              return portal
+                  .execute(Long.MAX_VALUE, isLast)
+                  .thenCompose(
+                      result -> {
+                        if (statement.fixDescription().fields() != null) {
+                          writeRowDescription(statement, portal.getParameters());
+                        }
+                        return writeRows(result);
+                      });
+            })
+        // As in PostgreSQL, a failed commit replaces the last CommandComplete.
+        .thenCompose(
+            commandTag ->
+                (isLast ? session.getTransaction().commitImplicit() : DONE)
+                    .thenRun(() -> writeCompletion(commandTag)));
+  }
+
+  /** In the simple protocol, only a FETCH from a binary cursor has binary results. */
+  private Parameters selectSimpleFormat(StatementText text) {
+    return text.command() instanceof Command.Fetch fetch
+        ? Parameters.EMPTY.withResultFormats(
+            session.getPortals().getPortal(fetch.name()).getParameters().resultFormats())
+        : Parameters.EMPTY;
+  }
+
+  private CompletableFuture<Void> parseStatement(ClientMessage.Parse parse) {
+    if (parse.statementName().isEmpty()) {
+      session.getStatements().removeStatement("");
+    }
+    activity.startStatement(parse.sql());
+    return session
+        .prepareStatement(StatementText.parseStatement(parse.sql()), parse.parameterTypes())
+        .thenAccept(
+            statement -> {
+              session.getStatements().addStatement(parse.statementName(), statement);
+              BackendMessages.writeParseComplete(output.getBuffer());
+            });
+  }
+
+  private CompletableFuture<Void> bindPortal(ClientMessage.Bind bind) {
+    session.bindPortal(
+        bind.portalName(),
+        session.getStatements().getStatement(bind.statementName()),
+        bind.parameters());
+    BackendMessages.writeBindComplete(output.getBuffer());
+    return DONE;
+  }
+
+  private CompletableFuture<Void> describeStatement(String name) {
+    ClientStatement statement = session.getStatements().getStatement(name);
+    BackendMessages.writeParameterDescription(output.getBuffer(), statement.getParameterTypes());
+    writeRowDescription(statement, Parameters.EMPTY);
+    return DONE;
+  }
+
+  private CompletableFuture<Void> describePortal(String name, @Nullable ClientMessage next) {
+    Portal portal = session.getPortals().getPortal(name);
+    if (next instanceof ClientMessage.Execute execute && execute.portalName().equals(name)) {
+      // Only the execution reveals whether DDL on another proxy has changed the columns.
+      isDescribeDeferred = true;
+    } else {
+      writeRowDescription(portal.getStatement(), portal.getParameters());
+    }
+    return DONE;
+  }
+
+  private CompletableFuture<Void> executePortal(
+      ClientMessage.Execute execute, boolean precedesSync) {
+    Portal portal = session.getPortals().getPortal(execute.portalName());
+    activity.startStatement(portal.getStatement().getText().sql());
+    return portal
+        .execute(execute.rowLimit(), precedesSync)
+        .thenCompose(
+            result -> {
+              portal.getStatement().fixDescription();
+              if (isDescribeDeferred) {
+                isDescribeDeferred = false;
+                writeRowDescription(portal.getStatement(), portal.getParameters());
+              }
+              return writeRows(result);
+            })
+        .thenAccept(this::writeCompletion);
+  }
+
+  private CompletableFuture<Void> closeObject(ClientMessage.Close close) {
+    if (!close.isPortal()) {
+      session.getStatements().removeStatement(close.name());
+    }
+    return (close.isPortal() ? session.getPortals().closePortal(close.name()) : DONE)
+        .thenRun(() -> BackendMessages.writeCloseComplete(output.getBuffer()));
+  }
+
+  private void writeRowDescription(ClientStatement statement, Parameters parameters) {
+    Description description = statement.fixDescription();
+    if (description.fields() != null) {
+      BackendMessages.writeRowDescription(output.getBuffer(), description.fields(), parameters);
+    } else {
+      BackendMessages.writeNoData(output.getBuffer());
+    }
+  }
+
+  /** Writes all batches of a result, as fast as the client reads, and returns the command tag. */
+  private CompletableFuture<String> writeRows(Result result) {
+    if (result.continuation() == null) {
+      output.writeRows(result.rows());
+      return completedFuture(result.commandTag());
+    }
+    return Results.consumeBatches(
+        result,
+        rows -> {
+          output.writeRows(rows);
+          return output.awaitWritable();
+        });
+  }
+
+  private void writeCompletion(String commandTag) {
+    activity.finishStatement();
+    copyStream.finishCopyOut();
+    if (commandTag.isEmpty()) {
+      BackendMessages.writeEmptyQueryResponse(output.getBuffer());
+    } else if (commandTag.equals(Portal.SUSPENDED)) {
+      BackendMessages.writePortalSuspended(output.getBuffer());
+    } else {
+      BackendMessages.writeCommandComplete(output.getBuffer(), commandTag);
+    }
+  }
+}

@@ -1,0 +1,91 @@
+package io.kiloshard.proxy.protocol;
+
+import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.config.NodeConfig;
+import io.kiloshard.core.config.Setting;
+import io.kiloshard.core.net.Transport;
+import io.kiloshard.core.rpc.ControlClient;
+import io.kiloshard.core.rpc.ControlMethods;
+import io.kiloshard.core.rpc.Empty;
+import io.kiloshard.proxy.session.SessionServices;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.function.Function;
+
+/** A proxy's SQL port. */
+public final class SqlListener {
+  private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(10);
+
+  private final ListenerContext context;
+  private final Channel serverChannel;
+
+  /** Binds the port, and registers the session metrics and control methods. */
+  public SqlListener(
+      ClusterConfig config,
+      NodeConfig node,
+      EventLoopGroup group,
+      Function<EventLoop, SessionServices> services,
+      MeterRegistry registry,
+      ControlMethods methods,
+      ControlClient controlClient) {
+    var connections =
+        new ConnectionRegistry(
+            config.getNodeIndex(node.name()), config.getInt(Setting.PROXY_MAX_CONNECTIONS));
+    context =
+        new ListenerContext(
+            config.tls().createFrontendContext(),
+            new Credentials(config),
+            connections,
+            new CancelRouter(config, connections, controlClient, methods),
+            new StatementMetrics(registry, config.getLong(Setting.SLOW_QUERY_MILLIS)),
+            config.getInt(Setting.MAX_MESSAGE_BYTES));
+    Gauge.builder("kiloshard.proxy.connections", connections::getConnectionCount)
+        .register(registry);
+    methods.register(SessionActivity.LIST_METHOD, Empty.class, _ -> connections.listSessions());
+    methods.register(
+        SessionActivity.INTERRUPT_METHOD,
+        SessionActivity.Interruption.class,
+        connections::interruptSession);
+    var initializer =
+        new ChannelInitializer<Channel>() {
+          @Override
+          protected void initChannel(Channel channel) {
+            channel
+                .pipeline()
+                .addLast(
+                    new ClientConnection(channel, context, services.apply(channel.eventLoop())));
+          }
+        };
+    InetSocketAddress address = node.getListenAddress(node.port());
+    ChannelFuture bound =
+        Transport.createServerBootstrap(group)
+            .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childHandler(initializer)
+            .bind(address)
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      throw new IllegalStateException(
+          "cannot listen on " + address + ": " + bound.cause().getMessage(), bound.cause());
+    }
+    serverChannel = bound.channel();
+  }
+
+  /** Stops accepting connections, and waits up to {@code timeout} for transactions to end. */
+  public void drainConnections(Duration timeout) throws InterruptedException {
+    serverChannel.close().awaitUninterruptibly();
+    context.connections().startDraining();
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (context.connections().getConnectionCount() > 0
+        && System.nanoTime() - deadlineNanos < 0) {
+      Thread.sleep(DRAIN_POLL_INTERVAL);
+    }
+  }
+}

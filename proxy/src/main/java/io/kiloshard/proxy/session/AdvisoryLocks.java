@@ -1,0 +1,165 @@
+package io.kiloshard.proxy.session;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.error.StaleCatalogException;
+import io.kiloshard.core.routing.Buckets;
+import io.kiloshard.core.shard.Isolation;
+import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.core.shard.SessionSettings;
+import io.kiloshard.core.shard.ShardCall;
+import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.proxy.gateway.Futures;
+import io.kiloshard.proxy.gateway.SessionGateway;
+import io.kiloshard.proxy.gateway.ShardClient;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A session's session-level advisory locks. Each is a transaction-level lock on the home bucket's
+ * shard, in a transaction of its own, so that no lock stays behind on a pooled backend.
+ */
+final class AdvisoryLocks {
+  private static final int MAX_LOCK_COUNT = 8;
+  private static final long CHECK_INTERVAL_MILLIS = 500;
+  private static final ShardCall CHECK_TRANSACTION =
+      ShardCall.ofText(ShardStatement.Access.WRITE, "SELECT 1");
+
+  /** A lock's identity: one bigint or two integers, in text format. */
+  record LockKey(List<String> values, boolean isShared) {}
+
+  private static final class HeldLock {
+    final SessionGateway gateway;
+    long holdCount = 1;
+
+    HeldLock(SessionGateway gateway) {
+      this.gateway = gateway;
+    }
+  }
+
+  private final ShardClient shardClient;
+  private final SessionClient client;
+  private final Map<LockKey, HeldLock> heldLocks = new HashMap<>();
+  private @Nullable SessionGateway acquiringGateway;
+
+  AdvisoryLocks(ShardClient shardClient, SessionClient client) {
+    this.shardClient = shardClient;
+    this.client = client;
+  }
+
+  /** Returns whether the lock was acquired, which is always so if the call {@code waits}. */
+  CompletableFuture<Boolean> acquireLock(LockKey key, boolean waits, SessionSettings settings) {
+    HeldLock held = heldLocks.get(key);
+    if (held != null) {
+      held.holdCount++;
+      return completedFuture(true);
+    }
+    checkNewLock(key);
+    var lock = new HeldLock(new SessionGateway(shardClient, settings, client::sendNotice));
+    heldLocks.put(key, lock);
+    acquiringGateway = lock.gateway;
+    lock.gateway.begin(Isolation.READ_COMMITTED);
+    return lock.gateway
+        .execute(Buckets.HOME_BUCKET, createLockCall(key, waits))
+        .handle(
+            (result, failure) -> {
+              acquiringGateway = null;
+              if (failure == null
+                  && (waits || result.rows().decodeRows().getFirst()[0][0] == 't')) {
+                scheduleCheck(lock);
+                return true;
+              }
+              heldLocks.remove(key);
+              lock.gateway.rollback();
+              if (failure != null) {
+                throw SqlException.from(failure);
+              }
+              return false;
+            });
+  }
+
+  /** Returns whether the session held the lock. */
+  CompletableFuture<Boolean> releaseLock(LockKey key) {
+    HeldLock lock = heldLocks.get(key);
+    if (lock == null) {
+      client.sendWarning(
+          SqlState.WARNING,
+          "you don't own a lock of type " + (key.isShared() ? "ShareLock" : "ExclusiveLock"));
+      return completedFuture(false);
+    }
+    if (--lock.holdCount > 0) {
+      return completedFuture(true);
+    }
+    heldLocks.remove(key);
+    return lock.gateway.rollback().thenApply(_ -> true);
+  }
+
+  CompletableFuture<?> releaseAll() {
+    heldLocks.values().forEach(lock -> lock.holdCount = 1);
+    return Futures.mapConcurrently(List.copyOf(heldLocks.keySet()), this::releaseLock);
+  }
+
+  void cancelAcquisition(SqlException reason) {
+    if (acquiringGateway != null) {
+      acquiringGateway.cancelStatement(reason);
+    }
+  }
+
+  private void checkNewLock(LockKey key) {
+    if (heldLocks.containsKey(new LockKey(key.values(), !key.isShared()))) {
+      throw SqlException.unsupported(
+          "a session cannot hold one advisory lock in both shared and exclusive mode",
+          "Release the lock first.");
+    }
+    if (heldLocks.size() == MAX_LOCK_COUNT) {
+      throw new SqlException(
+              SqlState.PROGRAM_LIMIT_EXCEEDED,
+              "a session can hold at most " + MAX_LOCK_COUNT + " session-level advisory locks")
+          .withHint("Use pg_advisory_xact_lock.");
+    }
+  }
+
+  private static ShardCall createLockCall(LockKey key, boolean waits) {
+    String sql =
+        "SELECT pg_catalog.pg_%sadvisory_xact_lock%s(%s)"
+            .formatted(
+                waits ? "" : "try_",
+                key.isShared() ? "_shared" : "",
+                key.values().size() == 1 ? "$1" : "$1, $2");
+    return new ShardCall(
+        ShardStatement.of(ShardStatement.Access.WRITE, sql, new int[key.values().size()]),
+        Parameters.ofText(key.values().toArray(String[]::new)));
+  }
+
+  /** Clients assume that a lock lasts as long as their connection, so a lost lock closes it. */
+  private void scheduleCheck(HeldLock lock) {
+    shardClient
+        .scheduleDelay(CHECK_INTERVAL_MILLIS)
+        .thenRun(
+            () -> {
+              if (lock.holdCount == 0) {
+                return;
+              }
+              lock.gateway.startStatement();
+              lock.gateway
+                  .execute(Buckets.HOME_BUCKET, CHECK_TRANSACTION)
+                  .whenComplete(
+                      (_, failure) -> {
+                        if (failure == null
+                            || SqlException.from(failure) instanceof StaleCatalogException) {
+                          scheduleCheck(lock);
+                        } else if (lock.holdCount > 0) {
+                          client.terminate(
+                              new SqlException(
+                                  SqlState.ADMIN_SHUTDOWN,
+                                  "terminating connection because it lost an advisory lock"));
+                        }
+                      });
+            });
+  }
+}

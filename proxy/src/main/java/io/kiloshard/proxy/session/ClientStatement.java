@@ -1,0 +1,147 @@
+package io.kiloshard.proxy.session;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.shard.Description;
+import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.core.shard.Result;
+import io.kiloshard.proxy.query.PreparedQuery;
+import io.kiloshard.sql.command.Command;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A client's prepared statement. It is planned again when the catalog or search path changes. */
+public final class ClientStatement {
+  private final StatementText text;
+  private final int[] declaredTypes;
+  private @Nullable PreparedQuery plan;
+  private @Nullable Catalog plannedCatalog;
+  private List<String> plannedSearchPath = List.of();
+
+  /** The description that the client relies on, or null while a new plan may still change it. */
+  private @Nullable Description fixedDescription;
+
+  ClientStatement(StatementText text, int[] declaredTypes) {
+    this.text = text;
+    this.declaredTypes = declaredTypes;
+  }
+
+  public StatementText getText() {
+    return text;
+  }
+
+  /** Returns the description, with which every later plan must then agree. */
+  public Description fixDescription() {
+    // FETCH and EXECUTE return whatever their name refers to at the time.
+    if (fixedDescription == null || isLateBound()) {
+      fixedDescription = requireNonNull(plan).getDescription();
+    }
+    return fixedDescription;
+  }
+
+  public int[] getParameterTypes() {
+    return requireNonNull(plan).getDescription().parameterTypes();
+  }
+
+  void checkParameters(Parameters parameters) {
+    Description description = requireNonNull(plan).getDescription();
+    int valueCount = parameters.values().length;
+    int formatCount = parameters.resultFormats().length;
+    List<Description.Field> fields = description.fields();
+    if (valueCount != description.parameterTypes().length) {
+      throw new SqlException(
+          SqlState.PROTOCOL_VIOLATION,
+          "bind message supplies %d parameters, but prepared statement requires %d"
+              .formatted(valueCount, description.parameterTypes().length));
+    }
+    if (formatCount > 1 && fields != null) {
+      if (formatCount != fields.size()) {
+        throw new SqlException(
+            SqlState.PROTOCOL_VIOLATION,
+            "bind message has %d result formats but query has %d columns"
+                .formatted(formatCount, fields.size()));
+      }
+      fixDescription();
+    }
+  }
+
+  CompletableFuture<Result> execute(Session session, Parameters parameters) {
+    if (text.isDdl() && session.getTransaction().isReadOnly()) {
+      throw new SqlException(
+          SqlState.READ_ONLY_TRANSACTION,
+          "cannot execute a schema statement in a read-only transaction");
+    }
+    return session.runStatement(
+        () ->
+            plan != null && isPlanCurrent(session)
+                ? plan.execute(session, parameters)
+                : refreshPlan(session)
+                    .thenCompose(newPlan -> newPlan.execute(session, parameters)));
+  }
+
+  CompletableFuture<PreparedQuery> refreshPlan(Session session) {
+    Catalog catalog = session.getGateway().getCatalog();
+    // Bound values are encoded for the first plan's parameter types.
+    int[] parameterTypes = plan == null ? declaredTypes : plan.getDescription().parameterTypes();
+    return createPlan(session, parameterTypes)
+        .thenApply(
+            newPlan -> {
+              checkResultType(newPlan.getDescription());
+              plan = newPlan;
+              plannedCatalog = catalog;
+              plannedSearchPath = session.getSearchPath();
+              return newPlan;
+            });
+  }
+
+  // Catalogs that two transactions staged may be equal although their schemas differ.
+  @SuppressWarnings("ReferenceEquality")
+  private boolean isPlanCurrent(Session session) {
+    return plannedCatalog == session.getGateway().getCatalog()
+        && plannedSearchPath.equals(session.getSearchPath())
+        && !isLateBound();
+  }
+
+  private boolean isLateBound() {
+    return text.command() instanceof Command.Fetch || text.command() instanceof Command.Execute;
+  }
+
+  private CompletableFuture<PreparedQuery> createPlan(Session session, int[] parameterTypes) {
+    if (text.command() != null) {
+      return CommandPlanner.planCommand(session, text.command(), parameterTypes);
+    }
+    if (!text.sessionCalls().isEmpty()) {
+      return SessionFunctions.planCalls(session, text.sessionCalls(), parameterTypes);
+    }
+    SessionServices services = session.getServices();
+    return text.isDdl()
+        ? completedFuture(services.ddlEngine().prepare(text.sql()))
+        : services.queryEngine().prepare(session, text.sql(), parameterTypes);
+  }
+
+  private void checkResultType(Description description) {
+    if (fixedDescription != null
+        && !isLateBound()
+        && !listColumnTypes(fixedDescription).equals(listColumnTypes(description))) {
+      // Drivers recognize this error by its routine field, and then prepare the statement again.
+      throw new SqlException(
+              SqlState.FEATURE_NOT_SUPPORTED, "cached plan must not change result type")
+          .withField('R', "RevalidateCachedQuery");
+    }
+  }
+
+  private record ColumnType(String name, int typeOid, int typeModifier) {}
+
+  private static List<ColumnType> listColumnTypes(Description description) {
+    List<Description.Field> fields = requireNonNullElse(description.fields(), List.of());
+    return fields.stream()
+        .map(field -> new ColumnType(field.name(), field.typeOid(), field.typeModifier()))
+        .toList();
+  }
+}

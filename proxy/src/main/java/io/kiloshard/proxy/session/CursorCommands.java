@@ -1,0 +1,92 @@
+package io.kiloshard.proxy.session;
+
+import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.shard.Description;
+import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.core.shard.Result;
+import io.kiloshard.proxy.merge.Results;
+import io.kiloshard.proxy.query.PreparedQuery;
+import io.kiloshard.sql.command.Command;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Runs DECLARE, FETCH, MOVE and CLOSE. A cursor is a named portal. */
+final class CursorCommands {
+  private CursorCommands() {}
+
+  static CompletableFuture<PreparedQuery> planCommand(
+      Session session, Command.CursorCommand command, int[] parameterTypes) {
+    PortalRegistry portals = session.getPortals();
+    return switch (command) {
+      case Command.Declare declare ->
+          session
+              .prepareStatement(StatementText.parseStatement(declare.sql()), parameterTypes)
+              .thenApply(
+                  statement ->
+                      new LocalQuery(
+                          new Description(statement.getParameterTypes(), null),
+                          parameters -> declareCursor(session, declare, statement, parameters)));
+      case Command.Fetch fetch ->
+          completedFuture(planFetch(portals.getPortal(fetch.name()), fetch));
+      case Command.Close(var name) ->
+          LocalQuery.planAction(
+              () ->
+                  name == null
+                      ? portals.closePortals(Portal::isIdle).thenApply(_ -> "CLOSE CURSOR ALL")
+                      : portals
+                          .closePortals(portals.getPortal(name)::equals)
+                          .thenApply(_ -> "CLOSE CURSOR"));
+    };
+  }
+
+  private static CompletableFuture<Result> declareCursor(
+      Session session, Command.Declare command, ClientStatement statement, Parameters parameters) {
+    if (!command.isHoldable() && !session.isInTransactionBlock()) {
+      throw new SqlException(
+          SqlState.NO_ACTIVE_TRANSACTION, "DECLARE CURSOR can only be used in transaction blocks");
+    }
+    short format = command.isBinary() ? Parameters.BINARY_FORMAT : Parameters.TEXT_FORMAT;
+    var portal =
+        new Portal(session, statement, parameters.withResultFormats(format), command.isHoldable());
+    session.getPortals().addPortal(command.name(), portal);
+    // The query starts now, because a cursor must not see later changes.
+    return portal.readRows(0, "FETCH").thenApply(_ -> Result.ofCommand("DECLARE CURSOR"));
+  }
+
+  private static PreparedQuery planFetch(Portal portal, Command.Fetch command) {
+    if (!portal.isIdle()) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "portal \"" + command.name() + "\" cannot be run");
+    }
+    if (command.isMove()) {
+      return new LocalQuery(
+          Description.NO_DATA,
+          _ ->
+              portal
+                  .readRows(command.rowCount(), "MOVE")
+                  .thenCompose(
+                      result -> Results.consumeBatches(result, _ -> CompletableFuture.allOf()))
+                  .thenApply(Result::ofCommand));
+    }
+    List<Description.Field> fields =
+        requireNonNullElse(portal.getStatement().fixDescription().fields(), List.of());
+    return new LocalQuery(
+        new Description(new int[0], fields),
+        parameters -> {
+          for (int index = 0; index < fields.size(); index++) {
+            if (parameters.getResultFormat(index)
+                != portal.getParameters().getResultFormat(index)) {
+              throw SqlException.unsupported(
+                  "FETCH cannot change the result format of a cursor",
+                  "Use DECLARE ... BINARY CURSOR for binary results.");
+            }
+          }
+          return portal.readRows(command.rowCount(), "FETCH");
+        });
+  }
+}

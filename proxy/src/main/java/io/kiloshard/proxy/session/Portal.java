@@ -1,0 +1,199 @@
+package io.kiloshard.proxy.session;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.core.shard.Result;
+import io.kiloshard.core.shard.RowBatch;
+import io.kiloshard.proxy.merge.Results;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A statement with bound parameters, whose result is read in parts. It buffers one batch. */
+public final class Portal {
+  /** The command tag of a read that stopped at its row limit. */
+  public static final String SUSPENDED = "SUSPENDED";
+
+  private static final int MAX_HOLDABLE_BYTES = 32 << 20;
+  private static final CompletableFuture<Void> DONE = CompletableFuture.allOf();
+
+  private enum State {
+    NEW,
+    /** Waits for a batch. */
+    LOADING,
+    READY,
+    /** Closed or failed. */
+    CLOSED
+  }
+
+  private final Session session;
+  private final ClientStatement statement;
+  private final Parameters parameters;
+  private final boolean isHoldable;
+  private final long sequenceNumber;
+  private State state = State.NEW;
+  private boolean isDetached;
+  private RowBatch bufferedRows = RowBatch.EMPTY;
+  private String commandTag = "";
+  private Result.@Nullable Continuation continuation;
+
+  Portal(Session session, ClientStatement statement, Parameters parameters, boolean isHoldable) {
+    this.session = session;
+    this.statement = statement;
+    this.parameters = parameters;
+    this.isHoldable = isHoldable;
+    sequenceNumber = session.getPortals().allocateSequenceNumber();
+  }
+
+  public ClientStatement getStatement() {
+    return statement;
+  }
+
+  public Parameters getParameters() {
+    return parameters;
+  }
+
+  /**
+   * Starts or continues the statement, for at most {@code rowLimit} rows.
+   *
+   * @param isLastStatement whether an implicit transaction would end right after this statement
+   */
+  public CompletableFuture<Result> execute(long rowLimit, boolean isLastStatement) {
+    session.getTransaction().admitStatement(statement.getText(), isLastStatement);
+    return readRows(rowLimit, null);
+  }
+
+  /** With a {@code commandName}, the command tag is that name and the row count. */
+  CompletableFuture<Result> readRows(long rowLimit, @Nullable String commandName) {
+    var reader = new RowReader(rowLimit, commandName);
+    if (state == State.NEW) {
+      state = State.LOADING;
+      return reader.awaitBatch(statement.execute(session, parameters));
+    }
+    if (state != State.READY || statement.fixDescription().fields() == null) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "the portal cannot be run again");
+    }
+    return session.runStatement(() -> completedFuture(reader.takeBatch()));
+  }
+
+  CompletableFuture<Void> close() {
+    state = State.CLOSED;
+    bufferedRows = RowBatch.EMPTY;
+    return continuation == null ? DONE : takeContinuation().close();
+  }
+
+  /** Lets a holdable cursor outlive its transaction, by buffering the rows that depend on it. */
+  CompletableFuture<Void> detachFromTransaction() {
+    if (isDetached || continuation == null || !session.getGateway().isInTransaction()) {
+      isDetached = true;
+      return DONE;
+    }
+    state = State.LOADING;
+    var remainder = new Result(bufferedRows, commandTag, takeContinuation());
+    return new RowReader(0, null)
+        .awaitBatch(Results.collectRows(remainder, MAX_HOLDABLE_BYTES))
+        .thenRun(() -> isDetached = true);
+  }
+
+  /** False while the portal's statement runs, which may be the COMMIT or CLOSE ALL that asks. */
+  boolean isIdle() {
+    return state != State.LOADING;
+  }
+
+  boolean isHoldable() {
+    return isHoldable;
+  }
+
+  boolean isDetached() {
+    return isDetached;
+  }
+
+  long getSequenceNumber() {
+    return sequenceNumber;
+  }
+
+  private Result.Continuation takeContinuation() {
+    Result.Continuation taken = requireNonNull(continuation);
+    continuation = null;
+    return taken;
+  }
+
+  /** One Execute or FETCH. */
+  private final class RowReader implements Result.Continuation {
+    private final long rowLimit;
+    private final @Nullable String commandName;
+    private long rowCount;
+
+    RowReader(long rowLimit, @Nullable String commandName) {
+      this.rowLimit = rowLimit;
+      this.commandName = commandName;
+    }
+
+    @Override
+    public CompletableFuture<Result> fetchNext() {
+      if (state == State.CLOSED) {
+        return failedFuture(createClosedError());
+      }
+      state = State.LOADING;
+      return awaitBatch(takeContinuation().fetchNext());
+    }
+
+    /** The unread rows stay in the portal. */
+    @Override
+    public CompletableFuture<Void> close() {
+      return DONE;
+    }
+
+    CompletableFuture<Result> awaitBatch(CompletableFuture<Result> batch) {
+      return batch.handle(
+          (result, failure) -> {
+            if (failure != null) {
+              state = State.CLOSED;
+              throw SqlException.from(failure);
+            }
+            bufferedRows = result.rows();
+            commandTag = result.commandTag();
+            continuation = result.continuation();
+            if (state == State.CLOSED) {
+              Portal.this.close();
+              throw createClosedError();
+            }
+            state = State.READY;
+            return takeBatch();
+          });
+    }
+
+    Result takeBatch() {
+      RowBatch rows = bufferedRows;
+      bufferedRows = RowBatch.EMPTY;
+      if (rows.rowCount() > rowLimit - rowCount) {
+        int takenCount = (int) (rowLimit - rowCount);
+        bufferedRows = rows.sliceRows(takenCount, rows.rowCount());
+        rows = rows.sliceRows(0, takenCount);
+      }
+      rowCount += rows.rowCount();
+      return rowCount < rowLimit && continuation != null
+          ? new Result(rows, "", this)
+          : new Result(rows, formatCommandTag(), null);
+    }
+
+    private String formatCommandTag() {
+      if (commandName != null) {
+        return commandName + " " + rowCount;
+      }
+      if (rowCount == rowLimit) {
+        return SUSPENDED;
+      }
+      return commandTag.startsWith("SELECT") ? "SELECT " + rowCount : commandTag;
+    }
+
+    private static SqlException createClosedError() {
+      return new SqlException(SqlState.QUERY_CANCELED, "the portal was closed");
+    }
+  }
+}

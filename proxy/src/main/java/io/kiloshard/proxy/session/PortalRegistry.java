@@ -1,0 +1,92 @@
+package io.kiloshard.proxy.session;
+
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.proxy.gateway.Futures;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** A session's portals and cursors by name, and what the end of a transaction does to them. */
+public final class PortalRegistry {
+  private static final int MAX_PORTAL_COUNT = 1000;
+  private static final CompletableFuture<Void> DONE = CompletableFuture.allOf();
+
+  private final Map<String, Portal> namedPortals = new HashMap<>();
+
+  /** Nearly every statement uses the unnamed portal, so it bypasses the map. */
+  private @Nullable Portal unnamedPortal;
+
+  private long lastSequenceNumber;
+
+  /** Returns the portal, or throws 34000. */
+  public Portal getPortal(String name) {
+    Portal portal = name.isEmpty() ? unnamedPortal : namedPortals.get(name);
+    if (portal == null) {
+      throw new SqlException(
+          SqlState.INVALID_CURSOR_NAME, "cursor \"" + name + "\" does not exist");
+    }
+    return portal;
+  }
+
+  /** Closes the portal if it exists. */
+  public CompletableFuture<Void> closePortal(String name) {
+    Portal portal = name.isEmpty() ? unnamedPortal : namedPortals.remove(name);
+    if (name.isEmpty()) {
+      unnamedPortal = null;
+    }
+    return portal == null ? DONE : portal.close();
+  }
+
+  void addPortal(String name, Portal portal) {
+    if (name.isEmpty()) {
+      closePortal(name);
+      unnamedPortal = portal;
+    } else if (namedPortals.size() >= MAX_PORTAL_COUNT) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a session can open at most " + MAX_PORTAL_COUNT + " cursors");
+    } else if (namedPortals.putIfAbsent(name, portal) != null) {
+      throw new SqlException(SqlState.DUPLICATE_CURSOR, "cursor \"" + name + "\" already exists");
+    }
+  }
+
+  /** Returns a number that orders the creation of portals and savepoints. */
+  long allocateSequenceNumber() {
+    return ++lastSequenceNumber;
+  }
+
+  CompletableFuture<Void> closePortals(Predicate<Portal> filter) {
+    CompletableFuture<Void> closed =
+        unnamedPortal != null && filter.test(unnamedPortal) ? closePortal("") : DONE;
+    if (namedPortals.isEmpty()) {
+      return closed;
+    }
+    List<String> names =
+        namedPortals.keySet().stream().filter(name -> filter.test(getPortal(name))).toList();
+    return CompletableFuture.allOf(closed, Futures.mapConcurrently(names, this::closePortal));
+  }
+
+  /** Closes the transaction's portals, and detaches the holdable ones from it. */
+  CompletableFuture<Void> prepareForCommit() {
+    CompletableFuture<Void> closed =
+        closePortals(portal -> portal.isIdle() && !portal.isHoldable());
+    return namedPortals.isEmpty()
+        ? closed
+        : closed.thenCompose(
+            _ ->
+                Futures.runSequentially(
+                    namedPortals.values().stream().filter(Portal::isHoldable).toList(),
+                    Portal::detachFromTransaction));
+  }
+
+  /** Closes the portals that the transaction created after {@code sequenceNumber}. */
+  CompletableFuture<Void> rollBackTo(long sequenceNumber) {
+    return closePortals(
+        portal ->
+            portal.isIdle() && !portal.isDetached() && portal.getSequenceNumber() > sequenceNumber);
+  }
+}

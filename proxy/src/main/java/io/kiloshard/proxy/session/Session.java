@@ -1,0 +1,227 @@
+package io.kiloshard.proxy.session;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.error.StaleCatalogException;
+import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.core.shard.SessionSettings;
+import io.kiloshard.proxy.gateway.Futures;
+import io.kiloshard.proxy.gateway.SessionGateway;
+import io.kiloshard.proxy.query.QueryContext;
+import io.kiloshard.proxy.setting.SettingResolver;
+import io.kiloshard.proxy.setting.SettingValues;
+import io.kiloshard.proxy.setting.TransactionalSettings;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The SQL-level state of one client connection. It is confined to the connection's event loop. */
+public final class Session implements QueryContext {
+
+  private static final int MAX_STALE_CATALOG_RETRIES = 20;
+
+  private final SessionServices services;
+  private final SessionClient client;
+  private final SessionGateway gateway;
+  private final TransactionalSettings settings;
+  private final StatementRegistry statements = new StatementRegistry();
+  private final PortalRegistry portals = new PortalRegistry();
+  private final TransactionBlock transaction;
+  private final AdvisoryLocks advisoryLocks;
+  private @Nullable SqlException cancellation;
+  private boolean hasStartedCopy;
+
+  private Session(
+      SessionServices services,
+      SessionClient client,
+      SessionGateway gateway,
+      TransactionalSettings settings) {
+    this.services = services;
+    this.client = client;
+    this.gateway = gateway;
+    this.settings = settings;
+    transaction = new TransactionBlock(gateway, settings, portals, client);
+    advisoryLocks = new AdvisoryLocks(services.shardClient(), client);
+  }
+
+  /** Opens a session for an authenticated {@code user}, with the parameters of its login. */
+  public static CompletableFuture<Session> open(
+      SessionServices services, SessionClient client, String user, Map<String, String> parameters) {
+    var gateway =
+        new SessionGateway(
+            services.shardClient(), new SessionSettings(user, Map.of()), client::sendNotice);
+    SettingResolver resolver = services.settingResolver();
+    return retryOnStaleCatalog(
+        () -> {
+          gateway.startStatement();
+          return resolver
+              .loadDefaults(gateway, user)
+              .thenCompose(
+                  defaults -> {
+                    var settings = new TransactionalSettings(resolver, gateway, defaults);
+                    return Futures.runSequentially(
+                            parameters.entrySet(),
+                            entry -> settings.setValue(entry.getKey(), entry.getValue(), false))
+                        .thenApply(
+                            _ -> {
+                              settings.finishLogin();
+                              return new Session(services, client, gateway, settings);
+                            });
+                  });
+        },
+        MAX_STALE_CATALOG_RETRIES);
+  }
+
+  /** Plans one statement. A zero in {@code declaredTypes} leaves that type to be inferred. */
+  public CompletableFuture<ClientStatement> prepareStatement(
+      StatementText text, int[] declaredTypes) {
+    var statement = new ClientStatement(text, declaredTypes);
+    transaction.checkStatementAllowed(text);
+    return runStatement(() -> statement.refreshPlan(this)).thenApply(_ -> statement);
+  }
+
+  public Portal bindPortal(String name, ClientStatement statement, Parameters parameters) {
+    transaction.checkStatementAllowed(statement.getText());
+    statement.checkParameters(parameters);
+    var portal = new Portal(this, statement, parameters, false);
+    portals.addPortal(name, portal);
+    return portal;
+  }
+
+  /** Starts the work for one protocol message, which an earlier cancellation must not affect. */
+  public void clearCancellation() {
+    cancellation = null;
+  }
+
+  /** Fails the running statement, and the later ones of its message, with {@code reason}. */
+  public void cancelStatement(SqlException reason) {
+    cancellation = reason;
+    gateway.cancelStatement(reason);
+    advisoryLocks.cancelAcquisition(reason);
+  }
+
+  public void close() {
+    cancelStatement(SessionClient.createDisconnectError());
+    portals.closePortals(_ -> true);
+    gateway.rollback();
+    advisoryLocks.releaseAll();
+  }
+
+  public StatementRegistry getStatements() {
+    return statements;
+  }
+
+  public PortalRegistry getPortals() {
+    return portals;
+  }
+
+  public TransactionBlock getTransaction() {
+    return transaction;
+  }
+
+  public SettingValues getSettingValues() {
+    return settings.getCurrentValues();
+  }
+
+  @Override
+  public SessionGateway getGateway() {
+    return gateway;
+  }
+
+  @Override
+  public SessionSettings getSettings() {
+    return settings.getCurrentValues().getShardSettings(transaction.isReadOnly());
+  }
+
+  @Override
+  public List<String> getSearchPath() {
+    return settings.getCurrentValues().getSearchPath();
+  }
+
+  @Override
+  public long getTransactionStartMicros() {
+    return transaction.getStartMicros();
+  }
+
+  @Override
+  public boolean isInTransactionBlock() {
+    return transaction.isOpen();
+  }
+
+  @Override
+  public CompletableFuture<long[]> allocateIds(int count) {
+    return services.idClient().reserveRowIds(count);
+  }
+
+  @Override
+  public void startCopyIn(boolean isBinary, int columnCount) {
+    hasStartedCopy = true;
+    client.startCopyIn(isBinary, columnCount);
+  }
+
+  @Override
+  public CompletableFuture<byte @Nullable []> readCopyData() {
+    return client.readCopyData();
+  }
+
+  @Override
+  public void startCopyOut(boolean isBinary, int columnCount) {
+    hasStartedCopy = true;
+    client.startCopyOut(isBinary, columnCount);
+  }
+
+  /** Runs {@code attempt} with the current settings and catalog, again if the catalog was stale. */
+  <T> CompletableFuture<T> runStatement(Supplier<CompletableFuture<T>> attempt) {
+    hasStartedCopy = false;
+    return retryOnStaleCatalog(
+        () -> {
+          if (cancellation != null) {
+            throw cancellation;
+          }
+          if (hasStartedCopy) {
+            throw new SqlException(
+                SqlState.SERIALIZATION_FAILURE, "the schema changed during COPY");
+          }
+          gateway.setSettings(getSettings());
+          gateway.startStatement();
+          return attempt.get();
+        },
+        MAX_STALE_CATALOG_RETRIES);
+  }
+
+  SessionServices getServices() {
+    return services;
+  }
+
+  SessionClient getClient() {
+    return client;
+  }
+
+  TransactionalSettings getTransactionalSettings() {
+    return settings;
+  }
+
+  AdvisoryLocks getAdvisoryLocks() {
+    return advisoryLocks;
+  }
+
+  private static <T> CompletableFuture<T> retryOnStaleCatalog(
+      Supplier<CompletableFuture<T>> attempt, int retryCount) {
+    return Futures.callSafely(attempt)
+        .exceptionallyCompose(
+            failure -> {
+              SqlException error = SqlException.from(failure);
+              if (!(error instanceof StaleCatalogException)) {
+                throw error;
+              }
+              // A plain copy keeps an enclosing statement from repeating all the retries.
+              return retryCount == 0
+                  ? failedFuture(new SqlException(error.getFields()))
+                  : retryOnStaleCatalog(attempt, retryCount - 1);
+            });
+  }
+}

@@ -1,0 +1,32 @@
+package io.kiloshard.proxy.session;
+
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The client's end of a session. The COPY methods are those of {@code QueryContext}. */
+public interface SessionClient {
+  /** Creates the error that ends the work of a session whose client is gone. */
+  static SqlException createDisconnectError() {
+    return new SqlException(SqlState.QUERY_CANCELED, "the client connection was closed");
+  }
+
+  /** Returns the process ID that BackendKeyData announced. */
+  int getProcessId();
+
+  void sendNotice(SqlException notice);
+
+  /** Sends {@code reason} as a FATAL error and closes the connection. */
+  void terminate(SqlException reason);
+
+  void startCopyIn(boolean isBinary, int columnCount);
+
+  CompletableFuture<byte @Nullable []> readCopyData();
+
+  void startCopyOut(boolean isBinary, int columnCount);
+
+  default void sendWarning(String sqlState, String message) {
+    sendNotice(new SqlException(sqlState, message).withSeverity("WARNING"));
+  }
+}

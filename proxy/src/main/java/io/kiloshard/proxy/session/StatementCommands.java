@@ -1,0 +1,81 @@
+package io.kiloshard.proxy.session;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.shard.Description;
+import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.proxy.query.PreparedQuery;
+import io.kiloshard.sql.command.Command;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Runs PREPARE, EXECUTE and DEALLOCATE, on the same names as the protocol's Parse message. */
+final class StatementCommands {
+  private static final int[] NO_TYPES = {};
+
+  private StatementCommands() {}
+
+  static CompletableFuture<PreparedQuery> planCommand(
+      Session session, Command.StatementCommand command) {
+    StatementRegistry statements = session.getStatements();
+    return switch (command) {
+      case Command.Prepare prepare ->
+          LocalQuery.planAction(() -> prepareStatement(session, prepare));
+      case Command.Execute execute -> planExecute(session, execute);
+      case Command.Deallocate(var name) ->
+          name == null
+              ? LocalQuery.planAction("DEALLOCATE ALL", statements::removeNamedStatements)
+              : LocalQuery.planAction(
+                  "DEALLOCATE",
+                  () -> {
+                    statements.getStatement(name);
+                    statements.removeStatement(name);
+                  });
+    };
+  }
+
+  private static CompletableFuture<String> prepareStatement(
+      Session session, Command.Prepare command) {
+    List<String> typedNulls = command.typeNames().stream().map(type -> "NULL::" + type).toList();
+    return ExpressionList.prepare(session, typedNulls, NO_TYPES)
+        .thenCompose(
+            expressions -> {
+              List<Description.Field> fields =
+                  requireNonNull(expressions.getDescription().fields());
+              int[] types = fields.stream().mapToInt(Description.Field::typeOid).toArray();
+              return session.prepareStatement(StatementText.parseStatement(command.sql()), types);
+            })
+        .thenApply(
+            statement -> {
+              session.getStatements().addStatement(command.name(), statement);
+              return "PREPARE";
+            });
+  }
+
+  private static CompletableFuture<PreparedQuery> planExecute(
+      Session session, Command.Execute command) {
+    ClientStatement statement = session.getStatements().getStatement(command.name());
+    Description description = statement.fixDescription();
+    if (command.arguments().size() != description.parameterTypes().length) {
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR,
+          "wrong number of parameters for prepared statement \"" + command.name() + '"');
+    }
+    return ExpressionList.prepare(session, command.arguments(), NO_TYPES)
+        .thenApply(
+            arguments ->
+                new LocalQuery(
+                    new Description(NO_TYPES, description.fields()),
+                    parameters ->
+                        arguments
+                            .evaluate(Parameters.EMPTY)
+                            .thenCompose(
+                                values ->
+                                    statement.execute(
+                                        session,
+                                        new Parameters(
+                                            new short[0], values, parameters.resultFormats())))));
+  }
+}

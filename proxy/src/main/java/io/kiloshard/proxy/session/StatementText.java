@@ -1,0 +1,60 @@
+package io.kiloshard.proxy.session;
+
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.proxy.ddl.DdlEngine;
+import io.kiloshard.sql.command.Command;
+import io.kiloshard.sql.command.CommandParser;
+import io.kiloshard.sql.command.SessionCall;
+import io.kiloshard.sql.command.SessionCallParser;
+import io.kiloshard.sql.lexer.Lexer;
+import io.kiloshard.sql.lexer.Token;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One statement, classified by who runs it.
+ *
+ * @param command null unless the statement is a session command
+ * @param sessionCalls empty unless the statement is a SELECT of session functions
+ */
+public record StatementText(
+    String sql, @Nullable Command command, List<SessionCall> sessionCalls, boolean isDdl) {
+  private static final List<StatementText> EMPTY_QUERY = List.of(classifyStatement("", List.of()));
+
+  /** Splits a query into statements. An empty query yields one statement that does nothing. */
+  public static List<StatementText> parseQuery(String query) {
+    List<Token> tokens = Lexer.tokenize(query);
+    int tokenCount = 0;
+    while (tokenCount < tokens.size() && !tokens.get(tokenCount).is(";")) {
+      tokenCount++;
+    }
+    if (tokenCount > 0 && tokenCount >= tokens.size() - 1) {
+      // The leading text stays, so that error positions refer to what the client sent.
+      return List.of(
+          classifyStatement(
+              query.substring(0, tokens.get(tokenCount - 1).end()), tokens.subList(0, tokenCount)));
+    }
+    List<String> statements = Lexer.splitStatements(query);
+    return statements.isEmpty()
+        ? EMPTY_QUERY
+        : statements.stream().map(sql -> classifyStatement(sql, Lexer.tokenize(sql))).toList();
+  }
+
+  public static StatementText parseStatement(String sql) {
+    List<StatementText> statements = parseQuery(sql);
+    if (statements.size() > 1) {
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
+    }
+    return statements.getFirst();
+  }
+
+  private static StatementText classifyStatement(String sql, List<Token> tokens) {
+    Command command = CommandParser.parse(sql, tokens);
+    return command != null
+        ? new StatementText(sql, command, List.of(), false)
+        : new StatementText(
+            sql, null, SessionCallParser.parse(sql, tokens), DdlEngine.isDdl(tokens));
+  }
+}

@@ -1,0 +1,308 @@
+package io.kiloshard.proxy.session;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.shard.Isolation;
+import io.kiloshard.proxy.gateway.SessionGateway;
+import io.kiloshard.proxy.setting.TransactionalSettings;
+import io.kiloshard.sql.command.Command;
+import io.kiloshard.sql.command.TransactionModes;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+
+/** A session's transaction state, with PostgreSQL's rules for implicit and failed transactions. */
+public final class TransactionBlock {
+  private static final int MAX_SAVEPOINT_COUNT = 100_000;
+
+  private enum State {
+    /** A statement commits by itself, which lets shards batch it. */
+    AUTOCOMMIT,
+    /** Several statements of one Query message, or before one Sync. */
+    IMPLICIT,
+    EXPLICIT,
+    FAILED
+  }
+
+  private record Savepoint(
+      String name,
+      TransactionalSettings.Snapshot settings,
+      boolean isReadOnly,
+      long sequenceNumber) {}
+
+  private final SessionGateway gateway;
+  private final TransactionalSettings settings;
+  private final PortalRegistry portals;
+  private final SessionClient client;
+  private final List<Savepoint> savepoints = new ArrayList<>();
+  private State state = State.AUTOCOMMIT;
+  private String isolationLevel = "";
+  private boolean isReadOnly;
+  private boolean hasRunQuery;
+
+  /** Zero until the transaction starts or an autocommit statement asks for it. */
+  private long startMicros;
+
+  TransactionBlock(
+      SessionGateway gateway,
+      TransactionalSettings settings,
+      PortalRegistry portals,
+      SessionClient client) {
+    this.gateway = gateway;
+    this.settings = settings;
+    this.portals = portals;
+    this.client = client;
+    resetState();
+  }
+
+  public boolean isOpen() {
+    return state != State.AUTOCOMMIT;
+  }
+
+  public boolean hasFailed() {
+    return state == State.FAILED;
+  }
+
+  /** Commits unless BEGIN opened the transaction. Called at Sync and after a Query message. */
+  public CompletableFuture<Void> commitImplicit() {
+    return isExplicit() ? CompletableFuture.allOf() : commit();
+  }
+
+  /** Applies the consequences of an error. The future never fails. */
+  public CompletableFuture<Void> abortStatement() {
+    if (!isExplicit()) {
+      return rollback();
+    }
+    state = State.FAILED;
+    // Without a savepoint nothing can be recovered, so the locks are released now.
+    return savepoints.isEmpty() ? rollBackShards() : CompletableFuture.allOf();
+  }
+
+  void checkStatementAllowed(StatementText text) {
+    Command command = text.command();
+    if (state == State.FAILED
+        && !(command instanceof Command.Commit
+            || command instanceof Command.Rollback
+            || command instanceof Command.RollbackToSavepoint
+            || text.sql().isEmpty())) {
+      throw new SqlException(
+          SqlState.IN_FAILED_TRANSACTION,
+          "current transaction is aborted, commands ignored until end of transaction block");
+    }
+  }
+
+  void admitStatement(StatementText text, boolean isLastStatement) {
+    checkStatementAllowed(text);
+    if (state == State.AUTOCOMMIT && !isLastStatement) {
+      state = State.IMPLICIT;
+      beginOnShards();
+    }
+    Command command = text.command();
+    if (command == null
+        || command instanceof Command.Execute
+        || command instanceof Command.Declare) {
+      hasRunQuery = true;
+      if (state == State.AUTOCOMMIT && getIsolation() != Isolation.READ_COMMITTED) {
+        beginOnShards();
+      }
+    }
+  }
+
+  /** Returns the command tag. */
+  CompletableFuture<String> executeCommand(Command.TransactionCommand command) {
+    return switch (command) {
+      case Command.Begin(TransactionModes modes, String commandTag) -> {
+        begin(modes);
+        yield completedFuture(commandTag);
+      }
+      case Command.SetTransaction(TransactionModes modes) -> {
+        if (isOpen()) {
+          applyModes(modes);
+        } else {
+          client.sendWarning(
+              SqlState.NO_ACTIVE_TRANSACTION,
+              "SET TRANSACTION can only be used in transaction blocks");
+        }
+        yield completedFuture("SET");
+      }
+      case Command.Commit(boolean chains) -> endTransaction(state != State.FAILED, chains);
+      case Command.Rollback(boolean chains) -> endTransaction(false, chains);
+      case Command.Savepoint(String name) -> createSavepoint(name).thenApply(_ -> "SAVEPOINT");
+      case Command.ReleaseSavepoint(String name) ->
+          releaseSavepoint(name).thenApply(_ -> "RELEASE");
+      case Command.RollbackToSavepoint(String name) ->
+          rollBackToSavepoint(name).thenApply(_ -> "ROLLBACK");
+    };
+  }
+
+  String getIsolationLevel() {
+    return isolationLevel;
+  }
+
+  boolean isReadOnly() {
+    return isReadOnly;
+  }
+
+  long getStartMicros() {
+    if (startMicros == 0) {
+      startMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+    }
+    return startMicros;
+  }
+
+  private void begin(TransactionModes modes) {
+    if (isExplicit()) {
+      client.sendWarning(SqlState.ACTIVE_TRANSACTION, "there is already a transaction in progress");
+    }
+    state = State.EXPLICIT;
+    beginOnShards();
+    applyModes(modes);
+  }
+
+  private void beginOnShards() {
+    if (!gateway.isInTransaction()) {
+      startMicros = getStartMicros();
+      gateway.begin(getIsolation());
+    }
+  }
+
+  private void applyModes(TransactionModes modes) {
+    boolean hasStarted = hasRunQuery || !savepoints.isEmpty();
+    String level = modes.isolationLevel();
+    if (level != null && !level.equals(isolationLevel)) {
+      if (hasStarted) {
+        throw new SqlException(
+            SqlState.ACTIVE_TRANSACTION,
+            "SET TRANSACTION ISOLATION LEVEL must be called before any query");
+      }
+      isolationLevel = level;
+      gateway.setIsolation(getIsolation());
+    }
+    Boolean requestsReadOnly = modes.isReadOnly();
+    if (requestsReadOnly != null) {
+      if (hasStarted && isReadOnly && !requestsReadOnly) {
+        throw new SqlException(
+            SqlState.ACTIVE_TRANSACTION,
+            "transaction read-write mode must be set before any query");
+      }
+      isReadOnly = requestsReadOnly;
+    }
+  }
+
+  private CompletableFuture<String> endTransaction(boolean commits, boolean chains) {
+    String commandTag = commits ? "COMMIT" : "ROLLBACK";
+    if (chains) {
+      requireExplicit(commandTag + " AND CHAIN");
+    } else if (!isExplicit()) {
+      client.sendWarning(SqlState.NO_ACTIVE_TRANSACTION, "there is no transaction in progress");
+    }
+    var modes = new TransactionModes(isolationLevel, isReadOnly);
+    return (commits ? commit() : rollback())
+        .thenApply(
+            _ -> {
+              if (chains) {
+                begin(modes);
+              }
+              return commandTag;
+            });
+  }
+
+  private CompletableFuture<Void> commit() {
+    CompletableFuture<Void> portalsClosed = portals.prepareForCommit();
+    if (!gateway.isInTransaction() && portalsClosed.state() == Future.State.SUCCESS) {
+      finishCommit();
+      return portalsClosed;
+    }
+    // An error from here on ends the transaction instead of leaving it failed.
+    state = State.IMPLICIT;
+    return portalsClosed.thenCompose(_ -> gateway.commit()).thenRun(this::finishCommit);
+  }
+
+  private void finishCommit() {
+    settings.commit();
+    resetState();
+  }
+
+  private CompletableFuture<Void> rollback() {
+    settings.rollback();
+    resetState();
+    return rollBackShards();
+  }
+
+  private CompletableFuture<Void> rollBackShards() {
+    portals.rollBackTo(0);
+    return gateway.rollback();
+  }
+
+  private void resetState() {
+    state = State.AUTOCOMMIT;
+    savepoints.clear();
+    isolationLevel = settings.getCurrentValues().getDefaultIsolationLevel();
+    isReadOnly = settings.getCurrentValues().isReadOnlyByDefault();
+    hasRunQuery = false;
+    startMicros = 0;
+  }
+
+  private CompletableFuture<Void> createSavepoint(String name) {
+    requireExplicit("SAVEPOINT");
+    if (savepoints.size() == MAX_SAVEPOINT_COUNT) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a transaction can have at most " + MAX_SAVEPOINT_COUNT + " savepoints");
+    }
+    savepoints.add(
+        new Savepoint(name, settings.takeSnapshot(), isReadOnly, portals.allocateSequenceNumber()));
+    return gateway.createSavepoint(name);
+  }
+
+  private CompletableFuture<Void> releaseSavepoint(String name) {
+    int index = findSavepoint("RELEASE SAVEPOINT", name);
+    isReadOnly = savepoints.get(index).isReadOnly();
+    savepoints.subList(index, savepoints.size()).clear();
+    return gateway.releaseSavepoint(name);
+  }
+
+  private CompletableFuture<Void> rollBackToSavepoint(String name) {
+    int index = findSavepoint("ROLLBACK TO SAVEPOINT", name);
+    Savepoint savepoint = savepoints.get(index);
+    savepoints.subList(index + 1, savepoints.size()).clear();
+    settings.restoreSnapshot(savepoint.settings());
+    isReadOnly = savepoint.isReadOnly();
+    portals.rollBackTo(savepoint.sequenceNumber());
+    return gateway.rollbackToSavepoint(name).thenRun(() -> state = State.EXPLICIT);
+  }
+
+  private int findSavepoint(String commandName, String name) {
+    requireExplicit(commandName);
+    for (int index = savepoints.size() - 1; index >= 0; index--) {
+      if (savepoints.get(index).name().equals(name)) {
+        return index;
+      }
+    }
+    throw new SqlException(SqlState.INVALID_SAVEPOINT, "savepoint \"" + name + "\" does not exist");
+  }
+
+  private void requireExplicit(String commandName) {
+    if (!isExplicit()) {
+      throw new SqlException(
+          SqlState.NO_ACTIVE_TRANSACTION, commandName + " can only be used in transaction blocks");
+    }
+  }
+
+  private boolean isExplicit() {
+    return state == State.EXPLICIT || state == State.FAILED;
+  }
+
+  private Isolation getIsolation() {
+    return switch (isolationLevel) {
+      case "serializable" -> Isolation.SERIALIZABLE;
+      case "repeatable read" -> Isolation.REPEATABLE_READ;
+      default -> Isolation.READ_COMMITTED;
+    };
+  }
+}

@@ -1,0 +1,136 @@
+package io.kiloshard.proxy.setting;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.kiloshard.core.catalog.TypeOids;
+import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.config.Setting;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.core.shard.ShardCall;
+import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.proxy.gateway.ShardGateway;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks a shard for parameter defaults and for the canonical form of values. The answers are cached
+ * for the process, so a login or SET normally makes no request. Thread-safe.
+ */
+public final class SettingResolver {
+  /** The parameters that ParameterStatus messages report, in PostgreSQL's spelling. */
+  public static final List<String> REPORTED_NAMES =
+      List.of(
+          "application_name",
+          "client_encoding",
+          "DateStyle",
+          SettingPolicy.DEFAULT_READ_ONLY,
+          "in_hot_standby",
+          "integer_datetimes",
+          "IntervalStyle",
+          "is_superuser",
+          "server_encoding",
+          "server_version",
+          "session_authorization",
+          "standard_conforming_strings",
+          "TimeZone");
+
+  private static final int MAX_VALUE_LENGTH = 64 * 1024;
+  private static final int MAX_CACHED_CHARACTERS = 256 * 1024;
+  private static final ShardStatement READ_VALUE =
+      ShardStatement.of(
+          ShardStatement.Access.READ, "SELECT pg_catalog.current_setting($1)", TypeOids.TEXT);
+  private static final ShardCall READ_DEFAULTS =
+      new ShardCall(
+          ShardStatement.of(
+              ShardStatement.Access.READ,
+              "SELECT lower(name), current_setting(name) FROM string_to_table($1, ',') name",
+              TypeOids.TEXT),
+          Parameters.ofText(
+              String.join(",", REPORTED_NAMES) + ",search_path,extra_float_digits,role"));
+
+  private record Assignment(String user, String name, String value) {}
+
+  private final Cache<Assignment, String> canonicalValues =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .maximumWeight(MAX_CACHED_CHARACTERS)
+          .<Assignment, String>weigher(
+              (key, value) -> key.name().length() + key.value().length() + value.length())
+          .build();
+  private final Map<String, String> proxyDefaults = new HashMap<>(SettingPolicy.PROXY_DEFAULTS);
+  private volatile @Nullable Map<String, String> defaults;
+
+  public SettingResolver(ClusterConfig config) {
+    proxyDefaults.putAll(SettingPolicy.FIXED_VALUES);
+    proxyDefaults.put(
+        SettingPolicy.STATEMENT_TIMEOUT,
+        SettingSyntax.formatMillis(config.getLong(Setting.STATEMENT_TIMEOUT_MILLIS)));
+    proxyDefaults.put(
+        SettingPolicy.IDLE_TRANSACTION_TIMEOUT,
+        SettingSyntax.formatMillis(config.getLong(Setting.IDLE_TRANSACTION_TIMEOUT_MILLIS)));
+  }
+
+  /** Returns the values with which a session of {@code user} starts. */
+  public CompletableFuture<SettingValues> loadDefaults(ShardGateway gateway, String user) {
+    Map<String, String> loaded = defaults;
+    if (loaded != null) {
+      return completedFuture(
+          new SettingValues(user, loaded, Map.of("session_authorization", user)));
+    }
+    return gateway
+        .executeOnAnyShard(READ_DEFAULTS)
+        .thenCompose(
+            result -> {
+              var values = new HashMap<>(proxyDefaults);
+              for (byte[][] row : result.rows().decodeRows()) {
+                values.putIfAbsent(new String(row[0], UTF_8), new String(row[1], UTF_8));
+              }
+              defaults = values;
+              return loadDefaults(gateway, user);
+            });
+  }
+
+  /** Reads a parameter from a shard, under the gateway's settings. */
+  public static CompletableFuture<String> readValue(ShardGateway gateway, String name) {
+    return gateway
+        .executeOnAnyShard(new ShardCall(READ_VALUE, Parameters.ofText(name)))
+        .thenApply(result -> new String(result.rows().decodeRows().getFirst()[0], UTF_8));
+  }
+
+  /** Validates {@code value} and returns it as SHOW prints it. */
+  CompletableFuture<String> resolveValue(
+      ShardGateway gateway, SettingValues current, String name, String value) {
+    if (name.length() + value.length() > MAX_VALUE_LENGTH) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a parameter and its value exceed " + MAX_VALUE_LENGTH + " characters");
+    }
+    String normalized = SettingPolicy.normalizeValue(name, value, current.getUser());
+    if (normalized != null) {
+      return completedFuture(normalized);
+    }
+    String completeValue =
+        name.equals("datestyle")
+            ? SettingSyntax.completeDateStyle(value, current.getValue(name))
+            : value;
+    var assignment = new Assignment(current.getUser(), name, completeValue);
+    String cached = canonicalValues.getIfPresent(assignment);
+    if (cached != null) {
+      return completedFuture(cached);
+    }
+    return readValue(gateway.withoutTransaction().withSettings(Map.of(name, completeValue)), name)
+        .thenApply(
+            canonical -> {
+              canonicalValues.put(assignment, canonical);
+              return canonical;
+            });
+  }
+}

@@ -1,0 +1,96 @@
+package io.kiloshard.proxy.setting;
+
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Parses and prints parameter values by PostgreSQL's rules. */
+public final class SettingSyntax {
+  private static final Pattern DURATION =
+      Pattern.compile("\\s*\\+?(\\d{1,18}(?:\\.\\d{0,18})?)\\s*+(us|ms|s|min|h|d)?\\s*");
+  private static final List<String> UNITS = List.of("d", "h", "min", "s", "ms", "us");
+  private static final double[] UNIT_MILLIS = {86_400_000, 3_600_000, 60_000, 1000, 1, 0.001};
+  private static final Pattern LIST_ELEMENT = Pattern.compile("(?:\"[^\"]*\")++|[^\\s,]+");
+  private static final Pattern DATE_FORMAT = Pattern.compile("(?i)iso|sql|postgres|german|default");
+  private static final Pattern DATE_ORDER =
+      Pattern.compile("(?i)ymd|dmy|mdy|euro|us|german|default");
+
+  private SettingSyntax() {}
+
+  public static boolean parseBoolean(String name, String value) {
+    String normalized = normalizeBoolean(value);
+    if (normalized == null) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE, "parameter \"" + name + "\" requires a Boolean value");
+    }
+    return normalized.equals("on");
+  }
+
+  public static String formatBoolean(boolean value) {
+    return value ? "on" : "off";
+  }
+
+  /** Returns "on", "off", or null if {@code value} is not a Boolean. */
+  static @Nullable String normalizeBoolean(String value) {
+    return switch (value.toLowerCase(Locale.ROOT)) {
+      case "on", "1", "t", "tr", "tru", "true", "y", "ye", "yes" -> "on";
+      case "of", "off", "0", "f", "fa", "fal", "fals", "false", "n", "no" -> "off";
+      default -> null;
+    };
+  }
+
+  static long parseMillis(String name, String value) {
+    Matcher matcher = DURATION.matcher(value);
+    if (matcher.matches()) {
+      String unit = matcher.group(2) == null ? "ms" : matcher.group(2);
+      double millis =
+          Math.rint(Double.parseDouble(matcher.group(1)) * UNIT_MILLIS[UNITS.indexOf(unit)]);
+      if (millis <= Integer.MAX_VALUE) {
+        return (long) millis;
+      }
+    }
+    throw createInvalidValueError(name, value);
+  }
+
+  /** Prints a duration in the largest unit that divides it. */
+  static String formatMillis(long millis) {
+    int index = 0;
+    while (millis % (long) UNIT_MILLIS[index] != 0) {
+      index++;
+    }
+    return millis == 0 ? "0" : millis / (long) UNIT_MILLIS[index] + UNITS.get(index);
+  }
+
+  static List<String> parseSearchPath(String value, String user) {
+    return LIST_ELEMENT
+        .matcher(value)
+        .results()
+        .map(match -> unquoteIdentifier(match.group()))
+        .map(schema -> schema.equals("$user") ? user : schema)
+        .toList();
+  }
+
+  /** Adds the half of DateStyle that {@code value} omits, because that half keeps its value. */
+  static String completeDateStyle(String value, String currentValue) {
+    int separatorIndex = currentValue.indexOf(',');
+    return (DATE_FORMAT.matcher(value).find() ? "" : currentValue.substring(0, separatorIndex + 1))
+        + value
+        + (DATE_ORDER.matcher(value).find() ? "" : currentValue.substring(separatorIndex));
+  }
+
+  static SqlException createInvalidValueError(String name, String value) {
+    return new SqlException(
+        SqlState.INVALID_PARAMETER_VALUE,
+        "invalid value for parameter \"" + name + "\": \"" + value + '"');
+  }
+
+  private static String unquoteIdentifier(String text) {
+    return text.length() > 1 && text.startsWith("\"")
+        ? text.substring(1, text.length() - 1).replace("\"\"", "\"")
+        : text.toLowerCase(Locale.ROOT);
+  }
+}

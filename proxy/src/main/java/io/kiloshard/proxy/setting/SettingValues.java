@@ -1,0 +1,107 @@
+package io.kiloshard.proxy.setting;
+
+import com.github.benmanes.caffeine.cache.Interner;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.shard.SessionSettings;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** An immutable assignment of a session's parameters, with what each statement derives from it. */
+public final class SettingValues {
+  private static final int MAX_OVERRIDE_COUNT = 256;
+
+  /** Sessions with equal settings share one instance, so that comparing them is a pointer test. */
+  private static final Interner<SessionSettings> SHARD_SETTINGS = Interner.newWeakInterner();
+
+  private final String user;
+  private final Map<String, String> defaults;
+  private final Map<String, String> overrides;
+  private final SessionSettings readWriteSettings;
+  private final SessionSettings readOnlySettings;
+  private final List<String> searchPath;
+  private final String defaultIsolationLevel;
+  private final boolean isReadOnlyByDefault;
+  private final long statementTimeoutMillis;
+  private final long idleTransactionTimeoutMillis;
+  private final long idleSessionTimeoutMillis;
+
+  SettingValues(String user, Map<String, String> defaults, Map<String, String> overrides) {
+    this.user = user;
+    this.defaults = defaults;
+    this.overrides = overrides;
+    var shardValues = new HashMap<>(overrides);
+    shardValues.keySet().removeIf(SettingPolicy::isHeldByProxy);
+    readWriteSettings = SHARD_SETTINGS.intern(new SessionSettings(user, shardValues));
+    readOnlySettings =
+        SHARD_SETTINGS.intern(
+            readWriteSettings.withValues(Map.of(SettingPolicy.DEFAULT_READ_ONLY, "on")));
+    searchPath = SettingSyntax.parseSearchPath(getValue("search_path"), user);
+    defaultIsolationLevel = getValue(SettingPolicy.DEFAULT_ISOLATION);
+    isReadOnlyByDefault = getValue(SettingPolicy.DEFAULT_READ_ONLY).equals("on");
+    statementTimeoutMillis = getMillis(SettingPolicy.STATEMENT_TIMEOUT);
+    idleTransactionTimeoutMillis = getMillis(SettingPolicy.IDLE_TRANSACTION_TIMEOUT);
+    idleSessionTimeoutMillis = getMillis(SettingPolicy.IDLE_SESSION_TIMEOUT);
+  }
+
+  /** Returns a copy with a validated {@code value}, or with the default if it is null. */
+  SettingValues withValue(String name, @Nullable String value) {
+    var newOverrides = new HashMap<>(overrides);
+    if (value == null || value.equals(defaults.get(name))) {
+      newOverrides.remove(name);
+    } else {
+      newOverrides.put(name, value);
+    }
+    if (newOverrides.size() > MAX_OVERRIDE_COUNT) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a session can set at most " + MAX_OVERRIDE_COUNT + " parameters");
+    }
+    return newOverrides.equals(overrides) ? this : new SettingValues(user, defaults, newOverrides);
+  }
+
+  /** Returns null if only a shard knows the value. */
+  public @Nullable String findValue(String name) {
+    return overrides.getOrDefault(name, defaults.get(name));
+  }
+
+  /** Returns a parameter that the proxy holds or whose default it has loaded. */
+  public String getValue(String name) {
+    return Objects.requireNonNull(findValue(name), name);
+  }
+
+  public SessionSettings getShardSettings(boolean isReadOnly) {
+    return isReadOnly ? readOnlySettings : readWriteSettings;
+  }
+
+  public String getUser() {
+    return user;
+  }
+
+  public List<String> getSearchPath() {
+    return searchPath;
+  }
+
+  public String getDefaultIsolationLevel() {
+    return defaultIsolationLevel;
+  }
+
+  public boolean isReadOnlyByDefault() {
+    return isReadOnlyByDefault;
+  }
+
+  public long getStatementTimeoutMillis() {
+    return statementTimeoutMillis;
+  }
+
+  public long getIdleTimeoutMillis(boolean isInTransaction) {
+    return isInTransaction ? idleTransactionTimeoutMillis : idleSessionTimeoutMillis;
+  }
+
+  private long getMillis(String name) {
+    return SettingSyntax.parseMillis(name, getValue(name));
+  }
+}

@@ -1,0 +1,58 @@
+package io.kiloshard.sql.command;
+
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import java.util.List;
+import java.util.Locale;
+
+/**
+ * A call of a function that reads or changes session state. On a shared backend it would act on
+ * other clients, so the proxy evaluates it.
+ *
+ * @param arguments the text of each argument expression
+ */
+public record SessionCall(Kind kind, List<String> arguments, String columnName) {
+  /** Each constant is named after its function. */
+  public enum Kind {
+    NEXT_ID(0, 1),
+    NEXT_IDS(1, 1),
+    SET_CONFIG(3, 3),
+    CURRENT_SETTING(1, 2),
+    PG_BACKEND_PID(0, 0),
+    PG_ADVISORY_LOCK(1, 2),
+    PG_ADVISORY_LOCK_SHARED(1, 2),
+    PG_TRY_ADVISORY_LOCK(1, 2),
+    PG_TRY_ADVISORY_LOCK_SHARED(1, 2),
+    PG_ADVISORY_UNLOCK(1, 2),
+    PG_ADVISORY_UNLOCK_SHARED(1, 2),
+    PG_ADVISORY_UNLOCK_ALL(0, 0);
+
+    private final int minArgumentCount;
+    private final int maxArgumentCount;
+
+    Kind(int minArgumentCount, int maxArgumentCount) {
+      this.minArgumentCount = minArgumentCount;
+      this.maxArgumentCount = maxArgumentCount;
+    }
+
+    String getFunctionName() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+
+    String getSchemaName() {
+      return this == NEXT_ID || this == NEXT_IDS ? "kiloshard" : "pg_catalog";
+    }
+  }
+
+  public SessionCall {
+    if (arguments.size() < kind.minArgumentCount || arguments.size() > kind.maxArgumentCount) {
+      throw new SqlException(
+          SqlState.UNDEFINED_FUNCTION,
+          "function "
+              + kind.getFunctionName()
+              + " with "
+              + arguments.size()
+              + " arguments does not exist");
+    }
+  }
+}

@@ -1,0 +1,98 @@
+package io.kiloshard.sql.command;
+
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.sql.lexer.Token;
+import io.kiloshard.sql.lexer.TokenCursor;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** Recognizes a SELECT that consists of {@link SessionCall}s, and refuses such calls elsewhere. */
+public final class SessionCallParser {
+  private static final int MAX_CALL_COUNT = 1664;
+
+  private static final Map<String, SessionCall.Kind> KINDS =
+      Arrays.stream(SessionCall.Kind.values())
+          .collect(Collectors.toUnmodifiableMap(SessionCall.Kind::getFunctionName, kind -> kind));
+
+  /** Functions whose state lives in one backend, with the hint for each. */
+  private static final Map<String, String> REFUSAL_HINTS =
+      Map.of(
+          "currval", "Use INSERT ... RETURNING.",
+          "lastval", "Use INSERT ... RETURNING.",
+          "setseed", "Generate seeded random values in the application.",
+          "pg_notify", "Poll a table, or use a message broker.",
+          "pg_export_snapshot", "Read through a single connection.",
+          "pg_cancel_backend", "Use the command: kiloshard query cancel.",
+          "pg_terminate_backend", "Use the command: kiloshard query cancel --terminate.");
+
+  private SessionCallParser() {}
+
+  /** Returns the select list, or an empty list if the statement is one for the shards. */
+  public static List<SessionCall> parse(String sql, List<Token> tokens) {
+    boolean isParsed = false;
+    for (int index = 1; index < tokens.size() - 1; index++) {
+      if (!isCandidateCall(tokens, index)) {
+        continue;
+      }
+      if (!isParsed) {
+        isParsed = true;
+        List<SessionCall> calls = parseSelect(new TokenCursor(sql, tokens));
+        if (!calls.isEmpty()) {
+          return calls;
+        }
+      }
+      String name = tokens.get(index).value();
+      // A shard has the session's settings, so it can evaluate current_setting anywhere.
+      if (KINDS.get(name) != SessionCall.Kind.CURRENT_SETTING) {
+        throw SqlException.unsupported(
+            name + "() is not supported" + (KINDS.containsKey(name) ? " in this position" : ""),
+            REFUSAL_HINTS.getOrDefault(name, "Call it in a SELECT of its own, without FROM."));
+      }
+    }
+    return List.of();
+  }
+
+  private static boolean isCandidateCall(List<Token> tokens, int index) {
+    Token token = tokens.get(index);
+    if (!tokens.get(index + 1).is("(") || !token.isIdentifier()) {
+      return false;
+    }
+    SessionCall.Kind kind = KINDS.get(token.value());
+    boolean isQualified = index >= 2 && tokens.get(index - 1).is(".");
+    String schemaName = isQualified ? tokens.get(index - 2).value() : "pg_catalog";
+    return kind == null
+        ? REFUSAL_HINTS.containsKey(token.value())
+        : schemaName.equals(kind.getSchemaName());
+  }
+
+  private static List<SessionCall> parseSelect(TokenCursor cursor) {
+    if (!cursor.accept("select")) {
+      return List.of();
+    }
+    cursor.accept("*", "from");
+    var calls = new ArrayList<SessionCall>();
+    do {
+      SessionCall.Kind kind =
+          cursor.peek().isIdentifier() && !cursor.peek(2).is("*")
+              ? KINDS.get(cursor.expectQualifiedName().getLast())
+              : null;
+      if (kind == null || !cursor.isAt("(")) {
+        return List.of();
+      }
+      List<String> arguments = CommandParser.parseOptionalList(cursor);
+      boolean hasAlias =
+          cursor.accept("as")
+              || cursor.peek().isIdentifier() && !cursor.isAtAny("isnull", "notnull");
+      calls.add(
+          new SessionCall(
+              kind, arguments, hasAlias ? cursor.expectIdentifier() : kind.getFunctionName()));
+    } while (calls.size() < MAX_CALL_COUNT && cursor.accept(","));
+    boolean mixesRowCounts =
+        calls.size() > 1
+            && calls.stream().anyMatch(call -> call.kind() == SessionCall.Kind.NEXT_IDS);
+    return cursor.isAtEnd() && !mixesRowCounts ? calls : List.of();
+  }
+}
