@@ -19,8 +19,7 @@ public final class ShardSchema {
   public static final String SELECT_CATALOG = "SELECT document FROM kiloshard.catalog";
 
   private static final int FORMAT_VERSION = 1;
-  private static final List<String> SCRIPTS =
-      List.of("shard.sql", "buckets.sql", "catalog.sql", "query.sql");
+  private static final List<String> SCRIPTS = List.of("shard.sql", "catalog.sql", "query.sql");
 
   private ShardSchema() {}
 

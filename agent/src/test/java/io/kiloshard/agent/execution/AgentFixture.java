@@ -1,0 +1,39 @@
+package io.kiloshard.agent.execution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kiloshard.agent.TestAgent;
+import io.kiloshard.agent.TestProxy;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.TestInstance;
+
+/** One agent for a test class, with a new connection and an empty table for each test. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+abstract class AgentFixture {
+  /** Excludes the short lock wait of a batch. */
+  static final String WAITS_FOR_LOCK =
+      "wait_event_type = 'Lock' AND query_start < now() - interval '100 ms'";
+
+  final TestAgent agent = new TestAgent();
+  TestProxy proxy;
+
+  @BeforeEach
+  void connectProxy() {
+    proxy = agent.connectProxy();
+    proxy.catalogVersion = agent.getRuntime().getCatalog().version();
+    assertThat(proxy.runWrite("DROP TABLE IF EXISTS items")).isEqualTo("DROP TABLE");
+    proxy.runWrite("CREATE TABLE items (id int PRIMARY KEY, amount int NOT NULL DEFAULT 0)");
+  }
+
+  @AfterEach
+  void closeProxy() {
+    proxy.close();
+  }
+
+  @AfterAll
+  void closeAgent() {
+    agent.close();
+  }
+}
