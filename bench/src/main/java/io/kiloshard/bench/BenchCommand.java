@@ -1,0 +1,10 @@
+package io.kiloshard.bench;
+
+import picocli.CommandLine.Command;
+
+/** The benchmark commands, which are plain clients of any PostgreSQL endpoint. */
+@Command(
+    name = "bench",
+    description = "Load, run and check the order workload.",
+    subcommands = {LoadCommand.class, RunCommand.class})
+public final class BenchCommand {}

@@ -1,0 +1,127 @@
+package io.kiloshard.bench.check;
+
+import io.kiloshard.bench.data.Dataset;
+import java.util.concurrent.atomic.AtomicLongArray;
+
+/**
+ * The writes that this generator has had acknowledged, which every later read must show. Placed
+ * orders continue the indexes of the loaded ones. Thread-safe, and reads take no lock.
+ */
+public final class Ledger {
+  private static final int CHUNK_BITS = 14;
+  private static final int CHUNK_SIZE = 1 << CHUNK_BITS;
+  private static final int CHUNK_COUNT = 1 << Integer.SIZE - 1 - CHUNK_BITS;
+  private static final int UPDATE_COUNT_BITS = 24;
+
+  // The fields of a placed order.
+  private static final int ORDER_ID = 0;
+  private static final int BUYER_ID = 1;
+  private static final int CREATED_MICROS = 2;
+  private static final int PREVIOUS_OF_BUYER = 3;
+  private static final int PREVIOUS_OF_MERCHANT = 4;
+  private static final int FIELD_COUNT = 5;
+
+  private final Dataset dataset;
+  private final PageIndex buyerIndex;
+  private final PageIndex merchantIndex;
+
+  // Primitive chunks keep garbage collection pauses out of the measured latencies.
+  private final long[][] placedChunks = new long[CHUNK_COUNT][];
+
+  /** For each order, the sequence number of its last acknowledged update, then the update count. */
+  private final AtomicLongArray[] updateChunks = new AtomicLongArray[CHUNK_COUNT];
+
+  private volatile int orderCount;
+  private volatile long updateSequence;
+
+  public Ledger(Dataset dataset) {
+    this.dataset = dataset;
+    orderCount = dataset.getOrderCount();
+    buyerIndex = new PageIndex(false, dataset.getBuyerCount(), orderCount, dataset::computeBuyerId);
+    merchantIndex =
+        new PageIndex(true, dataset.getMerchantCount(), orderCount, dataset::computeMerchantId);
+  }
+
+  public Dataset getDataset() {
+    return dataset;
+  }
+
+  public PageIndex getPageIndex(boolean byMerchant) {
+    return byMerchant ? merchantIndex : buyerIndex;
+  }
+
+  public int getOrderCount() {
+    return orderCount;
+  }
+
+  public long getBuyerId(int orderIndex) {
+    return orderIndex < dataset.getOrderCount()
+        ? dataset.computeBuyerId(orderIndex)
+        : getField(orderIndex, BUYER_ID);
+  }
+
+  public long getOrderId(int orderIndex) {
+    return orderIndex < dataset.getOrderCount()
+        ? Dataset.computeOrderId(orderIndex, getBuyerId(orderIndex))
+        : getField(orderIndex, ORDER_ID);
+  }
+
+  long getCreatedMicros(int placedOrderIndex) {
+    return getField(placedOrderIndex, CREATED_MICROS);
+  }
+
+  int getPreviousPlacedOrder(PageIndex index, int placedOrderIndex) {
+    return (int)
+        getField(placedOrderIndex, index.byMerchant ? PREVIOUS_OF_MERCHANT : PREVIOUS_OF_BUYER);
+  }
+
+  private long getField(int orderIndex, int field) {
+    return placedChunks[orderIndex >> CHUNK_BITS][orderIndex % CHUNK_SIZE * FIELD_COUNT + field];
+  }
+
+  public synchronized void recordOrder(
+      long orderId, int buyerId, int merchantId, long createdMicros) {
+    int orderIndex = orderCount;
+    if (placedChunks[orderIndex >> CHUNK_BITS] == null) {
+      placedChunks[orderIndex >> CHUNK_BITS] = new long[CHUNK_SIZE * FIELD_COUNT];
+    }
+    long[] fields = {
+      orderId,
+      buyerId,
+      createdMicros,
+      buyerIndex.lastPlacedOrders.get(buyerId),
+      merchantIndex.lastPlacedOrders.get(merchantId)
+    };
+    System.arraycopy(
+        fields,
+        0,
+        placedChunks[orderIndex >> CHUNK_BITS],
+        orderIndex % CHUNK_SIZE * FIELD_COUNT,
+        FIELD_COUNT);
+    buyerIndex.lastPlacedOrders.set(buyerId, orderIndex);
+    merchantIndex.lastPlacedOrders.set(merchantId, orderIndex);
+    orderCount = orderIndex + 1;
+  }
+
+  public synchronized void recordUpdate(int orderIndex) {
+    if (updateChunks[orderIndex >> CHUNK_BITS] == null) {
+      updateChunks[orderIndex >> CHUNK_BITS] = new AtomicLongArray(CHUNK_SIZE);
+    }
+    long sequence = updateSequence + 1;
+    long updateCount = getMinStatus(orderIndex, sequence) + 1;
+    updateChunks[orderIndex >> CHUNK_BITS].set(
+        orderIndex % CHUNK_SIZE, sequence << UPDATE_COUNT_BITS | updateCount);
+    updateSequence = sequence;
+  }
+
+  long getUpdateSequence() {
+    return updateSequence;
+  }
+
+  /** Returns a lower bound of an order's status for a read that was sent at {@code sequence}. */
+  long getMinStatus(int orderIndex, long sequence) {
+    AtomicLongArray chunk = updateChunks[orderIndex >> CHUNK_BITS];
+    long entry = chunk == null ? 0 : chunk.get(orderIndex % CHUNK_SIZE);
+    return entry >>> UPDATE_COUNT_BITS <= sequence ? entry & (1 << UPDATE_COUNT_BITS) - 1 : 0;
+  }
+}

@@ -1,0 +1,113 @@
+package io.kiloshard.bench.data;
+
+import io.kiloshard.core.routing.Buckets;
+import java.time.Instant;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+
+/**
+ * The loaded rows, as a function of the seed, so that a run can check answers without reading them
+ * back. Loaded orders have indexes from 0, in ascending order of {@code (created_at, order_id)}.
+ */
+public final class Dataset {
+  /** Generated order IDs are at least this on any system, and loaded ones are lower. */
+  public static final long MIN_GENERATED_ID = 1L << 42;
+
+  public static final long INITIAL_BALANCE_CENTS = 1_000_000;
+  public static final int NOTE_LENGTH = 60;
+
+  private static final long FIRST_ORDER_MICROS =
+      Instant.parse("2025-01-01T00:00:00Z").toEpochMilli() * 1000;
+  private static final long ORDER_INTERVAL_MICROS = 10_007;
+  private static final int ORDERS_PER_BUYER = 20;
+  private static final int MAX_MERCHANT_COUNT = 10_000;
+  private static final double BUYER_EXPONENT = 0.8;
+  private static final double MERCHANT_EXPONENT = 0.99;
+  private static final int NOTE_COUNT = 251;
+
+  private final long seed;
+  private final int orderCount;
+  private final ZipfDistribution buyers;
+  private final ZipfDistribution merchants;
+  private final List<String> notes;
+
+  public Dataset(long seed, int orderCount) {
+    if (orderCount < 100) {
+      throw new IllegalArgumentException(
+          "the order count must be at least 100, but is " + orderCount);
+    }
+    this.seed = mixBits(seed);
+    this.orderCount = orderCount;
+    buyers = new ZipfDistribution(getBuyerCount(), BUYER_EXPONENT);
+    merchants = new ZipfDistribution(getMerchantCount(), MERCHANT_EXPONENT);
+    var random = new Random(seed);
+    notes =
+        Stream.generate(
+                () -> new String(random.ints(NOTE_LENGTH, 'a', 'z' + 1).toArray(), 0, NOTE_LENGTH))
+            .limit(NOTE_COUNT)
+            .toList();
+  }
+
+  public int getOrderCount() {
+    return orderCount;
+  }
+
+  /** Each buyer also has one account. */
+  public int getBuyerCount() {
+    return orderCount / ORDERS_PER_BUYER;
+  }
+
+  public int getMerchantCount() {
+    return Math.min(MAX_MERCHANT_COUNT, orderCount / 50);
+  }
+
+  public int drawBuyerId(long randomBits) {
+    return buyers.drawKey(randomBits);
+  }
+
+  public int drawMerchantId(long randomBits) {
+    return merchants.drawKey(randomBits);
+  }
+
+  public int computeBuyerId(int orderIndex) {
+    return drawBuyerId(mixBits(seed + 2L * orderIndex));
+  }
+
+  public int computeMerchantId(int orderIndex) {
+    return drawMerchantId(mixBits(seed + 2L * orderIndex + 1));
+  }
+
+  /** A loaded ID carries its buyer's bucket, as a generated one does. */
+  public static long computeOrderId(int orderIndex, long buyerId) {
+    return (orderIndex + 1L) * Buckets.COUNT + Buckets.hashInteger(buyerId);
+  }
+
+  public static int extractOrderIndex(long loadedOrderId) {
+    return (int) (loadedOrderId / Buckets.COUNT - 1);
+  }
+
+  /** Four orders share each timestamp, so that pages have ties. */
+  public static long computeCreatedMicros(int orderIndex) {
+    return FIRST_ORDER_MICROS + (orderIndex >> 2) * ORDER_INTERVAL_MICROS;
+  }
+
+  /** The amount is a checksum of the row, which makes orders of other runs checkable too. */
+  public long computeAmountCents(long buyerId, long merchantId, long createdMicros) {
+    return 100
+        + Long.remainderUnsigned(
+            mixBits(mixBits(seed + createdMicros) + (buyerId << 24) + merchantId), 1_000_000);
+  }
+
+  public String getNote(long amountCents) {
+    return notes.get(Math.floorMod(amountCents, NOTE_COUNT));
+  }
+
+  /** The output function of SplitMix64. */
+  private static long mixBits(long value) {
+    long bits = value * 0x9e3779b97f4a7c15L;
+    bits = (bits ^ bits >>> 30) * 0xbf58476d1ce4e5b9L;
+    bits = (bits ^ bits >>> 27) * 0x94d049bb133111ebL;
+    return bits ^ bits >>> 31;
+  }
+}

@@ -1,0 +1,35 @@
+package io.kiloshard.bench.run;
+
+import io.kiloshard.bench.data.Endpoint;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The parameters of one run.
+ *
+ * @param rate operations per second of an open loop with Poisson arrivals, or 0 for a closed loop
+ * @param mix the relative weight of each operation class
+ * @param audited whether to check the table totals, which is only valid without other writers
+ */
+public record RunOptions(
+    List<Endpoint> endpoints,
+    int connectionCount,
+    int threadCount,
+    double rate,
+    Duration warmUp,
+    Map<OperationClass, Double> mix,
+    boolean simpleProtocol,
+    boolean audited) {
+  public RunOptions {
+    if (connectionCount < 1 || threadCount < 1 || rate < 0) {
+      throw new IllegalArgumentException(
+          "connections and threads must be positive, and the rate must not be negative");
+    }
+    threadCount = Math.min(threadCount, connectionCount);
+  }
+
+  public static int getDefaultThreadCount() {
+    return Math.max(1, Runtime.getRuntime().availableProcessors() / 4);
+  }
+}
