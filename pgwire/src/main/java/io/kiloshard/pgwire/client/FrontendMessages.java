@@ -1,5 +1,12 @@
 package io.kiloshard.pgwire.client;
 
+import static io.kiloshard.pgwire.MessageFraming.CANCEL_REQUEST_CODE;
+import static io.kiloshard.pgwire.MessageFraming.PROTOCOL_VERSION;
+import static io.kiloshard.pgwire.MessageFraming.TLS_REQUEST_CODE;
+import static io.kiloshard.pgwire.MessageFraming.beginMessage;
+import static io.kiloshard.pgwire.MessageFraming.endMessage;
+import static io.kiloshard.pgwire.MessageFraming.writeString;
+
 import io.kiloshard.core.shard.Parameters;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -9,10 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Appends the messages that a client sends to a PostgreSQL server. */
 public final class FrontendMessages {
-  private static final int PROTOCOL_VERSION = 3 << 16;
-  private static final int CANCEL_REQUEST_CODE = 80877102;
-  private static final int TLS_REQUEST_CODE = 80877103;
-
   private FrontendMessages() {}
 
   public static void writeQuery(ByteBuf output, String sql) {
@@ -99,21 +102,5 @@ public final class FrontendMessages {
   private static void writeTargetMessage(ByteBuf output, char type, char targetKind, String name) {
     int start = beginMessage(output, type);
     endMessage(writeString(output.writeByte(targetKind), name), start);
-  }
-
-  /** Returns the index of the message's length. */
-  private static int beginMessage(ByteBuf output, char type) {
-    return output.writeByte(type).writeInt(0).writerIndex() - Integer.BYTES;
-  }
-
-  private static void endMessage(ByteBuf output, int lengthIndex) {
-    output.setInt(lengthIndex, output.writerIndex() - lengthIndex);
-  }
-
-  private static ByteBuf writeString(ByteBuf output, String value) {
-    if (!value.isEmpty()) {
-      ByteBufUtil.writeUtf8(output, value);
-    }
-    return output.writeByte(0);
   }
 }

@@ -2,6 +2,7 @@ package io.kiloshard.pgwire.client;
 
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.pgwire.ScramKeys;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
@@ -116,7 +117,7 @@ final class LoginHandler extends ByteToMessageDecoder {
       case SASL -> {
         awaitingServerProof = true;
         context.writeAndFlush(
-            FrontendMessages.encodeSaslResponse(ScramClient.MECHANISM, scram.createFirstMessage()));
+            FrontendMessages.encodeSaslResponse(ScramKeys.MECHANISM, scram.createFirstMessage()));
       }
       case SASL_CONTINUE ->
           context.writeAndFlush(

@@ -1,24 +1,17 @@
 package io.kiloshard.pgwire.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.pgwire.ScramKeys;
 import java.security.GeneralSecurityException;
-import java.security.MessageDigest;
 import java.util.Base64;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import javax.crypto.Mac;
-import javax.crypto.SecretKeyFactory;
-import javax.crypto.spec.PBEKeySpec;
-import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
 
 /** The client side of one SCRAM-SHA-256 exchange (RFC 7677), without channel binding. */
 final class ScramClient {
-  static final String MECHANISM = "SCRAM-SHA-256";
 
   private static final Pattern SERVER_FIRST = Pattern.compile("r=([^,]+),(s=([^,]+),i=(\\d{1,7}))");
 
@@ -26,25 +19,22 @@ final class ScramClient {
   static final class Password {
     private final String text;
     private String derivation = "";
-    private byte[] saltedPassword = {};
+    private @Nullable ScramKeys keys;
 
     Password(String text) {
       this.text = text;
     }
 
-    private synchronized byte[] deriveKey(Matcher serverFirst) throws GeneralSecurityException {
-      if (!derivation.equals(serverFirst.group(2))) {
-        var spec =
-            new PBEKeySpec(
-                text.toCharArray(),
+    private synchronized ScramKeys deriveKeys(Matcher serverFirst) {
+      if (keys == null || !derivation.equals(serverFirst.group(2))) {
+        keys =
+            ScramKeys.deriveKeys(
+                text,
                 Base64.getDecoder().decode(serverFirst.group(3)),
-                Integer.parseInt(serverFirst.group(4)),
-                256);
-        saltedPassword =
-            SecretKeyFactory.getInstance("PBKDF2WithHmacSHA256").generateSecret(spec).getEncoded();
+                Integer.parseInt(serverFirst.group(4)));
         derivation = serverFirst.group(2);
       }
-      return saltedPassword;
+      return keys;
     }
   }
 
@@ -65,18 +55,12 @@ final class ScramClient {
     if (!matcher.matches() || !matcher.group(1).startsWith(nonce)) {
       throw new SqlException(SqlState.PROTOCOL_VIOLATION, "invalid SCRAM challenge");
     }
-    byte[] saltedPassword = password.deriveKey(matcher);
+    ScramKeys keys = password.deriveKeys(matcher);
     String withoutProof = "c=biws,r=" + matcher.group(1);
     String transcript = "n=,r=" + nonce + "," + serverFirst + "," + withoutProof;
-    byte[] proof = computeHmac(saltedPassword, "Client Key");
-    byte[] signature = computeHmac(MessageDigest.getInstance("SHA-256").digest(proof), transcript);
-    for (int index = 0; index < proof.length; index++) {
-      proof[index] ^= signature[index];
-    }
+    byte[] proof = keys.computeClientProof(transcript);
     expectedServerFinal =
-        "v="
-            + Base64.getEncoder()
-                .encodeToString(computeHmac(computeHmac(saltedPassword, "Server Key"), transcript));
+        "v=" + Base64.getEncoder().encodeToString(keys.computeServerSignature(transcript));
     return withoutProof + ",p=" + Base64.getEncoder().encodeToString(proof);
   }
 
@@ -84,11 +68,5 @@ final class ScramClient {
     if (!serverFinal.equals(expectedServerFinal)) {
       throw new SqlException(SqlState.INVALID_PASSWORD, "the server's SCRAM signature is wrong");
     }
-  }
-
-  private static byte[] computeHmac(byte[] key, String message) throws GeneralSecurityException {
-    Mac mac = Mac.getInstance("HmacSHA256");
-    mac.init(new SecretKeySpec(key, mac.getAlgorithm()));
-    return mac.doFinal(message.getBytes(UTF_8));
   }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.pgwire.server.BackendMessages;
 import io.kiloshard.proxy.gateway.Futures;
 import io.kiloshard.proxy.session.Session;
 import io.kiloshard.proxy.session.SessionClient;

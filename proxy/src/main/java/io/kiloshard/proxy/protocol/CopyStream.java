@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.pgwire.server.BackendMessages;
 import io.kiloshard.proxy.session.SessionClient;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;

@@ -2,22 +2,26 @@ package io.kiloshard.proxy.protocol;
 
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.UserConfig;
+import io.kiloshard.pgwire.ScramKeys;
+import io.kiloshard.pgwire.server.ScramServer;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.Map;
 
-/** The SCRAM verifiers of the configured users, derived once at start-up. */
+/** The SCRAM keys of the configured users, derived once at start-up. */
 final class Credentials {
+  private static final int ITERATION_COUNT = 4096;
   private static final int SALT_BYTES = 16;
 
   private final ClusterConfig config;
-  private final Map<String, ScramServer.Verifier> verifiers = new HashMap<>();
+  private final Map<String, ScramKeys> keysByUser = new HashMap<>();
 
   Credentials(ClusterConfig config) {
     this.config = config;
     for (UserConfig user : config.users()) {
-      verifiers.put(
-          user.name(), ScramServer.Verifier.derive(user.password(), deriveSalt(user.name())));
+      keysByUser.put(
+          user.name(),
+          ScramKeys.deriveKeys(user.password(), deriveSalt(user.name()), ITERATION_COUNT));
     }
   }
 
@@ -26,8 +30,8 @@ final class Credentials {
     byte[] unknownKey = HexFormat.of().parseHex(config.deriveSecret("scram-unknown-user"));
     return new ScramServer(
         user,
-        verifiers.getOrDefault(
-            user, new ScramServer.Verifier(deriveSalt(user), unknownKey, unknownKey)));
+        keysByUser.getOrDefault(
+            user, new ScramKeys(deriveSalt(user), ITERATION_COUNT, unknownKey)));
   }
 
   /** All proxies use the same salt, so that a client can cache its salted password. */

@@ -1,11 +1,17 @@
 package io.kiloshard.proxy.protocol;
 
+import static io.kiloshard.pgwire.MessageFraming.CANCEL_REQUEST_CODE;
+import static io.kiloshard.pgwire.MessageFraming.GSS_REQUEST_CODE;
+import static io.kiloshard.pgwire.MessageFraming.TLS_REQUEST_CODE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.pgwire.ScramKeys;
+import io.kiloshard.pgwire.server.BackendMessages;
+import io.kiloshard.pgwire.server.ScramServer;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;
@@ -15,9 +21,6 @@ import org.jspecify.annotations.Nullable;
 /** A connection's start-up phase: TLS negotiation, cancel requests and SCRAM authentication. */
 final class Login {
   private static final int PROTOCOL_MAJOR_VERSION = 3;
-  private static final int CANCEL_REQUEST_CODE = 80877102;
-  private static final int SSL_REQUEST_CODE = 80877103;
-  private static final int GSS_REQUEST_CODE = 80877104;
 
   private final Channel channel;
   private final MessageInput input;
@@ -57,7 +60,7 @@ final class Login {
   private void handleStartupMessage(ByteBuf body) {
     int code = MessageDecoder.requireBytes(body, Integer.BYTES).readInt();
     switch (code) {
-      case SSL_REQUEST_CODE -> negotiateEncryption(context.tls());
+      case TLS_REQUEST_CODE -> negotiateEncryption(context.tls());
       case GSS_REQUEST_CODE -> negotiateEncryption(null);
       case CANCEL_REQUEST_CODE -> {
         MessageDecoder.requireBytes(body, 2 * Integer.BYTES);
@@ -102,7 +105,7 @@ final class Login {
   }
 
   private void sendChallenge(ScramServer exchange, ByteBuf body) {
-    if (!MessageDecoder.readString(body).equals("SCRAM-SHA-256")) {
+    if (!MessageDecoder.readString(body).equals(ScramKeys.MECHANISM)) {
       throw MessageDecoder.createViolation(
           "client selected an invalid SASL authentication mechanism");
     }

@@ -7,6 +7,7 @@ import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
+import io.kiloshard.pgwire.server.BackendMessages;
 import io.kiloshard.proxy.gateway.Futures;
 import io.kiloshard.proxy.merge.Results;
 import io.kiloshard.proxy.session.ClientStatement;

@@ -1,0 +1,50 @@
+package io.kiloshard.pgwire;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import java.text.Normalizer;
+import javax.crypto.Mac;
+import javax.crypto.SecretKeyFactory;
+import javax.crypto.spec.PBEKeySpec;
+import javax.crypto.spec.SecretKeySpec;
+
+/** The keys that SCRAM-SHA-256 (RFC 5802, RFC 7677) derives from a password. */
+public record ScramKeys(byte[] salt, int iterationCount, byte[] saltedPassword) {
+  public static final String MECHANISM = "SCRAM-SHA-256";
+
+  /** Takes milliseconds, so callers keep the result. */
+  public static ScramKeys deriveKeys(String password, byte[] salt, int iterationCount) {
+    char[] normalized = Normalizer.normalize(password, Normalizer.Form.NFKC).toCharArray();
+    try {
+      return new ScramKeys(
+          salt,
+          iterationCount,
+          SecretKeyFactory.getInstance("PBKDF2WithHmacSHA256")
+              .generateSecret(new PBEKeySpec(normalized, salt, iterationCount, 256))
+              .getEncoded());
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("PBKDF2WithHmacSHA256 is unavailable", e);
+    }
+  }
+
+  public byte[] computeClientProof(String transcript) throws GeneralSecurityException {
+    byte[] proof = computeHmac(saltedPassword, "Client Key");
+    byte[] signature = computeHmac(MessageDigest.getInstance("SHA-256").digest(proof), transcript);
+    for (int index = 0; index < proof.length; index++) {
+      proof[index] ^= signature[index];
+    }
+    return proof;
+  }
+
+  public byte[] computeServerSignature(String transcript) throws GeneralSecurityException {
+    return computeHmac(computeHmac(saltedPassword, "Server Key"), transcript);
+  }
+
+  private static byte[] computeHmac(byte[] key, String message) throws GeneralSecurityException {
+    Mac mac = Mac.getInstance("HmacSHA256");
+    mac.init(new SecretKeySpec(key, mac.getAlgorithm()));
+    return mac.doFinal(message.getBytes(UTF_8));
+  }
+}
