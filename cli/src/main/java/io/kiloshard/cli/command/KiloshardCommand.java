@@ -1,5 +1,6 @@
 package io.kiloshard.cli.command;
 
+import io.kiloshard.bench.BenchCommand;
 import io.kiloshard.core.error.SqlException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -19,11 +20,13 @@ import picocli.CommandLine.ScopeType;
     scope = ScopeType.INHERIT,
     sortOptions = false,
     subcommands = {
+      DemoCommand.class,
       UpCommand.class,
       DownCommand.class,
       NodeCommand.class,
       MetadataCommand.class,
       RunCommand.class,
+      BenchCommand.class,
       SuperviseCommand.class,
     })
 public final class KiloshardCommand implements CommandLine.IVersionProvider {
