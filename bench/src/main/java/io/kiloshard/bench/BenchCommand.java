@@ -6,5 +6,12 @@ import picocli.CommandLine.Command;
 @Command(
     name = "bench",
     description = "Load, run and check the order workload.",
-    subcommands = {LoadCommand.class, RunCommand.class})
+    subcommands = {
+      LoadCommand.class,
+      RunCommand.class,
+      ScoreCommand.class,
+      IdsCommand.class,
+      DeepPageCommand.class,
+      MergeCommand.class
+    })
 public final class BenchCommand {}

@@ -1,21 +1,11 @@
 package io.kiloshard.bench;
 
 import io.kiloshard.bench.data.Dataset;
-import io.kiloshard.bench.data.Endpoint;
-import java.util.List;
+import io.kiloshard.bench.data.KeyType;
 import picocli.CommandLine.Option;
 
-/** The options that name the endpoints and the data. A run needs those of the load. */
+/** The options that determine the data. A run needs those of the load. */
 final class DatasetOptions {
-  @Option(
-      names = "--url",
-      split = ",",
-      required = true,
-      defaultValue = "${env:KILOSHARD_URL}",
-      paramLabel = "URL",
-      description =
-          "postgresql://user:password@host:port/database; repeatable. Default: $KILOSHARD_URL.")
-  private List<String> urls;
 
   @Option(
       names = "--orders",
@@ -29,11 +19,13 @@ final class DatasetOptions {
       description = "Seed of the loaded data (default ${DEFAULT-VALUE}).")
   private long seed;
 
-  List<Endpoint> getEndpoints() {
-    return urls.stream().map(Endpoint::parse).toList();
-  }
+  @Option(names = "--merchants", description = "Merchants at most (default ${DEFAULT-VALUE}).")
+  private int merchantCount = Dataset.DEFAULT_MERCHANT_COUNT;
+
+  @Option(names = "--key-type", description = "Type of buyer_id: bigint (default), text or uuid.")
+  private KeyType keyType = KeyType.BIGINT;
 
   Dataset createDataset() {
-    return new Dataset(seed, orderCount);
+    return new Dataset(seed, orderCount, merchantCount, keyType);
   }
 }

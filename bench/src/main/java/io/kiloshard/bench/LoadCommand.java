@@ -2,14 +2,18 @@ package io.kiloshard.bench;
 
 import io.kiloshard.bench.data.Dataset;
 import io.kiloshard.bench.data.Loader;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(name = "load", description = "Create and fill the tables orders and accounts.")
 final class LoadCommand implements Callable<Integer> {
+  @Mixin private EndpointOptions target;
   @Mixin private DatasetOptions data;
+  @Mixin private OutputOptions output;
 
   @Option(
       names = "--connections",
@@ -20,19 +24,30 @@ final class LoadCommand implements Callable<Integer> {
   @Option(names = "--replace", description = "Drop existing tables of these names.")
   private boolean replace;
 
+  @Option(
+      names = "--modulo-shards",
+      description =
+          "Treat each URL as one shard of a peer that routes by key modulo the URL count.")
+  private boolean moduloShards;
+
   @Override
   public Integer call() throws Exception {
     Dataset dataset = data.createDataset();
-    var loader = new Loader(data.getEndpoints(), dataset, connectionCount);
+    var loader = new Loader(target.getEndpoints(), dataset, connectionCount);
     if (!replace && loader.hasExistingTables()) {
       throw new IllegalStateException(
           "table orders or accounts already exists; pass --replace to drop it");
     }
     long startNanos = System.nanoTime();
-    loader.loadDataset();
-    System.out.printf(
-        "Loaded %,d orders in %.1f s%n",
-        dataset.getOrderCount(), (System.nanoTime() - startNanos) / 1e9);
-    return 0;
+    if (moduloShards) {
+      loader.loadModuloShards();
+    } else {
+      loader.loadDataset();
+    }
+    double seconds = (System.nanoTime() - startNanos) / 1e9;
+    output.printResult(
+        Map.of("seconds", seconds),
+        "Loaded %,d orders in %.1f s%n".formatted(dataset.getOrderCount(), seconds));
+    return ExitCode.OK;
   }
 }

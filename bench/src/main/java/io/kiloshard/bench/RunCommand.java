@@ -1,29 +1,23 @@
 package io.kiloshard.bench;
 
 import io.kiloshard.bench.run.LoadRun;
-import io.kiloshard.bench.run.OperationClass;
-import io.kiloshard.bench.run.RunOptions;
-import io.kiloshard.bench.run.RunReport;
-import io.kiloshard.core.json.Json;
+import io.kiloshard.bench.run.RunRecord;
+import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Map;
+import java.time.Instant;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(name = "run", description = "Run the order traffic and check every answer.")
 final class RunCommand implements Callable<Integer> {
-  @Mixin private DatasetOptions data;
+  /** Covers the clock differences between hosts that stop at the same time. */
+  private static final Duration SHARED_AUDIT_DELAY = Duration.ofSeconds(2);
 
-  @Option(
-      names = "--connections",
-      defaultValue = "64",
-      description = "Client connections (default ${DEFAULT-VALUE}).")
-  private int connectionCount;
-
-  @Option(names = "--threads", description = "Generator threads (default ${DEFAULT-VALUE}).")
-  private int threadCount = RunOptions.getDefaultThreadCount();
+  @Mixin private WorkloadOptions workload;
+  @Mixin private OutputOptions output;
 
   @Option(
       names = "--rate",
@@ -31,53 +25,43 @@ final class RunCommand implements Callable<Integer> {
   private double rate;
 
   @Option(
-      names = "--warm-up",
-      defaultValue = "30",
-      description = "Seconds before measuring (default ${DEFAULT-VALUE}).")
-  private int warmUpSeconds;
+      names = "--start-at",
+      paramLabel = "UNIX_SECONDS",
+      description = "Start the warm-up at this time, together with other generators.")
+  private @Nullable Long startEpochSeconds;
 
   @Option(
-      names = "--duration",
-      defaultValue = "60",
-      description = "Measured seconds (default ${DEFAULT-VALUE}).")
-  private int durationSeconds;
-
-  @Option(
-      names = "--mix",
-      split = ",",
-      paramLabel = "OPERATION=WEIGHT",
-      description = "Replaces the main job's shares, as in get_order=9,transfer=1.")
-  private Map<OperationClass, Double> mix = OperationClass.getMainJobMix();
-
-  @Option(names = "--simple-protocol", description = "Send statements with inlined literals.")
-  private boolean simpleProtocol;
-
-  @Option(
-      names = "--skip-audit",
-      description = "Skip the table totals, when other clients write too.")
-  private boolean skipAudit;
-
-  @Option(names = "--json", description = "Print the results as JSON.")
-  private boolean json;
+      names = "--record",
+      paramLabel = "FILE",
+      description = "Save the raw results for 'bench merge', which then performs the audit.")
+  private @Nullable Path recordFile;
 
   @Override
   public Integer call() throws Exception {
-    var options =
-        new RunOptions(
-            data.getEndpoints(),
-            connectionCount,
-            threadCount,
-            rate,
-            Duration.ofSeconds(warmUpSeconds),
-            mix,
-            simpleProtocol,
-            !skipAudit);
-    try (var run = new LoadRun(data.createDataset(), options)) {
-      run.start();
-      Thread.sleep(options.warmUp().plusSeconds(durationSeconds));
-      RunReport report = run.finish();
-      System.out.print(json ? Json.MAPPER.writeValueAsString(report) + "\n" : report.formatTable());
-      return report.isSuccessful() ? 0 : 1;
+    try (LoadRun run = workload.createRun(rate)) {
+      run.connectClients();
+      if (startEpochSeconds != null) {
+        sleepUntil(Instant.ofEpochSecond(startEpochSeconds));
+      }
+      Duration warmUp = workload.clients.getWarmUp();
+      run.startPhase(rate, warmUp);
+      Thread.sleep(warmUp.plus(workload.clients.getDuration()));
+      if (recordFile == null) {
+        return output.printReport(run.finish());
+      }
+      RunRecord record = run.stopPhase();
+      Thread.sleep(SHARED_AUDIT_DELAY);
+      run.auditRun(record).writeFile(recordFile);
+      return output.printReport(record.createPartialReport());
     }
+  }
+
+  private static void sleepUntil(Instant startTime) throws InterruptedException {
+    Duration delay = Duration.between(Instant.now(), startTime);
+    if (delay.isNegative()) {
+      throw new IllegalStateException(
+          "--start-at passed %d ms before all clients were connected".formatted(-delay.toMillis()));
+    }
+    Thread.sleep(delay);
   }
 }

@@ -1,16 +1,18 @@
 package io.kiloshard.bench.check;
 
 import io.kiloshard.bench.data.Endpoint;
+import java.math.BigDecimal;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Compares the change of whole-table totals with the writes of a run, to find lost or doubled ones.
@@ -18,17 +20,19 @@ import java.util.concurrent.atomic.LongAdder;
 public final class Audit {
   /** A total over a whole table. */
   public enum Total {
-    ORDER_COUNT("count(*) FROM orders"),
-    AMOUNT_SUM("sum(amount_cents) FROM orders"),
-    STATUS_SUM("sum(status) FROM orders"),
-    BALANCE_SUM("sum(balance_cents) FROM accounts"),
+    ORDER_COUNT("orders", "count(*)"),
+    AMOUNT_SUM("orders", "sum(amount_cents)"),
+    STATUS_SUM("orders", "sum(status)"),
+    BALANCE_SUM("accounts", "sum(balance_cents)"),
     /** Each transfer moves money to a higher account ID, so it raises this total. */
-    WEIGHTED_BALANCE_SUM("sum(balance_cents * account_id) FROM accounts");
+    WEIGHTED_BALANCE_SUM("accounts", "sum(balance_cents * account_id)");
 
-    private final String query;
+    final String table;
+    final String expression;
 
-    Total(String selection) {
-      query = "SELECT " + selection;
+    Total(String table, String expression) {
+      this.table = table;
+      this.expression = expression;
     }
   }
 
@@ -52,29 +56,31 @@ public final class Audit {
     var totals = new EnumMap<Total, Long>(Total.class);
     try (Connection connection = endpoint.openConnection();
         Statement statement = connection.createStatement()) {
-      for (Total total : Total.values()) {
-        ResultSet rows = statement.executeQuery(total.query);
-        totals.put(
-            total,
-            rows.next() && rows.getObject(1) != null ? rows.getBigDecimal(1).longValue() : 0);
+      for (String table : List.of("orders", "accounts")) {
+        List<Total> columns =
+            Stream.of(Total.values()).filter(total -> total.table.equals(table)).toList();
+        ResultSet rows =
+            statement.executeQuery(
+                columns.stream()
+                    .map(total -> total.expression)
+                    .collect(Collectors.joining(", ", "SELECT ", " FROM " + table)));
+        rows.next();
+        for (int index = 0; index < columns.size(); index++) {
+          BigDecimal value = rows.getBigDecimal(index + 1);
+          totals.put(columns.get(index), value == null ? 0 : value.longValue());
+        }
       }
     }
     return totals;
   }
 
-  public List<String> findViolations(Map<Total, Long> before, Map<Total, Long> after) {
-    var violations = new ArrayList<String>();
-    acknowledged.forEach(
-        (total, adder) -> {
-          long change = after.getOrDefault(total, 0L) - before.getOrDefault(total, 0L);
-          long min = adder.sum();
-          long max = min + Objects.requireNonNull(uncertain.get(total)).sum();
-          if (change < min || change > max) {
-            violations.add(
-                "audit: %s changed by %d, expected %d to %d"
-                    .formatted(total.query, change, min, max));
-          }
-        });
-    return violations;
+  public AuditResult createResult(Map<Total, Long> before, Map<Total, Long> after) {
+    return new AuditResult(before, after, sumAdders(acknowledged), sumAdders(uncertain));
+  }
+
+  private static Map<Total, Long> sumAdders(Map<Total, LongAdder> adders) {
+    var sums = new EnumMap<Total, Long>(Total.class);
+    adders.forEach((total, adder) -> sums.put(total, adder.sum()));
+    return sums;
   }
 }

@@ -1,6 +1,8 @@
 package io.kiloshard.bench.check;
 
 import io.kiloshard.bench.data.Dataset;
+import java.util.Arrays;
+import java.util.LongSummaryStatistics;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
@@ -62,12 +64,29 @@ public final class Ledger {
 
   public long getOrderId(int orderIndex) {
     return orderIndex < dataset.getOrderCount()
-        ? Dataset.computeOrderId(orderIndex, getBuyerId(orderIndex))
+        ? dataset.computeOrderId(orderIndex, getBuyerId(orderIndex))
         : getField(orderIndex, ORDER_ID);
   }
 
-  long getCreatedMicros(int placedOrderIndex) {
-    return getField(placedOrderIndex, CREATED_MICROS);
+  long getCreatedMicros(int orderIndex) {
+    return orderIndex < dataset.getOrderCount()
+        ? Dataset.computeCreatedMicros(orderIndex)
+        : getField(orderIndex, CREATED_MICROS);
+  }
+
+  long computeAmountCents(int orderIndex, int merchantId) {
+    return dataset.computeAmountCents(
+        getBuyerId(orderIndex), merchantId, getCreatedMicros(orderIndex));
+  }
+
+  /** Summarizes the amounts of a merchant's loaded orders with indexes in {@code [from, to)}. */
+  public LongSummaryStatistics summarizeAmounts(int merchantId, int from, int to) {
+    return Arrays.stream(
+            merchantIndex.orderIndexes,
+            merchantIndex.findPosition(merchantId, from),
+            merchantIndex.findPosition(merchantId, to))
+        .mapToLong(orderIndex -> computeAmountCents(orderIndex, merchantId))
+        .summaryStatistics();
   }
 
   int getPreviousPlacedOrder(PageIndex index, int placedOrderIndex) {

@@ -1,6 +1,7 @@
 package io.kiloshard.bench.check;
 
 import io.kiloshard.bench.data.Dataset;
+import io.kiloshard.bench.data.KeyType;
 import io.kiloshard.bench.data.Timestamps;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -11,6 +12,7 @@ public final class OrderRow {
   public long buyerId;
   public long merchantId;
   public long status;
+  public long amountCents;
   public long createdMicros;
 
   /** Whether the other columns are those that were written with this row's keys. */
@@ -22,10 +24,12 @@ public final class OrderRow {
   public void parse(byte[] body, Dataset dataset) {
     position = Short.BYTES;
     orderId = readNumber(body);
-    buyerId = readNumber(body);
+    int buyerEnd = readValueEnd(body);
+    position = Math.max(position, buyerEnd - KeyType.DIGIT_COUNT);
+    buyerId = readDigits(body, buyerEnd);
     merchantId = readNumber(body);
     status = readNumber(body);
-    long amountCents = readNumber(body);
+    amountCents = readNumber(body);
     int timestampEnd = readValueEnd(body);
     createdMicros = Timestamps.parseMicros(body, position, timestampEnd);
     position = timestampEnd;
@@ -55,8 +59,12 @@ public final class OrderRow {
   }
 
   private long readNumber(byte[] body) {
+    return readDigits(body, readValueEnd(body));
+  }
+
+  private long readDigits(byte[] body, int end) {
     long value = 0;
-    for (int end = readValueEnd(body); position < end; position++) {
+    for (; position < end; position++) {
       value = value * 10 + body[position] - '0';
     }
     return value;

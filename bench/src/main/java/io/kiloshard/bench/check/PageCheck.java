@@ -25,6 +25,7 @@ public final class PageCheck implements ReadCheck {
   private final long boundOrderId;
   private final int lastPlacedOrder;
   private final long updateSequence;
+  private long minAmountCents;
 
   /** Creates a check for the rows below a bound, which is Long.MAX_VALUE twice for a first page. */
   public PageCheck(Ledger ledger, PageIndex index, int key, long boundMicros, long boundOrderId) {
@@ -35,6 +36,17 @@ public final class PageCheck implements ReadCheck {
     this.boundOrderId = boundOrderId;
     lastPlacedOrder = index.lastPlacedOrders.get(key);
     updateSequence = ledger.getUpdateSequence();
+  }
+
+  /**
+   * Creates a check for the first page of a merchant's orders of at least {@code minAmountCents}.
+   */
+  public static PageCheck createFiltered(Ledger ledger, int merchantId, long minAmountCents) {
+    var check =
+        new PageCheck(
+            ledger, ledger.getPageIndex(true), merchantId, Long.MAX_VALUE, Long.MAX_VALUE);
+    check.minAmountCents = minAmountCents;
+    return check;
   }
 
   @Override
@@ -49,7 +61,9 @@ public final class PageCheck implements ReadCheck {
     long previousMicros = boundMicros;
     long previousOrderId = boundOrderId;
     for (OrderRow row : rows) {
-      if (!row.intact || (index.byMerchant ? row.merchantId : row.buyerId) != key) {
+      if (!row.intact
+          || row.amountCents < minAmountCents
+          || (index.byMerchant ? row.merchantId : row.buyerId) != key) {
         return "wrong contents of order " + row.orderId;
       }
       if (!row.isOlderThan(previousMicros, previousOrderId)) {
@@ -63,7 +77,7 @@ public final class PageCheck implements ReadCheck {
 
   private @Nullable String checkLoadedOrders(List<OrderRow> rows) {
     int start = index.starts[key];
-    int end = index.findEnd(key, boundOrderId);
+    int end = skipExcludedOrders(index.findEnd(key, boundOrderId));
     for (OrderRow row : rows) {
       if (row.isLoaded()) {
         int orderIndex = Dataset.extractOrderIndex(row.orderId);
@@ -73,9 +87,22 @@ public final class PageCheck implements ReadCheck {
         if (row.status < ledger.getMinStatus(orderIndex, updateSequence)) {
           return "stale status of order " + row.orderId;
         }
+        end = skipExcludedOrders(end);
       }
     }
     return rows.size() < PAGE_SIZE && end > start ? "missing rows at the end" : null;
+  }
+
+  private int skipExcludedOrders(int end) {
+    int position = end;
+    while (position > index.starts[key] && isExcluded(index.orderIndexes[position - 1])) {
+      position--;
+    }
+    return position;
+  }
+
+  private boolean isExcluded(int orderIndex) {
+    return minAmountCents > 0 && ledger.computeAmountCents(orderIndex, key) < minAmountCents;
   }
 
   private @Nullable String checkPlacedOrders(List<OrderRow> rows) {
@@ -92,7 +119,8 @@ public final class PageCheck implements ReadCheck {
         olderCount++;
       } else if (createdMicros < boundMicros
           || createdMicros == boundMicros && orderId < boundOrderId) {
-        if (findStatus(rows, orderId) < ledger.getMinStatus(orderIndex, updateSequence)) {
+        if (!isExcluded(orderIndex)
+            && findStatus(rows, orderId) < ledger.getMinStatus(orderIndex, updateSequence)) {
           return "missing or stale acknowledged order " + orderId;
         }
       }

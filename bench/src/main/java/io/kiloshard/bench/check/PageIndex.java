@@ -39,7 +39,12 @@ public final class PageIndex {
   int findEnd(int key, long belowOrderId) {
     return belowOrderId >= Dataset.MIN_GENERATED_ID
         ? starts[key + 1]
-        : Arrays.binarySearch(
-            orderIndexes, starts[key], starts[key + 1], Dataset.extractOrderIndex(belowOrderId));
+        : findPosition(key, Dataset.extractOrderIndex(belowOrderId));
+  }
+
+  /** Returns the position of the key's first loaded order at or after {@code orderIndex}. */
+  int findPosition(int key, int orderIndex) {
+    int position = Arrays.binarySearch(orderIndexes, starts[key], starts[key + 1], orderIndex);
+    return position < 0 ? ~position : position;
   }
 }

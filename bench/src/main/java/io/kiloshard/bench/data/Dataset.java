@@ -16,29 +16,42 @@ public final class Dataset {
 
   public static final long INITIAL_BALANCE_CENTS = 1_000_000;
   public static final int NOTE_LENGTH = 60;
+  public static final int DEFAULT_MERCHANT_COUNT = 10_000;
+
+  /** Orders share timestamps, so that pages have ties. */
+  public static final int ORDERS_PER_TIMESTAMP = 4;
 
   private static final long FIRST_ORDER_MICROS =
       Instant.parse("2025-01-01T00:00:00Z").toEpochMilli() * 1000;
   private static final long ORDER_INTERVAL_MICROS = 10_007;
   private static final int ORDERS_PER_BUYER = 20;
-  private static final int MAX_MERCHANT_COUNT = 10_000;
+
   private static final double BUYER_EXPONENT = 0.8;
   private static final double MERCHANT_EXPONENT = 0.99;
   private static final int NOTE_COUNT = 251;
 
   private final long seed;
   private final int orderCount;
+  private final int merchantCount;
+  private final KeyType keyType;
   private final ZipfDistribution buyers;
   private final ZipfDistribution merchants;
   private final List<String> notes;
 
   public Dataset(long seed, int orderCount) {
-    if (orderCount < 100) {
+    this(seed, orderCount, DEFAULT_MERCHANT_COUNT, KeyType.BIGINT);
+  }
+
+  public Dataset(long seed, int orderCount, int maxMerchantCount, KeyType keyType) {
+    if (orderCount < 100 || maxMerchantCount < 1) {
       throw new IllegalArgumentException(
-          "the order count must be at least 100, but is " + orderCount);
+          "a dataset needs at least 100 orders and 1 merchant, but has %d and %d"
+              .formatted(orderCount, maxMerchantCount));
     }
     this.seed = mixBits(seed);
     this.orderCount = orderCount;
+    this.keyType = keyType;
+    merchantCount = Math.min(maxMerchantCount, orderCount / 50);
     buyers = new ZipfDistribution(getBuyerCount(), BUYER_EXPONENT);
     merchants = new ZipfDistribution(getMerchantCount(), MERCHANT_EXPONENT);
     var random = new Random(seed);
@@ -59,7 +72,11 @@ public final class Dataset {
   }
 
   public int getMerchantCount() {
-    return Math.min(MAX_MERCHANT_COUNT, orderCount / 50);
+    return merchantCount;
+  }
+
+  public KeyType getKeyType() {
+    return keyType;
   }
 
   public int drawBuyerId(long randomBits) {
@@ -79,17 +96,16 @@ public final class Dataset {
   }
 
   /** A loaded ID carries its buyer's bucket, as a generated one does. */
-  public static long computeOrderId(int orderIndex, long buyerId) {
-    return (orderIndex + 1L) * Buckets.COUNT + Buckets.hashInteger(buyerId);
+  public long computeOrderId(int orderIndex, long buyerId) {
+    return (orderIndex + 1L) * Buckets.COUNT + keyType.computeBucket(buyerId);
   }
 
   public static int extractOrderIndex(long loadedOrderId) {
     return (int) (loadedOrderId / Buckets.COUNT - 1);
   }
 
-  /** Four orders share each timestamp, so that pages have ties. */
   public static long computeCreatedMicros(int orderIndex) {
-    return FIRST_ORDER_MICROS + (orderIndex >> 2) * ORDER_INTERVAL_MICROS;
+    return FIRST_ORDER_MICROS + (long) (orderIndex / ORDERS_PER_TIMESTAMP) * ORDER_INTERVAL_MICROS;
   }
 
   /** The amount is a checksum of the row, which makes orders of other runs checkable too. */

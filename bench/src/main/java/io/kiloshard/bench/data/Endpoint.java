@@ -1,20 +1,36 @@
 package io.kiloshard.bench.data;
 
+import io.kiloshard.pgwire.client.ClientConnector;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.Map;
+import javax.net.ssl.SSLException;
 
-/** A PostgreSQL endpoint and its credentials. */
-public record Endpoint(String host, int port, String database, String user, String password) {
+/**
+ * A PostgreSQL endpoint and its credentials.
+ *
+ * @param tls encryption without certificate verification, as with libpq's {@code sslmode=require}
+ */
+public record Endpoint(
+    String host, int port, String database, String user, String password, boolean tls) {
   private static final int DEFAULT_PORT = 5432;
 
-  /** Parses {@code postgresql://user:password@host:port/database}. */
+  /** Parses {@code postgresql://user:password@host:port/database[?sslmode=require]}. */
   public static Endpoint parse(String url) {
     URI uri = URI.create(url.strip());
     if (uri.getHost() == null || uri.getUserInfo() == null || uri.getPath().length() < 2) {
       throw new IllegalArgumentException(
           "a URL must have the form postgresql://user:password@host:port/database");
+    }
+    if (uri.getQuery() != null && !uri.getQuery().matches("sslmode=(require|disable)")) {
+      throw new IllegalArgumentException(
+          "the only URL parameters are sslmode=require and sslmode=disable");
     }
     String[] credentials = uri.getUserInfo().split(":", 2);
     return new Endpoint(
@@ -22,11 +38,29 @@ public record Endpoint(String host, int port, String database, String user, Stri
         uri.getPort() < 0 ? DEFAULT_PORT : uri.getPort(),
         uri.getPath().substring(1),
         credentials[0],
-        credentials.length > 1 ? credentials[1] : "");
+        credentials.length > 1 ? credentials[1] : "",
+        "sslmode=require".equals(uri.getQuery()));
   }
 
   public Connection openConnection() throws SQLException {
-    return DriverManager.getConnection("jdbc:postgresql://" + this, user, password);
+    return DriverManager.getConnection(
+        "jdbc:postgresql://" + this + (tls ? "?sslmode=require" : ""), user, password);
+  }
+
+  public ClientConnector createConnector() {
+    try {
+      return new ClientConnector(
+          new InetSocketAddress(host, port),
+          tls
+              ? SslContextBuilder.forClient()
+                  .trustManager(InsecureTrustManagerFactory.INSTANCE)
+                  .build()
+              : null,
+          Map.of("user", user, "database", database, "client_encoding", "UTF8"),
+          password);
+    } catch (SSLException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Omits the credentials. */

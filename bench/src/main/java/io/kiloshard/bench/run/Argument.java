@@ -1,5 +1,6 @@
 package io.kiloshard.bench.run;
 
+import io.kiloshard.bench.data.KeyType;
 import io.kiloshard.bench.data.Timestamps;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.TypeOids;
@@ -8,6 +9,10 @@ import io.kiloshard.core.catalog.TypeOids;
 record Argument(int typeOid, String text) {
   static Argument ofLong(long value) {
     return new Argument(TypeOids.INT8, Long.toString(value));
+  }
+
+  static Argument ofKey(KeyType type, long key) {
+    return new Argument(type.typeOid, type.formatKey(key));
   }
 
   static Argument ofTimestamp(long micros) {

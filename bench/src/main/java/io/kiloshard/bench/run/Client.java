@@ -1,11 +1,9 @@
 package io.kiloshard.bench.run;
 
-import io.kiloshard.bench.data.Endpoint;
+import io.kiloshard.bench.check.IdLog;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.pgwire.client.ClientConnector;
-import java.net.InetSocketAddress;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -15,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 final class Client {
   private static final long RECONNECT_DELAY_MILLIS = 200;
 
+  final IdLog idLog = new IdLog();
+
   private final Generator generator;
   private final ClientConnector connector;
   private @Nullable ClientConnection connection;
@@ -22,20 +22,9 @@ final class Client {
   private @Nullable OperationClass operation;
   private long intendedStartNanos;
 
-  Client(Generator generator, Endpoint endpoint) {
+  Client(Generator generator, ClientConnector connector) {
     this.generator = generator;
-    connector =
-        new ClientConnector(
-            new InetSocketAddress(endpoint.host(), endpoint.port()),
-            null,
-            Map.of(
-                "user",
-                endpoint.user(),
-                "database",
-                endpoint.database(),
-                "client_encoding",
-                "UTF8"),
-            endpoint.password());
+    this.connector = connector;
   }
 
   CompletableFuture<Void> connect() {
@@ -55,6 +44,7 @@ final class Client {
                       connection,
                       generator.ledger,
                       generator.audit,
+                      idLog,
                       generator.random,
                       this::handleCompletion);
             },
@@ -88,7 +78,7 @@ final class Client {
     } else if (error.hasSqlState(SqlState.PROTOCOL_VIOLATION)) {
       generator.recorder.recordWrongAnswer(operation + ": " + error.getMessage());
     } else {
-      generator.recorder.recordError(operation, error);
+      generator.recordError(operation, error);
     }
     finishOperation();
   }

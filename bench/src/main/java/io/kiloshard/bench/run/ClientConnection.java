@@ -13,7 +13,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -34,11 +33,12 @@ final class ClientConnection extends ByteToMessageDecoder {
       Stream.generate(OrderRow::new).limit(PageCheck.PAGE_SIZE + 1).toList();
 
   private final byte[] rowBytes = new byte[512];
+  private long[] numbers = new long[2];
   private @Nullable Runnable successHandler;
   private @Nullable SqlException error;
   private WorkloadStatement statement = WorkloadStatement.BEGIN;
   private int rowCount;
-  private long returnedId;
+  private int numberCount;
   private String commandTag = "";
   private boolean inTransaction;
 
@@ -60,7 +60,7 @@ final class ClientConnection extends ByteToMessageDecoder {
     statement = next;
     successHandler = onSuccess;
     rowCount = 0;
-    returnedId = 0;
+    numberCount = 0;
     error = null;
     ByteBuf output = channel.alloc().ioBuffer();
     if (simpleProtocol) {
@@ -94,8 +94,13 @@ final class ClientConnection extends ByteToMessageDecoder {
     return rows.subList(0, rowCount);
   }
 
-  long getReturnedId() {
-    return returnedId;
+  /** Returns the values of a numeric result, with 0 for NULL, up to {@link #getNumberCount}. */
+  long[] getNumbers() {
+    return numbers;
+  }
+
+  int getNumberCount() {
+    return numberCount;
   }
 
   String getCommandTag() {
@@ -138,12 +143,24 @@ final class ClientConnection extends ByteToMessageDecoder {
   }
 
   private void readRow(ByteBuf body, int length) {
-    if (statement == WorkloadStatement.PLACE_ORDER) {
-      int idLength = body.skipBytes(Short.BYTES).readInt();
-      returnedId = Long.parseLong(body.readString(idLength, StandardCharsets.US_ASCII));
+    if (!statement.returnsOrders) {
+      readNumbers(body);
     } else if (rowCount < rows.size()) {
       body.readBytes(rowBytes, 0, length);
       rows.get(rowCount++).parse(rowBytes, dataset);
+    }
+  }
+
+  private void readNumbers(ByteBuf body) {
+    for (int columnCount = body.readShort(); columnCount > 0; columnCount--) {
+      long value = 0;
+      for (int length = body.readInt(); length > 0; length--) {
+        value = value * 10 + body.readByte() - '0';
+      }
+      if (numberCount == numbers.length && numberCount <= WorkloadStatement.ID_BATCH_SIZE) {
+        numbers = Arrays.copyOf(numbers, 2 * numberCount);
+      }
+      numbers[numberCount++] = value;
     }
   }
 

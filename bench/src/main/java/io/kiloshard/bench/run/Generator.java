@@ -1,15 +1,19 @@
 package io.kiloshard.bench.run;
 
 import io.kiloshard.bench.check.Audit;
+import io.kiloshard.bench.check.IdLog;
 import io.kiloshard.bench.check.Ledger;
-import io.kiloshard.bench.data.Endpoint;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.pgwire.client.ClientConnector;
 import io.netty.channel.EventLoop;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
@@ -26,13 +30,14 @@ final class Generator {
   final Ledger ledger;
   final Audit audit;
   final SplittableRandom random = new SplittableRandom();
-  final Recorder recorder = new Recorder();
+  Recorder recorder = new Recorder();
 
   private final double[] cumulativeWeights;
   private final List<Client> clients = new ArrayList<>();
   private final ArrayDeque<Client> idleClients = new ArrayDeque<>();
-  private final CompletableFuture<Recorder> drained = new CompletableFuture<>();
+  private CompletableFuture<Recorder> drained = new CompletableFuture<>();
   private boolean running;
+  private double rate;
   private int busyCount;
   private long measurementStartNanos;
 
@@ -52,46 +57,83 @@ final class Generator {
   }
 
   /** Connects one more client. Calls must not overlap. */
-  CompletableFuture<Void> addClient(Endpoint endpoint) {
-    var client = new Client(this, endpoint);
+  CompletableFuture<Void> addClient(ClientConnector connector) {
+    var client = new Client(this, connector);
     clients.add(client);
+    idleClients.add(client);
     return client.connect();
   }
 
-  void start(long startNanos) {
+  Stream<IdLog> streamIdLogs() {
+    return clients.stream().map(client -> client.idLog);
+  }
+
+  /** Starts a phase, in which all generators together send at {@code totalRate}. */
+  void start(long startNanos, double totalRate, Duration warmUp) {
     loop.execute(
         () -> {
+          recorder = new Recorder();
           running = true;
+          rate = totalRate;
           nextArrivalNanos = startNanos;
-          measurementStartNanos = startNanos + options.warmUp().toNanos();
-          clients.forEach(this::releaseClient);
-          if (options.rate() > 0) {
-            loop.scheduleWithFixedDelay(
-                this::startDueOperations, 0, TICK_MICROS, TimeUnit.MICROSECONDS);
+          measurementStartNanos = startNanos + warmUp.toNanos();
+          drained = new CompletableFuture<>();
+          startDueOperations();
+          if (rate > 0) {
+            cancelWhenDrained(
+                loop.scheduleWithFixedDelay(
+                    this::startDueOperations, 0, TICK_MICROS, TimeUnit.MICROSECONDS));
           }
         });
   }
 
   /** Stops sending, and completes when no operation is in flight. */
   CompletableFuture<Recorder> stop() {
-    loop.execute(
-        () -> {
-          startDueOperations();
-          running = false;
-          recorder.unsentCount =
-              (long) (Math.max(0, System.nanoTime() - nextArrivalNanos) / getMeanIntervalNanos());
-          loop.schedule(
-              () -> clients.forEach(Client::close), DRAIN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
-          checkDrained();
-        });
-    return drained;
+    return CompletableFuture.completedFuture(null)
+        .thenComposeAsync(
+            _ -> {
+              startDueOperations();
+              running = false;
+              if (idleClients.isEmpty()) {
+                recorder.unsentCount =
+                    (long)
+                        (Math.max(0, System.nanoTime() - nextArrivalNanos)
+                            / getMeanIntervalNanos());
+              }
+              cancelWhenDrained(
+                  loop.schedule(
+                      () -> clients.forEach(Client::close),
+                      DRAIN_TIMEOUT_SECONDS,
+                      TimeUnit.SECONDS));
+              checkDrained();
+              return drained;
+            },
+            loop);
+  }
+
+  private void cancelWhenDrained(Future<?> timer) {
+    drained.thenRun(() -> timer.cancel(false));
   }
 
   void recordLatency(OperationClass operation, long intendedStartNanos) {
     long now = System.nanoTime();
     if (now - measurementStartNanos >= 0) {
-      recorder.getHistogram(operation).recordValue((now - intendedStartNanos) / 1000);
+      recorder.getLatencies(operation).recordNanos(now - intendedStartNanos);
+      getInterval(now).latencies.recordNanos(now - intendedStartNanos);
     }
+  }
+
+  void recordError(OperationClass operation, SqlException error) {
+    recorder.recordError(operation, error);
+    long now = System.nanoTime();
+    if (now - measurementStartNanos >= 0) {
+      getInterval(now).errorCount++;
+    }
+  }
+
+  private Recorder.Interval getInterval(long nowNanos) {
+    return recorder.getInterval(
+        (int) TimeUnit.NANOSECONDS.toSeconds(nowNanos - measurementStartNanos));
   }
 
   void finishOperation(Client client) {
@@ -113,7 +155,7 @@ final class Generator {
 
   private void startDueOperations() {
     long now = System.nanoTime();
-    boolean closedLoop = options.rate() == 0;
+    boolean closedLoop = rate == 0;
     while (running && !idleClients.isEmpty() && (closedLoop || now - nextArrivalNanos >= 0)) {
       Client client = idleClients.remove();
       if (!client.isOpen()) {
@@ -129,7 +171,7 @@ final class Generator {
   }
 
   private double getMeanIntervalNanos() {
-    return 1e9 * options.threadCount() / options.rate();
+    return 1e9 * options.threadCount() / rate;
   }
 
   private OperationClass drawOperation() {

@@ -1,29 +1,42 @@
 package io.kiloshard.bench.run;
 
 import io.kiloshard.bench.check.Audit;
+import io.kiloshard.bench.check.IdLog;
 import io.kiloshard.bench.check.Ledger;
 import io.kiloshard.bench.data.Dataset;
 import io.kiloshard.bench.data.Endpoint;
+import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.net.Transport;
+import io.kiloshard.pgwire.client.ClientConnector;
 import io.netty.channel.EventLoopGroup;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /** A workload that runs in the background until {@link #finish}. */
 public final class LoadRun implements AutoCloseable {
   private final RunOptions options;
+  private final CpuMeter cpuMeter;
   private final Audit audit = new Audit();
   private final EventLoopGroup loops;
   private final List<Generator> generators;
   private Map<Audit.Total, Long> initialTotals = Map.of();
-  private long startNanos;
+  private CompletableFuture<Map<String, Long>> initialCpuMicros = new CompletableFuture<>();
+  private long measurementStartNanos;
 
   public LoadRun(Dataset dataset, RunOptions options) {
+    this(dataset, options, new CpuMeter(Map.of()));
+  }
+
+  public LoadRun(Dataset dataset, RunOptions options, CpuMeter cpuMeter) {
     this.options = options;
+    this.cpuMeter = cpuMeter;
     var ledger = new Ledger(dataset);
     loops = Transport.createEventLoopGroup("generator", options.threadCount());
     generators =
@@ -34,37 +47,73 @@ public final class LoadRun implements AutoCloseable {
 
   /** Connects all clients and starts the warm-up. */
   public void start() throws SQLException {
+    connectClients();
+    startPhase(options.rate(), options.warmUp());
+  }
+
+  /** Reads the audit's initial totals, and connects all clients without sending operations. */
+  public void connectClients() throws SQLException {
     List<Endpoint> endpoints = options.endpoints();
     if (options.audited()) {
       initialTotals = Audit.readTotals(endpoints.getFirst());
     }
+    List<ClientConnector> connectors = endpoints.stream().map(Endpoint::createConnector).toList();
     var connected = new CompletableFuture<?>[generators.size()];
     Arrays.fill(connected, CompletableFuture.completedFuture(null));
     for (int index = 0; index < options.connectionCount(); index++) {
       int generatorIndex = index * generators.size() / options.connectionCount();
-      Endpoint endpoint = endpoints.get(index % endpoints.size());
+      ClientConnector connector = connectors.get(index % connectors.size());
       connected[generatorIndex] =
           connected[generatorIndex].thenCompose(
-              _ -> generators.get(generatorIndex).addClient(endpoint));
+              _ -> generators.get(generatorIndex).addClient(connector));
     }
-    CompletableFuture.allOf(connected).join();
-    startNanos = System.nanoTime();
-    generators.forEach(generator -> generator.start(startNanos));
+    try {
+      CompletableFuture.allOf(connected).join();
+    } catch (CompletionException e) {
+      throw SqlException.from(e);
+    }
   }
 
-  /** Waits for the operations in flight, and audits the end state. */
-  public RunReport finish() throws SQLException {
-    double measuredSeconds = (System.nanoTime() - startNanos - options.warmUp().toNanos()) / 1e9;
+  /** Starts sending at {@code rate}, or in a closed loop if it is 0. Phases must not overlap. */
+  public void startPhase(double rate, Duration warmUp) {
+    long startNanos = System.nanoTime();
+    measurementStartNanos = startNanos + warmUp.toNanos();
+    initialCpuMicros =
+        CompletableFuture.supplyAsync(
+            cpuMeter::readCpuMicros,
+            CompletableFuture.delayedExecutor(warmUp.toNanos(), TimeUnit.NANOSECONDS));
+    generators.forEach(generator -> generator.start(startNanos, rate, warmUp));
+  }
+
+  /** Stops sending and waits for the operations in flight. */
+  public RunRecord stopPhase() {
+    double measuredSeconds = (System.nanoTime() - measurementStartNanos) / 1e9;
     var total = new Recorder();
     for (CompletableFuture<Recorder> drained : generators.stream().map(Generator::stop).toList()) {
       total.addAll(drained.join());
     }
+    total.cpuMicrosByRole.putAll(cpuMeter.readCpuMicros());
+    initialCpuMicros
+        .join()
+        .forEach((role, micros) -> total.cpuMicrosByRole.merge(role, -micros, Long::sum));
+    return new RunRecord(measuredSeconds, total);
+  }
+
+  /** Ends the run with the checks that cover all phases, and adds them to {@code lastPhase}. */
+  public RunRecord auditRun(RunRecord lastPhase) throws SQLException {
+    IdLog.findDuplicate(generators.stream().flatMap(Generator::streamIdLogs).toList())
+        .ifPresent(id -> lastPhase.recorder.recordWrongAnswer("ID " + id + " was issued twice"));
     if (options.audited()) {
-      audit
-          .findViolations(initialTotals, Audit.readTotals(options.endpoints().getFirst()))
-          .forEach(total::recordWrongAnswer);
+      lastPhase.auditEpochMillis = System.currentTimeMillis();
+      lastPhase.audit =
+          audit.createResult(initialTotals, Audit.readTotals(options.endpoints().getFirst()));
     }
-    return RunReport.create(total, measuredSeconds);
+    return lastPhase;
+  }
+
+  /** Waits for the operations in flight, and audits the end state. */
+  public RunReport finish() throws SQLException {
+    return RunRecord.mergeRecords(List.of(auditRun(stopPhase())));
   }
 
   @Override

@@ -13,7 +13,19 @@ public enum OperationClass {
   UPDATE_STATUS(10),
   MERCHANT_PAGE(6.4),
   TRANSFER(1.6),
-  GET_ORDER_BY_ID(0);
+  GET_ORDER_BY_ID(0),
+  /** A lookup between BEGIN and COMMIT, as ORMs send it. */
+  GET_ORDER_IN_TRANSACTION(0),
+  /** A merchant page with a predicate that a tenth of the orders pass. */
+  FILTERED_MERCHANT_PAGE(0),
+  /** The count and sum of a merchant's orders in a time range. */
+  MERCHANT_TOTAL(0),
+  /** A transfer between Zipf-distributed accounts. */
+  HOT_TRANSFER(0),
+  /** An order of buyer 1, which times the writes to one bucket while it moves. */
+  PLACE_HOT_ORDER(0),
+  NEXT_ID(0),
+  NEXT_ID_BATCH(0);
 
   private final double mainJobPercent;
 

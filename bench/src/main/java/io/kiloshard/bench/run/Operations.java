@@ -2,20 +2,24 @@ package io.kiloshard.bench.run;
 
 import io.kiloshard.bench.check.Audit;
 import io.kiloshard.bench.check.Audit.Total;
+import io.kiloshard.bench.check.IdLog;
 import io.kiloshard.bench.check.Ledger;
 import io.kiloshard.bench.check.OrderRow;
 import io.kiloshard.bench.check.PageCheck;
 import io.kiloshard.bench.check.PageIndex;
 import io.kiloshard.bench.check.ReadCheck;
 import io.kiloshard.bench.data.Dataset;
+import io.kiloshard.bench.data.KeyType;
 import io.kiloshard.core.error.SqlException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +27,10 @@ import org.jspecify.annotations.Nullable;
 final class Operations {
   private static final double BUYER_CONTINUATION_SHARE = 0.25;
   private static final double MERCHANT_CONTINUATION_SHARE = 0.5;
+  private static final long FILTER_MIN_AMOUNT_CENTS = 900_100;
+
+  /** The orders of all merchants in the time range of an aggregate. */
+  private static final int AGGREGATE_ORDER_COUNT = 10_000;
 
   /** The position after a full page. */
   private record Cursor(int key, long createdMicros, long orderId) {}
@@ -36,6 +44,7 @@ final class Operations {
   private final Ledger ledger;
   private final Dataset dataset;
   private final Audit audit;
+  private final IdLog idLog;
   private final RandomGenerator random;
   private final Consumer<@Nullable String> completionHandler;
   private final Map<OperationClass, Cursor> cursors = new HashMap<>();
@@ -46,11 +55,13 @@ final class Operations {
       ClientConnection connection,
       Ledger ledger,
       Audit audit,
+      IdLog idLog,
       RandomGenerator random,
       Consumer<@Nullable String> completionHandler) {
     this.connection = connection;
     this.ledger = ledger;
     this.audit = audit;
+    this.idLog = idLog;
     this.random = random;
     this.completionHandler = completionHandler;
     dataset = ledger.getDataset();
@@ -58,11 +69,21 @@ final class Operations {
 
   void startOperation(OperationClass operation) {
     switch (operation) {
-      case GET_ORDER, GET_ORDER_BY_ID -> getOrder(operation == OperationClass.GET_ORDER_BY_ID);
+      case GET_ORDER -> getOrder(false, completionHandler);
+      case GET_ORDER_BY_ID -> getOrder(true, completionHandler);
+      case GET_ORDER_IN_TRANSACTION ->
+          connection.execute(WorkloadStatement.BEGIN, () -> getOrder(false, this::commitRead));
       case BUYER_PAGE, MERCHANT_PAGE -> readPage(operation);
-      case PLACE_ORDER -> placeOrder();
+      case FILTERED_MERCHANT_PAGE -> readFilteredPage();
+      case MERCHANT_TOTAL -> readMerchantTotal();
+      case PLACE_ORDER -> placeOrder(dataset.drawBuyerId(random.nextLong()));
+      case PLACE_HOT_ORDER -> placeOrder(1);
       case UPDATE_STATUS -> updateStatus();
-      case TRANSFER -> transferMoney();
+      case TRANSFER -> transferMoney(() -> 1 + random.nextInt(dataset.getBuyerCount()));
+      case HOT_TRANSFER -> transferMoney(() -> dataset.drawBuyerId(random.nextLong()));
+      case NEXT_ID -> fetchIds(WorkloadStatement.NEXT_ID, 1);
+      case NEXT_ID_BATCH ->
+          fetchIds(WorkloadStatement.NEXT_ID_BATCH, WorkloadStatement.ID_BATCH_SIZE);
     }
   }
 
@@ -74,25 +95,30 @@ final class Operations {
     pendingWrite = null;
   }
 
-  private void getOrder(boolean byIdAlone) {
+  private void commitRead(@Nullable String violation) {
+    connection.execute(WorkloadStatement.COMMIT, () -> completionHandler.accept(violation));
+  }
+
+  private void getOrder(boolean byIdAlone, Consumer<@Nullable String> onChecked) {
     int orderIndex = random.nextInt(ledger.getOrderCount());
     long orderId = ledger.getOrderId(orderIndex);
     long buyerId = ledger.getBuyerId(orderIndex);
     ReadCheck check = ReadCheck.expectOrder(ledger, orderIndex, orderId, buyerId);
-    Runnable onSuccess = () -> completionHandler.accept(check.findViolation(connection.getRows()));
+    Runnable onSuccess = () -> onChecked.accept(check.findViolation(connection.getRows()));
     if (byIdAlone) {
       connection.execute(WorkloadStatement.GET_ORDER_BY_ID, onSuccess, Argument.ofLong(orderId));
     } else {
       connection.execute(
           WorkloadStatement.GET_ORDER,
           onSuccess,
-          Argument.ofLong(buyerId),
+          Argument.ofKey(dataset.getKeyType(), buyerId),
           Argument.ofLong(orderId));
     }
   }
 
   private void readPage(OperationClass operation) {
     boolean byMerchant = operation == OperationClass.MERCHANT_PAGE;
+    KeyType keyType = byMerchant ? KeyType.BIGINT : dataset.getKeyType();
     Cursor cursor = cursors.remove(operation);
     if (cursor != null
         && random.nextDouble()
@@ -100,7 +126,7 @@ final class Operations {
       connection.execute(
           byMerchant ? WorkloadStatement.NEXT_MERCHANT_PAGE : WorkloadStatement.NEXT_BUYER_PAGE,
           createPageHandler(operation, cursor),
-          Argument.ofLong(cursor.key()),
+          Argument.ofKey(keyType, cursor.key()),
           Argument.ofTimestamp(cursor.createdMicros()),
           Argument.ofLong(cursor.orderId()));
     } else {
@@ -111,7 +137,7 @@ final class Operations {
       connection.execute(
           byMerchant ? WorkloadStatement.FIRST_MERCHANT_PAGE : WorkloadStatement.FIRST_BUYER_PAGE,
           createPageHandler(operation, new Cursor(key, Long.MAX_VALUE, Long.MAX_VALUE)),
-          Argument.ofLong(key));
+          Argument.ofKey(keyType, key));
     }
   }
 
@@ -130,8 +156,51 @@ final class Operations {
     };
   }
 
-  private void placeOrder() {
-    int buyerId = dataset.drawBuyerId(random.nextLong());
+  private void readFilteredPage() {
+    int merchantId = dataset.drawMerchantId(random.nextLong());
+    var check = PageCheck.createFiltered(ledger, merchantId, FILTER_MIN_AMOUNT_CENTS);
+    connection.execute(
+        WorkloadStatement.FILTERED_MERCHANT_PAGE,
+        () -> completionHandler.accept(check.findViolation(connection.getRows())),
+        Argument.ofLong(merchantId),
+        Argument.ofLong(FILTER_MIN_AMOUNT_CENTS));
+  }
+
+  private void readMerchantTotal() {
+    int merchantId = dataset.drawMerchantId(random.nextLong());
+    int from =
+        random.nextInt(dataset.getOrderCount() / Dataset.ORDERS_PER_TIMESTAMP)
+            * Dataset.ORDERS_PER_TIMESTAMP;
+    int to = from + AGGREGATE_ORDER_COUNT;
+    LongSummaryStatistics expected = ledger.summarizeAmounts(merchantId, from, to);
+    Runnable onSuccess =
+        () -> {
+          long[] actual = connection.getNumbers();
+          boolean correct =
+              connection.getNumberCount() == 2
+                  && actual[0] == expected.getCount()
+                  && actual[1] == expected.getSum();
+          completionHandler.accept(correct ? null : "wrong total of merchant " + merchantId);
+        };
+    connection.execute(
+        WorkloadStatement.MERCHANT_TOTAL,
+        onSuccess,
+        Argument.ofLong(merchantId),
+        Argument.ofTimestamp(Dataset.computeCreatedMicros(from)),
+        Argument.ofTimestamp(Dataset.computeCreatedMicros(to)));
+  }
+
+  private void fetchIds(WorkloadStatement statement, int idCount) {
+    connection.execute(
+        statement,
+        () ->
+            completionHandler.accept(
+                connection.getNumberCount() == idCount
+                    ? idLog.recordIds(connection.getNumbers(), idCount)
+                    : connection.getNumberCount() + " IDs instead of " + idCount));
+  }
+
+  private void placeOrder(int buyerId) {
     int merchantId = dataset.drawMerchantId(random.nextLong());
     long createdMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
     long amountCents = dataset.computeAmountCents(buyerId, merchantId, createdMicros);
@@ -142,7 +211,7 @@ final class Operations {
         };
     Runnable onSuccess =
         () -> {
-          long orderId = connection.getReturnedId();
+          long orderId = connection.getNumberCount() == 1 ? connection.getNumbers()[0] : 0;
           ledger.recordOrder(orderId, buyerId, merchantId, createdMicros);
           finishWrite(
               orderId < Dataset.MIN_GENERATED_ID ? "invalid generated ID " + orderId : null);
@@ -150,7 +219,7 @@ final class Operations {
     connection.execute(
         WorkloadStatement.PLACE_ORDER,
         onSuccess,
-        Argument.ofLong(buyerId),
+        Argument.ofKey(dataset.getKeyType(), buyerId),
         Argument.ofLong(merchantId),
         Argument.ofLong(amountCents),
         Argument.ofTimestamp(createdMicros),
@@ -164,7 +233,7 @@ final class Operations {
     pendingWrite = acknowledged -> audit.recordIncrease(Total.STATUS_SUM, 1, acknowledged);
     updateOneRow(
         WorkloadStatement.UPDATE_STATUS,
-        ledger.getBuyerId(orderIndex),
+        Argument.ofKey(dataset.getKeyType(), ledger.getBuyerId(orderIndex)),
         ledger.getOrderId(orderIndex),
         () -> {
           ledger.recordUpdate(orderIndex);
@@ -173,10 +242,10 @@ final class Operations {
   }
 
   /** Updates the lower account ID first, as applications do to avoid deadlocks. */
-  private void transferMoney() {
-    int accountCount = dataset.getBuyerCount();
-    int firstId = 1 + random.nextInt(accountCount);
-    int secondId = 1 + (firstId + random.nextInt(accountCount - 1)) % accountCount;
+  private void transferMoney(IntSupplier accountIds) {
+    int firstId = accountIds.getAsInt();
+    int drawnId = accountIds.getAsInt();
+    int secondId = drawnId == firstId ? 1 + firstId % dataset.getBuyerCount() : drawnId;
     long amountCents = random.nextInt(1, 1000);
     Runnable commit =
         () -> {
@@ -192,18 +261,22 @@ final class Operations {
     Runnable credit =
         () ->
             updateOneRow(
-                WorkloadStatement.ADD_TO_BALANCE, amountCents, Math.max(firstId, secondId), commit);
+                WorkloadStatement.ADD_TO_BALANCE,
+                Argument.ofLong(amountCents),
+                Math.max(firstId, secondId),
+                commit);
     connection.execute(
         WorkloadStatement.BEGIN,
         () ->
             updateOneRow(
                 WorkloadStatement.ADD_TO_BALANCE,
-                -amountCents,
+                Argument.ofLong(-amountCents),
                 Math.min(firstId, secondId),
                 credit));
   }
 
-  private void updateOneRow(WorkloadStatement statement, long first, long second, Runnable next) {
+  private void updateOneRow(
+      WorkloadStatement statement, Argument first, long second, Runnable next) {
     Runnable onSuccess =
         () -> {
           String violation = checkCommandTag("UPDATE 1");
@@ -211,10 +284,10 @@ final class Operations {
             next.run();
           } else {
             pendingWrite = null;
-            completionHandler.accept(violation + " for arguments " + first + ", " + second);
+            completionHandler.accept(violation + " for arguments " + first.text() + ", " + second);
           }
         };
-    connection.execute(statement, onSuccess, Argument.ofLong(first), Argument.ofLong(second));
+    connection.execute(statement, onSuccess, first, Argument.ofLong(second));
   }
 
   private @Nullable String checkCommandTag(String expected) {

@@ -1,17 +1,26 @@
 package io.kiloshard.bench.run;
 
 import io.kiloshard.core.error.SqlException;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import org.HdrHistogram.Histogram;
 
 /** The outcomes that one event loop has seen. Latencies exclude the warm-up; failures never do. */
 final class Recorder {
   private static final int MAX_SAMPLE_COUNT = 10;
 
-  final Map<OperationClass, Histogram> latencyMicros = new TreeMap<>();
+  /** The operations of all classes that ended in one second. */
+  static final class Interval {
+    Latencies latencies = new Latencies(2);
+    long errorCount;
+  }
+
+  final Map<OperationClass, Latencies> latencies = new TreeMap<>();
+  final List<Interval> timeline = new ArrayList<>();
+  final Map<String, Long> cpuMicrosByRole = new TreeMap<>();
   final Map<String, Long> errorCounts = new TreeMap<>();
   final Set<String> failureSamples = new LinkedHashSet<>();
   long wrongAnswerCount;
@@ -19,8 +28,15 @@ final class Recorder {
   /** Open-loop arrivals that had no free connection until the run ended. */
   long unsentCount;
 
-  Histogram getHistogram(OperationClass operation) {
-    return latencyMicros.computeIfAbsent(operation, _ -> new Histogram(3));
+  Latencies getLatencies(OperationClass operation) {
+    return latencies.computeIfAbsent(operation, _ -> new Latencies(3));
+  }
+
+  Interval getInterval(int second) {
+    while (timeline.size() <= second) {
+      timeline.add(new Interval());
+    }
+    return timeline.get(second);
   }
 
   void recordError(OperationClass operation, SqlException error) {
@@ -40,7 +56,12 @@ final class Recorder {
   }
 
   void addAll(Recorder other) {
-    other.latencyMicros.forEach((operation, histogram) -> getHistogram(operation).add(histogram));
+    other.latencies.forEach((operation, values) -> getLatencies(operation).addAll(values));
+    for (int second = 0; second < other.timeline.size(); second++) {
+      getInterval(second).latencies.addAll(other.timeline.get(second).latencies);
+      getInterval(second).errorCount += other.timeline.get(second).errorCount;
+    }
+    other.cpuMicrosByRole.forEach((role, micros) -> cpuMicrosByRole.merge(role, micros, Long::sum));
     other.errorCounts.forEach((sqlState, count) -> errorCounts.merge(sqlState, count, Long::sum));
     other.failureSamples.forEach(this::addSample);
     wrongAnswerCount += other.wrongAnswerCount;

@@ -26,6 +26,11 @@ public record RunOptions(
       throw new IllegalArgumentException(
           "connections and threads must be positive, and the rate must not be negative");
     }
+    if (mix.values().stream().anyMatch(weight -> weight < 0)
+        || mix.values().stream().noneMatch(weight -> weight > 0)) {
+      throw new IllegalArgumentException(
+          "the mix needs a positive weight and no negative one: " + mix);
+    }
     threadCount = Math.min(threadCount, connectionCount);
   }
 

@@ -10,6 +10,12 @@ enum WorkloadStatement {
   NEXT_BUYER_PAGE(selectPage("buyer_id = $1 AND (created_at, order_id) < ($2, $3)")),
   FIRST_MERCHANT_PAGE(selectPage("merchant_id = $1")),
   NEXT_MERCHANT_PAGE(selectPage("merchant_id = $1 AND (created_at, order_id) < ($2, $3)")),
+  FILTERED_MERCHANT_PAGE(selectPage("merchant_id = $1 AND amount_cents >= $2")),
+  MERCHANT_TOTAL(
+      "SELECT count(*), sum(amount_cents) FROM orders"
+          + " WHERE merchant_id = $1 AND created_at >= $2 AND created_at < $3"),
+  NEXT_ID("SELECT kiloshard.next_id()"),
+  NEXT_ID_BATCH("SELECT kiloshard.next_ids(" + WorkloadStatement.ID_BATCH_SIZE + ")"),
   PLACE_ORDER(
       "INSERT INTO orders (buyer_id, merchant_id, status, amount_cents, created_at, note)"
           + " VALUES ($1, $2, 0, $3, $4, $5) RETURNING order_id"),
@@ -20,10 +26,16 @@ enum WorkloadStatement {
   COMMIT("COMMIT"),
   ROLLBACK("ROLLBACK");
 
+  static final int ID_BATCH_SIZE = 1000;
+
   final String sql;
+
+  /** Otherwise every result column is a number. */
+  final boolean returnsOrders;
 
   WorkloadStatement(String sql) {
     this.sql = sql;
+    returnsOrders = sql.startsWith(selectOrders(""));
   }
 
   private static String selectOrders(String condition) {

@@ -52,10 +52,7 @@ public final class ClientConnector {
         tls != null && address instanceof InetSocketAddress tcp
             ? tls.newHandler(ByteBufAllocator.DEFAULT, tcp.getHostString(), tcp.getPort())
             : null;
-    openChannel(
-        loop,
-        new LoginHandler(startupParameters, new ScramClient(password), tlsHandler, session),
-        session);
+    openChannel(loop, new LoginHandler(startupParameters, password, tlsHandler, session), session);
     return session;
   }
 

@@ -87,6 +87,13 @@ public final class FrontendMessages {
     return output;
   }
 
+  static ByteBuf encodePassword(String response) {
+    ByteBuf output = Unpooled.buffer();
+    int start = beginMessage(output, 'p');
+    endMessage(writeString(output, response), start);
+    return output;
+  }
+
   /** Encodes the initial response if {@code mechanism} is given, and a later one otherwise. */
   static ByteBuf encodeSaslResponse(@Nullable String mechanism, String response) {
     ByteBuf output = Unpooled.buffer();

@@ -4,6 +4,7 @@ import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.pgwire.ScramKeys;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
@@ -19,11 +20,13 @@ import org.jspecify.annotations.Nullable;
 final class LoginHandler extends ByteToMessageDecoder {
   private static final int MAX_BUFFERED_BYTES = 64 * 1024;
   private static final int AUTHENTICATION_OK = 0;
+  private static final int MD5_PASSWORD = 5;
   private static final int SASL = 10;
   private static final int SASL_CONTINUE = 11;
   private static final int SASL_FINAL = 12;
 
   private final Map<String, String> startupParameters;
+  private final ScramClient.Password password;
   private final ScramClient scram;
   private final CompletableFuture<ServerSession> result;
   private final Map<String, String> serverParameters = new HashMap<>();
@@ -37,11 +40,12 @@ final class LoginHandler extends ByteToMessageDecoder {
 
   LoginHandler(
       Map<String, String> startupParameters,
-      ScramClient scram,
+      ScramClient.Password password,
       @Nullable ChannelHandler tlsHandler,
       CompletableFuture<ServerSession> result) {
     this.startupParameters = startupParameters;
-    this.scram = scram;
+    this.password = password;
+    scram = new ScramClient(password);
     this.tlsHandler = tlsHandler;
     this.result = result;
   }
@@ -94,8 +98,7 @@ final class LoginHandler extends ByteToMessageDecoder {
   private void handleMessage(ChannelHandlerContext context, byte type, ByteBuf body)
       throws GeneralSecurityException {
     switch (type) {
-      case 'R' ->
-          handleAuthentication(context, body.readInt(), body.toString(StandardCharsets.UTF_8));
+      case 'R' -> handleAuthentication(context, body.readInt(), body);
       case 'S' ->
           serverParameters.put(ResponseBodies.readString(body), ResponseBodies.readString(body));
       case 'K' -> {
@@ -111,9 +114,15 @@ final class LoginHandler extends ByteToMessageDecoder {
     }
   }
 
-  private void handleAuthentication(ChannelHandlerContext context, int code, String data)
+  private void handleAuthentication(ChannelHandlerContext context, int code, ByteBuf body)
       throws GeneralSecurityException {
+    String data = body.toString(StandardCharsets.UTF_8);
     switch (code) {
+      case MD5_PASSWORD ->
+          context.writeAndFlush(
+              FrontendMessages.encodePassword(
+                  password.computeMd5Response(
+                      startupParameters.getOrDefault("user", ""), ByteBufUtil.getBytes(body))));
       case SASL -> {
         awaitingServerProof = true;
         context.writeAndFlush(

@@ -1,10 +1,14 @@
 package io.kiloshard.pgwire.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.pgwire.ScramKeys;
 import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
 import java.util.Base64;
+import java.util.HexFormat;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -23,6 +27,14 @@ final class ScramClient {
 
     Password(String text) {
       this.text = text;
+    }
+
+    /** Answers the MD5 challenge of a server that has no SCRAM, such as ShardingSphere-Proxy. */
+    String computeMd5Response(String user, byte[] salt) throws GeneralSecurityException {
+      MessageDigest md5 = MessageDigest.getInstance("MD5");
+      md5.update(
+          HexFormat.of().formatHex(md5.digest((text + user).getBytes(UTF_8))).getBytes(UTF_8));
+      return "md5" + HexFormat.of().formatHex(md5.digest(salt));
     }
 
     private synchronized ScramKeys deriveKeys(Matcher serverFirst) {

@@ -1,0 +1,71 @@
+package io.kiloshard.bench;
+
+import io.kiloshard.bench.data.Dataset;
+import io.kiloshard.bench.run.CpuMeter;
+import io.kiloshard.bench.run.LoadRun;
+import io.kiloshard.bench.run.OperationClass;
+import io.kiloshard.bench.run.RunOptions;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The options of every command that generates load. */
+final class ClientOptions {
+  @Mixin private EndpointOptions target;
+
+  @Option(
+      names = "--connections",
+      defaultValue = "64",
+      description = "Client connections (default ${DEFAULT-VALUE}).")
+  private int connectionCount;
+
+  @Option(names = "--threads", description = "Generator threads (default ${DEFAULT-VALUE}).")
+  private int threadCount = RunOptions.getDefaultThreadCount();
+
+  @Option(
+      names = "--warm-up",
+      defaultValue = "30",
+      description = "Seconds before measuring (default ${DEFAULT-VALUE}).")
+  private int warmUpSeconds;
+
+  @Option(
+      names = "--duration",
+      defaultValue = "60",
+      description = "Measured seconds (default ${DEFAULT-VALUE}).")
+  private int durationSeconds;
+
+  @Option(names = "--simple-protocol", description = "Send statements with inlined literals.")
+  private boolean simpleProtocol;
+
+  @Option(
+      names = "--process",
+      split = ",",
+      paramLabel = "PID=ROLE",
+      description = "Count the CPU time of a local process and its children toward ROLE.")
+  private Map<Long, String> roleByPid = new HashMap<>();
+
+  LoadRun createRun(
+      Dataset dataset, double rate, Map<OperationClass, Double> mix, boolean audited) {
+    var options =
+        new RunOptions(
+            target.getEndpoints(),
+            connectionCount,
+            threadCount,
+            rate,
+            getWarmUp(),
+            mix,
+            simpleProtocol,
+            audited);
+    return new LoadRun(dataset, options, new CpuMeter(roleByPid));
+  }
+
+  Duration getWarmUp() {
+    return Duration.ofSeconds(warmUpSeconds);
+  }
+
+  Duration getDuration() {
+    return Duration.ofSeconds(durationSeconds);
+  }
+}

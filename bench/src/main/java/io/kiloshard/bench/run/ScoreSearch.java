@@ -1,0 +1,86 @@
+package io.kiloshard.bench.run;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the score: the highest open-loop rate that meets the objective. Short trials bisect the
+ * rate, and only a full-length trial can establish it.
+ */
+public final class ScoreSearch {
+  private static final double MAX_P99_MILLIS = 25;
+  private static final double MAX_ERROR_SHARE = 0.0001;
+
+  /** Arrivals that were never sent have no latency, so they get half of the 1% above p99. */
+  private static final double MAX_UNSENT_SHARE = 0.005;
+
+  private static final int BISECTION_COUNT = 5;
+  private static final int MAX_CONFIRMATION_COUNT = 3;
+  private static final double BACKOFF_FACTOR = 0.9;
+
+  /** Runs the workload at {@code rate}, or in a closed loop if it is 0. */
+  public interface TrialRunner {
+    RunReport runTrial(double rate, Duration duration) throws InterruptedException;
+  }
+
+  /** One measurement at an offered rate. */
+  public record Trial(double rate, boolean meetsObjective, RunReport report) {}
+
+  /**
+   * The outcome of a search.
+   *
+   * @param score the full-length trial that met the objective, or null if none did
+   * @param closedLoop the throughput without a latency limit
+   */
+  public record Outcome(@Nullable RunReport score, RunReport closedLoop, List<Trial> trials) {}
+
+  private final TrialRunner runner;
+  private final Consumer<Trial> progressListener;
+  private final List<Trial> trials = new ArrayList<>();
+
+  public ScoreSearch(TrialRunner runner, Consumer<Trial> progressListener) {
+    this.runner = runner;
+    this.progressListener = progressListener;
+  }
+
+  public Outcome findScore(Duration stepDuration, Duration fullDuration)
+      throws InterruptedException {
+    RunReport closedLoop = runTrial(0, stepDuration.multipliedBy(2)).report;
+    double passingRate = 0;
+    double failingRate = closedLoop.operationsPerSecond();
+    for (int step = 0; step < BISECTION_COUNT && failingRate > 0; step++) {
+      double rate = (passingRate + failingRate) / 2;
+      if (runTrial(rate, stepDuration).meetsObjective) {
+        passingRate = rate;
+      } else {
+        failingRate = rate;
+      }
+    }
+    for (int attempt = 0; attempt < MAX_CONFIRMATION_COUNT && passingRate > 0; attempt++) {
+      Trial trial = runTrial(passingRate, fullDuration);
+      if (trial.meetsObjective) {
+        return new Outcome(trial.report, closedLoop, trials);
+      }
+      passingRate *= BACKOFF_FACTOR;
+    }
+    return new Outcome(null, closedLoop, trials);
+  }
+
+  private Trial runTrial(double rate, Duration duration) throws InterruptedException {
+    RunReport report = runner.runTrial(rate, duration).requireCorrectAnswers();
+    var trial = new Trial(rate, meetsObjective(report), report);
+    trials.add(trial);
+    progressListener.accept(trial);
+    return trial;
+  }
+
+  private static boolean meetsObjective(RunReport report) {
+    double operationCount = report.operationsPerSecond() * report.seconds();
+    return report.getErrorCount() < MAX_ERROR_SHARE * operationCount
+        && report.unsentCount() <= MAX_UNSENT_SHARE * operationCount
+        && report.getWorstP99Millis() <= MAX_P99_MILLIS;
+  }
+}

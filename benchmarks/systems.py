@@ -1,0 +1,217 @@
+"""Starts and stops the compared systems. Each start_* function is a context manager."""
+
+import contextlib
+import dataclasses
+import json
+import os
+import secrets
+import shutil
+import signal
+import socket
+import subprocess
+import time
+from pathlib import Path
+
+BENCHMARKS_DIRECTORY = Path(__file__).resolve().parent
+KILOSHARD = BENCHMARKS_DIRECTORY.parent / "bin" / "kiloshard"
+HOST = "127.0.0.1"
+START_TIMEOUT_SECONDS = 180
+# PostgreSQL refuses to run as root.
+POSTGRES_USER = "postgres" if os.geteuid() == 0 else None
+
+
+@dataclasses.dataclass
+class System:
+    """A running system, and the arguments with which the load generator drives it."""
+
+    urls: list[str]
+    pids_by_role: dict[str, list[int]]
+    load_arguments: list[str]
+
+
+def format_url_arguments(urls):
+    return [f"--url={url}" for url in urls]
+
+
+def run_command(*command, **options):
+    """Returns the standard output of a command that must succeed."""
+    arguments = [str(argument) for argument in command]
+    return subprocess.run(arguments, check=True, stdout=subprocess.PIPE, text=True, **options).stdout
+
+
+def count_cores():
+    return len(os.sched_getaffinity(0))
+
+
+@contextlib.contextmanager
+def start_process(command, log_file, stop_signal, **options):
+    with open(log_file, "w") as log:
+        process = subprocess.Popen(command, stdout=log, stderr=log, cwd=log_file.parent, **options)
+    try:
+        yield process
+    finally:
+        process.send_signal(stop_signal)
+        process.wait()
+
+
+def wait_until_ready(process, log_file, is_ready):
+    deadline = time.monotonic() + START_TIMEOUT_SECONDS
+    while not is_ready():
+        if process.poll() is not None or time.monotonic() > deadline:
+            raise RuntimeError(f"{process.args[0]} did not start:\n{log_file.read_text()[-2000:]}")
+        time.sleep(0.02)
+
+
+def is_listening(port):
+    with socket.socket() as client:
+        return client.connect_ex((HOST, port)) == 0
+
+
+@contextlib.contextmanager
+def start_kiloshard(directory, options, launcher=KILOSHARD):
+    """Starts a local cluster with the `launcher` of this or another checkout."""
+    data_argument = f"--data-dir={directory}/cluster"
+    # As root, the shards run as another user, who must reach their directories.
+    directory.chmod(0o711)
+    try:
+        run_command(launcher, "up", data_argument, f"--shards={options.shards}",
+                    f"--port={options.port}", *options.up_argument)
+        status = json.loads(run_command(launcher, "status", "--json", data_argument))
+        pids_by_role = {}
+        for node in status["nodes"]:
+            role = node["role"] if node["role"] in ("proxy", "agent", "shard") else "other"
+            pids_by_role.setdefault(role, []).append(node["pid"])
+        yield System(status["urls"], pids_by_role, format_url_arguments(status["urls"]))
+    finally:
+        subprocess.run([launcher, "down", data_argument], check=False)
+
+
+def find_postgres_program(name):
+    directory = os.environ.get("KILOSHARD_POSTGRES_BIN") or run_command("pg_config", "--bindir")
+    return Path(directory.strip()) / name
+
+
+def compute_postgres_settings(server_count):
+    """Divides a quarter of the memory and 16 GB of WAL among the servers. Commits are durable."""
+    memory_megabytes = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") >> 20
+    return {
+        "listen_addresses": HOST,
+        "unix_socket_directories": "",
+        "timezone": "UTC",
+        "max_connections": max(2100 // server_count, 300),
+        "max_prepared_transactions": 300,
+        "shared_buffers": f"{memory_megabytes // 4 // server_count}MB",
+        "maintenance_work_mem": f"{max(2048 // server_count, 64)}MB",
+        "max_wal_size": f"{16384 // server_count}MB",
+        "checkpoint_timeout": "15min",
+        "jit": "off",
+    }
+
+
+@contextlib.contextmanager
+def start_postgresql(directory, options, server_count=1):
+    """Starts `server_count` independent servers on the ports after options.port."""
+    password = secrets.token_hex(16)
+    (directory / "password").write_text(password)
+    if POSTGRES_USER:
+        shutil.chown(directory, POSTGRES_USER)
+    as_postgres = {"user": POSTGRES_USER, "cwd": directory}
+    run_command(find_postgres_program("initdb"), "template", "--username=bench", "--no-sync",
+                "--pwfile=password", "--auth=scram-sha-256", "--locale=C", "--encoding=UTF8",
+                **as_postgres)
+    settings = compute_postgres_settings(server_count)
+    command = [find_postgres_program("postgres")]
+    command += [f"--{name}={value}" for name, value in settings.items()]
+    urls, pids = [], []
+    with contextlib.ExitStack() as stack:
+        for index in range(server_count):
+            name, port = f"shard-{index}", options.port + 1 + index
+            log_file = directory / f"{name}.log"
+            run_command("cp", "-a", "template", name, **as_postgres)
+            server = stack.enter_context(start_process(
+                [*command, "-D", name, f"--port={port}"], log_file, signal.SIGQUIT,
+                user=POSTGRES_USER))
+            wait_until_ready(server, log_file, lambda: "ready to accept" in log_file.read_text())
+            urls.append(f"postgresql://bench:{password}@{HOST}:{port}/postgres")
+            pids.append(server.pid)
+        yield System(urls, {"shard": pids}, format_url_arguments(urls))
+
+
+def create_shardingsphere_server_config(password):
+    return {
+        "authority": {
+            "users": [{"user": "bench@%", "password": password, "admin": True}],
+            "privilege": {"type": "ALL_PERMITTED"},
+        },
+        # The default, LOCAL, does not commit a cross-shard transaction atomically.
+        "transaction": {"defaultType": "XA", "providerType": "Atomikos"},
+        "props": {
+            "proxy-frontend-database-protocol-type": "PostgreSQL",
+            "max-connections-size-per-query": 1,
+            "kernel-executor-size": count_cores(),
+            "proxy-backend-query-fetch-size": 1000,
+            "check-table-metadata-enabled": False,
+        },
+    }
+
+
+def create_shardingsphere_database_config(password, options):
+    shard_keys = {"orders": "buyer_id", "accounts": "account_id"}
+    data_sources = {
+        f"ds_{index}": {
+            "url": f"jdbc:postgresql://{HOST}:{options.port + 1 + index}/postgres?sslmode=disable",
+            "username": "bench",
+            "password": password,
+            "maxPoolSize": 64,
+            "minPoolSize": 4,
+        }
+        for index in range(options.shards)
+    }
+    rule = {"tables": {}, "shardingAlgorithms": {}}
+    for table, column in shard_keys.items():
+        rule["tables"][table] = {
+            "actualDataNodes": f"ds_${{0..{options.shards - 1}}}.{table}",
+            "databaseStrategy": {
+                "standard": {"shardingColumn": column, "shardingAlgorithmName": table}},
+        }
+        rule["shardingAlgorithms"][table] = {
+            "type": "INLINE",
+            "props": {"algorithm-expression": f"ds_${{{column} % {options.shards}}}"},
+        }
+    # JSON is valid YAML, but cannot express the rule's tag.
+    return (f"databaseName: bench\ndataSources: {json.dumps(data_sources)}\n"
+            f"rules:\n- !SHARDING {json.dumps(rule)}\n")
+
+
+@contextlib.contextmanager
+def start_shardingsphere(directory, options):
+    """Starts ShardingSphere-Proxy. It has no COPY, so the loader writes to its shards directly."""
+    project = BENCHMARKS_DIRECTORY / "shardingsphere"
+    run_command("mvn", "--batch-mode", "--quiet", "dependency:copy-dependencies",
+                "-DincludeScope=runtime", "-DoutputDirectory=target/lib", cwd=project)
+    with start_postgresql(directory, options, options.shards) as shards:
+        load_arguments = [*shards.load_arguments, "--modulo-shards", "--replace"]
+        # The proxy reads the table definitions when it starts.
+        run_command(KILOSHARD, "bench", "load", "--orders=1000", *load_arguments)
+        password = (directory / "password").read_text()
+        shutil.copy(project / "logback.xml", directory)
+        (directory / "global.yaml").write_text(
+            json.dumps(create_shardingsphere_server_config(password)))
+        (directory / "database-bench.yaml").write_text(
+            create_shardingsphere_database_config(password, options))
+        command = [
+            "java", "-Xms8g", "-Xmx8g", "-Xmn4g", "-XX:+UseParallelGC",
+            "-XX:+UseTransparentHugePages", "-Duser.timezone=UTC",
+            "-cp", f"{directory}:{project}/target/lib/*",
+            "org.apache.shardingsphere.proxy.Bootstrap", str(options.port), directory, HOST]
+        log_file = directory / "proxy.log"
+        with start_process(command, log_file, signal.SIGKILL) as proxy:
+            wait_until_ready(proxy, log_file, lambda: is_listening(options.port))
+            yield System([f"postgresql://bench:{password}@{HOST}:{options.port}/bench"],
+                         {"proxy": [proxy.pid], **shards.pids_by_role}, load_arguments)
+
+
+@contextlib.contextmanager
+def attach_endpoint(url):
+    """Uses a server that runs elsewhere and already holds the loaded data."""
+    yield System([url], {}, [])
