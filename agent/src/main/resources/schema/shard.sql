@@ -39,6 +39,8 @@ CREATE TABLE kiloshard.shard (
 CREATE TABLE kiloshard.epochs (
   epoch             bigint PRIMARY KEY,
   first_xid         bigint NOT NULL,
+  -- Set once all backends of earlier epochs have exited.
+  fenced            boolean NOT NULL DEFAULT false,
   server_started_at timestamptz NOT NULL DEFAULT pg_postmaster_start_time()
 );
 

@@ -1,5 +1,6 @@
 package io.kiloshard.agent;
 
+import io.kiloshard.agent.execution.CommitWitness;
 import io.kiloshard.agent.execution.ProxyConnection;
 import io.kiloshard.agent.execution.ShardExecutor;
 import io.kiloshard.agent.recovery.Recovery;
@@ -8,6 +9,8 @@ import io.kiloshard.agent.runtime.ShardDatabase;
 import io.kiloshard.agent.schema.ShardSchema;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.metrics.MetricsServer;
 import io.kiloshard.core.net.Transport;
 import io.kiloshard.core.routing.ShardInfo;
@@ -15,6 +18,7 @@ import io.kiloshard.core.rpc.ControlClient;
 import io.kiloshard.core.rpc.Empty;
 import io.kiloshard.core.rpc.RpcSecurity;
 import io.kiloshard.core.rpc.RpcServer;
+import io.kiloshard.core.shard.AcceptDataLoss;
 import io.kiloshard.core.shard.InitializeShard;
 import io.kiloshard.metadata.MetadataStore;
 import io.netty.channel.EventLoopGroup;
@@ -80,7 +84,12 @@ public final class AgentServer implements AutoCloseable {
     context
         .getControlMethods()
         .register(InitializeShard.METHOD, InitializeShard.class, this::initializeShard);
-    context.addActivationHook(ShardExecutor::install);
+    context
+        .getControlMethods()
+        .register(AcceptDataLoss.METHOD, AcceptDataLoss.class, this::acceptDataLoss);
+    CommitWitness witness = CommitWitness.start(context);
+    closeActions.add(witness::close);
+    context.addActivationHook(runtime -> ShardExecutor.install(runtime, witness));
     closeActions.add(Recovery.install(context)::close);
   }
 
@@ -130,12 +139,32 @@ public final class AgentServer implements AutoCloseable {
         new ShardDatabase(context.getConfig(), request.shard().getPrimaryNode()).openConnection()) {
       ShardSchema.initializeShard(connection, request);
     }
-    synchronized (this) {
-      ShardSupervisor supervisor = supervisors.get(request.shard().id());
-      if (supervisor != null) {
-        supervisor.retryNow();
-      }
-    }
+    retryActivation(request.shard());
     return new Empty();
+  }
+
+  private Empty acceptDataLoss(AcceptDataLoss request) throws SQLException {
+    ShardInfo shard =
+        listAssignedShards().stream()
+            .filter(assigned -> assigned.primary().equals(request.nodeName()))
+            .findAny()
+            .orElseThrow(
+                () ->
+                    new SqlException(
+                        SqlState.UNDEFINED_OBJECT,
+                        request.nodeName() + " is not the primary of a shard"));
+    try (Connection connection =
+        new ShardDatabase(context.getConfig(), shard.getPrimaryNode()).openConnection()) {
+      ShardSchema.acceptDataLoss(connection, shard);
+    }
+    retryActivation(shard);
+    return new Empty();
+  }
+
+  private synchronized void retryActivation(ShardInfo shard) {
+    ShardSupervisor supervisor = supervisors.get(shard.id());
+    if (supervisor != null) {
+      supervisor.retryNow();
+    }
   }
 }

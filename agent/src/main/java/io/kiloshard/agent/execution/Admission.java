@@ -1,40 +1,95 @@
 package io.kiloshard.agent.execution;
 
+import io.kiloshard.agent.ownership.BucketGate;
 import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardReply.NotExecuted;
 import io.kiloshard.core.shard.ShardReply.Reason;
 import io.kiloshard.core.shard.ShardRequest.Execute;
 import io.kiloshard.core.shard.ShardStatement.Access;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
-/** Decides whether a shard may run a statement now. Confined to the event loop. */
-final class Admission {
-  private Admission() {}
+/**
+ * Takes a statement through the catalog check and the bucket gate. It then runs {@code action}, or
+ * finishes the statement instead. Confined to the event loop.
+ *
+ * @param transaction null in autocommit
+ */
+record Admission(
+    ShardResources shard,
+    PendingStatement statement,
+    BucketGate.@Nullable Ticket transaction,
+    Runnable action)
+    implements BucketGate.Request {
 
-  /** Runs {@code action} once the statement is admitted, or finishes the statement instead. */
-  static void admitStatement(
-      ShardResources shard, PendingStatement statement, boolean inCatalogChange, Runnable action) {
-    if (statement.isFinished()) {
-      return;
-    }
+  /** A transaction that is changing the catalog skips the catalog check. */
+  void admitStatement(boolean inCatalogChange) {
     Access access = statement.getAccess();
-    if (inCatalogChange || access == Access.DDL || access == Access.TRANSACTION_CONTROL) {
+    if (access == Access.TRANSACTION_CONTROL) {
       action.run();
-      return;
+    } else if (inCatalogChange || access == Access.DDL) {
+      shard.runtime().getGate().admitRequest(this, transaction);
+    } else {
+      shard.barrier().holdUntilLowered(statement, this::checkCatalog);
     }
-    if (shard.barrier().isRaised()) {
-      shard.barrier().runWhenLowered(() -> admitStatement(shard, statement, false, action));
+  }
+
+  @Override
+  public BucketSet getBuckets() {
+    return statement.request.buckets();
+  }
+
+  @Override
+  public BucketSet getWrittenBuckets() {
+    if (!statement.needsCommit()) {
+      return BucketSet.EMPTY;
+    }
+    // Through foreign keys, a write to a reference table can reach rows of any bucket.
+    return getBuckets().isEmpty() || statement.getAccess() == Access.DDL
+        ? BucketSet.ALL
+        : getBuckets();
+  }
+
+  @Override
+  public long getHoldBudgetMillis() {
+    return statement.request.holdBudgetMillis()
+        - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - statement.receivedNanos);
+  }
+
+  @Override
+  public boolean isFinished() {
+    return statement.isFinished() || !shard.runtime().isOpen();
+  }
+
+  @Override
+  public void accept(BucketGate.Ticket ticket, boolean needsFilter) {
+    ticket.setAbortHandler(statement::abort);
+    statement.ticket = ticket;
+    statement.needsFilter = needsFilter;
+    action.run();
+  }
+
+  @Override
+  public void reject(ShardReply reply) {
+    statement.finish(reply);
+  }
+
+  private void checkCatalog() {
+    if (isFinished()) {
       return;
     }
     Execute request = statement.request;
     Catalog catalog = shard.runtime().getCatalog();
     if (request.catalogVersion() < catalog.version()) {
-      statement.finish(new NotExecuted(Reason.STALE_CATALOG));
+      reject(new NotExecuted(Reason.STALE_CATALOG));
     } else if (request.catalogVersion() > catalog.version()
         || request.buckets().isEmpty() && !catalog.shardIds().contains(request.shardId())) {
-      statement.finish(new NotExecuted(Reason.UNAVAILABLE));
+      reject(new NotExecuted(Reason.UNAVAILABLE));
     } else {
       statement.admittedCatalog = catalog;
-      action.run();
+      shard.runtime().getGate().admitRequest(this, transaction);
     }
   }
 }

@@ -14,6 +14,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps statements that were planned for one catalog from taking effect under the next. Batches are
@@ -21,9 +22,11 @@ import java.util.stream.Stream;
  * the change's own locks, so they are validated when they end. Confined to the event loop.
  */
 final class CatalogBarrier {
+  private record HeldAction(@Nullable PendingRequest request, Runnable action) {}
+
   private final ShardRuntime runtime;
   private final BackendPool pool;
-  private final Queue<Runnable> heldActions = new ArrayDeque<>();
+  private final Queue<HeldAction> heldActions = new ArrayDeque<>();
   private final Queue<CompletableFuture<Void>> drainWaiters = new ArrayDeque<>();
   private int raisedCount;
   private int activeBatchCount;
@@ -39,8 +42,19 @@ final class CatalogBarrier {
   }
 
   void runWhenLowered(Runnable action) {
+    holdUntilLowered(null, action);
+  }
+
+  void removeFinished() {
+    heldActions.removeIf(held -> held.request() != null && held.request().isFinished());
+  }
+
+  /**
+   * As {@link #runWhenLowered}, but {@code action} may be dropped once {@code request} finishes.
+   */
+  void holdUntilLowered(@Nullable PendingRequest request, Runnable action) {
     if (isRaised()) {
-      heldActions.add(action);
+      heldActions.add(new HeldAction(request, action));
     } else {
       action.run();
     }
@@ -109,7 +123,7 @@ final class CatalogBarrier {
               }
               raisedCount--;
               while (!isRaised() && !heldActions.isEmpty()) {
-                heldActions.remove().run();
+                heldActions.remove().action().run();
               }
             });
   }

@@ -38,7 +38,8 @@ final class CommitCounter {
   static CommitCounter load(Connection connection, long epoch) throws SQLException {
     var firstXidByEpoch = new TreeMap<Long, Long>();
     try (Statement statement = connection.createStatement();
-        ResultSet rows = statement.executeQuery("SELECT epoch, first_xid FROM kiloshard.epochs")) {
+        ResultSet rows =
+            statement.executeQuery("SELECT epoch, first_xid FROM kiloshard.epochs WHERE fenced")) {
       while (rows.next()) {
         firstXidByEpoch.put(rows.getLong(1), rows.getLong(2));
       }

@@ -16,6 +16,9 @@ sealed class PendingRequest permits PendingStatement {
   final long receivedNanos = System.nanoTime();
   int registryIndex = -1;
 
+  /** The size of the SQL, parameters and COPY data. */
+  long inputBytes;
+
   /** Whether a backend has the request. Only the end of that exchange may then finish it. */
   boolean running;
 

@@ -1,6 +1,7 @@
 package io.kiloshard.agent.execution;
 
 import io.kiloshard.agent.backend.Command;
+import io.kiloshard.agent.ownership.BucketGate;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
@@ -28,6 +29,7 @@ final class PendingStatement extends PendingRequest {
   /** Null if the catalog version check does not apply. */
   @Nullable Catalog admittedCatalog;
 
+  BucketGate.@Nullable Ticket ticket;
   boolean needsFilter;
 
   PendingStatement(
@@ -41,6 +43,11 @@ final class PendingStatement extends PendingRequest {
     this.request = request;
     this.profile = profile;
     this.describeOnly = describeOnly;
+    byte[] copyData = request.call().copyData();
+    inputBytes = profile.statement.sql().length() + (copyData == null ? 0L : copyData.length);
+    for (byte[] value : request.call().parameters().values()) {
+      inputBytes += value == null ? 0 : value.length;
+    }
   }
 
   static SqlException createOverflowError(String sqlState) {
@@ -88,6 +95,13 @@ final class PendingStatement extends PendingRequest {
         ? new Described(command.getDescription())
         : new Completed(
             command.getRows(), command.getCommandTag(), 0, command.getNotices(), commitCounter);
+  }
+
+  @Override
+  void releaseResources() {
+    if (ticket != null) {
+      ticket.release();
+    }
   }
 
   @Override

@@ -8,11 +8,16 @@ import java.util.function.Predicate;
 
 /** The pending requests of one shard, with constant-time removal. Confined to the event loop. */
 final class RequestRegistry {
+  private static final int MAX_REQUEST_COUNT = 8192;
+  private static final long MAX_REQUEST_BYTES = 64 << 20;
+
   private final List<PendingRequest> requests = new ArrayList<>();
+  private long requestBytes;
 
   <T extends PendingRequest> T addRequest(T request) {
     request.registryIndex = requests.size();
     requests.add(request);
+    requestBytes += request.inputBytes;
     return request;
   }
 
@@ -22,11 +27,16 @@ final class RequestRegistry {
   }
 
   void removeRequest(PendingRequest request) {
+    requestBytes -= request.inputBytes;
     PendingRequest last = requests.removeLast();
     if (last.registryIndex != request.registryIndex) {
       last.registryIndex = request.registryIndex;
       requests.set(last.registryIndex, last);
     }
+  }
+
+  boolean isFull() {
+    return requests.size() >= MAX_REQUEST_COUNT || requestBytes >= MAX_REQUEST_BYTES;
   }
 
   int getRequestCount() {

@@ -17,6 +17,8 @@ import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardReply.Completed;
 import io.kiloshard.core.shard.ShardReply.Failed;
+import io.kiloshard.core.shard.ShardReply.NotExecuted;
+import io.kiloshard.core.shard.ShardReply.Reason;
 import io.kiloshard.core.shard.ShardRequest;
 import io.kiloshard.core.shard.ShardRequest.ClosePortal;
 import io.kiloshard.core.shard.ShardRequest.Describe;
@@ -34,7 +36,7 @@ import java.util.function.Consumer;
 
 /** Serves the proxies' requests for one shard runtime. Confined to the event loop. */
 public final class ShardExecutor {
-  private static final int MAX_PENDING_COUNT = 8192;
+
   private static final int MAX_PROFILE_COUNT = 1024;
   private static final long SWEEP_INTERVAL_MILLIS = 250;
 
@@ -53,13 +55,14 @@ public final class ShardExecutor {
   }
 
   /** Loads the shard's state and registers its services. Blocks the caller. */
-  public static void install(ShardRuntime runtime) throws SQLException {
+  public static void install(ShardRuntime runtime, CommitWitness witness) throws SQLException {
     var pool =
         new BackendPool(
             new BackendConnector(runtime)::connect,
             runtime.getAgent().getConfig().getInt(Setting.SHARD_MAX_CONNECTIONS));
     CommitCounter commitCounter =
         runtime.withConnection(connection -> CommitCounter.load(connection, runtime.getEpoch()));
+    witness.checkShard(runtime, commitCounter);
     List<String> preparedNames =
         runtime.withConnection(
             connection ->
@@ -69,7 +72,13 @@ public final class ShardExecutor {
                     "SELECT gid FROM pg_prepared_xacts WHERE database = current_database()"));
     var resources =
         new ShardResources(
-            runtime, pool, new CatalogBarrier(runtime, pool), commitCounter, new RequestRegistry());
+            runtime,
+            pool,
+            new CatalogBarrier(runtime, pool),
+            commitCounter,
+            witness,
+            new RequestRegistry(),
+            new ShardMetrics(runtime));
     ShardExecutor executor =
         runtime.callOnLoop(() -> new ShardExecutor(resources).startServing(preparedNames));
     // The first backend stays open, so that the runtime closes as soon as the server stops.
@@ -101,8 +110,7 @@ public final class ShardExecutor {
             .forEach(pending -> pending.abort(error));
         replySink.accept(Completed.ofCommand("", 0));
       }
-      case ShardRequest.GetTopology _ ->
-          shard.barrier().runWhenLowered(createTopologyAction(requests.createRequest(replySink)));
+      case ShardRequest.GetTopology _ -> sendTopology(requests.createRequest(replySink));
     }
   }
 
@@ -119,6 +127,8 @@ public final class ShardExecutor {
   private ShardExecutor startServing(List<String> preparedNames) {
     preparedNames.forEach(
         name -> PreparedName.parse(name).ifPresent(transactions::inheritPrepared));
+    shard.metrics().addGauge("backends", shard.pool()::getOpenCount);
+    shard.metrics().addGauge("pending.requests", shard.requests()::getRequestCount);
     var sweep =
         shard
             .runtime()
@@ -143,11 +153,16 @@ public final class ShardExecutor {
     return this;
   }
 
-  private Runnable createTopologyAction(PendingRequest request) {
-    return () ->
-        request.finish(
-            new ShardReply.Topology(
-                shard.runtime().getAgent().getRoutingTable(), shard.runtime().getCatalog()));
+  private void sendTopology(PendingRequest request) {
+    shard
+        .barrier()
+        .holdUntilLowered(
+            request,
+            () ->
+                request.finish(
+                    new ShardReply.Topology(
+                        shard.runtime().getAgent().getRoutingTable(),
+                        shard.runtime().getCatalog())));
   }
 
   private static Execute convertDescribe(Describe describe) {
@@ -165,9 +180,14 @@ public final class ShardExecutor {
 
   private void executeStatement(
       Object origin, Execute request, boolean describeOnly, Consumer<ShardReply> replySink) {
-    if (shard.requests().getRequestCount() >= MAX_PENDING_COUNT) {
-      replySink.accept(
-          new Failed(createOverloadError("has " + MAX_PENDING_COUNT + " pending requests")));
+    if (!shard.commitCounter().hasCommit(request.commitCounter())) {
+      shard.witness().reportMissingCommit(shard.runtime(), request.commitCounter());
+      replySink.accept(new NotExecuted(Reason.UNAVAILABLE));
+      return;
+    }
+    shard.metrics().statements.increment();
+    if (shard.requests().isFull()) {
+      replySink.accept(new Failed(createOverloadError("has too many pending requests")));
       return;
     }
     var statement =
@@ -185,7 +205,7 @@ public final class ShardExecutor {
     if (participation != null) {
       transactions.executeStatement(statement, participation);
     } else {
-      Admission.admitStatement(shard, statement, false, () -> runAutocommit(statement));
+      new Admission(shard, statement, null, () -> runAutocommit(statement)).admitStatement(false);
     }
   }
 
@@ -230,16 +250,20 @@ public final class ShardExecutor {
             request ->
                 request.abort(
                     createOverloadError(
-                        "had no free backend for " + QUEUE_TIMEOUT_MILLIS + " ms")));
+                        "did not run the statement within " + QUEUE_TIMEOUT_MILLIS + " ms")));
     shard.pool().removeExpired(nowNanos);
-    readBatchers.values().removeIf(StatementBatcher::isIdle);
-    writeBatchers.values().removeIf(StatementBatcher::isIdle);
+    shard.barrier().removeFinished();
+    for (var batchers : List.of(readBatchers.values(), writeBatchers.values())) {
+      batchers.forEach(StatementBatcher::removeFinished);
+      batchers.removeIf(StatementBatcher::isIdle);
+    }
     if (shard.commitCounter().isNearlyExhausted()) {
       shard.runtime().restart("the commit counter needs a new epoch");
     }
   }
 
   private SqlException createOverloadError(String condition) {
+    shard.metrics().rejectedStatements.increment();
     return new SqlException(
         SqlState.OVERLOADED, shard.runtime().getInfo().name() + " " + condition);
   }

@@ -11,7 +11,9 @@ record ShardResources(
     BackendPool pool,
     CatalogBarrier barrier,
     CommitCounter commitCounter,
-    RequestRegistry requests) {
+    CommitWitness witness,
+    RequestRegistry requests,
+    ShardMetrics metrics) {
 
   /** A failed step leaves requests and backends in an unknown state, which only a restart ends. */
   void restartOnFailure(CompletableFuture<?> step) {

@@ -68,6 +68,10 @@ final class StatementBatcher {
     scheduleDispatch();
   }
 
+  void removeFinished() {
+    queue.removeIf(PendingRequest::isFinished);
+  }
+
   boolean isIdle() {
     return queue.isEmpty() && runningCount == 0 && !dispatchPending;
   }
@@ -139,7 +143,8 @@ final class StatementBatcher {
     }
     var commands = new ArrayList<Command>(batch.size() + 1);
     for (PendingStatement statement : batch) {
-      statement.running = true;
+      // A read has no effect, so it may be cancelled or time out while the shard is stalled.
+      statement.running = writes;
       Command command = statement.createCommand();
       if (writes) {
         busyBuckets = busyBuckets.union(statement.request.buckets());

@@ -2,10 +2,12 @@ package io.kiloshard.agent.execution;
 
 import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.backend.Command;
+import io.kiloshard.agent.ownership.BucketGate;
 import io.kiloshard.agent.runtime.TransactionControl;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.error.StaleCatalogException;
+import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.PreparedName;
 import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.core.shard.ShardReply;
@@ -57,6 +59,7 @@ final class Transaction {
   private @Nullable SqlException abortError;
   private @Nullable PreparedName preparedName;
   private SessionSettings finishSettings = BackendPool.SUPERUSER_SETTINGS;
+  private BucketGate.@Nullable Ticket ticket;
   private long preparedNanos;
   private int statementCount;
   private boolean changesCatalog;
@@ -75,9 +78,16 @@ final class Transaction {
         SqlState.SERIALIZATION_FAILURE, "the shard has rolled the transaction back");
   }
 
+  /** Makes cutovers wait for this transaction. A statement that runs alone has its own ticket. */
+  void registerAtGate(boolean keepsSnapshot, BucketSet writtenBuckets) {
+    ticket = shard.runtime().getGate().openTransaction(keepsSnapshot, writtenBuckets);
+    ticket.setAbortHandler(this::abort);
+  }
+
   /** Adopts a transaction that an earlier epoch prepared. It may have changed anything. */
   void inheritPrepared(PreparedName name) {
     changesCatalog = true;
+    registerAtGate(false, BucketSet.ALL);
     markPrepared(name);
   }
 
@@ -93,8 +103,8 @@ final class Transaction {
     enqueueOpenRequest(
         statement,
         () ->
-            Admission.admitStatement(
-                shard, statement, changesCatalog, () -> runStatement(statement)));
+            new Admission(shard, statement, ticket, () -> runStatement(statement))
+                .admitStatement(changesCatalog));
   }
 
   /** Runs an admitted autocommit statement as the whole transaction. */
@@ -342,6 +352,9 @@ final class Transaction {
     if (state != State.ENDED) {
       state = State.ENDED;
       endListener.accept(this);
+      if (ticket != null) {
+        ticket.release();
+      }
     }
   }
 }

@@ -5,6 +5,8 @@ import io.kiloshard.agent.backend.Command;
 import io.kiloshard.agent.runtime.TransactionControl;
 import io.kiloshard.agent.schema.ShardRoles;
 import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.shard.Isolation;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.PreparedName;
 import io.kiloshard.core.shard.ShardReply;
@@ -57,7 +59,10 @@ final class TransactionTable implements TransactionControl {
     if (transaction != null) {
       transaction.executeStatement(statement);
     } else if (participation.mayBegin()) {
-      createTransaction(participation.id(), statement.origin).executeStatement(statement);
+      transaction = createTransaction(participation.id(), statement.origin);
+      transaction.registerAtGate(
+          participation.isolation() != Isolation.READ_COMMITTED, BucketSet.EMPTY);
+      transaction.executeStatement(statement);
     } else {
       statement.fail(Transaction.createUnknownError());
     }
@@ -69,6 +74,7 @@ final class TransactionTable implements TransactionControl {
       statement.fail(statement.abortError);
       return;
     }
+    shard.metrics().isolatedStatements.increment();
     var localId =
         new TransactionId(System.currentTimeMillis(), ThreadLocalRandom.current().nextLong());
     createTransaction(localId, statement.origin).executeAlone(statement);

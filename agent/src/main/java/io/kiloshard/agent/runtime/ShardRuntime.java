@@ -1,5 +1,6 @@
 package io.kiloshard.agent.runtime;
 
+import io.kiloshard.agent.ownership.BucketGate;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
@@ -13,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -40,6 +42,9 @@ public final class ShardRuntime {
   private final Set<Thread> threads = ConcurrentHashMap.newKeySet();
   private final Set<Runnable> loopCallAborts = ConcurrentHashMap.newKeySet();
   private final CompletableFuture<String> closeReason = new CompletableFuture<>();
+  private final BucketGate gate =
+      new BucketGate(
+          (task, delayMillis) -> getEventLoop().schedule(task, delayMillis, TimeUnit.MILLISECONDS));
   private volatile Catalog catalog;
 
   public ShardRuntime(AgentContext agent, ShardInfo info, long epoch, Catalog catalog) {
@@ -83,6 +88,11 @@ public final class ShardRuntime {
   /** Called on the event loop, behind the catalog barrier. */
   public void setCatalog(Catalog newCatalog) {
     catalog = newCatalog;
+  }
+
+  /** Returns the gate, which may be used only on the event loop. */
+  public BucketGate getGate() {
+    return gate;
   }
 
   public <T> void putService(Class<T> type, T service) {

@@ -29,6 +29,20 @@ public final class EpochFence {
       """
           .formatted(ShardRoles.CLIENT_ROLE_CONDITION);
 
+  /**
+   * On the same server process, the previous agent could commit until its backends exited. After a
+   * server restart it could not, and the earlier boundary reveals even a single lost commit.
+   */
+  private static final String MARK_FENCED =
+      """
+      UPDATE kiloshard.epochs
+         SET fenced = true,
+             first_xid = CASE WHEN EXISTS (SELECT FROM kiloshard.epochs WHERE fenced
+                                              AND server_started_at = pg_postmaster_start_time())
+                              THEN pg_current_xact_id()::text::bigint ELSE first_xid END
+       WHERE epoch = ?
+      """;
+
   private static final long POLL_INTERVAL_MILLIS = 10;
 
   private EpochFence() {}
@@ -44,11 +58,7 @@ public final class EpochFence {
         > 0) {
       Thread.sleep(POLL_INTERVAL_MILLIS);
     }
-    // The previous agent could commit until now, and those commits belong to its epoch.
-    Queries.execute(
-        connection,
-        "UPDATE kiloshard.epochs SET first_xid = pg_current_xact_id()::text::bigint WHERE epoch = ?",
-        epoch);
+    Queries.execute(connection, MARK_FENCED, epoch);
     return epoch;
   }
 }

@@ -66,6 +66,37 @@ public final class ShardSchema {
           SqlState.UNAVAILABLE,
           "%s has identity %s instead of %s".formatted(shard.name(), identity, shard.identity()));
     }
+    if (Queries.queryValue(connection, Boolean.class, "SELECT stale FROM kiloshard.shard")) {
+      throw createStaleError(shard);
+    }
+  }
+
+  /** Records that the disk lacks acknowledged commits, and returns the error that says so. */
+  public static SqlException markStale(Connection connection, ShardInfo shard) throws SQLException {
+    Queries.execute(connection, "UPDATE kiloshard.shard SET stale = true");
+    return createStaleError(shard);
+  }
+
+  /** Lets a stale shard serve again, and voids the commit counters of all epochs so far. */
+  public static void acceptDataLoss(Connection connection, ShardInfo shard) throws SQLException {
+    String sql =
+        """
+      UPDATE kiloshard.shard
+         SET stale = false, accepted_epoch = (SELECT max(epoch) + 1 FROM kiloshard.epochs)
+       WHERE stale RETURNING accepted_epoch
+      """;
+    if (Queries.queryColumn(connection, Long.class, sql).isEmpty()) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          shard.name() + " is not known to lack commits");
+    }
+  }
+
+  private static SqlException createStaleError(ShardInfo shard) {
+    return new SqlException(
+        SqlState.UNAVAILABLE,
+        "the disk of %1$s lacks acknowledged commits; restore it or run 'kiloshard node accept-data-loss %1$s'"
+            .formatted(shard.primary()));
   }
 
   public static Catalog readCatalog(Connection connection) throws SQLException {

@@ -1,7 +1,12 @@
 package io.kiloshard.cli.command;
 
 import io.kiloshard.cli.local.LocalCluster;
+import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
+import io.kiloshard.core.rpc.ControlClient;
+import io.kiloshard.core.rpc.Empty;
+import io.kiloshard.core.rpc.RpcSecurity;
+import io.kiloshard.core.shard.AcceptDataLoss;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -20,6 +25,26 @@ final class NodeCommand {
     LocalCluster cluster = options.openCluster();
     cluster.stopNodes(List.of(cluster.getLocalNode(name)));
     options.getProgressOutput().println("Stopped " + name);
+  }
+
+  @Command(
+      name = "accept-data-loss",
+      description = "Let a shard serve from a disk that lacks acknowledged commits.")
+  void acceptDataLoss(@Parameters(paramLabel = "NAME") String name, @Mixin ClusterOptions options)
+      throws IOException {
+    ClusterConfig config = options.readConfig();
+    String agentName = config.getNode(name).agent();
+    if (agentName == null) {
+      throw new IllegalArgumentException("node " + name + " does not have role shard");
+    }
+    try (var client = new ControlClient(RpcSecurity.from(config))) {
+      client.call(
+          config.getNode(agentName).getRpcAddress(),
+          AcceptDataLoss.METHOD,
+          new AcceptDataLoss(name),
+          Empty.class);
+    }
+    options.getProgressOutput().println("Accepted the data loss of " + name);
   }
 
   @Command(name = "start", description = "Start a stopped node.")

@@ -16,6 +16,10 @@ public record UserConfig(String name, String password, AccessLevel access) {
             + name
             + "' must be a lower-case identifier other than pg_*, kiloshard_*,"
             + " postgres, public and none");
+    checkValue(
+        !name.equals("kiloshard") || access == AccessLevel.MIGRATION,
+        "access",
+        "user kiloshard owns all tables, so its access must be migration");
     checkValue(!password.isEmpty(), "password", "password must not be empty");
   }
 

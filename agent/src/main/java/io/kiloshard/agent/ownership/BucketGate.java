@@ -1,0 +1,301 @@
+package io.kiloshard.agent.ownership;
+
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.routing.BucketOwner;
+import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.routing.Buckets;
+import io.kiloshard.core.shard.ShardReply;
+import io.kiloshard.core.shard.ShardReply.Failed;
+import io.kiloshard.core.shard.ShardReply.NotExecuted;
+import io.kiloshard.core.shard.ShardReply.Reason;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Admits statements to the buckets that a shard owns, and holds them during a cutover. It keeps no
+ * durable state. Confined to the event loop.
+ */
+public final class BucketGate {
+  /** Requests that ended while held are dropped whenever this many more have been added. */
+  private static final int PURGE_INTERVAL = 1024;
+
+  /** Runs a task on the event loop after a delay. */
+  @FunctionalInterface
+  public interface Scheduler {
+    void scheduleTask(Runnable task, long delayMillis);
+  }
+
+  /**
+   * A statement that asks for admission. Unless it is finished, it is accepted or rejected once.
+   */
+  public interface Request {
+    /** Returns the buckets that the shard must own. */
+    BucketSet getBuckets();
+
+    /** Returns the buckets in which the statement may write or lock rows. */
+    BucketSet getWrittenBuckets();
+
+    /** Returns how much longer a cutover that is not sealed may hold the statement. */
+    long getHoldBudgetMillis();
+
+    boolean isFinished();
+
+    /** The receiver releases {@code ticket} when the statement has ended. */
+    void accept(Ticket ticket, boolean needsFilter);
+
+    void reject(ShardReply reply);
+  }
+
+  private record HeldRequest(Request request, @Nullable Ticket transaction) {}
+
+  private record AdmissionWait(long lastSequence, CompletableFuture<Void> future) {}
+
+  private final Scheduler scheduler;
+
+  /** In order of admission. */
+  private final LinkedHashSet<Ticket> statements = new LinkedHashSet<>();
+
+  private final Set<Ticket> transactions = new LinkedHashSet<>();
+  private final List<Hold> holds = new ArrayList<>();
+  private final Queue<AdmissionWait> admissionWaits = new ArrayDeque<>();
+  private final long[] activationSequences = new long[Buckets.COUNT];
+  private List<HeldRequest> heldRequests = new ArrayList<>();
+  private BucketSet owned = BucketSet.EMPTY;
+  private BucketSet present = BucketSet.EMPTY;
+  private List<BucketOwner> knownOwners = List.of();
+  private long sequence;
+
+  public BucketGate(Scheduler scheduler) {
+    this.scheduler = scheduler;
+  }
+
+  /**
+   * Adopts the shard's durable state, and decides the held requests again.
+   *
+   * @param newPresent the buckets that may have rows on the shard, the owned ones included
+   * @param newOwners what the shard knows about the buckets that it does not own
+   */
+  public void setState(BucketSet newOwned, BucketSet newPresent, List<BucketOwner> newOwners) {
+    sequence++;
+    newOwned.subtract(owned).stream().forEach(bucket -> activationSequences[bucket] = sequence);
+    owned = newOwned;
+    present = newPresent;
+    knownOwners = List.copyOf(newOwners);
+    readmitHeldRequests();
+  }
+
+  public BucketSet getOwnedBuckets() {
+    return owned;
+  }
+
+  /**
+   * Registers a transaction until its ticket is released, which is after COMMIT PREPARED.
+   *
+   * @param keepsSnapshot whether its isolation level is above READ COMMITTED
+   * @param writtenBuckets what it has written before, if it is inherited
+   */
+  public Ticket openTransaction(boolean keepsSnapshot, BucketSet writtenBuckets) {
+    return new Ticket(transactions, writtenBuckets, keepsSnapshot);
+  }
+
+  /** Accepts, rejects or holds {@code request}. {@code transaction} is null in autocommit. */
+  public void admitRequest(Request request, @Nullable Ticket transaction) {
+    BucketSet buckets = request.getBuckets();
+    if (!owned.containsAll(buckets)) {
+      BucketSet foreign = buckets.subtract(owned);
+      request.reject(
+          new NotExecuted(
+              Reason.NOT_OWNER,
+              knownOwners.stream().filter(owner -> foreign.contains(owner.bucket())).toList()));
+    } else if (transaction != null && transaction.predatesActivation(buckets)) {
+      request.reject(
+          new Failed(
+              new SqlException(
+                  SqlState.SERIALIZATION_FAILURE,
+                  "a bucket moved to the shard after the transaction took its snapshot")));
+    } else if (holds.isEmpty() || !holdRequest(request, transaction)) {
+      if (transaction != null) {
+        transaction.writtenBuckets = transaction.writtenBuckets.union(request.getWrittenBuckets());
+      }
+      request.accept(
+          new Ticket(statements, request.getWrittenBuckets(), false),
+          !buckets.containsAll(present));
+    }
+  }
+
+  /** Completes when every statement admitted so far has ended or suspended its portal. */
+  public CompletableFuture<Void> awaitAdmitted() {
+    var future = new CompletableFuture<Void>();
+    admissionWaits.add(new AdmissionWait(sequence, future));
+    completeAdmissionWaits();
+    return future;
+  }
+
+  /** Holds new writes to {@code buckets}, except those of the transactions being drained. */
+  public Hold holdWrites(BucketSet buckets) {
+    var hold = new Hold(buckets);
+    holds.add(hold);
+    hold.completeIfDrained();
+    return hold;
+  }
+
+  /** Returns false if the request may pass every hold. */
+  private boolean holdRequest(Request request, @Nullable Ticket transaction) {
+    boolean beingDrained = transaction != null && holds.stream().anyMatch(transaction::blocks);
+    List<Hold> blockingHolds =
+        holds.stream().filter(hold -> hold.stopsRequest(request, beingDrained)).toList();
+    if (blockingHolds.isEmpty()) {
+      return false;
+    }
+    heldRequests.add(new HeldRequest(request, transaction));
+    if (heldRequests.size() % PURGE_INTERVAL == 0) {
+      heldRequests.removeIf(held -> held.request().isFinished());
+    }
+    long budgetMillis = request.getHoldBudgetMillis();
+    scheduler.scheduleTask(() -> blockingHolds.forEach(Hold::liftUnlessSealed), budgetMillis);
+    return true;
+  }
+
+  private void readmitHeldRequests() {
+    List<HeldRequest> requests = heldRequests;
+    heldRequests = new ArrayList<>();
+    for (HeldRequest held : requests) {
+      if (!held.request().isFinished()) {
+        admitRequest(held.request(), held.transaction());
+      }
+    }
+  }
+
+  private void completeAdmissionWaits() {
+    while (!admissionWaits.isEmpty()
+        && (statements.isEmpty()
+            || statements.getFirst().ticketSequence > admissionWaits.element().lastSequence())) {
+      admissionWaits.remove().future().complete(null);
+    }
+  }
+
+  /** An admitted statement, or an open or prepared transaction. */
+  public final class Ticket {
+    private final long ticketSequence = ++sequence;
+    private final Set<Ticket> registry;
+    private final boolean keepsSnapshot;
+    private BucketSet writtenBuckets;
+    private @Nullable Consumer<SqlException> abortHandler;
+
+    private Ticket(Set<Ticket> registry, BucketSet writtenBuckets, boolean keepsSnapshot) {
+      this.registry = registry;
+      this.writtenBuckets = writtenBuckets;
+      this.keepsSnapshot = keepsSnapshot;
+      registry.add(this);
+    }
+
+    /** Sets what {@link Hold#abortBlockers} calls. */
+    public void setAbortHandler(Consumer<SqlException> handler) {
+      abortHandler = handler;
+    }
+
+    public void release() {
+      registry.remove(this);
+      completeAdmissionWaits();
+      if (!holds.isEmpty()) {
+        holds.stream().filter(this::blocks).toList().forEach(Hold::completeIfDrained);
+      }
+    }
+
+    /** Avoids the cost of generating an identity hash for each statement. */
+    @Override
+    public int hashCode() {
+      return Long.hashCode(ticketSequence);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return this == other;
+    }
+
+    private boolean blocks(Hold hold) {
+      return writtenBuckets.intersects(hold.buckets);
+    }
+
+    private boolean predatesActivation(BucketSet buckets) {
+      return keepsSnapshot
+          && buckets.stream().anyMatch(bucket -> activationSequences[bucket] > ticketSequence);
+    }
+  }
+
+  /** One cutover's hold. Its creator must call {@link #lift} in the end. */
+  public final class Hold {
+    private final BucketSet buckets;
+    private final CompletableFuture<Void> drained = new CompletableFuture<>();
+    private boolean sealed;
+
+    private Hold(BucketSet buckets) {
+      this.buckets = buckets;
+    }
+
+    /** Completes once nothing writes or locks the buckets. Fails if the hold is lifted before. */
+    public CompletableFuture<Void> drained() {
+      return drained;
+    }
+
+    /** Fails the statements and transactions that prevent the drain, unless they are committing. */
+    public void abortBlockers() {
+      var error =
+          new SqlException(
+              SqlState.SERIALIZATION_FAILURE,
+              "the transaction was rolled back because it blocked a bucket move");
+      for (Ticket blocker : findBlockers().toList()) {
+        if (blocker.abortHandler != null) {
+          blocker.abortHandler.accept(error);
+        }
+      }
+    }
+
+    /** Also holds reads, and ignores hold budgets. Returns false unless drained and not lifted. */
+    public boolean seal() {
+      sealed = holds.contains(this) && drained.isDone();
+      return sealed;
+    }
+
+    /** Ends the hold. It may be called more than once. */
+    public void lift() {
+      if (holds.remove(this)) {
+        drained.completeExceptionally(
+            new SqlException(SqlState.QUERY_CANCELED, "the cutover's hold was lifted"));
+        readmitHeldRequests();
+      }
+    }
+
+    private void liftUnlessSealed() {
+      if (!sealed) {
+        lift();
+      }
+    }
+
+    private boolean stopsRequest(Request request, boolean beingDrained) {
+      return buckets.intersects(request.getWrittenBuckets())
+          ? !beingDrained || drained.isDone()
+          : sealed && buckets.intersects(request.getBuckets());
+    }
+
+    private Stream<Ticket> findBlockers() {
+      return Stream.concat(transactions.stream(), statements.stream())
+          .filter(ticket -> ticket.blocks(this));
+    }
+
+    private void completeIfDrained() {
+      if (findBlockers().findAny().isEmpty()) {
+        drained.complete(null);
+      }
+    }
+  }
+}
