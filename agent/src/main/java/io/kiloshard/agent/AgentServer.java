@@ -3,6 +3,7 @@ package io.kiloshard.agent;
 import io.kiloshard.agent.execution.CommitWitness;
 import io.kiloshard.agent.execution.ProxyConnection;
 import io.kiloshard.agent.execution.ShardExecutor;
+import io.kiloshard.agent.move.ShardMoves;
 import io.kiloshard.agent.recovery.Recovery;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.ShardDatabase;
@@ -90,6 +91,7 @@ public final class AgentServer implements AutoCloseable {
     CommitWitness witness = CommitWitness.start(context);
     closeActions.add(witness::close);
     context.addActivationHook(runtime -> ShardExecutor.install(runtime, witness));
+    ShardMoves.install(context);
     closeActions.add(Recovery.install(context)::close);
   }
 

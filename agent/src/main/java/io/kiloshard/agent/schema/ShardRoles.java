@@ -12,7 +12,7 @@ import org.postgresql.PGConnection;
 /** Makes the login roles of a shard match the configured users. */
 public final class ShardRoles {
   /** Owns all user objects. Every migration user acts as this role. */
-  private static final String OWNER_ROLE = "kiloshard";
+  public static final String OWNER_ROLE = "kiloshard";
 
   /** Matches the rows of pg_roles that clients' backends log in as. */
   static final String CLIENT_ROLE_CONDITION =

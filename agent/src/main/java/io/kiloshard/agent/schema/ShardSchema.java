@@ -1,5 +1,6 @@
 package io.kiloshard.agent.schema;
 
+import io.kiloshard.agent.move.OwnershipStore;
 import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.error.SqlException;
@@ -19,7 +20,8 @@ public final class ShardSchema {
   public static final String SELECT_CATALOG = "SELECT document FROM kiloshard.catalog";
 
   private static final int FORMAT_VERSION = 1;
-  private static final List<String> SCRIPTS = List.of("shard.sql", "catalog.sql", "query.sql");
+  private static final List<String> SCRIPTS =
+      List.of("shard.sql", "catalog.sql", "buckets.sql", "query.sql");
 
   private ShardSchema() {}
 
@@ -45,6 +47,7 @@ public final class ShardSchema {
           "INSERT INTO kiloshard.catalog VALUES (?, convert_from(?, 'UTF8'))",
           request.catalog().version(),
           Json.encode(request.catalog()));
+      OwnershipStore.insertInitialRecord(connection, request);
     }
     checkIdentity(connection, request.shard());
     connection.commit();

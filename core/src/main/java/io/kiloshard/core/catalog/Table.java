@@ -4,6 +4,7 @@ import io.kiloshard.core.routing.Buckets;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +52,14 @@ public record Table(
 
   public Column getShardKeyColumn() {
     return findColumn(Objects.requireNonNull(shardKey)).orElseThrow();
+  }
+
+  /** Returns the SQL list of the columns that a copy of a row must supply. */
+  public String formatStoredColumns() {
+    return columns.stream()
+        .filter(column -> column.generation() != Column.Generation.COMPUTED)
+        .map(column -> SqlText.quoteIdentifier(column.name()))
+        .collect(Collectors.joining(", "));
   }
 
   public Optional<Index> findPrimaryKey() {

@@ -1,8 +1,6 @@
 package io.kiloshard.proxy.ddl;
 
 import io.kiloshard.core.catalog.Catalog;
-import io.kiloshard.core.catalog.Column;
-import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.json.Json;
 import io.kiloshard.core.shard.Result;
@@ -10,7 +8,6 @@ import io.kiloshard.proxy.gateway.Futures;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Gives a new shard the schema and the reference rows, while the catalog is locked. */
@@ -89,11 +86,7 @@ final class ShardJoiner {
 
   private CompletableFuture<Void> copyRows(Table table) {
     String name = table.name().toSql();
-    String columns =
-        table.columns().stream()
-            .filter(column -> column.generation() != Column.Generation.COMPUTED)
-            .map(column -> SqlText.quoteIdentifier(column.name()))
-            .collect(Collectors.joining(", "));
+    String columns = table.formatStoredColumns();
     String select =
         "SELECT array_agg(value) FROM (SELECT (t.*)::text AS value, row_number() OVER () / %d AS batch FROM %s t) numbered GROUP BY batch"
             .formatted(ROWS_PER_INSERT, name);

@@ -59,7 +59,7 @@ final class Dispatcher {
     if (transaction != null) {
       return executeIn(transaction, shardId, buckets, call);
     }
-    var implicit = new Transaction(client, settings, Isolation.READ_COMMITTED, false);
+    var implicit = new Transaction(client, settings, Isolation.READ_COMMITTED);
     CompletableFuture<Optional<Result>> attempt = executeIn(implicit, shardId, buckets, call);
     return attempt
         .handle((result, failure) -> failure == null && result.isEmpty())
@@ -181,13 +181,13 @@ final class Dispatcher {
         hasNewRoute && retryState.allowRetry()
             ? CompletableFuture.completedFuture(null)
             : client.refreshTopology(shardId).thenCompose(_ -> waitForShard(shardId));
-    if (transaction != null && transaction.hasSnapshotPerShard()) {
+    if (transaction != null && transaction.hasSnapshot()) {
       // The new owner's snapshot need not agree with what the old owner has already returned.
       return routed.thenCompose(
           _ ->
               CompletableFuture.failedFuture(
                   new SqlException(
-                      SqlState.SERIALIZATION_FAILURE, "a bucket moved during the query")));
+                      SqlState.SERIALIZATION_FAILURE, "a bucket moved during the transaction")));
     }
     return routed;
   }

@@ -2,7 +2,6 @@ package io.kiloshard.proxy.gateway;
 
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.error.SqlException;
-import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.error.StaleCatalogException;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;
@@ -25,7 +24,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Routes gateway calls to shards. Subclasses supply the transaction and the settings. */
 abstract class RoutingGateway implements ShardGateway {
-  private static final int MAX_SNAPSHOT_ATTEMPTS = 20;
 
   abstract SessionGateway getSession();
 
@@ -129,8 +127,9 @@ abstract class RoutingGateway implements ShardGateway {
   public CompletableFuture<Result> runAtomically(
       Function<ShardGateway, CompletableFuture<Result>> body) {
     if (getTransaction() == null) {
-      return runInTransaction(
-          new Transaction(getClient(), getSettings(), Isolation.READ_COMMITTED, false), body);
+      var implicit = new Transaction(getClient(), getSettings(), Isolation.READ_COMMITTED);
+      var scope = new ScopedGateway(getSession(), implicit, getSettings());
+      return implicit.endAfter(Futures.callSafely(() -> body.apply(scope)));
     }
     StatementState statement = getSession().getStatement();
     // The fixed scope keeps a late call out of autocommit after the session's transaction has
@@ -145,43 +144,6 @@ abstract class RoutingGateway implements ShardGateway {
                   error instanceof StaleCatalogException && statement.transactionWriteCount > 0;
               throw partlyApplied ? new SqlException(error.getFields()) : error;
             });
-  }
-
-  @Override
-  public CompletableFuture<Result> runInSnapshot(
-      Function<ShardGateway, CompletableFuture<Result>> body) {
-    if (!canOpenSnapshot()) {
-      throw new IllegalStateException("a new snapshot would not reflect the transaction");
-    }
-    return runInSnapshot(body, MAX_SNAPSHOT_ATTEMPTS);
-  }
-
-  private CompletableFuture<Result> runInSnapshot(
-      Function<ShardGateway, CompletableFuture<Result>> body, int remainingAttempts) {
-    return runInTransaction(
-            new Transaction(getClient(), getSettings(), Isolation.REPEATABLE_READ, true), body)
-        .exceptionallyCompose(
-            failure -> {
-              SqlException error = SqlException.from(failure);
-              if (remainingAttempts == 1
-                  || error instanceof StaleCatalogException
-                  || !error.hasSqlState(SqlState.SERIALIZATION_FAILURE)) {
-                throw error;
-              }
-              return runInSnapshot(body, remainingAttempts - 1);
-            });
-  }
-
-  private CompletableFuture<Result> runInTransaction(
-      Transaction transaction, Function<ShardGateway, CompletableFuture<Result>> body) {
-    var scope = new ScopedGateway(getSession(), transaction, getSettings());
-    return transaction.endAfter(Futures.callSafely(() -> body.apply(scope)));
-  }
-
-  @Override
-  public boolean canOpenSnapshot() {
-    Transaction transaction = getTransaction();
-    return transaction == null || !transaction.affectsAnyRead();
   }
 
   @Override

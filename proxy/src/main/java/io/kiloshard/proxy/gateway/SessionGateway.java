@@ -60,7 +60,7 @@ public final class SessionGateway extends RoutingGateway {
     if (transaction != null) {
       throw new IllegalStateException("a transaction is already open");
     }
-    transaction = new Transaction(client, settings, isolation, false);
+    transaction = new Transaction(client, settings, isolation);
   }
 
   public void setIsolation(Isolation isolation) {

@@ -51,17 +51,6 @@ public interface ShardGateway extends ScatterGateway {
    */
   CompletableFuture<Result> runAtomically(Function<ShardGateway, CompletableFuture<Result>> body);
 
-  /**
-   * Gives the reads of {@code body} one snapshot per shard, until its result ends or is closed. The
-   * body is run again from the start if a bucket moves before it returns its first batch.
-   *
-   * @throws IllegalStateException unless {@link #canOpenSnapshot}
-   */
-  CompletableFuture<Result> runInSnapshot(Function<ShardGateway, CompletableFuture<Result>> body);
-
-  /** False when the transaction has writes or a snapshot that a new snapshot would not reflect. */
-  boolean canOpenSnapshot();
-
   /** Returns a gateway for autocommit statements outside this session's transaction. */
   ShardGateway withoutTransaction();
 

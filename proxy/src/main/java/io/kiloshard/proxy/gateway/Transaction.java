@@ -34,7 +34,7 @@ final class Transaction {
       new TransactionId(System.currentTimeMillis(), ThreadLocalRandom.current().nextLong());
   private final Map<Integer, Participant> participants = new LinkedHashMap<>();
   private final List<Savepoint> savepoints = new ArrayList<>();
-  private final boolean snapshotPerShard;
+
   private SessionSettings settings;
   private Isolation isolation;
   private @Nullable Catalog stagedCatalog;
@@ -44,26 +44,18 @@ final class Transaction {
 
   private boolean ended;
 
-  /**
-   * Creates a transaction that has reached no shard yet.
-   *
-   * @param snapshotPerShard allows a level above READ COMMITTED on several shards, for reads that
-   *     need no snapshot across them
-   */
-  Transaction(
-      ShardClient client, SessionSettings settings, Isolation isolation, boolean snapshotPerShard) {
+  Transaction(ShardClient client, SessionSettings settings, Isolation isolation) {
     this.client = client;
     this.settings = settings;
     this.isolation = isolation;
-    this.snapshotPerShard = snapshotPerShard;
   }
 
   TransactionId getId() {
     return id;
   }
 
-  boolean hasSnapshotPerShard() {
-    return snapshotPerShard;
+  boolean hasSnapshot() {
+    return hasSingleSnapshot() && findPinnedShard().isPresent();
   }
 
   void setIsolation(Isolation newIsolation) {
@@ -86,11 +78,7 @@ final class Transaction {
   /** Whether a read on this shard could see something else outside the transaction. */
   boolean affectsReads(int shardId) {
     Participant participant = participants.get(shardId);
-    return isolation != Isolation.READ_COMMITTED || participant != null && participant.written;
-  }
-
-  boolean affectsAnyRead() {
-    return isolation != Isolation.READ_COMMITTED || findPinnedShard().isPresent();
+    return hasSingleSnapshot() || participant != null && participant.written;
   }
 
   /** Returns a shard that has the transaction's snapshot or writes, and so its reference rows. */
@@ -106,7 +94,7 @@ final class Transaction {
   }
 
   private boolean hasSingleSnapshot() {
-    return isolation != Isolation.READ_COMMITTED && !snapshotPerShard;
+    return isolation != Isolation.READ_COMMITTED;
   }
 
   /** Sends a request in this transaction, after the savepoints that the shard lacks. */

@@ -1,0 +1,57 @@
+package io.kiloshard.agent.move;
+
+import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.catalog.Table;
+import io.kiloshard.core.catalog.TypeOids;
+import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.routing.Buckets;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** Identifies the rows that belong to buckets. */
+final class BucketRows {
+  private BucketRows() {}
+
+  static List<Table> listTables(Catalog catalog, BucketSet buckets) {
+    return catalog.tables().stream()
+        .filter(
+            table ->
+                table.isDistributed()
+                    || table.kind() == Table.Kind.UNSHARDED
+                        && buckets.contains(Buckets.HOME_BUCKET))
+        .toList();
+  }
+
+  /** Returns the FROM and WHERE clauses that select the rows, with the alias {@code t}. */
+  static String formatSelection(Table table, BucketSet buckets) {
+    String condition =
+        table.isDistributed()
+            ? "get_bit('\\x%s'::bytea, %s) <> 0"
+                .formatted(
+                    HexFormat.of().formatHex(buckets.toBitmap()), table.formatBucketExpression("t"))
+            : "true";
+    return "FROM " + table.name().toSql() + " t WHERE " + condition;
+  }
+
+  /** Computes a row's bucket. A primary key contains the routing ID or the shard key. */
+  static int computeBucket(Table table, Map<String, @Nullable String> textValues) {
+    if (!table.isDistributed()) {
+      return Buckets.HOME_BUCKET;
+    }
+    String key = textValues.get(table.shardKey());
+    if (key == null || table.kind() == Table.Kind.CHILD) {
+      return Buckets.extractFromId(
+          Long.parseLong(
+              key != null ? key : Objects.requireNonNull(textValues.get(table.routingId()))));
+    }
+    return switch (table.getShardKeyColumn().typeOid()) {
+      case TypeOids.INT2, TypeOids.INT4, TypeOids.INT8 -> Buckets.hashInteger(Long.parseLong(key));
+      case TypeOids.UUID -> Buckets.hashUuid(UUID.fromString(key));
+      default -> Buckets.hashText(key);
+    };
+  }
+}

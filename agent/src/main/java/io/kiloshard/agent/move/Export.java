@@ -1,0 +1,207 @@
+package io.kiloshard.agent.move;
+
+import io.kiloshard.agent.move.Ownership.Attempt;
+import io.kiloshard.agent.ownership.BucketGate;
+import io.kiloshard.agent.runtime.Queries;
+import io.kiloshard.agent.runtime.ShardRuntime;
+import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.catalog.SqlText;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.move.BucketReport;
+import io.kiloshard.core.move.BucketReport.Phase;
+import io.kiloshard.core.routing.Buckets;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The source's side of one attempt: copy, stream, cut over. It runs on its own thread. */
+final class Export {
+  /** The hold ends after this long even if this thread is blocked on the target. */
+  private static final long HOLD_TIMEOUT_MILLIS = 900;
+
+  private static final String LIST_SEQUENCES_SQL =
+      "SELECT format('%I.%I', schemaname, sequencename) FROM pg_sequences WHERE schemaname <> 'kiloshard'";
+
+  private final ShardRuntime runtime;
+  private final OwnershipStore store;
+  private final MovePeers peers;
+  private final Attempt attempt;
+  private final Catalog catalog;
+  private final SnapshotCopier copier;
+  private volatile Phase phase = Phase.STARTING;
+  private @Nullable Thread interruptibleThread;
+  private boolean cancelled;
+
+  Export(ShardRuntime runtime, OwnershipStore store, MovePeers peers, Attempt attempt) {
+    this.runtime = runtime;
+    this.store = store;
+    this.peers = peers;
+    this.attempt = attempt;
+    catalog = runtime.getCatalog();
+    copier = new SnapshotCopier(attempt.buckets());
+  }
+
+  BucketReport.Progress getProgress() {
+    return new BucketReport.Progress(
+        attempt.targetShardId(), attempt.buckets(), phase, copier.getCopiedRowCount());
+  }
+
+  void setMaxRowsPerSecond(int maxRowsPerSecond) {
+    copier.setMaxRowsPerSecond(maxRowsPerSecond);
+  }
+
+  /** Has no effect from the seal on, because an interrupt would break the release's connection. */
+  synchronized void cancel() {
+    cancelled = true;
+    if (interruptibleThread != null) {
+      interruptibleThread.interrupt();
+    }
+  }
+
+  private synchronized void setInterruptible(boolean interruptible) {
+    if (cancelled) {
+      throw new SqlException(SqlState.QUERY_CANCELED, "the move was cancelled");
+    }
+    interruptibleThread = interruptible ? Thread.currentThread() : null;
+  }
+
+  void moveBuckets() throws SQLException, InterruptedException, ExecutionException {
+    setInterruptible(true);
+    while (!peers.beginImport(attempt, catalog.version())) {
+      Thread.sleep(50);
+    }
+    try (var writer = new ImportWriter(peers.getDatabase(attempt.targetShardId()), attempt.id());
+        Connection replication = runtime.openReplicationConnection()) {
+      var changes =
+          new ChangeStream(
+              runtime, replication, new ChangeDecoder(catalog, attempt.buckets()), writer);
+      String snapshotName = changes.createSlot();
+      phase = Phase.COPYING;
+      try (Connection source = runtime.openConnection()) {
+        copier.copyTables(source, snapshotName, catalog, writer);
+      }
+      phase = Phase.STREAMING;
+      Cutover.run(new CutoverSteps(changes, writer));
+    }
+  }
+
+  /** Returns statements that set the sequences' positions, which logical decoding omits. */
+  private static List<String> listSequenceStatements(Connection source) throws SQLException {
+    List<String> queries =
+        Queries.queryColumn(source, String.class, LIST_SEQUENCES_SQL).stream()
+            .map(
+                name ->
+                    "SELECT format('SELECT setval(%%L, %%s, %%L)', %s, last_value, is_called) FROM %s"
+                        .formatted(SqlText.quoteLiteral(name), name))
+            .toList();
+    return queries.isEmpty()
+        ? List.of()
+        : Queries.queryColumn(source, String.class, String.join(" UNION ALL ", queries));
+  }
+
+  private final class CutoverSteps implements Cutover.Steps {
+    private final ChangeStream changes;
+    private final ImportWriter writer;
+    private BucketGate.@Nullable Hold hold;
+    private @Nullable Future<?> holdTimeout;
+
+    CutoverSteps(ChangeStream changes, ImportWriter writer) {
+      this.changes = changes;
+      this.writer = writer;
+    }
+
+    @Override
+    public long catchUp() throws SQLException {
+      long startNanos = System.nanoTime();
+      changes.catchUp();
+      return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+    }
+
+    @Override
+    public void holdWrites() {
+      phase = Phase.CUTOVER;
+      BucketGate.Hold started =
+          runtime.callOnLoop(() -> runtime.getGate().holdWrites(attempt.buckets()));
+      hold = started;
+      holdTimeout =
+          runtime
+              .getEventLoop()
+              .schedule(started::lift, HOLD_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    @Override
+    public boolean waitForDrain(long timeoutMillis) {
+      return runtime.awaitOnLoop(
+          () ->
+              Objects.requireNonNull(hold)
+                  .drained()
+                  .handle((_, failure) -> failure == null)
+                  .completeOnTimeout(false, timeoutMillis, TimeUnit.MILLISECONDS));
+    }
+
+    @Override
+    public void abortBlockers() {
+      runtime.getEventLoop().execute(Objects.requireNonNull(hold)::abortBlockers);
+    }
+
+    @Override
+    public void prepareTarget() throws SQLException {
+      List<String> statements =
+          attempt.buckets().contains(Buckets.HOME_BUCKET)
+              ? runtime.withConnection(Export::listSequenceStatements)
+              : List.of();
+      if (!statements.isEmpty()) {
+        writer.applyStatements(statements);
+      }
+      peers.checkImport(attempt, writer.getBatchCount());
+    }
+
+    @Override
+    public boolean sealHold() {
+      // DDL writes every bucket, so the version cannot change while the drained hold is intact.
+      if (runtime.getCatalog().version() != catalog.version()) {
+        throw new SqlException(
+            SqlState.SERIALIZATION_FAILURE, "the schema changed during the move");
+      }
+      setInterruptible(false);
+      return runtime.callOnLoop(
+          () ->
+              Objects.requireNonNull(holdTimeout).cancel(false)
+                  && Objects.requireNonNull(hold).seal());
+    }
+
+    @Override
+    public void commitRelease() {
+      Ownership released =
+          store.commitTransition(ownership -> ownership.release(attempt, writer.getBatchCount()));
+      try {
+        // Redirecting first would send the held requests to a target that still refuses them.
+        released.findRelease(attempt).ifPresent(peers::tryActivate);
+      } finally {
+        store.publishToGate();
+      }
+    }
+
+    @Override
+    public void liftHold() {
+      // After an unknown outcome of the release the runtime is closed, and must admit nothing.
+      if (runtime.isOpen()) {
+        Objects.requireNonNull(holdTimeout).cancel(false);
+        runtime.getEventLoop().execute(Objects.requireNonNull(hold)::lift);
+      }
+    }
+
+    @Override
+    public void sleep(long millis) throws InterruptedException {
+      phase = Phase.STREAMING;
+      setInterruptible(true);
+      Thread.sleep(millis);
+    }
+  }
+}

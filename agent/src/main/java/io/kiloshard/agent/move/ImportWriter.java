@@ -1,0 +1,109 @@
+package io.kiloshard.agent.move;
+
+import io.kiloshard.agent.runtime.ShardDatabase;
+import io.kiloshard.agent.schema.ShardRoles;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.Queue;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import org.postgresql.PGConnection;
+import org.postgresql.ds.PGSimpleDataSource;
+import org.postgresql.jdbc.PreferQueryMode;
+
+/**
+ * Commits batches of an attempt's rows in the target's PostgreSQL. The rows bypass the target's
+ * agent, whose event loop serves clients. Thread-safe.
+ */
+final class ImportWriter implements AutoCloseable {
+  /** Bounds both the wait for a silent target and the locks that a silent source holds there. */
+  private static final int TIMEOUT_SECONDS = 30;
+
+  private final PGSimpleDataSource target;
+  private final String recordBatchSql;
+  private final Queue<Connection> idleConnections = new ConcurrentLinkedQueue<>();
+  private final AtomicLong batchCount = new AtomicLong();
+
+  ImportWriter(ShardDatabase database, UUID attemptId) throws SQLException {
+    target = database.createDataSource();
+    target.setPreferQueryMode(PreferQueryMode.SIMPLE);
+    target.setSocketTimeout(TIMEOUT_SECONDS);
+    // Replica mode skips foreign keys. The role keeps users' expressions from running as superuser.
+    target.setOptions(
+        "-c session_replication_role=replica -c idle_in_transaction_session_timeout="
+            + TIMEOUT_SECONDS
+            + "s");
+    recordBatchSql = "SELECT kiloshard.record_import_batch('" + attemptId + "')";
+  }
+
+  long getBatchCount() {
+    return batchCount.get();
+  }
+
+  void copyRows(String copySql, byte[] rows) throws SQLException {
+    writeBatch(
+        statement -> {
+          statement.execute("BEGIN");
+          try {
+            statement
+                .getConnection()
+                .unwrap(PGConnection.class)
+                .getCopyAPI()
+                .copyIn(copySql, new ByteArrayInputStream(rows));
+          } catch (IOException e) {
+            throw new SQLException(e);
+          }
+          statement.execute(recordBatchSql + "; COMMIT");
+        });
+  }
+
+  /** Runs statements in one round trip and one transaction. Each must affect exactly one row. */
+  void applyStatements(List<String> statements) throws SQLException {
+    writeBatch(
+        statement -> {
+          boolean isQuery = statement.execute(String.join(";", statements) + ";" + recordBatchSql);
+          for (int index = 0; index < statements.size(); index++) {
+            if (!isQuery && statement.getUpdateCount() != 1) {
+              throw new SQLException(
+                  "a replicated change affected "
+                      + statement.getUpdateCount()
+                      + " rows on the target");
+            }
+            isQuery = statement.getMoreResults();
+          }
+        });
+  }
+
+  private interface Batch {
+    void write(Statement statement) throws SQLException;
+  }
+
+  private void writeBatch(Batch batch) throws SQLException {
+    Connection idle = idleConnections.poll();
+    Connection connection = idle != null ? idle : target.getConnection();
+    try (Statement statement = connection.createStatement()) {
+      statement.setEscapeProcessing(false);
+      if (idle == null) {
+        statement.execute("SET SESSION AUTHORIZATION " + ShardRoles.OWNER_ROLE);
+      }
+      batch.write(statement);
+    } catch (SQLException | RuntimeException e) {
+      connection.close();
+      throw e;
+    }
+    batchCount.incrementAndGet();
+    idleConnections.add(connection);
+  }
+
+  @Override
+  public void close() throws SQLException {
+    for (Connection connection : idleConnections) {
+      connection.close();
+    }
+  }
+}

@@ -1,0 +1,91 @@
+package io.kiloshard.agent.move;
+
+import io.kiloshard.agent.move.Ownership.Attempt;
+import io.kiloshard.agent.move.Ownership.Release;
+import io.kiloshard.agent.runtime.AgentContext;
+import io.kiloshard.agent.runtime.ShardDatabase;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.routing.RoutingTable;
+import io.kiloshard.core.routing.ShardNode;
+import java.time.Duration;
+
+/** The calls between the two agents of a move. */
+final class MovePeers {
+  static final String BEGIN_IMPORT = "move.begin_import";
+  static final String CHECK_IMPORT = "move.check_import";
+  static final String ACTIVATE = "move.activate";
+  static final String IS_ABANDONED = "move.is_abandoned";
+
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  /** For calls that are made while requests are held, or that are repeated anyway. */
+  private static final Duration SHORT_TIMEOUT = Duration.ofMillis(300);
+
+  record BeginImport(Attempt attempt, long catalogVersion, RoutingTable routingTable) {}
+
+  record CheckImport(Attempt attempt, long batchCount) {}
+
+  private final AgentContext agent;
+
+  MovePeers(AgentContext agent) {
+    this.agent = agent;
+  }
+
+  ShardDatabase getDatabase(int shardId) {
+    return new ShardDatabase(agent.getConfig(), getPrimaryNode(shardId));
+  }
+
+  /** Returns false while the target is not ready for rows. */
+  boolean beginImport(Attempt attempt, long catalogVersion) {
+    return callAgent(
+        attempt.targetShardId(),
+        BEGIN_IMPORT,
+        new BeginImport(attempt, catalogVersion, agent.getRoutingTable()),
+        TIMEOUT);
+  }
+
+  void checkImport(Attempt attempt, long batchCount) {
+    callAgent(attempt.targetShardId(), CHECK_IMPORT, new CheckImport(attempt, batchCount), TIMEOUT);
+  }
+
+  /** Returns whether the target has confirmed that it activated the buckets. */
+  boolean tryActivate(Release release) {
+    return tryCallAgent(release.attempt().targetShardId(), ACTIVATE, release);
+  }
+
+  /** Returns whether the source has confirmed that the attempt can never release. */
+  boolean isAbandoned(Attempt attempt) {
+    return tryCallAgent(attempt.sourceShardId(), IS_ABANDONED, attempt);
+  }
+
+  private boolean tryCallAgent(int shardId, String method, Object request) {
+    try {
+      return callAgent(shardId, method, request, SHORT_TIMEOUT);
+    } catch (SqlException e) {
+      return false;
+    }
+  }
+
+  private boolean callAgent(int shardId, String method, Object request, Duration timeout) {
+    return agent
+        .getControlClient()
+        .call(
+            getPrimaryNode(shardId).agentAddress().toSocketAddress(),
+            method,
+            request,
+            Boolean.class,
+            timeout);
+  }
+
+  private ShardNode getPrimaryNode(int shardId) {
+    return agent
+        .getRoutingTable()
+        .findShard(shardId)
+        .orElseThrow(
+            () ->
+                new SqlException(
+                    SqlState.UNAVAILABLE, "shard " + shardId + " is not in the routing table"))
+        .getPrimaryNode();
+  }
+}

@@ -1,0 +1,146 @@
+package io.kiloshard.agent.move;
+
+import io.kiloshard.core.json.Json;
+import io.kiloshard.core.routing.BucketOwner;
+import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.routing.RoutingTable;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.stream.Stream;
+
+/**
+ * A shard's stored bucket states, and the transitions between them.
+ *
+ * @param claims the owner of each bucket that this shard owns or has released
+ * @param present the buckets that the shard may have rows of
+ * @param releases those whose target has not confirmed its activation yet
+ */
+public record Ownership(
+    int formatVersion,
+    int shardId,
+    List<BucketOwner> claims,
+    BucketSet present,
+    List<Attempt> imports,
+    List<Release> releases) {
+  private static final int FORMAT_VERSION = 1;
+
+  /** One try at moving buckets. Its ID is never used again. */
+  public record Attempt(UUID id, int sourceShardId, int targetShardId, BucketSet buckets) {}
+
+  /**
+   * The proof that an attempt has passed its commit point.
+   *
+   * @param batchCount the transactions that the target must have, which exposes a stale disk
+   */
+  public record Release(Attempt attempt, List<BucketOwner> claims, long batchCount) {}
+
+  public Ownership {
+    Json.checkFormatVersion("the ownership record", formatVersion, FORMAT_VERSION);
+  }
+
+  public static Ownership createInitial(int shardId, BucketSet buckets) {
+    List<BucketOwner> claims =
+        buckets.stream()
+            .mapToObj(bucket -> new BucketOwner(bucket, shardId, RoutingTable.INITIAL_EPOCH))
+            .toList();
+    return new Ownership(FORMAT_VERSION, shardId, claims, buckets, List.of(), List.of());
+  }
+
+  List<BucketOwner> listOwnClaims() {
+    return claims.stream().filter(claim -> claim.shardId() == shardId).toList();
+  }
+
+  BucketSet getOwned() {
+    return BucketSet.of(listOwnClaims().stream().mapToInt(BucketOwner::bucket).toArray());
+  }
+
+  /** Returns the buckets whose rows are of no further use. */
+  BucketSet getDeletable() {
+    return Stream.concat(imports.stream(), releases.stream().map(Release::attempt))
+        .map(Attempt::buckets)
+        .reduce(present.subtract(getOwned()), BucketSet::subtract);
+  }
+
+  Optional<Release> findRelease(Attempt attempt) {
+    return releases.stream().filter(release -> release.attempt().equals(attempt)).findAny();
+  }
+
+  /** False on a disk that is older than the import, so that the source keeps its rows. */
+  boolean hasActivated(Release release) {
+    BucketOwner released = release.claims().getFirst();
+    return claims.stream()
+        .anyMatch(
+            claim -> claim.bucket() == released.bucket() && claim.epoch() >= released.epoch());
+  }
+
+  /** Changes nothing while the shard still has rows of one of the buckets. */
+  Ownership beginImport(Attempt attempt) {
+    return present.intersects(attempt.buckets())
+        ? this
+        : new Ownership(
+            formatVersion,
+            shardId,
+            claims,
+            present.union(attempt.buckets()),
+            append(imports, attempt),
+            releases);
+  }
+
+  Ownership endImport(Attempt attempt) {
+    return new Ownership(
+        formatVersion, shardId, claims, present, remove(imports, attempt), releases);
+  }
+
+  /** Changes nothing for a repeated proof, since the buckets may have moved on. */
+  Ownership activate(Release release) {
+    return imports.contains(release.attempt())
+        ? endImport(release.attempt()).withClaims(release, releases)
+        : this;
+  }
+
+  Ownership release(Attempt attempt, long batchCount) {
+    if (!getOwned().containsAll(attempt.buckets())) {
+      throw new IllegalStateException("shard " + shardId + " does not own " + attempt.buckets());
+    }
+    List<BucketOwner> nextClaims =
+        claims.stream()
+            .filter(claim -> attempt.buckets().contains(claim.bucket()))
+            .map(
+                claim ->
+                    new BucketOwner(claim.bucket(), attempt.targetShardId(), claim.epoch() + 1))
+            .toList();
+    var release = new Release(attempt, nextClaims, batchCount);
+    return withClaims(release, append(releases, release));
+  }
+
+  Ownership confirmRelease(Release release) {
+    return new Ownership(
+        formatVersion, shardId, claims, present, imports, remove(releases, release));
+  }
+
+  Ownership recordDeletion(BucketSet buckets) {
+    return new Ownership(
+        formatVersion, shardId, claims, present.subtract(buckets), imports, releases);
+  }
+
+  private Ownership withClaims(Release release, List<Release> newReleases) {
+    Stream<BucketOwner> unchanged =
+        claims.stream().filter(claim -> !release.attempt().buckets().contains(claim.bucket()));
+    return new Ownership(
+        formatVersion,
+        shardId,
+        Stream.concat(unchanged, release.claims().stream()).toList(),
+        present,
+        imports,
+        newReleases);
+  }
+
+  private static <T> List<T> append(List<T> list, T element) {
+    return Stream.concat(list.stream(), Stream.of(element)).toList();
+  }
+
+  private static <T> List<T> remove(List<T> list, T element) {
+    return list.stream().filter(other -> !other.equals(element)).toList();
+  }
+}

@@ -1,0 +1,93 @@
+package io.kiloshard.agent.move;
+
+import io.kiloshard.agent.runtime.Queries;
+import io.kiloshard.agent.runtime.ShardRuntime;
+import io.kiloshard.core.json.Json;
+import io.kiloshard.core.shard.InitializeShard;
+import java.nio.charset.StandardCharsets;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.function.UnaryOperator;
+
+/** Keeps a shard's {@link Ownership} durable, and its gate in step with it. Thread-safe. */
+public final class OwnershipStore {
+  private final ShardRuntime runtime;
+  private volatile Ownership ownership;
+
+  OwnershipStore(ShardRuntime runtime) throws SQLException {
+    this.runtime = runtime;
+    String document =
+        runtime.withConnection(
+            connection ->
+                Queries.queryValue(
+                    connection, String.class, "SELECT document FROM kiloshard.ownership"));
+    ownership = Json.decode(document.getBytes(StandardCharsets.UTF_8), Ownership.class);
+  }
+
+  public static void insertInitialRecord(Connection connection, InitializeShard request)
+      throws SQLException {
+    Queries.execute(
+        connection,
+        "INSERT INTO kiloshard.ownership (document) VALUES (convert_from(?, 'UTF8'))",
+        Json.encode(Ownership.createInitial(request.shard().id(), request.buckets())));
+  }
+
+  Ownership getOwnership() {
+    return ownership;
+  }
+
+  /** Commits a transition and publishes it. */
+  Ownership applyTransition(UnaryOperator<Ownership> transition) {
+    Ownership next = commitTransition(transition);
+    publishToGate();
+    return next;
+  }
+
+  /** Commits a transition. If the outcome is unknown, the shard stops until it has read it back. */
+  synchronized Ownership commitTransition(UnaryOperator<Ownership> transition) {
+    Ownership next = transition.apply(ownership);
+    try {
+      if (!next.equals(ownership)) {
+        ownership = runtime.withConnection(connection -> writeRecord(connection, next));
+      }
+    } catch (SQLException | RuntimeException e) {
+      runtime.restart("cannot store the bucket states: " + e.getMessage());
+    }
+    if (!runtime.isOpen()) {
+      throw runtime.createClosedError();
+    }
+    return next;
+  }
+
+  private static Ownership writeRecord(Connection connection, Ownership next) throws SQLException {
+    var attemptIds =
+        connection.createArrayOf(
+            "uuid", next.imports().stream().map(Ownership.Attempt::id).toArray());
+    Queries.execute(
+        connection,
+        """
+        WITH ended AS (DELETE FROM kiloshard.imports WHERE attempt <> ALL (?)),
+             begun AS (INSERT INTO kiloshard.imports
+                       SELECT unnest(?) EXCEPT SELECT attempt FROM kiloshard.imports)
+        UPDATE kiloshard.ownership SET document = convert_from(?, 'UTF8')
+        """,
+        attemptIds,
+        attemptIds,
+        Json.encode(next));
+    return next;
+  }
+
+  void publishToGate() {
+    runtime.callOnLoop(
+        () -> {
+          Ownership current = ownership;
+          runtime.getGate().setState(current.getOwned(), current.present(), current.claims());
+          return current;
+        });
+  }
+
+  /** Blocks until no statement that was admitted under an earlier state can take a snapshot. */
+  void waitForAdmittedStatements() {
+    runtime.awaitOnLoop(() -> runtime.getGate().awaitAdmitted());
+  }
+}

@@ -1,0 +1,85 @@
+package io.kiloshard.agent.move;
+
+import io.kiloshard.agent.runtime.Queries;
+import io.kiloshard.agent.runtime.ShardRuntime;
+import io.kiloshard.agent.schema.ShardSchema;
+import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.catalog.Table;
+import io.kiloshard.core.routing.BucketSet;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.concurrent.TimeUnit;
+
+/** Deletes the rows of buckets that a shard has released or has failed to import. */
+final class RowCleaner {
+  private static final int PAGES_PER_STATEMENT = 512;
+
+  /** Further moves of the same rebalance usually follow, and then share one scan. */
+  private static final long DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final ShardRuntime runtime;
+  private final OwnershipStore store;
+  private volatile long earliestStartNanos = System.nanoTime();
+  private volatile boolean importWaiting;
+
+  RowCleaner(ShardRuntime runtime, OwnershipStore store) {
+    this.runtime = runtime;
+    this.store = store;
+  }
+
+  void postponeDeletion() {
+    earliestStartNanos = System.nanoTime() + DELAY_NANOS;
+  }
+
+  /** Skips the delay, because a bucket cannot return before its old rows are gone. */
+  void expediteDeletion() {
+    importWaiting = true;
+  }
+
+  void deleteForeignRows() throws SQLException, InterruptedException {
+    BucketSet buckets = store.getOwnership().getDeletable();
+    if (buckets.isEmpty() || !importWaiting && System.nanoTime() - earliestStartNanos < 0) {
+      return;
+    }
+    store.publishToGate();
+    store.waitForAdmittedStatements();
+    Catalog catalog = runtime.getCatalog();
+    try (Connection connection = runtime.openConnection()) {
+      // The commit of the ownership record makes all of these durable.
+      Queries.execute(
+          connection, "SET session_replication_role = replica; SET synchronous_commit = off");
+      for (Table table : BucketRows.listTables(catalog, buckets)) {
+        deleteRows(connection, table, buckets);
+      }
+      // After a concurrent rename, a name may have referred to another table.
+      if (ShardSchema.readCatalog(connection).version() != catalog.version()) {
+        return;
+      }
+    }
+    store.applyTransition(ownership -> ownership.recordDeletion(buckets));
+    importWaiting = false;
+  }
+
+  private static void deleteRows(Connection connection, Table table, BucketSet buckets)
+      throws SQLException, InterruptedException {
+    String deleteSql = "DELETE " + BucketRows.formatSelection(table, buckets);
+    long pageCount =
+        Queries.queryValue(
+            connection,
+            Long.class,
+            "SELECT pg_relation_size(?::regclass) / current_setting('block_size')::int",
+            table.name().toSql());
+    for (long end = PAGES_PER_STATEMENT; end < pageCount; end += PAGES_PER_STATEMENT) {
+      long startNanos = System.nanoTime();
+      Queries.execute(
+          connection,
+          deleteSql
+              + " AND ctid >= '(%d,0)' AND ctid < '(%d,0)'"
+                  .formatted(end - PAGES_PER_STATEMENT, end));
+      // Idling as long as the statement took slows the deletion further when the shard is busy.
+      TimeUnit.NANOSECONDS.sleep(System.nanoTime() - startNanos);
+    }
+    // Covers the last range, and rows that a table rewrite has moved to earlier pages.
+    Queries.execute(connection, deleteSql);
+  }
+}

@@ -1,0 +1,225 @@
+package io.kiloshard.agent.move;
+
+import io.kiloshard.agent.move.Ownership.Attempt;
+import io.kiloshard.agent.move.Ownership.Release;
+import io.kiloshard.agent.runtime.AgentContext;
+import io.kiloshard.agent.runtime.Queries;
+import io.kiloshard.agent.runtime.ShardRuntime;
+import io.kiloshard.core.concurrent.PeriodicTask;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.move.BucketReport;
+import io.kiloshard.core.move.CancelMoves;
+import io.kiloshard.core.move.StartMove;
+import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.rpc.Empty;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The moves out of and into one shard, during one agent epoch. Thread-safe. */
+public final class ShardMoves {
+  private static final Logger LOG = LoggerFactory.getLogger(ShardMoves.class);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+
+  /** Each attempt uses one of the shard's replication slots. */
+  private static final int MAX_EXPORT_COUNT = 8;
+
+  private final ShardRuntime runtime;
+  private final OwnershipStore store;
+  private final MovePeers peers;
+  private final RowCleaner cleaner;
+  private final Map<Attempt, Export> exports = new ConcurrentHashMap<>();
+  private volatile @Nullable String lastError;
+
+  private ShardMoves(ShardRuntime runtime) throws SQLException {
+    this.runtime = runtime;
+    store = new OwnershipStore(runtime);
+    peers = new MovePeers(runtime.getAgent());
+    cleaner = new RowCleaner(runtime, store);
+  }
+
+  public static void install(AgentContext agent) {
+    agent.addActivationHook(runtime -> new ShardMoves(runtime).start());
+    IntFunction<ShardMoves> shards =
+        shardId -> agent.getShard(shardId).getService(ShardMoves.class);
+    agent
+        .getControlMethods()
+        .register(
+            StartMove.METHOD,
+            StartMove.class,
+            request -> shards.apply(request.sourceShardId()).startMove(request))
+        .register(
+            CancelMoves.METHOD,
+            CancelMoves.class,
+            request -> shards.apply(request.sourceShardId()).cancelMoves())
+        .register(
+            BucketReport.METHOD,
+            BucketReport.Request.class,
+            request -> shards.apply(request.shardId()).createReport())
+        .register(
+            MovePeers.BEGIN_IMPORT,
+            MovePeers.BeginImport.class,
+            request -> shards.apply(request.attempt().targetShardId()).beginImport(request))
+        .register(
+            MovePeers.CHECK_IMPORT,
+            MovePeers.CheckImport.class,
+            request ->
+                shards
+                    .apply(request.attempt().targetShardId())
+                    .checkImport(request.attempt(), request.batchCount()))
+        .register(
+            MovePeers.ACTIVATE,
+            Release.class,
+            release -> shards.apply(release.attempt().targetShardId()).activateBuckets(release))
+        .register(
+            MovePeers.IS_ABANDONED,
+            Attempt.class,
+            attempt -> shards.apply(attempt.sourceShardId()).isAbandoned(attempt));
+  }
+
+  private void start() {
+    store.publishToGate();
+    runtime.putService(ShardMoves.class, this);
+    runtime.startThread("move-resolver", new PeriodicTask(POLL_INTERVAL, this::resolveAttempts));
+    runtime.startThread("row-cleaner", new PeriodicTask(POLL_INTERVAL, cleaner::deleteForeignRows));
+  }
+
+  private synchronized Empty startMove(StartMove request) {
+    runtime.getAgent().updateRoutingTable(request.routingTable());
+    // Exports are read first: one that has ended has already changed the ownership.
+    BucketSet moving =
+        exports.keySet().stream().map(Attempt::buckets).reduce(BucketSet.EMPTY, BucketSet::union);
+    BucketSet buckets =
+        request.buckets().subtract(moving).intersect(store.getOwnership().getOwned());
+    exports.values().forEach(export -> export.setMaxRowsPerSecond(request.maxRowsPerSecond()));
+    if (!buckets.isEmpty()
+        && exports.size() < MAX_EXPORT_COUNT
+        && request.targetShardId() != runtime.getShardId()) {
+      var attempt =
+          new Attempt(UUID.randomUUID(), runtime.getShardId(), request.targetShardId(), buckets);
+      var export = new Export(runtime, store, peers, attempt);
+      export.setMaxRowsPerSecond(request.maxRowsPerSecond());
+      exports.put(attempt, export);
+      runtime.startThread("export", () -> runExport(attempt, export));
+    }
+    return new Empty();
+  }
+
+  private void runExport(Attempt attempt, Export export) {
+    try {
+      export.moveBuckets();
+      lastError = null;
+      LOG.info(
+          "Released {} buckets of {} to shard {}",
+          attempt.buckets().size(),
+          runtime.getInfo().name(),
+          attempt.targetShardId());
+    } catch (SQLException | InterruptedException | ExecutionException | RuntimeException e) {
+      lastError = Objects.requireNonNullElse(e.getMessage(), e.toString());
+      LOG.warn(
+          "The move from {} to shard {} failed",
+          runtime.getInfo().name(),
+          attempt.targetShardId(),
+          e);
+    } finally {
+      cleaner.postponeDeletion();
+      exports.remove(attempt);
+    }
+  }
+
+  private Empty cancelMoves() {
+    exports.values().forEach(Export::cancel);
+    return new Empty();
+  }
+
+  private BucketReport createReport() {
+    List<BucketReport.Progress> moves = exports.values().stream().map(Export::getProgress).toList();
+    Ownership ownership = store.getOwnership();
+    return new BucketReport(
+        ownership.listOwnClaims(),
+        ownership.present().subtract(ownership.getOwned()),
+        moves,
+        lastError);
+  }
+
+  /**
+   * The order matters: a release is recorded, or the runtime closed, before its export is removed.
+   */
+  private boolean isAbandoned(Attempt attempt) {
+    return !exports.containsKey(attempt)
+        && store.getOwnership().findRelease(attempt).isEmpty()
+        && runtime.isOpen();
+  }
+
+  private boolean beginImport(MovePeers.BeginImport request) {
+    runtime.getAgent().updateRoutingTable(request.routingTable());
+    if (runtime.getCatalog().version() != request.catalogVersion()) {
+      throw new SqlException(
+          SqlState.SERIALIZATION_FAILURE,
+          runtime.getInfo().name() + " does not have catalog version " + request.catalogVersion());
+    }
+    if (!store
+        .applyTransition(ownership -> ownership.beginImport(request.attempt()))
+        .imports()
+        .contains(request.attempt())) {
+      cleaner.expediteDeletion();
+      return false;
+    }
+    // A statement that was admitted without a bucket filter must not see imported rows.
+    store.waitForAdmittedStatements();
+    return true;
+  }
+
+  private boolean checkImport(Attempt attempt, long expectedBatchCount) throws SQLException {
+    List<Long> batchCounts =
+        runtime.withConnection(
+            connection ->
+                Queries.queryColumn(
+                    connection,
+                    Long.class,
+                    "SELECT batch_count FROM kiloshard.imports WHERE attempt = ?",
+                    attempt.id()));
+    if (!batchCounts.contains(expectedBatchCount)) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "%s has %s of the %d batches of buckets %s"
+              .formatted(
+                  runtime.getInfo().name(), batchCounts, expectedBatchCount, attempt.buckets()));
+    }
+    return true;
+  }
+
+  private synchronized boolean activateBuckets(Release release) throws SQLException {
+    if (store.getOwnership().imports().contains(release.attempt())) {
+      checkImport(release.attempt(), release.batchCount());
+    }
+    return store.applyTransition(ownership -> ownership.activate(release)).hasActivated(release);
+  }
+
+  /** Finishes what a lost message or a restart has interrupted, without the controller. */
+  private void resolveAttempts() {
+    if (!exports.isEmpty()) {
+      cleaner.postponeDeletion();
+    }
+    for (Release release : store.getOwnership().releases()) {
+      if (peers.tryActivate(release)) {
+        store.applyTransition(ownership -> ownership.confirmRelease(release));
+      }
+    }
+    for (Attempt attempt : store.getOwnership().imports()) {
+      if (peers.isAbandoned(attempt)) {
+        store.applyTransition(ownership -> ownership.endImport(attempt));
+      }
+    }
+  }
+}

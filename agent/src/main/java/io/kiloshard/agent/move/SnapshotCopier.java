@@ -1,0 +1,118 @@
+package io.kiloshard.agent.move;
+
+import io.kiloshard.agent.runtime.Queries;
+import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.catalog.SqlText;
+import io.kiloshard.core.catalog.Table;
+import io.kiloshard.core.routing.BucketSet;
+import java.io.ByteArrayOutputStream;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayDeque;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyOut;
+
+/** Copies the rows of an attempt's buckets as of one snapshot, with one scan for each table. */
+final class SnapshotCopier {
+  private static final int BATCH_BYTES = 512 * 1024;
+
+  /** Index maintenance on the target is slower than the scan, so several batches load at once. */
+  private static final int MAX_CONCURRENT_BATCHES = 3;
+
+  private final BucketSet buckets;
+  private final ArrayDeque<Future<?>> pendingBatches = new ArrayDeque<>();
+  private final AtomicLong copiedRowCount = new AtomicLong();
+  private volatile int maxRowsPerSecond;
+  private long nextBatchNanos = System.nanoTime();
+
+  SnapshotCopier(BucketSet buckets) {
+    this.buckets = buckets;
+  }
+
+  long getCopiedRowCount() {
+    return copiedRowCount.get();
+  }
+
+  void setMaxRowsPerSecond(int maxRowsPerSecond) {
+    this.maxRowsPerSecond = maxRowsPerSecond;
+  }
+
+  void copyTables(Connection source, String snapshotName, Catalog catalog, ImportWriter writer)
+      throws SQLException, InterruptedException, ExecutionException {
+    Queries.execute(
+        source,
+        "BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT "
+            + SqlText.quoteLiteral(snapshotName));
+    Queries.execute(source, "SET max_parallel_workers_per_gather = 0");
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (Table table : BucketRows.listTables(catalog, buckets)) {
+        copyTable(source, table, writer, executor);
+      }
+      waitForBatches(0);
+    }
+  }
+
+  private void copyTable(
+      Connection source, Table table, ImportWriter writer, ExecutorService executor)
+      throws SQLException, InterruptedException, ExecutionException {
+    String columns = table.formatStoredColumns();
+    String copyInSql =
+        "COPY "
+            + table.name().toSql()
+            + (columns.isEmpty() ? "" : " (" + columns + ")")
+            + " FROM STDIN";
+    CopyOut rows =
+        source
+            .unwrap(PGConnection.class)
+            .getCopyAPI()
+            .copyOut(
+                "COPY (SELECT "
+                    + columns
+                    + " "
+                    + BucketRows.formatSelection(table, buckets)
+                    + ") TO STDOUT");
+    var batch = new ByteArrayOutputStream();
+    byte[] row = rows.readFromCopy();
+    while (row != null) {
+      int rowCount = 0;
+      for (batch.reset(); row != null && batch.size() < BATCH_BYTES; row = rows.readFromCopy()) {
+        batch.writeBytes(row);
+        rowCount++;
+      }
+      waitForBatches(MAX_CONCURRENT_BATCHES - 1);
+      byte[] data = batch.toByteArray();
+      pendingBatches.add(
+          executor.submit(
+              () -> {
+                writer.copyRows(copyInSql, data);
+                return data.length;
+              }));
+      copiedRowCount.addAndGet(rowCount);
+      throttle(rowCount);
+    }
+  }
+
+  /** Sleeps in short steps, so that a change of the rate takes effect at once. */
+  private void throttle(int rowCount) throws InterruptedException {
+    int remainingCount = rowCount;
+    for (int rate = maxRowsPerSecond; rate > 0 && remainingCount > 0; rate = maxRowsPerSecond) {
+      int stepCount = Math.min(remainingCount, rate / 10 + 1);
+      remainingCount -= stepCount;
+      nextBatchNanos += TimeUnit.SECONDS.toNanos(stepCount) / rate;
+      TimeUnit.NANOSECONDS.sleep(nextBatchNanos - System.nanoTime());
+    }
+    nextBatchNanos = System.nanoTime();
+  }
+
+  private void waitForBatches(int maxPendingCount) throws InterruptedException, ExecutionException {
+    while (pendingBatches.size() > maxPendingCount) {
+      pendingBatches.remove().get();
+    }
+  }
+}

@@ -1,0 +1,24 @@
+-- Bucket ownership, and the state of the moves into this shard.
+
+CREATE TABLE kiloshard.ownership (
+  singleton boolean PRIMARY KEY DEFAULT true CHECK (singleton),
+  document  text NOT NULL
+);
+
+CREATE TABLE kiloshard.imports (
+  attempt     uuid PRIMARY KEY,
+  batch_count bigint NOT NULL DEFAULT 0
+);
+
+-- Ends each transaction that imports rows, so that an abandoned attempt cannot commit.
+CREATE FUNCTION kiloshard.record_import_batch(import_attempt uuid) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  UPDATE kiloshard.imports SET batch_count = batch_count + 1 WHERE attempt = import_attempt;
+  IF NOT FOUND THEN
+    RAISE object_not_in_prerequisite_state USING MESSAGE = 'the import was abandoned';
+  END IF;
+END
+$$;
+
+CREATE PUBLICATION kiloshard_moves FOR ALL TABLES;
