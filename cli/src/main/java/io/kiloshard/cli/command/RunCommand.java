@@ -3,6 +3,7 @@ package io.kiloshard.cli.command;
 import io.kiloshard.agent.AgentServer;
 import io.kiloshard.cli.node.ShardLauncher;
 import io.kiloshard.cli.node.Signals;
+import io.kiloshard.controller.ControllerServer;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Role;
@@ -59,7 +60,8 @@ final class RunCommand implements Callable<Integer> {
       case PROXY -> ProxyServer.start(config, name);
       case ID_SERVER -> IdServer.start(config, name);
       case METADATA -> MetadataServer.start(config, name);
-      default -> throw new IllegalArgumentException("role " + role + " has no Java server");
+      case CONTROLLER -> ControllerServer.start(config, name);
+      case SHARD -> throw new IllegalArgumentException("role " + role + " has no Java server");
     };
   }
 

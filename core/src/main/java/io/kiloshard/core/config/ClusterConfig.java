@@ -230,7 +230,9 @@ public record ClusterConfig(
     for (NodeConfig node : getNodes(Role.SHARD)) {
       if (node.standbyOf() == null && !node.added()) {
         String name = node.name();
-        String identity = deriveSecret("shard-identity:" + name).substring(0, 32);
+        // With the ID in the identity, no shard serves under another ID after the file is edited.
+        String identity =
+            deriveSecret("shard-identity:" + shards.size() + ":" + name).substring(0, 32);
         List<ShardNode> shardNodes =
             getShardNodes(name).stream()
                 .filter(member -> !member.added())

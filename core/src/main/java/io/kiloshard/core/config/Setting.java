@@ -41,6 +41,14 @@ public enum Setting {
   /** PostgreSQL's {@code max_connections} and {@code max_prepared_transactions} on each shard. */
   SHARD_MAX_CONNECTIONS(100, 20, 10_000),
 
+  // Controller
+
+  /** The number of shards that one shard may exchange buckets with at a time. */
+  MOVE_MAX_PAIRS_PER_SHARD(4, 1, 8),
+
+  /** The copy rate of each pair of shards until {@code moves throttle} is used; 0 is unlimited. */
+  MOVE_MAX_ROWS_PER_SECOND(0, 0, Integer.MAX_VALUE),
+
   // Shard processes
 
   /** Whether an agent reaches the shards on its own host through Unix sockets instead of TCP. */

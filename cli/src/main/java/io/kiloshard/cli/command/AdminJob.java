@@ -1,0 +1,103 @@
+package io.kiloshard.cli.command;
+
+import io.kiloshard.cli.local.LocalCluster;
+import io.kiloshard.controller.ControllerClient;
+import io.kiloshard.controller.status.ClusterStatus;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.function.Predicate;
+
+/** Submits a request to the controllers and follows it. The job continues if the command ends. */
+final class AdminJob implements AutoCloseable {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+  private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(1);
+
+  private final ControllerClient controller;
+  private final PrintWriter progressOutput;
+  private final ClusterStatus initialStatus;
+
+  private AdminJob(ControllerClient controller, PrintWriter progressOutput)
+      throws InterruptedException {
+    this.controller = controller;
+    this.progressOutput = progressOutput;
+    this.initialStatus = controller.getStatus();
+  }
+
+  static AdminJob connect(ClusterOptions options) throws IOException, InterruptedException {
+    LocalCluster cluster = options.openCluster();
+    if (options.configFile == null
+        && cluster.getLocalNodes().stream().noneMatch(cluster::isRunning)) {
+      throw new IOException("the cluster is down; 'kiloshard up' starts it");
+    }
+    var controller = new ControllerClient(cluster.getConfig(), RETRY_TIMEOUT);
+    try {
+      return new AdminJob(controller, options.getProgressOutput());
+    } catch (RuntimeException e) {
+      controller.close();
+      throw e;
+    }
+  }
+
+  ControllerClient getController() {
+    return controller;
+  }
+
+  ClusterStatus getInitialStatus() {
+    return initialStatus;
+  }
+
+  /**
+   * Shows the progress of the bucket moves until {@code isComplete} holds.
+   *
+   * @throws IOException if the moves are cancelled first
+   */
+  ClusterStatus waitUntil(Predicate<ClusterStatus> isComplete)
+      throws IOException, InterruptedException {
+    try (var progress = new ProgressBar(progressOutput, "Moving")) {
+      int totalCount = 0;
+      while (true) {
+        ClusterStatus status = controller.getStatus();
+        if (status.plan().cancelCount() > initialStatus.plan().cancelCount()) {
+          throw new IOException("the bucket moves were cancelled");
+        }
+        int pendingCount = status.plan().targetsByBucket().size();
+        totalCount = Math.max(totalCount, pendingCount);
+        boolean complete = status.current() && isComplete.test(status);
+        if (totalCount > 0 || !complete) {
+          progress.updateProgress(
+              totalCount - pendingCount,
+              totalCount,
+              "buckets" + (complete ? "" : describeActivity(status)));
+        }
+        if (complete) {
+          return status;
+        }
+        Thread.sleep(POLL_INTERVAL);
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    controller.close();
+  }
+
+  private static String describeActivity(ClusterStatus status) {
+    if (status.plan().paused()) {
+      return ", paused until 'kiloshard moves resume'";
+    }
+    for (ClusterStatus.Shard shard : status.shards()) {
+      if (!shard.serving() || shard.state().equals("creating")) {
+        return ", waiting for " + shard.name();
+      }
+      if (shard.lastMoveError() != null
+          && shard.buckets().stream().anyMatch(status.plan().targetsByBucket()::containsKey)) {
+        return ", " + shard.name() + " retries after: " + shard.lastMoveError();
+      }
+    }
+    long copiedRowCount =
+        status.moves().stream().mapToLong(ClusterStatus.Move::copiedRowCount).sum();
+    return copiedRowCount == 0 ? "" : ", %,d rows copied".formatted(copiedRowCount);
+  }
+}

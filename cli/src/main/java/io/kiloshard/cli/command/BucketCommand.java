@@ -1,0 +1,33 @@
+package io.kiloshard.cli.command;
+
+import io.kiloshard.controller.admin.AdminRequests.MoveBucket;
+import io.kiloshard.controller.status.ClusterStatus;
+import java.io.IOException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "bucket", description = "Move one bucket.")
+final class BucketCommand {
+  @Command(name = "move", description = "Move a bucket to a shard and wait until it is there.")
+  void moveBucket(
+      @Parameters(paramLabel = "BUCKET") int bucket,
+      @Option(names = "--to", paramLabel = "SHARD", required = true) String target,
+      @Mixin ClusterOptions options)
+      throws IOException, InterruptedException {
+    try (AdminJob job = AdminJob.connect(options)) {
+      job.getController().sendRequest(MoveBucket.METHOD, new MoveBucket(bucket, target));
+      ClusterStatus finalStatus =
+          job.waitUntil(status -> !status.plan().targetsByBucket().containsKey(bucket));
+      if (finalStatus
+          .findShard(target)
+          .filter(shard -> shard.buckets().contains(bucket))
+          .isEmpty()) {
+        throw new IOException(
+            "another request replaced the move of bucket " + bucket + " to " + target);
+      }
+      options.getOutput().printf("bucket %d is on %s%n", bucket, target);
+    }
+  }
+}

@@ -1,0 +1,115 @@
+package io.kiloshard.cli.command;
+
+import io.kiloshard.cli.local.LocalCluster;
+import io.kiloshard.cli.local.LocalTopology;
+import io.kiloshard.cli.local.NodeProbe;
+import io.kiloshard.controller.admin.AdminRequests.AddShards;
+import io.kiloshard.controller.status.ClusterStatus;
+import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.config.NodeConfig;
+import io.kiloshard.core.config.Role;
+import io.kiloshard.core.routing.Buckets;
+import io.kiloshard.core.routing.ShardNode;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "add", description = "Add shards and move their share of the buckets to them.")
+final class ShardAddCommand implements Callable<Integer> {
+  @Mixin ClusterOptions options;
+
+  @Option(
+      names = "--count",
+      paramLabel = "N",
+      description = "Shards to create in a local cluster (default: ${DEFAULT-VALUE}).")
+  int shardCount = 1;
+
+  @Option(names = "--no-rebalance", description = "Leave the new shards without buckets.")
+  boolean skipRebalance;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    ClusterOptions.checkRange("--count", shardCount, 1, Buckets.COUNT);
+    try (AdminJob job = AdminJob.connect(options)) {
+      List<List<ShardNode>> nodeLists =
+          options.configFile == null
+              ? startLocalShards(job.getInitialStatus())
+              : findConfiguredShards(job.getInitialStatus());
+      List<String> names = nodeLists.stream().map(nodes -> nodes.getFirst().name()).toList();
+      job.getController().sendRequest(AddShards.METHOD, new AddShards(nodeLists, !skipRebalance));
+      job.waitUntil(
+          status ->
+              (skipRebalance || !status.plan().hasWork())
+                  && status.shards().stream()
+                      .noneMatch(
+                          shard ->
+                              names.contains(shard.name()) && shard.state().equals("creating")));
+      names.forEach(options.getOutput()::println);
+    }
+    return ExitCode.OK;
+  }
+
+  /** Reuses the nodes that an interrupted command configured but did not submit. */
+  private List<List<ShardNode>> startLocalShards(ClusterStatus status)
+      throws IOException, InterruptedException {
+    LocalCluster cluster = options.openCluster();
+    ClusterConfig config = cluster.getConfig();
+    List<String> names =
+        new ArrayList<>(listUnjoinedShards(config, status).stream().limit(shardCount).toList());
+    LocalTopology topology = LocalTopology.from(config);
+    int standbyCount =
+        status.shards().stream().mapToInt(shard -> shard.nodes().size() - 1).min().orElse(0);
+    while (names.size() < shardCount) {
+      names.add(topology.addShard(standbyCount, true));
+    }
+    ClusterConfig newConfig = config.withNodes(topology.getNodes());
+    List<NodeConfig> nodes =
+        names.stream().flatMap(name -> newConfig.getShardNodes(name).stream()).toList();
+    List<NodeConfig> newNodes =
+        nodes.stream().filter(node -> !config.nodes().contains(node)).toList();
+    NodeProbe.checkPortsFree(newNodes);
+    // Otherwise the supervisor would run one initdb for each node as soon as it sees them.
+    cluster.markStopped(newNodes);
+    cluster = cluster.updateConfig(newConfig);
+    cluster.startNodes(nodes);
+    return convertToNodeLists(newConfig, names);
+  }
+
+  private List<List<ShardNode>> findConfiguredShards(ClusterStatus status) throws IOException {
+    ClusterConfig config = options.readConfig();
+    List<String> names = listUnjoinedShards(config, status);
+    if (names.size() < shardCount) {
+      throw new IllegalArgumentException(
+          "%s has %d new shards, but %d are required; add their nodes with 'added: true' and start them"
+              .formatted(options.getConfigFile(), names.size(), shardCount));
+    }
+    return convertToNodeLists(
+        config, options.hasOption("--count") ? names.subList(0, shardCount) : names);
+  }
+
+  private static List<String> listUnjoinedShards(ClusterConfig config, ClusterStatus status) {
+    return config.getNodes(Role.SHARD).stream()
+        .filter(node -> node.added() && node.standbyOf() == null)
+        .map(NodeConfig::name)
+        .filter(name -> status.findShard(name).isEmpty())
+        .toList();
+  }
+
+  private static List<List<ShardNode>> convertToNodeLists(
+      ClusterConfig config, List<String> names) {
+    return names.stream()
+        .map(
+            name ->
+                config.getShardNodes(name).stream()
+                    .sorted(Comparator.comparing(node -> node.standbyOf() != null))
+                    .map(config::createShardNode)
+                    .toList())
+        .toList();
+  }
+}

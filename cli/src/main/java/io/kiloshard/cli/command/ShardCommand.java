@@ -1,0 +1,12 @@
+package io.kiloshard.cli.command;
+
+import picocli.CommandLine.Command;
+
+@Command(
+    name = "shard",
+    description = "Add, remove or maintain shards.",
+    subcommands = {
+      ShardAddCommand.class,
+      ShardRemoveCommand.class,
+    })
+final class ShardCommand {}

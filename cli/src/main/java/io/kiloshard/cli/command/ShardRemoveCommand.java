@@ -1,0 +1,61 @@
+package io.kiloshard.cli.command;
+
+import io.kiloshard.cli.local.LocalCluster;
+import io.kiloshard.controller.admin.AdminRequests.RemoveShard;
+import io.kiloshard.controller.status.ClusterStatus;
+import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.config.NodeConfig;
+import io.kiloshard.core.config.Role;
+import io.kiloshard.core.file.DurableFiles;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "remove", description = "Move a shard's buckets away, then remove it.")
+final class ShardRemoveCommand implements Callable<Integer> {
+  @Mixin ClusterOptions options;
+
+  @Parameters(paramLabel = "NAME")
+  String name;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    try (AdminJob job = AdminJob.connect(options)) {
+      // After an interrupted command, only the local nodes may be left.
+      boolean hasLocalNodes =
+          options.configFile == null
+              && options
+                  .readConfig()
+                  .findNode(name)
+                  .filter(node -> node.role() == Role.SHARD && node.standbyOf() == null)
+                  .isPresent();
+      if (job.getInitialStatus().findShard(name).isPresent() || !hasLocalNodes) {
+        job.getController().sendRequest(RemoveShard.METHOD, new RemoveShard(name));
+      }
+      ClusterStatus finalStatus = job.waitUntil(status -> status.findShard(name).isEmpty());
+      if (hasLocalNodes) {
+        deleteLocalNodes();
+      }
+      options
+          .getProgressOutput()
+          .printf("Removed %s; %d shards remain%n", name, finalStatus.shards().size());
+    }
+    return ExitCode.OK;
+  }
+
+  private void deleteLocalNodes() throws IOException, InterruptedException {
+    LocalCluster cluster = options.openCluster();
+    ClusterConfig config = cluster.getConfig();
+    List<NodeConfig> nodes = config.getShardNodes(name);
+    cluster.stopNodes(nodes);
+    for (NodeConfig node : nodes) {
+      DurableFiles.deleteTree(config.getNodeDirectory(node.name()));
+    }
+    cluster.updateConfig(
+        config.withNodes(config.nodes().stream().filter(node -> !nodes.contains(node)).toList()));
+  }
+}

@@ -1,0 +1,161 @@
+package io.kiloshard.cli.command;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.kiloshard.cli.local.LocalCluster;
+import io.kiloshard.cli.local.NodeProbe;
+import io.kiloshard.cli.local.ProcessIdentity;
+import io.kiloshard.controller.ControllerClient;
+import io.kiloshard.controller.state.MovePlan;
+import io.kiloshard.controller.status.ClusterStatus;
+import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.config.NodeConfig;
+import io.kiloshard.core.config.Role;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.json.Json;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "status",
+    description = "Show nodes, shards, bucket moves and unresolved transactions.")
+final class StatusCommand implements Callable<Integer> {
+  private static final ClusterStatus UNKNOWN_STATUS =
+      new ClusterStatus(false, 0, List.of(), MovePlan.EMPTY, List.of(), List.of());
+
+  @Mixin ClusterOptions options;
+
+  @Option(names = "--json", description = "Print JSON.")
+  boolean json;
+
+  /** {@code pid} is null unless this host's supervisor runs the node. */
+  record NodeStatus(
+      String name,
+      Role role,
+      String host,
+      int port,
+      int httpPort,
+      @Nullable Long pid,
+      String state,
+      String dataDir) {}
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    LocalCluster cluster = options.openCluster();
+    CompletableFuture<List<NodeStatus>> nodes =
+        CompletableFuture.supplyAsync(() -> probeNodes(cluster));
+    ClusterStatus status = fetchStatus(cluster.getConfig());
+    List<String> urls = cluster.getConfig().formatProxyUrls();
+    if (json) {
+      ObjectNode root = Json.MAPPER.valueToTree(status);
+      root.putPOJO("urls", urls).putPOJO("nodes", nodes.join());
+      options
+          .getOutput()
+          .println(Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(root));
+    } else {
+      printNodes(nodes.join());
+      printClusterStatus(status);
+      urls.forEach(options.getOutput()::println);
+    }
+    return ExitCode.OK;
+  }
+
+  private ClusterStatus fetchStatus(ClusterConfig config) throws InterruptedException {
+    try (var controller = new ControllerClient(config, Duration.ZERO)) {
+      return controller.getStatus();
+    } catch (SqlException e) {
+      options
+          .getProgressOutput()
+          .println("warning: shards and moves are unknown: " + e.getMessage());
+      return UNKNOWN_STATUS;
+    }
+  }
+
+  private static List<NodeStatus> probeNodes(LocalCluster cluster) {
+    ClusterConfig config = cluster.getConfig();
+    Set<NodeConfig> unreadyNodes = Set.copyOf(NodeProbe.findUnreadyNodes(config, config.nodes()));
+    List<NodeStatus> statuses = new ArrayList<>();
+    for (NodeConfig node : config.nodes()) {
+      Long pid =
+          cluster.getRunDirectory().findProcess(node.name()).map(ProcessIdentity::pid).orElse(null);
+      String unreadyState = pid == null ? "down" : "unready";
+      statuses.add(
+          new NodeStatus(
+              node.name(),
+              node.role(),
+              node.host(),
+              node.listPorts().getFirst(),
+              node.httpPort(),
+              pid,
+              unreadyNodes.contains(node) ? unreadyState : "up",
+              config.getNodeDirectory(node.name()).toString()));
+    }
+    return statuses;
+  }
+
+  private void printNodes(List<NodeStatus> nodes) {
+    TextTable.printTable(
+        options.getOutput(),
+        List.of("NODE", "ROLE", "ADDRESS", "HTTP", "PID", "STATE"),
+        nodes,
+        node ->
+            List.of(
+                node.name(),
+                node.role(),
+                node.host() + ":" + node.port(),
+                node.httpPort() == 0 ? "-" : node.httpPort(),
+                Objects.toString(node.pid(), "-"),
+                node.state()));
+  }
+
+  private void printClusterStatus(ClusterStatus status) {
+    PrintWriter output = options.getOutput();
+    TextTable.printTable(
+        output,
+        List.of("SHARD", "STATE", "PRIMARY", "BUCKETS", "LAST MOVE ERROR"),
+        status.shards(),
+        shard ->
+            List.of(
+                shard.name(),
+                shard.state() + (shard.serving() ? "" : ", not serving"),
+                shard.primary(),
+                shard.buckets().size(),
+                Objects.toString(shard.lastMoveError(), "-")));
+    TextTable.printTable(
+        output,
+        List.of("MOVE FROM", "TO", "BUCKETS", "PHASE", "ROWS COPIED"),
+        status.moves(),
+        move ->
+            List.of(
+                move.source(),
+                move.target(),
+                move.buckets().size(),
+                move.phase(),
+                move.copiedRowCount()));
+    TextTable.printTable(
+        output,
+        List.of("UNRESOLVED TRANSACTION", "SHARD", "DECISION SHARD"),
+        status.unresolvedTransactions(),
+        transaction -> List.of(transaction.id(), transaction.shard(), transaction.decisionShard()));
+    if (!status.shards().isEmpty()) {
+      output.printf(
+          "Routing version %d%s; %d buckets to move%s; %d unresolved transactions%n",
+          status.routingVersion(),
+          status.current() ? "" : " (cached: ZooKeeper is unavailable)",
+          status.plan().targetsByBucket().size(),
+          status.plan().paused() ? " (paused)" : "",
+          status.unresolvedTransactions().size());
+    }
+  }
+}

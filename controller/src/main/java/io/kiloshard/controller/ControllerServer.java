@@ -1,0 +1,99 @@
+package io.kiloshard.controller;
+
+import io.kiloshard.controller.admin.AdminService;
+import io.kiloshard.controller.move.MoveScheduler;
+import io.kiloshard.controller.shard.ShardLifecycle;
+import io.kiloshard.controller.state.AgentClient;
+import io.kiloshard.controller.state.ClusterState;
+import io.kiloshard.controller.status.ClusterStatus;
+import io.kiloshard.controller.status.StatusCollector;
+import io.kiloshard.core.concurrent.PeriodicTask;
+import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.config.NodeConfig;
+import io.kiloshard.core.metrics.MetricsServer;
+import io.kiloshard.core.net.Transport;
+import io.kiloshard.core.rpc.ControlClient;
+import io.kiloshard.core.rpc.ControlMethods;
+import io.kiloshard.core.rpc.Empty;
+import io.kiloshard.core.rpc.RpcSecurity;
+import io.kiloshard.core.rpc.RpcServer;
+import io.kiloshard.metadata.Election;
+import io.kiloshard.metadata.MetadataStore;
+import io.netty.channel.EventLoopGroup;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The controller role. Every controller serves the admin API; the elected one carries out jobs. */
+public final class ControllerServer implements AutoCloseable {
+  private static final Duration ROUND_INTERVAL = Duration.ofMillis(50);
+
+  private final EventLoopGroup group = Transport.createEventLoopGroup("controller", 1);
+  private final ControlMethods methods = new ControlMethods();
+  private final ClusterConfig config;
+  private final MetricsServer metrics;
+  private final MetadataStore store;
+  private final ControlClient client;
+  private final ClusterState state;
+  private @Nullable Election election;
+
+  private ControllerServer(ClusterConfig config, String nodeName) {
+    this.config = config;
+    metrics = MetricsServer.start(config, nodeName);
+    store = MetadataStore.connect(config);
+    client = new ControlClient(RpcSecurity.from(config));
+    state = new ClusterState(store);
+  }
+
+  public static ControllerServer start(ClusterConfig config, String nodeName) {
+    var server = new ControllerServer(config, nodeName);
+    try {
+      server.startServing(config.getNode(nodeName));
+      return server;
+    } catch (RuntimeException e) {
+      server.close();
+      throw e;
+    }
+  }
+
+  @Override
+  public void close() {
+    Transport.stopEventLoopGroup(group);
+    if (election != null) {
+      election.close();
+    }
+    store.close();
+    client.close();
+    metrics.close();
+  }
+
+  private void startServing(NodeConfig node) {
+    var collector = new StatusCollector(state, new AgentClient(client));
+    methods.register(ClusterStatus.METHOD, Empty.class, _ -> collector.collectStatus());
+    new AdminService(state).registerMethods(methods);
+    RpcServer.start(
+        group, node.getListenAddress(node.rpcPort()), RpcSecurity.from(config), methods);
+    election = store.joinElection("controller", node.name(), this::runAsLeader);
+    metrics.setReadinessCheck(
+        () -> state.getCachedTable().filter(ClusterState::isFounded).isPresent());
+  }
+
+  /** Runs the leader's tasks until this thread is interrupted. */
+  private void runAsLeader() throws InterruptedException {
+    state.createRecords(config.createInitialRoutingTable());
+    var agents = new AgentClient(client);
+    var lifecycle = new ShardLifecycle(config, state, agents, client);
+    var scheduler = new MoveScheduler(config, state, agents);
+    List<Thread> threads =
+        List.of(
+            new PeriodicTask(ROUND_INTERVAL, lifecycle::createShards).startThread("shard-creation"),
+            new PeriodicTask(ROUND_INTERVAL, lifecycle::removeDrainedShards)
+                .startThread("shard-removal"),
+            new PeriodicTask(ROUND_INTERVAL, scheduler::runRound).startThread("move-scheduler"));
+    try {
+      Thread.sleep(Long.MAX_VALUE);
+    } finally {
+      threads.forEach(Thread::interrupt);
+    }
+  }
+}

@@ -1,0 +1,47 @@
+package io.kiloshard.controller.admin;
+
+import io.kiloshard.core.routing.ShardNode;
+import java.util.List;
+
+/** The requests of the admin API. Each is idempotent, and is answered once it is recorded. */
+public final class AdminRequests {
+  private AdminRequests() {}
+
+  /** Adds one shard for each node list. Its first node is the primary and gives it its name. */
+  public record AddShards(List<List<ShardNode>> nodeLists, boolean rebalance) {
+    public static final String METHOD = "controller.add_shards";
+  }
+
+  /** Drains a shard and then removes it. */
+  public record RemoveShard(String name) {
+    public static final String METHOD = "controller.remove_shard";
+  }
+
+  /** Moves one bucket. */
+  public record MoveBucket(int bucket, String target) {
+    public static final String METHOD = "controller.move_bucket";
+  }
+
+  /** Evens out the bucket counts. The reply is an array of {@link PlannedMove}. */
+  public record Rebalance(boolean dryRun) {
+    public static final String METHOD = "controller.rebalance";
+  }
+
+  /** One move of a rebalance. */
+  public record PlannedMove(int bucket, String source, String target) {}
+
+  /** Pauses or resumes all moves. Pausing abandons the running attempts. */
+  public record PauseMoves(boolean paused) {
+    public static final String METHOD = "controller.pause_moves";
+  }
+
+  /** Limits each attempt's copy rate; 0 removes the limit. */
+  public record ThrottleMoves(int maxRowsPerSecond) {
+    public static final String METHOD = "controller.throttle_moves";
+  }
+
+  /** Drops all requested moves, and the removal of every shard that still owns buckets. */
+  public record CancelAllMoves() {
+    public static final String METHOD = "controller.cancel_moves";
+  }
+}

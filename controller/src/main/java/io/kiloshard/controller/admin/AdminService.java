@@ -1,0 +1,155 @@
+package io.kiloshard.controller.admin;
+
+import io.kiloshard.controller.admin.AdminRequests.AddShards;
+import io.kiloshard.controller.admin.AdminRequests.CancelAllMoves;
+import io.kiloshard.controller.admin.AdminRequests.MoveBucket;
+import io.kiloshard.controller.admin.AdminRequests.PauseMoves;
+import io.kiloshard.controller.admin.AdminRequests.PlannedMove;
+import io.kiloshard.controller.admin.AdminRequests.Rebalance;
+import io.kiloshard.controller.admin.AdminRequests.RemoveShard;
+import io.kiloshard.controller.admin.AdminRequests.ThrottleMoves;
+import io.kiloshard.controller.move.Rebalancer;
+import io.kiloshard.controller.state.ClusterState;
+import io.kiloshard.controller.state.MovePlan;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.routing.Buckets;
+import io.kiloshard.core.routing.RoutingTable;
+import io.kiloshard.core.routing.ShardInfo;
+import io.kiloshard.core.routing.ShardNode;
+import io.kiloshard.core.rpc.ControlMethods;
+import io.kiloshard.core.rpc.Empty;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.UnaryOperator;
+
+/** Validates admin requests and records them by compare-and-set, so it needs no leadership. */
+public final class AdminService {
+  private final ClusterState state;
+
+  public AdminService(ClusterState state) {
+    this.state = state;
+  }
+
+  public void registerMethods(ControlMethods methods) {
+    methods
+        .register(AddShards.METHOD, AddShards.class, this::addShards)
+        .register(RemoveShard.METHOD, RemoveShard.class, this::removeShard)
+        .register(MoveBucket.METHOD, MoveBucket.class, this::moveBucket)
+        .register(Rebalance.METHOD, Rebalance.class, this::rebalanceBuckets)
+        .register(
+            PauseMoves.METHOD,
+            PauseMoves.class,
+            request -> updatePlan(plan -> plan.withPaused(request.paused())))
+        .register(
+            ThrottleMoves.METHOD,
+            ThrottleMoves.class,
+            request -> updatePlan(plan -> plan.withMaxRowsPerSecond(request.maxRowsPerSecond())))
+        .register(CancelAllMoves.METHOD, CancelAllMoves.class, _ -> cancelMoves());
+  }
+
+  private Empty addShards(AddShards request) {
+    state.readFoundedTable();
+    state.updateTable(
+        table -> {
+          RoutingTable changed = table;
+          for (List<ShardNode> nodes : request.nodeLists()) {
+            changed = addShard(changed, nodes);
+          }
+          return changed;
+        });
+    return updatePlan(plan -> request.rebalance() ? plan.withRebalanceRequested(true) : plan);
+  }
+
+  private static RoutingTable addShard(RoutingTable table, List<ShardNode> nodes) {
+    String name = nodes.getFirst().name();
+    Optional<ShardInfo> existing = table.findShard(name);
+    if (existing.isPresent()) {
+      checkRequest(existing.get().nodes().equals(nodes), "shard " + name + " already exists");
+      return table;
+    }
+    checkRequest(
+        table.shards().size() < Buckets.COUNT,
+        "a cluster has at most " + Buckets.COUNT + " shards");
+    return table.withShard(
+        new ShardInfo(
+            table.nextShardId(),
+            name,
+            UUID.randomUUID().toString(),
+            ShardInfo.State.CREATING,
+            nodes,
+            name,
+            1));
+  }
+
+  private Empty removeShard(RemoveShard request) {
+    state.readFoundedTable();
+    state.updateTable(
+        table -> {
+          RoutingTable changed =
+              table.withShard(getShard(table, request.name()).withState(ShardInfo.State.DRAINING));
+          checkRequest(
+              !ClusterState.listShards(changed, ShardInfo.State.ACTIVE).isEmpty(),
+              request.name() + " is the last active shard");
+          return changed;
+        });
+    return new Empty();
+  }
+
+  private Empty moveBucket(MoveBucket request) {
+    int bucket = request.bucket();
+    checkRequest(
+        bucket >= 0 && bucket < Buckets.COUNT,
+        "bucket " + bucket + " is outside 0.." + (Buckets.COUNT - 1));
+    ShardInfo target = getShard(state.readFoundedTable(), request.target());
+    checkRequest(
+        target.state() == ShardInfo.State.ACTIVE,
+        "shard " + target.name() + " is in state " + target.state());
+    return updatePlan(plan -> plan.withMoves(Map.of(bucket, target.id())));
+  }
+
+  private List<PlannedMove> rebalanceBuckets(Rebalance request) {
+    MovePlan plan = state.readPlan();
+    RoutingTable table = state.readFoundedTable();
+    if (!request.dryRun()) {
+      updatePlan(current -> current.withRebalanceRequested(true));
+    }
+    return Rebalancer.planRebalance(table, plan).entrySet().stream()
+        .map(
+            move ->
+                new PlannedMove(
+                    move.getKey(),
+                    table.findShard(table.owners()[move.getKey()]).orElseThrow().name(),
+                    table.findShard(move.getValue()).orElseThrow().name()))
+        .toList();
+  }
+
+  private Empty cancelMoves() {
+    // A shard without buckets may have left the catalog already.
+    state.changeShardStates(
+        ShardInfo.State.DRAINING,
+        ShardInfo.State.ACTIVE,
+        (table, shard) -> !table.getBuckets(shard.id()).isEmpty());
+    return updatePlan(MovePlan::asCancelled);
+  }
+
+  private Empty updatePlan(UnaryOperator<MovePlan> change) {
+    state.updatePlan(change);
+    return new Empty();
+  }
+
+  private static ShardInfo getShard(RoutingTable table, String name) {
+    return table
+        .findShard(name)
+        .orElseThrow(
+            () -> new SqlException(SqlState.UNDEFINED_OBJECT, "no shard is named '" + name + "'"));
+  }
+
+  private static void checkRequest(boolean valid, String message) {
+    if (!valid) {
+      throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, message);
+    }
+  }
+}

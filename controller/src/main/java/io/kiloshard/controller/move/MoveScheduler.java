@@ -1,0 +1,123 @@
+package io.kiloshard.controller.move;
+
+import io.kiloshard.controller.state.AgentClient;
+import io.kiloshard.controller.state.ClusterState;
+import io.kiloshard.controller.state.MovePlan;
+import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.config.Setting;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.move.BucketReport;
+import io.kiloshard.core.move.CancelMoves;
+import io.kiloshard.core.move.StartMove;
+import io.kiloshard.core.routing.BucketOwner;
+import io.kiloshard.core.routing.RoutingTable;
+import io.kiloshard.core.routing.ShardInfo;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Publishes the ownership that the shards report, and asks the agents for the moves that the plan
+ * still needs. Each round starts from durable state, so a lost request is simply sent again.
+ */
+public final class MoveScheduler {
+  private static final Logger LOG = LoggerFactory.getLogger(MoveScheduler.class);
+
+  /** A cancelled attempt can still reach its commit point, so ownership is polled when idle too. */
+  private static final Duration IDLE_POLL_INTERVAL = Duration.ofSeconds(2);
+
+  private final ClusterState state;
+  private final AgentClient agents;
+  private final int maxPairsPerShard;
+  private final int defaultRowsPerSecond;
+  private long nextIdlePollNanos = System.nanoTime();
+
+  public MoveScheduler(ClusterConfig config, ClusterState state, AgentClient agents) {
+    this.state = state;
+    this.agents = agents;
+    maxPairsPerShard = config.getInt(Setting.MOVE_MAX_PAIRS_PER_SHARD);
+    defaultRowsPerSecond = config.getInt(Setting.MOVE_MAX_ROWS_PER_SECOND);
+  }
+
+  public void runRound() {
+    if (!state.getCachedPlan().hasWork()
+        && !state.hasCachedShard(ShardInfo.State.DRAINING)
+        && System.nanoTime() - nextIdlePollNanos < 0) {
+      return;
+    }
+    // The plan is read first: a rebalance is requested after its new shards are in the table.
+    MovePlan plan = state.readPlan();
+    RoutingTable table = state.readTable();
+    if (!ClusterState.isFounded(table)) {
+      return;
+    }
+    Map<Integer, BucketReport> reports = agents.fetchBucketReports(table);
+    table = publishOwners(table, reports);
+    MovePlan nextPlan = advancePlan(new MoveRound(table, plan, reports));
+    if (state.updatePlan(current -> current.equals(plan) ? nextPlan : current).equals(nextPlan)) {
+      sendCommands(new MoveRound(table, nextPlan, reports));
+    }
+    boolean isIdle =
+        !nextPlan.hasWork()
+            && reports.values().stream().allMatch(report -> report.moves().isEmpty());
+    nextIdlePollNanos = System.nanoTime() + (isIdle ? IDLE_POLL_INTERVAL.toNanos() : 0);
+  }
+
+  private RoutingTable publishOwners(RoutingTable table, Map<Integer, BucketReport> reports) {
+    List<BucketOwner> newClaims =
+        reports.values().stream()
+            .flatMap(report -> report.owned().stream())
+            .filter(claim -> claim.epoch() > table.epochs()[claim.bucket()])
+            .toList();
+    return newClaims.isEmpty()
+        ? table
+        : state.updateTable(current -> current.withOwners(newClaims));
+  }
+
+  private static MovePlan advancePlan(MoveRound round) {
+    RoutingTable table = round.table();
+    MovePlan plan = round.plan().withoutMoves(round.findObsoleteMoves());
+    if (plan.rebalanceRequested()
+        && ClusterState.listShards(table, ShardInfo.State.CREATING).isEmpty()) {
+      plan = plan.withMoves(Rebalancer.planRebalance(table, plan)).withRebalanceRequested(false);
+    }
+    return plan.withMoves(Rebalancer.planDrain(table, plan));
+  }
+
+  private void sendCommands(MoveRound round) {
+    RoutingTable table = round.table();
+    for (int sourceId : round.findSourcesToCancel()) {
+      sendCommand(table, sourceId, CancelMoves.METHOD, new CancelMoves(sourceId));
+    }
+    int rowsPerSecond =
+        Objects.requireNonNullElse(round.plan().maxRowsPerSecond(), defaultRowsPerSecond);
+    round
+        .selectAttempts(maxPairsPerShard)
+        .forEach(
+            (pair, buckets) ->
+                sendCommand(
+                    table,
+                    pair.sourceId(),
+                    StartMove.METHOD,
+                    new StartMove(
+                        pair.sourceId(), pair.targetId(), buckets, table, rowsPerSecond)));
+  }
+
+  private void sendCommand(RoutingTable table, int shardId, String method, Object request) {
+    agents
+        .sendCommand(table.findShard(shardId).orElseThrow(), method, request)
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                LOG.warn(
+                    "{} on shard {} failed: {}",
+                    method,
+                    shardId,
+                    SqlException.from(failure).getMessage());
+              }
+            });
+  }
+}

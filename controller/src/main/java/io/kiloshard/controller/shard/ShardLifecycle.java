@@ -1,0 +1,158 @@
+package io.kiloshard.controller.shard;
+
+import io.kiloshard.controller.state.AgentClient;
+import io.kiloshard.controller.state.ClusterState;
+import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.catalog.MembershipChange;
+import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.config.NodeConfig;
+import io.kiloshard.core.config.Role;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.move.BucketReport;
+import io.kiloshard.core.routing.BucketOwner;
+import io.kiloshard.core.routing.Buckets;
+import io.kiloshard.core.routing.RoutingTable;
+import io.kiloshard.core.routing.ShardInfo;
+import io.kiloshard.core.rpc.ControlClient;
+import io.kiloshard.core.rpc.Empty;
+import io.kiloshard.core.shard.InitializeShard;
+import io.kiloshard.core.shard.PreparedName;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Takes CREATING shards to ACTIVE, and drops DRAINING shards once nothing depends on them. */
+public final class ShardLifecycle {
+  private static final Logger LOG = LoggerFactory.getLogger(ShardLifecycle.class);
+
+  /** Joining copies the reference tables. */
+  private static final Duration MEMBERSHIP_TIMEOUT = Duration.ofMinutes(10);
+
+  private final ClusterConfig config;
+  private final ClusterState state;
+  private final AgentClient agents;
+  private final ControlClient client;
+  private final AtomicInteger proxyIndex = new AtomicInteger();
+
+  public ShardLifecycle(
+      ClusterConfig config, ClusterState state, AgentClient agents, ControlClient client) {
+    this.config = config;
+    this.state = state;
+    this.agents = agents;
+    this.client = client;
+  }
+
+  /** Activates each CREATING shard that it can, then throws the last failure of the others. */
+  public void createShards() {
+    if (!state.hasCachedShard(ShardInfo.State.CREATING)) {
+      return;
+    }
+    RoutingTable table = state.readTable();
+    Map<ShardInfo, CompletableFuture<Empty>> initializations = new LinkedHashMap<>();
+    for (ShardInfo shard : ClusterState.listShards(table, ShardInfo.State.CREATING)) {
+      initializations.put(shard, initializeShard(table, shard));
+    }
+    Set<Integer> readyShardIds = new HashSet<>();
+    SqlException failure = null;
+    for (var initialization : initializations.entrySet()) {
+      int shardId = initialization.getKey().id();
+      try {
+        initialization.getValue().join();
+        // A founding shard owns buckets and is a member from the start.
+        if (table.getBuckets(shardId).isEmpty()) {
+          changeMembership(MembershipChange.ADD_METHOD, shardId, table);
+        }
+        readyShardIds.add(shardId);
+      } catch (RuntimeException e) {
+        failure = SqlException.from(e);
+      }
+    }
+    state.changeShardStates(
+        ShardInfo.State.CREATING,
+        ShardInfo.State.ACTIVE,
+        (_, shard) -> readyShardIds.contains(shard.id()));
+    if (failure != null) {
+      throw failure;
+    }
+  }
+
+  public void removeDrainedShards() {
+    if (!state.hasCachedShard(ShardInfo.State.DRAINING)) {
+      return;
+    }
+    RoutingTable table = state.readTable();
+    for (ShardInfo shard : ClusterState.listShards(table, ShardInfo.State.DRAINING)) {
+      if (table.getBuckets(shard.id()).isEmpty() && isDrained(table, shard.id())) {
+        changeMembership(MembershipChange.REMOVE_METHOD, shard.id(), table);
+        // The catalog change aborts any move that a deposed leader started after the first check.
+        if (isDrained(table, shard.id()) && !mayHoldNeededDecision(table, shard.id())) {
+          state.updateTable(current -> current.withoutShard(shard.id()));
+          LOG.info("Removed shard {}", shard.name());
+        }
+      }
+    }
+  }
+
+  private CompletableFuture<Empty> initializeShard(RoutingTable table, ShardInfo shard) {
+    List<Integer> memberIds = Arrays.stream(table.owners()).distinct().sorted().boxed().toList();
+    return agents.sendCommand(
+        shard,
+        InitializeShard.METHOD,
+        new InitializeShard(shard, table.getBuckets(shard.id()), Catalog.createInitial(memberIds)));
+  }
+
+  /** Requires the other shards' own confirmation that they hold every bucket. */
+  private boolean isDrained(RoutingTable table, int shardId) {
+    Map<Integer, BucketReport> reports = new HashMap<>(agents.fetchBucketReports(table));
+    BucketReport ownReport = reports.remove(shardId);
+    if (ownReport != null && !(ownReport.owned().isEmpty() && ownReport.foreign().isEmpty())) {
+      return false;
+    }
+    long ownedBucketCount =
+        reports.values().stream()
+            .flatMap(report -> report.owned().stream())
+            .map(BucketOwner::bucket)
+            .distinct()
+            .count();
+    return ownedBucketCount == Buckets.COUNT
+        && reports.values().stream()
+            .flatMap(report -> report.moves().stream())
+            .noneMatch(move -> move.targetShardId() == shardId);
+  }
+
+  private boolean mayHoldNeededDecision(RoutingTable table, int shardId) {
+    Map<Integer, List<PreparedName>> namesByShard = agents.fetchPreparedTransactions(table);
+    return table.shards().stream()
+            .anyMatch(shard -> shard.id() != shardId && !namesByShard.containsKey(shard.id()))
+        || !namesByShard.getOrDefault(shardId, List.of()).isEmpty()
+        || namesByShard.values().stream()
+            .flatMap(List::stream)
+            .anyMatch(name -> name.decisionShardId() == shardId);
+  }
+
+  /** After a failure, the next call uses the next proxy. */
+  private void changeMembership(String method, int shardId, RoutingTable table) {
+    List<NodeConfig> proxies = config.getNodes(Role.PROXY);
+    NodeConfig proxy = proxies.get(Math.floorMod(proxyIndex.get(), proxies.size()));
+    try {
+      client.call(
+          proxy.getRpcAddress(),
+          method,
+          new MembershipChange(shardId, table),
+          MembershipChange.Reply.class,
+          MEMBERSHIP_TIMEOUT);
+    } catch (SqlException e) {
+      proxyIndex.incrementAndGet();
+      throw e;
+    }
+  }
+}

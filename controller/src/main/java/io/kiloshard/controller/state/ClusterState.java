@@ -1,0 +1,109 @@
+package io.kiloshard.controller.state;
+
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.routing.RoutingTable;
+import io.kiloshard.core.routing.ShardInfo;
+import io.kiloshard.metadata.MetadataStore;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiPredicate;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** The routing table and the move plan in ZooKeeper, with the last values seen. Thread-safe. */
+public final class ClusterState {
+  private static final String PLAN_PATH = "moves";
+
+  private final MetadataStore store;
+  private volatile @Nullable RoutingTable cachedTable;
+  private volatile MovePlan cachedPlan = MovePlan.EMPTY;
+
+  public ClusterState(MetadataStore store) {
+    this.store = store;
+    store.watchRoutingTable(table -> cachedTable = table);
+    store.watchRecord(PLAN_PATH, MovePlan.class, plan -> cachedPlan = plan);
+  }
+
+  /** Returns whether every shard that owns buckets has been initialized. */
+  public static boolean isFounded(RoutingTable table) {
+    return listShards(table, ShardInfo.State.CREATING).stream()
+        .allMatch(shard -> table.getBuckets(shard.id()).isEmpty());
+  }
+
+  public static List<ShardInfo> listShards(RoutingTable table, ShardInfo.State state) {
+    return table.shards().stream().filter(shard -> shard.state() == state).toList();
+  }
+
+  /** Creates both records unless they exist. */
+  public void createRecords(RoutingTable initialTable) {
+    store.createRecord(PLAN_PATH, MovePlan.EMPTY);
+    store.createRoutingTable(initialTable);
+  }
+
+  public boolean isConnected() {
+    return store.isConnected();
+  }
+
+  public Optional<RoutingTable> getCachedTable() {
+    return Optional.ofNullable(cachedTable);
+  }
+
+  public MovePlan getCachedPlan() {
+    return cachedPlan;
+  }
+
+  public boolean hasCachedShard(ShardInfo.State state) {
+    return getCachedTable().filter(table -> !listShards(table, state).isEmpty()).isPresent();
+  }
+
+  public RoutingTable readTable() {
+    return store.readRoutingTable().orElseThrow(ClusterState::createNotFoundedError);
+  }
+
+  public RoutingTable readFoundedTable() {
+    return store
+        .readRoutingTable()
+        .filter(ClusterState::isFounded)
+        .orElseThrow(ClusterState::createNotFoundedError);
+  }
+
+  public MovePlan readPlan() {
+    return store
+        .readRecord(PLAN_PATH, MovePlan.class)
+        .orElseThrow(ClusterState::createNotFoundedError)
+        .value();
+  }
+
+  public RoutingTable updateTable(UnaryOperator<RoutingTable> change) {
+    return store.updateRoutingTable(change);
+  }
+
+  public MovePlan updatePlan(UnaryOperator<MovePlan> change) {
+    return store.updateRecord(PLAN_PATH, MovePlan.class, change);
+  }
+
+  /**
+   * Atomically moves the shards in {@code oldState} that match {@code filter} to {@code newState}.
+   */
+  public void changeShardStates(
+      ShardInfo.State oldState,
+      ShardInfo.State newState,
+      BiPredicate<RoutingTable, ShardInfo> filter) {
+    updateTable(
+        table -> {
+          RoutingTable changed = table;
+          for (ShardInfo shard : listShards(table, oldState)) {
+            if (filter.test(table, shard)) {
+              changed = changed.withShard(shard.withState(newState));
+            }
+          }
+          return changed;
+        });
+  }
+
+  private static SqlException createNotFoundedError() {
+    return new SqlException(
+        SqlState.UNAVAILABLE, "the cluster's first shards are not initialized yet");
+  }
+}

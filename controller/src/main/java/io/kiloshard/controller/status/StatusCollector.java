@@ -1,0 +1,104 @@
+package io.kiloshard.controller.status;
+
+import io.kiloshard.controller.state.AgentClient;
+import io.kiloshard.controller.state.ClusterState;
+import io.kiloshard.controller.state.MovePlan;
+import io.kiloshard.core.move.BucketReport;
+import io.kiloshard.core.routing.RoutingTable;
+import io.kiloshard.core.routing.ShardInfo;
+import io.kiloshard.core.routing.ShardNode;
+import io.kiloshard.core.shard.PreparedName;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Combines the stored state with the agents' live reports. */
+public final class StatusCollector {
+  private final ClusterState state;
+  private final AgentClient agents;
+
+  public StatusCollector(ClusterState state, AgentClient agents) {
+    this.state = state;
+    this.agents = agents;
+  }
+
+  public ClusterStatus collectStatus() {
+    boolean isConnected = state.isConnected();
+    // The plan is read first: a move leaves the plan after the table shows its result.
+    MovePlan plan = isConnected ? state.readPlan() : state.getCachedPlan();
+    RoutingTable storedTable =
+        state.getCachedTable().filter(_ -> !isConnected).orElseGet(state::readTable);
+    Map<Integer, BucketReport> reports = agents.fetchBucketReports(storedTable);
+    RoutingTable table =
+        storedTable.withOwners(
+            reports.values().stream().flatMap(report -> report.owned().stream()).toList());
+    return new ClusterStatus(
+        isConnected,
+        table.version(),
+        table.shards().stream()
+            .map(shard -> describeShard(table, shard, reports.get(shard.id())))
+            .toList(),
+        plan,
+        describeMoves(table, reports),
+        listTransactions(table));
+  }
+
+  private static ClusterStatus.Shard describeShard(
+      RoutingTable table, ShardInfo shard, @Nullable BucketReport report) {
+    return new ClusterStatus.Shard(
+        shard.id(),
+        shard.name(),
+        formatConstant(shard.state()),
+        report != null,
+        shard.primary(),
+        shard.nodes().stream().map(ShardNode::name).toList(),
+        table.getBuckets(shard.id()).stream().boxed().toList(),
+        report == null ? 0 : report.foreign().size(),
+        report == null ? null : report.lastError());
+  }
+
+  private static List<ClusterStatus.Move> describeMoves(
+      RoutingTable table, Map<Integer, BucketReport> reports) {
+    List<ClusterStatus.Move> moves = new ArrayList<>();
+    reports.forEach(
+        (shardId, report) -> {
+          for (BucketReport.Progress attempt : report.moves()) {
+            moves.add(
+                new ClusterStatus.Move(
+                    getShardName(table, shardId),
+                    getShardName(table, attempt.targetShardId()),
+                    attempt.buckets().stream().boxed().toList(),
+                    formatConstant(attempt.phase()),
+                    attempt.copiedRowCount()));
+          }
+        });
+    return moves;
+  }
+
+  private List<ClusterStatus.Transaction> listTransactions(RoutingTable table) {
+    List<ClusterStatus.Transaction> transactions = new ArrayList<>();
+    agents
+        .fetchPreparedTransactions(table)
+        .forEach(
+            (shardId, names) -> {
+              for (PreparedName name : names) {
+                transactions.add(
+                    new ClusterStatus.Transaction(
+                        name.transactionId().toString(),
+                        getShardName(table, shardId),
+                        getShardName(table, name.decisionShardId())));
+              }
+            });
+    return transactions;
+  }
+
+  private static String getShardName(RoutingTable table, int shardId) {
+    return table.findShard(shardId).map(ShardInfo::name).orElse("shard ID " + shardId);
+  }
+
+  private static String formatConstant(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT);
+  }
+}
