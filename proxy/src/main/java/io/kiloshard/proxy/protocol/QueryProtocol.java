@@ -78,7 +78,7 @@ final class QueryProtocol {
         isSkippingUntilSync = false;
         yield session.getTransaction().commitImplicit().thenRun(this::writeReadyForQuery);
       }
-      case ClientMessage.Query(String sql) -> executeQuery(sql);
+      case ClientMessage.Query(String sql) -> executeQuery(sql).thenRun(this::writeReadyForQuery);
       case ClientMessage.Parse parse -> parseStatement(parse);
       case ClientMessage.Describe(boolean isPortal, String name) ->
           isPortal ? describePortal(name, next) : describeStatement(name);
