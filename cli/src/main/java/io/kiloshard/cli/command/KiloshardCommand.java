@@ -29,6 +29,7 @@ import picocli.CommandLine.ScopeType;
       BucketCommand.class,
       MovesCommand.class,
       NodeCommand.class,
+      QueryCommand.class,
       MetadataCommand.class,
       RunCommand.class,
       BenchCommand.class,

@@ -7,7 +7,7 @@ package io.kiloshard.proxy.protocol;
 record CancelKey(int processId, int secretKey) {
   static final int SESSION_NUMBER_BITS = 20;
 
-  int getProxyIndex() {
+  static int extractProxyIndex(int processId) {
     return processId >>> SESSION_NUMBER_BITS;
   }
 }

@@ -43,17 +43,18 @@ final class CancelRouter {
 
   /** Completes, on any thread, once the session has seen the request or cannot be reached. */
   CompletableFuture<Void> routeCancel(CancelKey key) {
-    if (key.getProxyIndex() == connections.getProxyIndex()) {
+    int proxyIndex = CancelKey.extractProxyIndex(key.processId());
+    if (proxyIndex == connections.getProxyIndex()) {
       return connections.cancelStatement(key);
     }
-    if (key.getProxyIndex() >= proxies.size() || !forwardPermits.tryAcquire()) {
+    if (proxyIndex >= proxies.size() || !forwardPermits.tryAcquire()) {
       return CompletableFuture.allOf();
     }
-    return CompletableFuture.runAsync(() -> forwardCancel(key), Thread::startVirtualThread);
+    return CompletableFuture.runAsync(
+        () -> forwardCancel(proxies.get(proxyIndex), key), Thread::startVirtualThread);
   }
 
-  private void forwardCancel(CancelKey key) {
-    NodeConfig proxy = proxies.get(key.getProxyIndex());
+  private void forwardCancel(NodeConfig proxy, CancelKey key) {
     try {
       controlClient.call(proxy.getRpcAddress(), METHOD, key, Empty.class);
     } catch (SqlException e) {

@@ -28,5 +28,10 @@ public record SessionActivity(
   public record Listing(List<SessionActivity> sessions) {}
 
   /** Cancels a session's statement or, with {@code terminate}, closes its connection. */
-  public record Interruption(int processId, boolean terminate) {}
+  public record Interruption(int processId, boolean terminate) {
+    /** Returns the index of the session's proxy among the configured proxies. */
+    public int findProxyIndex() {
+      return CancelKey.extractProxyIndex(processId);
+    }
+  }
 }

@@ -1,5 +1,11 @@
 package io.kiloshard.tests.harness;
 
+import static io.kiloshard.tests.harness.Sql.executeSql;
+import static io.kiloshard.tests.harness.Sql.queryRows;
+import static io.kiloshard.tests.harness.Sql.queryString;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -55,6 +61,16 @@ public final class Sql {
   public static long queryLong(Connection connection, String sql, Object... parameters)
       throws SQLException {
     return Long.parseLong(queryString(connection, sql, parameters));
+  }
+
+  public static void assertSqlState(String expectedSqlState, Connection connection, String sql) {
+    assertThatThrownBy(() -> executeSql(connection, sql), "%s", sql)
+        .isInstanceOfSatisfying(
+            SQLException.class,
+            error ->
+                assertThat(error.getSQLState())
+                    .as("%s: %s", sql, error)
+                    .isEqualTo(expectedSqlState));
   }
 
   private static PreparedStatement prepareStatement(
