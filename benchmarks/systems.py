@@ -36,7 +36,11 @@ def format_url_arguments(urls):
 def run_command(*command, **options):
     """Returns the standard output of a command that must succeed."""
     arguments = [str(argument) for argument in command]
-    return subprocess.run(arguments, check=True, stdout=subprocess.PIPE, text=True, **options).stdout
+    process = subprocess.run(arguments, check=False, stdout=subprocess.PIPE, text=True, **options)
+    if process.returncode:
+        # The arguments can contain passwords.
+        raise SystemExit(f"error: {arguments[0]} exited with code {process.returncode}")
+    return process.stdout
 
 
 def count_cores():

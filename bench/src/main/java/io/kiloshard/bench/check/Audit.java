@@ -8,6 +8,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.EnumMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
@@ -59,10 +60,11 @@ public final class Audit {
       for (String table : List.of("orders", "accounts")) {
         List<Total> columns =
             Stream.of(Total.values()).filter(total -> total.table.equals(table)).toList();
+        // ShardingSphere merges only the first of several columns that are all named "sum".
         ResultSet rows =
             statement.executeQuery(
                 columns.stream()
-                    .map(total -> total.expression)
+                    .map(total -> total.expression + " AS " + total.name().toLowerCase(Locale.ROOT))
                     .collect(Collectors.joining(", ", "SELECT ", " FROM " + table)));
         rows.next();
         for (int index = 0; index < columns.size(); index++) {
