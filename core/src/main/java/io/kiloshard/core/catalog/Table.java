@@ -72,8 +72,12 @@ public record Table(
    * @param qualifier the table's name or alias in the statement, as SQL
    */
   public String formatBucketExpression(String qualifier) {
+    return formatBucketExpression(qualifier, getShardKeyColumn().name());
+  }
+
+  private String formatBucketExpression(String qualifier, String keyAlias) {
     Column key = getShardKeyColumn();
-    String value = qualifier + "." + SqlText.quoteIdentifier(key.name());
+    String value = qualifier + "." + SqlText.quoteIdentifier(keyAlias);
     String hash =
         kind == Kind.CHILD
             ? value
@@ -92,7 +96,12 @@ public record Table(
    * change.
    */
   public String formatBucketFilter(String qualifier, int parameterNumber) {
+    return formatBucketFilter(qualifier, getShardKeyColumn().name(), parameterNumber);
+  }
+
+  /** As above, where a column alias list gives the shard key the name {@code keyAlias}. */
+  public String formatBucketFilter(String qualifier, String keyAlias, int parameterNumber) {
     return "pg_catalog.get_bit($%d::pg_catalog.bytea, %s) <> 0"
-        .formatted(parameterNumber, formatBucketExpression(qualifier));
+        .formatted(parameterNumber, formatBucketExpression(qualifier, keyAlias));
   }
 }

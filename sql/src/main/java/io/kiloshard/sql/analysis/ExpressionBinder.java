@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 final class ExpressionBinder {
   private static final Set<String> SHARD_LOCAL_COLUMNS = Set.of("ctid", "tableoid");
 
+  private static final Set<String> VERSION_COLUMNS = Set.of("xmin", "xmax", "cmin", "cmax");
+
   private final Binder binder;
 
   ExpressionBinder(Binder binder) {
@@ -144,8 +146,11 @@ final class ExpressionBinder {
         relation == null
             ? null
             : Namespace.findColumn(relation.columns(), reference.names().getLast());
-    if (column == null && relation != null && !relation.isOpaque()) {
-      // A system column, or a function applied to the whole row.
+    if (column == null
+        && relation != null
+        && !relation.isOpaque()
+        && !VERSION_COLUMNS.contains(reference.names().getLast())) {
+      // table.name can also apply a function to the whole row.
       bindWholeRow(qualifier, scope);
     }
     addReference(reference, column, owner.block());
@@ -170,6 +175,8 @@ final class ExpressionBinder {
     if (firstOpaque != null) {
       scope.block().markCorrelated(firstOpaque.block());
       addReference(reference, null, firstOpaque.block());
+    } else if (VERSION_COLUMNS.contains(reference.names().getLast())) {
+      addReference(reference, null, scope.block());
     } else {
       scope.block().traits.add(Trait.INDIVISIBLE);
     }

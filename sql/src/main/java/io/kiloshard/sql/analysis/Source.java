@@ -1,5 +1,7 @@
 package io.kiloshard.sql.analysis;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.Table;
@@ -56,6 +58,12 @@ public final class Source {
   /** Returns the name that qualifies a table's columns, as SQL. */
   public String getQualifier() {
     return SqlText.quoteIdentifier(((FromItem.TableReference) item).getVisibleName());
+  }
+
+  /** Returns the predicate that keeps this table's rows in the buckets of a bitmap parameter. */
+  public String formatBucketFilter(int parameterNumber) {
+    int keyIndex = requireNonNull(table).columns().indexOf(table.getShardKeyColumn());
+    return table.formatBucketFilter(getQualifier(), columns.get(keyIndex).name, parameterNumber);
   }
 
   public boolean isDistributed() {

@@ -152,9 +152,7 @@ record StepWriter(QueryPlanner planner, Anchor anchor, int filterParameter) {
   }
 
   private void addBucketFilter(Splicer splicer, Block block, Source source) {
-    String filter =
-        requireNonNull(source.getTable())
-            .formatBucketFilter(source.getQualifier(), filterParameter);
+    String filter = source.formatBucketFilter(filterParameter);
     QueryBody.Select select = block.getSelect();
     Expression where =
         select != null ? select.where() : ((Modification) block.getStatement()).where();

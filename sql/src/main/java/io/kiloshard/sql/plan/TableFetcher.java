@@ -198,9 +198,7 @@ final class TableFetcher {
       }
     }
     if (filterParameter > 0) {
-      where.add(
-          requireNonNull(table.getTable())
-              .formatBucketFilter(table.getQualifier(), filterParameter));
+      where.add(table.formatBucketFilter(filterParameter));
     }
     return "SELECT " + items + " FROM " + table.getItem().span().getText(sql) + where;
   }

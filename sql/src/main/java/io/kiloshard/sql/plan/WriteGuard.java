@@ -10,11 +10,9 @@ import io.kiloshard.sql.analysis.Source;
 import io.kiloshard.sql.model.Assignment;
 import io.kiloshard.sql.model.Expression;
 import io.kiloshard.sql.model.Insert;
-import io.kiloshard.sql.model.Modification;
 import io.kiloshard.sql.model.Span;
 import io.kiloshard.sql.model.Splicer;
 import io.kiloshard.sql.model.Statement;
-import java.util.List;
 
 /** Keeps a write from putting a row in the wrong bucket or on only one copy of a table. */
 public final class WriteGuard {
@@ -59,14 +57,6 @@ public final class WriteGuard {
           "this write to table " + table.name() + " is not supported inside WITH",
           "Run it as a separate statement in the same transaction.");
     }
-  }
-
-  /** Returns the SET list of an UPDATE or of ON CONFLICT DO UPDATE. */
-  public static List<Assignment> getAssignments(Statement write) {
-    if (write instanceof Insert insert && insert.onConflict() != null) {
-      return insert.onConflict().assignments();
-    }
-    return write instanceof Modification modification ? modification.assignments() : List.of();
   }
 
   private static Expression findValue(Assignment assignment, int columnIndex) {

@@ -12,7 +12,6 @@ import io.kiloshard.sql.analysis.Source;
 import io.kiloshard.sql.model.Insert;
 import io.kiloshard.sql.model.Modification;
 import io.kiloshard.sql.model.Statement;
-import io.kiloshard.sql.plan.WriteGuard;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.function.UnaryOperator;
@@ -44,7 +43,7 @@ public final class ReferenceWritePlan {
             .toList();
     keyNames = table.findPrimaryKey().map(Index::getColumnNames).orElse(List.of());
     assignedNames =
-        WriteGuard.getAssignments(statement).stream()
+        statement.getAssignments().stream()
             .flatMap(assignment -> assignment.columns().stream())
             .distinct()
             .toList();

@@ -1,0 +1,122 @@
+package io.kiloshard.tests.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kiloshard.tests.harness.Sql;
+import io.kiloshard.tests.harness.TestCluster;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+
+/** Behaviour of statements across shards that a comparison with PostgreSQL cannot show. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class CrossShardQueryTest {
+  private static final int ROW_COUNT = 20_000;
+
+  private final Connection connection;
+
+  CrossShardQueryTest() throws SQLException {
+    connection = TestCluster.getShared().openConnection();
+    Sql.executeSql(
+        connection,
+        "CREATE SCHEMA cross_shard",
+        "SET search_path = cross_shard",
+        "CREATE TABLE events (id bigint, kind int, payload text) WITH (shard_key = 'id')",
+        "CREATE TABLE visits (id bigint, seen_at timestamptz DEFAULT now()) WITH (shard_key = 'id')");
+    // 20 MB in all, which exceeds the limit on intermediate results. The distinct payloads do not.
+    for (int first = 1; first <= ROW_COUNT; first += 5_000) {
+      Sql.executeUpdate(
+          connection,
+          "INSERT INTO events SELECT n, n % 100, lpad((n % 1000)::text, 1000) FROM generate_series(?, ?) n",
+          first,
+          first + 4_999);
+    }
+  }
+
+  @AfterAll
+  void closeConnection() throws SQLException {
+    Sql.executeSql(connection, "DROP TABLE events, visits");
+    connection.close();
+  }
+
+  @Test
+  void combinesPartialAggregatesThatExceedTheSizeLimit() throws SQLException {
+    String groups = "SELECT count(*) n, sum(id) total FROM events GROUP BY repeat(payload, 10)";
+    assertThat(
+            Sql.queryRows(
+                connection, "SELECT count(*), min(n), max(n), sum(total) FROM (" + groups + ") g"))
+        .containsExactly(List.of("1000", "20", "20", "200010000"));
+  }
+
+  @Test
+  void refusesIntermediateResultAboveTheSizeLimit() {
+    assertFailure(
+        "SELECT count(*) FROM (SELECT payload, rank() OVER (ORDER BY id) FROM events) e", "54000");
+  }
+
+  @Test
+  void joinsAPageToATableThatExceedsTheSizeLimit() throws SQLException {
+    String page =
+        "SELECT a.id, trim(b.payload) FROM events a JOIN events b ON b.id = a.kind WHERE b.id % 50 = 7 ORDER BY a.id LIMIT 3";
+    assertThat(Sql.queryRows(connection, page))
+        .containsExactly(List.of("7", "7"), List.of("57", "57"), List.of("107", "7"));
+  }
+
+  @Test
+  void triesTheNextPlanWhenTheBroadcastTableIsTooLarge() throws SQLException {
+    assertThat(
+            Sql.queryLong(
+                connection,
+                "SELECT sum(length(b.payload)) FROM events a JOIN events b ON b.id = a.kind WHERE a.id < 10"))
+        .isEqualTo(9_000);
+  }
+
+  @Test
+  void refusesToChangeAShardKey() throws SQLException {
+    assertFailure("UPDATE events SET id = 2 WHERE id = 1", "0A000");
+    assertFailure("UPDATE events SET kind = -1, id = nullif(id, 50) WHERE id < 100", "0A000");
+    assertThat(Sql.queryLong(connection, "SELECT count(*) FROM events WHERE kind >= 0"))
+        .isEqualTo(ROW_COUNT);
+    assertThat(Sql.executeUpdate(connection, "UPDATE events SET id = ? WHERE id = ?", 1, 1L))
+        .isEqualTo(1);
+  }
+
+  @Test
+  void transactionHasOneTimeOnEveryShard() throws SQLException {
+    Sql.executeSql(
+        connection,
+        "BEGIN",
+        "INSERT INTO visits (id) VALUES (1), (2), (3)",
+        "INSERT INTO visits VALUES (4, DEFAULT), (5, now()), (6, current_timestamp)",
+        "INSERT INTO visits VALUES (7)",
+        "INSERT INTO visits (id) SELECT id FROM events WHERE id BETWEEN 8 AND 12",
+        "INSERT INTO visits VALUES (13, NULL)",
+        "UPDATE visits SET seen_at = DEFAULT WHERE id = 13");
+    try {
+      assertThat(Sql.queryLong(connection, "SELECT count(*) FROM visits WHERE seen_at = now()"))
+          .isEqualTo(13);
+    } finally {
+      Sql.executeSql(connection, "ROLLBACK");
+    }
+  }
+
+  @Test
+  void explainAnalyzeCountsShardsAndRows() throws SQLException {
+    assertThat(Sql.queryRows(connection, "EXPLAIN ANALYZE SELECT kind FROM events WHERE id = ?", 5))
+        .contains(List.of("Shards: 1"), List.of("Rows From Shards: 1"));
+    assertThat(
+            Sql.queryRows(
+                connection, "EXPLAIN (ANALYZE, COSTS off) SELECT id FROM events WHERE kind = 5"))
+        .contains(List.of("Rows From Shards: 200"));
+  }
+
+  private void assertFailure(String sql, String expectedState) {
+    assertThatThrownBy(() -> Sql.executeSql(connection, sql))
+        .isInstanceOfSatisfying(
+            SQLException.class, error -> assertThat(error.getSQLState()).isEqualTo(expectedState));
+  }
+}
