@@ -122,7 +122,7 @@ public final class ReferenceWrite implements PreparedQuery {
                 throw SqlException.unsupported(
                     "the changed rows cannot be identified in every copy of reference table "
                         + table.name(),
-                    "Give the table a primary key, or change fewer rows at once.");
+                    "Change fewer rows at once.");
               }
               return applyRows(gateway, shardIds, rows.subList(rowCount, rows.size()));
             });

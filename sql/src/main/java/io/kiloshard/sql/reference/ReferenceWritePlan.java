@@ -4,7 +4,6 @@ import static io.kiloshard.core.catalog.SqlText.quoteIdentifier;
 import static java.util.stream.Collectors.joining;
 
 import io.kiloshard.core.catalog.Column;
-import io.kiloshard.core.catalog.Index;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.sql.analysis.Analysis;
@@ -41,14 +40,14 @@ public final class ReferenceWritePlan {
             .filter(column -> column.generation() != Column.Generation.COMPUTED)
             .map(Column::name)
             .toList();
-    keyNames = table.findPrimaryKey().map(Index::getColumnNames).orElse(List.of());
+    keyNames = table.findPrimaryKey().orElseThrow().getColumnNames();
     assignedNames =
         statement.getAssignments().stream()
             .flatMap(assignment -> assignment.columns().stream())
             .distinct()
             .toList();
     shippedNames =
-        isInsert || keyNames.isEmpty()
+        isInsert
             ? storedNames
             : Stream.concat(keyNames.stream(), assignedNames.stream()).distinct().toList();
     checkSupported(analysis);
@@ -120,11 +119,8 @@ public final class ReferenceWritePlan {
     return formatList(assignedNames, name -> name + " = " + source + '.' + name);
   }
 
-  /** Without a primary key, rows are compared as text, since not every type has an equality. */
   private String formatIdentity(String qualifier) {
-    return keyNames.isEmpty()
-        ? "ROW(" + formatList(shippedNames, name -> qualifier + '.' + name) + ")::pg_catalog.text"
-        : '(' + formatList(keyNames, name -> qualifier + '.' + name) + ')';
+    return '(' + formatList(keyNames, name -> qualifier + '.' + name) + ')';
   }
 
   private String formatValues(int rowCount) {

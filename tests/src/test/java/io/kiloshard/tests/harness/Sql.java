@@ -73,6 +73,17 @@ public final class Sql {
                     .isEqualTo(expectedSqlState));
   }
 
+  /** Runs a query under EXPLAIN ANALYZE, and returns how many rows the shards sent for it. */
+  public static int countRowsFromShards(Connection connection, String query) throws SQLException {
+    String label = "Rows From Shards: ";
+    return queryRows(connection, "EXPLAIN ANALYZE " + query).stream()
+        .map(List::getFirst)
+        .filter(line -> line.startsWith(label))
+        .map(line -> Integer.parseInt(line.substring(label.length())))
+        .findAny()
+        .orElseThrow();
+  }
+
   private static PreparedStatement prepareStatement(
       Connection connection, String sql, Object... parameters) throws SQLException {
     PreparedStatement statement = connection.prepareStatement(sql);
