@@ -1,0 +1,159 @@
+package io.kiloshard.tests.ddl;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kiloshard.core.config.NodeConfig;
+import io.kiloshard.core.config.Role;
+import io.kiloshard.tests.harness.Sql;
+import io.kiloshard.tests.harness.TestCluster;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DdlTest {
+  private static TestCluster cluster;
+  private static Connection first;
+  private static Connection second;
+
+  @BeforeAll
+  static void createSchema() throws SQLException {
+    cluster = TestCluster.builder().withShards(3).withProxies(2).start();
+    first = cluster.openConnection(0);
+    second = cluster.openConnection(1);
+    Sql.executeSql(
+        first,
+        "CREATE TABLE orders (id bigserial, buyer int, code int, PRIMARY KEY (buyer, id)) WITH (shard_key = 'buyer')",
+        "INSERT INTO orders SELECT n, n, n FROM generate_series(1, 50) n",
+        "CREATE TABLE plain (id int PRIMARY KEY)",
+        "INSERT INTO plain VALUES (1)",
+        "CREATE TABLE countries (id int PRIMARY KEY) WITH (reference)",
+        "INSERT INTO countries VALUES (1)");
+  }
+
+  @AfterAll
+  static void stopCluster() throws SQLException {
+    first.close();
+    second.close();
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE UNIQUE INDEX ON orders (code)",
+        "CREATE UNIQUE INDEX ON orders (code) INCLUDE (buyer)",
+        "CREATE UNIQUE INDEX ON orders ((buyer % 2), code)",
+        "CREATE UNIQUE INDEX CONCURRENTLY ON orders (code)",
+        "ALTER TABLE orders ADD UNIQUE (id)",
+        "ALTER TABLE orders DROP buyer",
+        "ALTER TABLE orders ALTER buyer TYPE text",
+        "ALTER TABLE orders ALTER buyer TYPE int8 USING buyer + 1000",
+        "ALTER TABLE orders ADD number bigserial",
+        "ALTER TABLE orders SET UNLOGGED",
+        "ALTER TABLE orders ADD link int REFERENCES plain",
+        "ALTER TABLE plain SET (shard_key = 'id')",
+        "ALTER TABLE countries ADD weight float8 DEFAULT random()",
+        "CREATE TABLE t (id serial, k int) WITH (shard_key = 'k')",
+        "CREATE TABLE t (k numeric) WITH (shard_key = 'k')",
+        "CREATE TABLE t (k int REFERENCES countries ON UPDATE CASCADE) WITH (shard_key = 'k')",
+        "CREATE TABLE t (k int) WITH (reference = true)",
+        "CREATE TABLE t (k int8) WITH (shard_key = 'k', parent = 'orders')",
+        "CREATE TABLE t (k int) PARTITION BY RANGE (k)",
+        "CREATE TABLE t () INHERITS (plain)",
+        "CREATE SCHEMA s CREATE VIEW v AS SELECT * FROM public.orders"
+      })
+  void shouldRefuseAndLeaveEveryShardUnchanged(String sql) throws SQLException {
+    String fingerprint =
+        "SELECT count(*) || '/' || sum(atttypid::int8) FROM pg_attribute WHERE NOT attisdropped";
+    List<String> before = queryEachShard(fingerprint);
+    assertThatThrownBy(() -> Sql.executeSql(first, sql))
+        .hasFieldOrPropertyWithValue("SQLState", "0A000");
+    assertThat(queryEachShard(fingerprint)).isEqualTo(before);
+  }
+
+  @Test
+  void shouldRollBackEverywhereWhenOneShardFails() throws SQLException {
+    assertThatThrownBy(
+            () ->
+                Sql.executeSql(
+                    first, "ALTER TABLE orders ADD CONSTRAINT not_seven CHECK (buyer <> 7)"))
+        .hasFieldOrPropertyWithValue("SQLState", "23514");
+    assertThat(queryEachShard("SELECT count(*) FROM pg_constraint WHERE conname = 'not_seven'"))
+        .containsOnly("0");
+  }
+
+  @Test
+  void shouldKeepPlacementThroughRenamesAndSavepoints() throws SQLException {
+    Sql.executeSql(
+        first,
+        "BEGIN",
+        "CREATE TABLE draft (k int PRIMARY KEY)",
+        "ALTER TABLE draft SET (shard_key = 'k')",
+        "INSERT INTO draft SELECT generate_series(1, 60)",
+        "SAVEPOINT before_drop",
+        "DROP TABLE draft",
+        "ROLLBACK TO before_drop",
+        "ALTER TABLE draft RENAME k TO key",
+        "ALTER TABLE draft ALTER key TYPE bigint",
+        "ALTER TABLE draft RENAME TO final",
+        "COMMIT");
+    assertThat(Sql.queryLong(second, "SELECT key FROM final WHERE key = 17")).isEqualTo(17);
+    assertThat(Sql.queryLong(second, "SELECT count(*) FROM final")).isEqualTo(60);
+    assertThat(queryEachShard("SELECT count(*) FROM final")).doesNotContain("0");
+  }
+
+  @Test
+  void shouldSerializeConcurrentChanges() throws Exception {
+    try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      var changes = new ArrayList<Future<?>>();
+      for (int index = 0; index < 10; index++) {
+        Connection connection = index % 2 == 0 ? first : second;
+        String sql = "CREATE TABLE concurrent_" + index + " (k int) WITH (shard_key = 'k')";
+        changes.add(executor.submit(() -> Sql.executeUpdate(connection, sql)));
+      }
+      for (int index = 0; index < changes.size(); index++) {
+        changes.get(index).get();
+        assertThat(Sql.executeUpdate(first, "INSERT INTO concurrent_" + index + " VALUES (1)"))
+            .isOne();
+      }
+    }
+  }
+
+  @Test
+  void shouldPublishOrDiscardAConcurrentIndexOnEveryShard() throws SQLException {
+    Sql.executeSql(
+        first,
+        "CREATE TABLE indexed (k int, v int) WITH (shard_key = 'k')",
+        "INSERT INTO indexed VALUES (1, 1), (1, 2)");
+    assertThatThrownBy(
+            () -> Sql.executeSql(second, "CREATE UNIQUE INDEX CONCURRENTLY ON indexed (k)"))
+        .hasFieldOrPropertyWithValue("SQLState", "23505");
+    Sql.executeSql(
+        second,
+        "CREATE UNIQUE INDEX CONCURRENTLY ON indexed (k, v)",
+        "CREATE INDEX CONCURRENTLY IF NOT EXISTS indexed_k_v_idx ON indexed (v)");
+    assertThat(
+            queryEachShard(
+                "SELECT string_agg(indexname, ',') FROM pg_indexes WHERE tablename = 'indexed'"))
+        .containsOnly("indexed_k_v_idx");
+  }
+
+  private static List<String> queryEachShard(String sql) throws SQLException {
+    var values = new ArrayList<String>();
+    for (NodeConfig node : cluster.getConfig().getNodes(Role.SHARD)) {
+      try (Connection connection = cluster.openShardConnection(node.name())) {
+        values.add(Sql.queryString(connection, sql));
+      }
+    }
+    return values;
+  }
+}

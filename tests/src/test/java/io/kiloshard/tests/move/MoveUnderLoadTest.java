@@ -1,0 +1,192 @@
+package io.kiloshard.tests.move;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.kiloshard.core.config.Role;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.move.BucketReport;
+import io.kiloshard.core.move.StartMove;
+import io.kiloshard.core.routing.BucketOwner;
+import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.routing.RoutingTable;
+import io.kiloshard.core.routing.ShardNode;
+import io.kiloshard.core.rpc.ControlClient;
+import io.kiloshard.core.rpc.Empty;
+import io.kiloshard.core.rpc.RpcSecurity;
+import io.kiloshard.core.testing.Polling;
+import io.kiloshard.core.testing.TestPostgres;
+import io.kiloshard.tests.harness.Sql;
+import io.kiloshard.tests.harness.TestCluster;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Drives the agents directly, with the controllers stopped, so no routing update is ever published.
+ */
+class MoveUnderLoadTest {
+  private static final int SHARD_COUNT = 3;
+  private static final int SLOW_ROWS_PER_SECOND = 10;
+  private static TestCluster cluster;
+  private static ControlClient client;
+  private static RoutingTable routing;
+
+  @BeforeAll
+  static void startCluster() {
+    cluster =
+        TestCluster.builder()
+            .withShards(SHARD_COUNT)
+            .withAgents(SHARD_COUNT)
+            .withProxies(2)
+            .start();
+    cluster.getConfig().getNodes(Role.CONTROLLER).forEach(node -> cluster.stopNode(node.name()));
+    client = new ControlClient(RpcSecurity.from(cluster.getConfig()));
+    routing = cluster.getConfig().createInitialRoutingTable();
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    client.close();
+    cluster.close();
+  }
+
+  /** The naive move: copy the rows, switch the routing table, and trust every proxy to follow. */
+  @Test
+  void shouldLoseTheWriteOfAStaleRouterWithoutAnOwnershipCheck() throws SQLException {
+    try (TestPostgres server = TestPostgres.start();
+        Connection connection = server.openConnection()) {
+      Sql.executeSql(connection, "CREATE TABLE source (id int)", "CREATE TABLE target (id int)");
+      var routingTable = new HashMap<>(Map.of(MoveLoad.HOT_BUCKET, "source"));
+      Map<Integer, String> staleCopy = Map.copyOf(routingTable);
+      Sql.executeSql(connection, "INSERT INTO target SELECT * FROM source");
+      routingTable.put(MoveLoad.HOT_BUCKET, "target");
+
+      assertThat(
+              Sql.executeUpdate(
+                  connection, "INSERT INTO " + staleCopy.get(MoveLoad.HOT_BUCKET) + " VALUES (1)"))
+          .isOne();
+      assertThat(
+              Sql.queryLong(
+                  connection, "SELECT count(*) FROM " + routingTable.get(MoveLoad.HOT_BUCKET)))
+          .isZero();
+    }
+  }
+
+  @Test
+  void shouldKeepEveryWriteWhileTheBucketCirculates() throws Exception {
+    try (var load = new MoveLoad(cluster)) {
+      load.start(true);
+      for (int moveIndex = 0; moveIndex < 12; moveIndex++) {
+        moveBucket((findOwner() + 1 + moveIndex / 4 % 2) % SHARD_COUNT);
+      }
+      load.stopAndVerify();
+    }
+  }
+
+  @Test
+  void shouldRollBackATransactionThatKeepsBlockingTheCutover() throws Exception {
+    try (var load = new MoveLoad(cluster);
+        Connection blocker = cluster.openConnection()) {
+      load.start(true);
+      int targetShardId = startSlowMove();
+      blocker.setAutoCommit(false);
+      Sql.executeUpdate(blocker, "INSERT INTO events VALUES (?, -1, 1)", MoveLoad.HOT_KEY);
+      moveBucket(targetShardId);
+
+      assertThatThrownBy(blocker::commit).hasFieldOrPropertyWithValue("SQLState", "40001");
+      load.stopAndVerify();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldCleanUpAndMoveAgainAfterTheTargetDies(boolean killsAgent) throws Exception {
+    try (var load = new MoveLoad(cluster)) {
+      load.start(false);
+      int targetShardId = startSlowMove();
+      ShardNode target = getNode(targetShardId);
+      cluster.killNode(killsAgent ? target.agentName() : target.name());
+      startMove(targetShardId, 0);
+      cluster.waitUntilReady();
+      moveBucket(targetShardId);
+      load.stopAndVerify();
+    }
+  }
+
+  private static int startSlowMove() {
+    int sourceShardId = findOwner();
+    int targetShardId = (sourceShardId + 1) % SHARD_COUNT;
+    startMove(targetShardId, SLOW_ROWS_PER_SECOND);
+    Polling.waitUntil(
+        "the copy runs",
+        () ->
+            tryReadReport(sourceShardId).orElseThrow().moves().stream()
+                .anyMatch(move -> move.copiedRowCount() > 0));
+    return targetShardId;
+  }
+
+  private static void moveBucket(int targetShardId) {
+    Polling.waitUntil(
+        "shard " + targetShardId + " owns the bucket",
+        () -> {
+          startMove(targetShardId, 0);
+          return findOwner() == targetShardId;
+        });
+  }
+
+  private static void startMove(int targetShardId, int maxRowsPerSecond) {
+    int sourceShardId = findOwner();
+    if (sourceShardId >= 0) {
+      callAgent(
+          sourceShardId,
+          StartMove.METHOD,
+          new StartMove(
+              sourceShardId,
+              targetShardId,
+              BucketSet.of(MoveLoad.HOT_BUCKET),
+              routing,
+              maxRowsPerSecond),
+          Empty.class);
+    }
+  }
+
+  /** Returns -1 between the release and the activation. */
+  private static int findOwner() {
+    return IntStream.range(0, SHARD_COUNT)
+        .boxed()
+        .flatMap(shardId -> tryReadReport(shardId).stream())
+        .flatMap(report -> report.owned().stream())
+        .filter(claim -> claim.bucket() == MoveLoad.HOT_BUCKET)
+        .mapToInt(BucketOwner::shardId)
+        .findFirst()
+        .orElse(-1);
+  }
+
+  private static Optional<BucketReport> tryReadReport(int shardId) {
+    try {
+      return Optional.of(
+          callAgent(
+              shardId, BucketReport.METHOD, new BucketReport.Request(shardId), BucketReport.class));
+    } catch (SqlException e) {
+      return Optional.empty();
+    }
+  }
+
+  private static <T> T callAgent(int shardId, String method, Object request, Class<T> replyType) {
+    return client.call(
+        getNode(shardId).agentAddress().toSocketAddress(), method, request, replyType);
+  }
+
+  private static ShardNode getNode(int shardId) {
+    return routing.findShard(shardId).orElseThrow().getPrimaryNode();
+  }
+}
