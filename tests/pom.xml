@@ -57,6 +57,9 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
           <forkCount>${cluster.test.forks}</forkCount>
+          <systemPropertyVariables>
+            <distribution.archive>${project.parent.basedir}/cli/target/kiloshard-${project.version}.tar.gz</distribution.archive>
+          </systemPropertyVariables>
         </configuration>
       </plugin>
       <plugin>

@@ -21,6 +21,7 @@ import io.kiloshard.core.rpc.RpcSecurity;
 import io.kiloshard.core.rpc.RpcServer;
 import io.kiloshard.core.shard.AcceptDataLoss;
 import io.kiloshard.core.shard.InitializeShard;
+import io.kiloshard.core.shard.LoadReport;
 import io.kiloshard.metadata.MetadataStore;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
@@ -84,6 +85,7 @@ public final class AgentServer implements AutoCloseable {
   private void installComponents() {
     context
         .getControlMethods()
+        .register(LoadReport.METHOD, Empty.class, _ -> ShardExecutor.reportLoad(context))
         .register(InitializeShard.METHOD, InitializeShard.class, this::initializeShard);
     context
         .getControlMethods()

@@ -7,6 +7,7 @@ import io.kiloshard.controller.state.AgentClient;
 import io.kiloshard.controller.state.ClusterState;
 import io.kiloshard.controller.status.ClusterStatus;
 import io.kiloshard.controller.status.StatusCollector;
+import io.kiloshard.controller.status.StatusPage;
 import io.kiloshard.core.concurrent.PeriodicTask;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
@@ -68,7 +69,9 @@ public final class ControllerServer implements AutoCloseable {
   }
 
   private void startServing(NodeConfig node) {
-    var collector = new StatusCollector(state, new AgentClient(client));
+    var agents = new AgentClient(client);
+    var collector = new StatusCollector(state, agents);
+    StatusPage.install(metrics, state, agents, collector);
     methods.register(ClusterStatus.METHOD, Empty.class, _ -> collector.collectStatus());
     new AdminService(state).registerMethods(methods);
     RpcServer.start(

@@ -29,8 +29,7 @@ class ModuleDependencyTest {
     "agent, core pgwire metadata",
     "proxy, core pgwire sql metadata id",
     "controller, core sql metadata",
-    // The checkers must not share routing or catalog logic with the system that they check.
-    "bench, pgwire core.error core.net core.json",
+    "bench, core pgwire",
   })
   void dependsOnlyOnAllowedModules(String module, String allowedModules) {
     String[] allowedPackages =

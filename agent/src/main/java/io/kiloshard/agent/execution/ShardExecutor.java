@@ -3,6 +3,7 @@ package io.kiloshard.agent.execution;
 import io.kiloshard.agent.backend.BackendConnector;
 import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.backend.Command;
+import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.agent.runtime.TransactionControl;
@@ -10,6 +11,7 @@ import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.shard.LoadReport;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.PreparedName;
 import io.kiloshard.core.shard.SessionSettings;
@@ -33,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** Serves the proxies' requests for one shard runtime. Confined to the event loop. */
 public final class ShardExecutor {
@@ -114,6 +117,16 @@ public final class ShardExecutor {
     }
   }
 
+  /** Returns the statement counters of every shard that {@code agent} serves. */
+  public static LoadReport reportLoad(AgentContext agent) {
+    return new LoadReport(
+        agent.listShards().stream()
+            .collect(
+                Collectors.toMap(
+                    ShardRuntime::getShardId,
+                    runtime -> runtime.getService(ShardExecutor.class).shard.metrics().getLoad())));
+  }
+
   /** Ends the statements and open transactions of a connection that has closed. */
   void abortRequests(Object origin) {
     SqlException error = Transaction.createUnknownError();
@@ -185,7 +198,7 @@ public final class ShardExecutor {
       replySink.accept(new NotExecuted(Reason.UNAVAILABLE));
       return;
     }
-    shard.metrics().statements.increment();
+    shard.metrics().recordStatement(request.buckets());
     if (shard.requests().isFull()) {
       replySink.accept(new Failed(createOverloadError("has too many pending requests")));
       return;

@@ -1,19 +1,25 @@
 package io.kiloshard.agent.execution;
 
 import io.kiloshard.agent.runtime.ShardRuntime;
+import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.routing.Buckets;
+import io.kiloshard.core.shard.LoadReport;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Supplier;
 
 /** The request metrics of one shard. The counters continue across runtimes. */
 final class ShardMetrics {
-  final Counter statements;
   final Counter batches;
   final Counter isolatedStatements;
   final Counter rejectedStatements;
 
+  private final Counter statements;
+  private final long[] countsByBucket = new long[Buckets.COUNT];
   private final ShardRuntime runtime;
   private final MeterRegistry registry;
   private final Tags tags;
@@ -26,6 +32,24 @@ final class ShardMetrics {
     batches = registry.counter("kiloshard.agent.batches", tags);
     isolatedStatements = registry.counter("kiloshard.agent.isolated.statements", tags);
     rejectedStatements = registry.counter("kiloshard.agent.rejected.statements", tags);
+  }
+
+  void recordStatement(BucketSet buckets) {
+    statements.increment();
+    if (buckets.size() == 1) {
+      countsByBucket[buckets.findNext(0)]++;
+    }
+  }
+
+  /** Called outside the event loop, so the bucket counts may be slightly stale. */
+  LoadReport.ShardLoad getLoad() {
+    Map<Integer, Long> counts = new HashMap<>();
+    for (int bucket = 0; bucket < Buckets.COUNT; bucket++) {
+      if (countsByBucket[bucket] > 0) {
+        counts.put(bucket, countsByBucket[bucket]);
+      }
+    }
+    return new LoadReport.ShardLoad((long) statements.count(), counts);
   }
 
   /** Registers a gauge until the runtime closes. {@code value} is read on an HTTP thread. */

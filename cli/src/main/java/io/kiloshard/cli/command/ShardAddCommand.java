@@ -1,8 +1,10 @@
 package io.kiloshard.cli.command;
 
+import io.kiloshard.bench.data.Endpoint;
 import io.kiloshard.cli.local.LocalCluster;
 import io.kiloshard.cli.local.LocalTopology;
 import io.kiloshard.cli.local.NodeProbe;
+import io.kiloshard.cli.node.ExternalShard;
 import io.kiloshard.controller.admin.AdminRequests.AddShards;
 import io.kiloshard.controller.status.ClusterStatus;
 import io.kiloshard.core.config.ClusterConfig;
@@ -11,10 +13,13 @@ import io.kiloshard.core.config.Role;
 import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.routing.ShardNode;
 import java.io.IOException;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -33,14 +38,38 @@ final class ShardAddCommand implements Callable<Integer> {
   @Option(names = "--no-rebalance", description = "Leave the new shards without buckets.")
   boolean skipRebalance;
 
+  @ArgGroup(exclusive = false)
+  @Nullable AttachOptions attach;
+
+  static final class AttachOptions {
+    @Option(
+        names = "--attach",
+        paramLabel = "URL",
+        required = true,
+        description =
+            "An empty server that you run, as postgresql://SUPERUSER@HOST:PORT/kiloshard. The password may come from PGPASSWORD or ~/.pgpass.")
+    String url;
+
+    @Option(
+        names = "--name",
+        paramLabel = "NAME",
+        required = true,
+        description = "The attached shard's name.")
+    String name;
+
+    @Option(
+        names = "--agent",
+        paramLabel = "NAME",
+        required = true,
+        description = "The agent that serves the attached shard.")
+    String agentName;
+  }
+
   @Override
-  public Integer call() throws IOException, InterruptedException {
+  public Integer call() throws IOException, SQLException, InterruptedException {
     ClusterOptions.checkRange("--count", shardCount, 1, Buckets.COUNT);
     try (AdminJob job = AdminJob.connect(options)) {
-      List<List<ShardNode>> nodeLists =
-          options.configFile == null
-              ? startLocalShards(job.getInitialStatus())
-              : findConfiguredShards(job.getInitialStatus());
+      List<List<ShardNode>> nodeLists = prepareShards(job.getInitialStatus());
       List<String> names = nodeLists.stream().map(nodes -> nodes.getFirst().name()).toList();
       job.getController().sendRequest(AddShards.METHOD, new AddShards(nodeLists, !skipRebalance));
       job.waitUntil(
@@ -55,9 +84,45 @@ final class ShardAddCommand implements Callable<Integer> {
     return ExitCode.OK;
   }
 
+  /** Returns the nodes of each new shard, primary first. */
+  private List<List<ShardNode>> prepareShards(ClusterStatus status)
+      throws IOException, SQLException {
+    if (attach != null) {
+      return List.of(List.of(prepareExternalNode(attach, status)));
+    }
+    return options.configFile == null ? startLocalShards(status) : findConfiguredShards(status);
+  }
+
+  private ShardNode prepareExternalNode(AttachOptions server, ClusterStatus status)
+      throws IOException, SQLException {
+    ClusterOptions.checkRange("--count with --attach", shardCount, 1, 1);
+    ClusterConfig config = options.readConfig();
+    Endpoint endpoint = Endpoint.parse(server.url);
+    if (!endpoint.database().equals(ClusterConfig.DATABASE_NAME)) {
+      throw new IllegalArgumentException(
+          "the attached database must be named " + ClusterConfig.DATABASE_NAME);
+    }
+    if (status.findShard(server.name).isPresent()) {
+      throw new IllegalArgumentException("shard " + server.name + " already exists");
+    }
+    List<NodeConfig> nodes = new ArrayList<>(config.nodes());
+    nodes.add(
+        NodeConfig.createShard(
+            server.name, endpoint.host(), endpoint.port(), server.agentName, null));
+    ShardNode node = config.withNodes(nodes).createShardNode(nodes.getLast());
+    String password =
+        endpoint.password().isEmpty() ? System.getenv("PGPASSWORD") : endpoint.password();
+    ExternalShard.prepareServer(config, node.address(), endpoint.user(), password);
+    return new ShardNode(
+        node.name(),
+        node.address(),
+        /* socketDirectory= */ null,
+        node.agentName(),
+        node.agentAddress());
+  }
+
   /** Reuses the nodes that an interrupted command configured but did not submit. */
-  private List<List<ShardNode>> startLocalShards(ClusterStatus status)
-      throws IOException, InterruptedException {
+  private List<List<ShardNode>> startLocalShards(ClusterStatus status) throws IOException {
     LocalCluster cluster = options.openCluster();
     ClusterConfig config = cluster.getConfig();
     List<String> names =

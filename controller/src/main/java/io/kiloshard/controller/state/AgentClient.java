@@ -5,6 +5,7 @@ import io.kiloshard.core.routing.RoutingTable;
 import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.core.rpc.ControlClient;
 import io.kiloshard.core.rpc.Empty;
+import io.kiloshard.core.shard.LoadReport;
 import io.kiloshard.core.shard.PreparedName;
 import io.kiloshard.core.shard.PreparedTransactions;
 import java.net.InetSocketAddress;
@@ -57,6 +58,11 @@ public final class AgentClient {
         PreparedTransactions.METHOD,
         PreparedTransactions.class,
         PreparedTransactions::namesByShard);
+  }
+
+  /** Returns the statement counters by shard ID. */
+  public Map<Integer, LoadReport.ShardLoad> fetchLoad(RoutingTable table) {
+    return fetchFromAgents(table, LoadReport.METHOD, LoadReport.class, LoadReport::loadByShard);
   }
 
   private <R, V> Map<Integer, V> fetchFromAgents(

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kiloshard.cli.local.NodeProbe;
+import io.kiloshard.core.testing.TestPostgres;
 import io.kiloshard.tests.harness.CommandResult;
 import io.kiloshard.tests.harness.TestCluster;
 import java.sql.Connection;
@@ -20,7 +21,9 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
+@Timeout(300)
 class LifecycleTest {
   private static final String SUPERVISOR = "_supervisor";
 
@@ -135,6 +138,33 @@ class LifecycleTest {
 
     assertThat(cluster.getStatus().findValuesAsText("name")).doesNotContain("shard-2");
     assertThat(cluster.getDirectory().resolve("shard-2")).doesNotExist();
+    assertThat(hasAllRows()).isTrue();
+  }
+
+  @Test
+  void attachesOperatorsServerOnlyIfSuitable() throws Exception {
+    try (TestPostgres postgres = TestPostgres.start("max_prepared_transactions = 0")) {
+      String[] command = {
+        "shard", "add", "--attach", postgres.getUrl(), "--name=external", "--agent=agent-0"
+      };
+      assertThat(cluster.tryCommand(command).errorOutput())
+          .contains("fsync is off, but must be on", "max_prepared_transactions is 0");
+      try (Connection connection = postgres.openConnection()) {
+        executeSql(
+            connection,
+            "ALTER SYSTEM SET fsync = on",
+            "ALTER SYSTEM SET max_prepared_transactions = 500",
+            "ALTER SYSTEM SET max_connections = 500");
+      }
+      postgres.stopServer();
+      postgres.startServer();
+
+      cluster.runCommand(command);
+
+      assertThat(cluster.getStatus().at("/shards/2/buckets")).hasSize(341);
+      assertThat(hasAllRows()).isTrue();
+      cluster.runCommand("shard", "remove", "external");
+    }
     assertThat(hasAllRows()).isTrue();
   }
 

@@ -1,0 +1,104 @@
+package io.kiloshard.cli.node;
+
+import static io.kiloshard.core.config.ClusterConfig.DATABASE_NAME;
+import static io.kiloshard.core.config.ClusterConfig.SUPERUSER_NAME;
+
+import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.config.Setting;
+import io.kiloshard.core.postgres.PostgresInstallation;
+import io.kiloshard.core.routing.Address;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Properties;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.PGConnection;
+
+/** Checks and prepares a PostgreSQL server that the operator runs. */
+public final class ExternalShard {
+  /** Returns one row for each unmet requirement. */
+  private static final String VIOLATIONS_QUERY =
+      """
+      SELECT format('%s is %s, but must be %s', name, actual, expected)
+      FROM (VALUES ('fsync', 'on'), ('synchronous_commit', 'on'), ('full_page_writes', 'on'),
+                   ('wal_level', 'logical'), ('server_encoding', 'UTF8'), ('in_hot_standby', 'off'))
+             AS required (name, expected), current_setting(name) AS actual
+      WHERE actual <> expected
+      UNION ALL
+      SELECT format('%s is %s, but must be at least %s', name, actual, minimum)
+      FROM (VALUES ('server_version_num', ?), ('max_connections', ?), ('max_prepared_transactions', ?),
+                   ('max_wal_senders', 10), ('max_replication_slots', 10))
+             AS required (name, minimum), current_setting(name) AS actual
+      WHERE actual::integer < minimum
+      UNION ALL
+      SELECT 'the database must have the C locale' FROM pg_database
+      WHERE datname = current_database()
+        AND (datlocprovider, datcollate, datctype) <> ('c', 'C', 'C')
+      UNION ALL
+      SELECT format('the database must be empty, but contains %s', min(oid::regclass::text))
+      FROM pg_class
+      WHERE relnamespace::regnamespace::text !~ '^(pg_|information_schema$)' HAVING count(*) > 0
+      UNION ALL
+      SELECT format('role %s must not exist', rolname) FROM pg_roles
+      WHERE rolname IN ('kiloshard', 'kiloshard_application', 'kiloshard_read_only')
+      """;
+
+  private ExternalShard() {}
+
+  /**
+   * Logs in as the server's superuser {@code user}, checks the server, and creates the role that
+   * agents log in as.
+   *
+   * @throws IllegalArgumentException listing every unmet requirement
+   */
+  public static void prepareServer(
+      ClusterConfig config, Address address, String user, @Nullable String password)
+      throws SQLException {
+    String url = "jdbc:postgresql://" + address + "/" + DATABASE_NAME;
+    Properties properties = config.createSuperuserProperties();
+    properties.setProperty("user", user);
+    // Without a password, pgjdbc reads the password file.
+    properties.compute("password", (_, _) -> password);
+    try (Connection connection = DriverManager.getConnection(url, properties);
+        Statement statement = connection.createStatement()) {
+      List<String> violations =
+          findViolations(connection, config.getInt(Setting.SHARD_MAX_CONNECTIONS));
+      if (!violations.isEmpty()) {
+        throw new IllegalArgumentException(
+            "cannot attach " + address + ": " + String.join("; ", violations));
+      }
+      statement.execute(
+          "DO $$ BEGIN CREATE ROLE "
+              + SUPERUSER_NAME
+              + "; EXCEPTION WHEN duplicate_object THEN END $$");
+      statement.execute("ALTER ROLE " + SUPERUSER_NAME + " LOGIN SUPERUSER REPLICATION");
+      connection
+          .unwrap(PGConnection.class)
+          .alterUserPassword(
+              SUPERUSER_NAME,
+              config.deriveShardPassword(SUPERUSER_NAME).toCharArray(),
+              "scram-sha-256");
+    }
+  }
+
+  private static List<String> findViolations(Connection connection, int maxConnections)
+      throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement(VIOLATIONS_QUERY)) {
+      statement.setInt(1, PostgresInstallation.MIN_MAJOR_VERSION * 10_000);
+      statement.setInt(2, maxConnections);
+      statement.setInt(3, maxConnections);
+      List<String> violations = new ArrayList<>();
+      try (ResultSet result = statement.executeQuery()) {
+        while (result.next()) {
+          violations.add(result.getString(1));
+        }
+      }
+      return violations;
+    }
+  }
+}

@@ -1,0 +1,96 @@
+package io.kiloshard.controller.move;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kiloshard.controller.state.MovePlan;
+import io.kiloshard.core.routing.BucketOwner;
+import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.routing.Buckets;
+import io.kiloshard.core.routing.RoutingTable;
+import io.kiloshard.core.routing.ShardInfo;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+import org.junit.jupiter.api.Test;
+
+class RebalancerTest {
+  @Property(tries = 200, seed = "1")
+  void balancesWithFewestMoves(
+      @ForAll @IntRange(min = 1, max = 300) int shardCount, @ForAll long seed) {
+    var random = new Random(seed);
+    RoutingTable table =
+        createTable(shardCount, 0)
+            .withOwners(
+                IntStream.range(0, Buckets.COUNT)
+                    .mapToObj(
+                        bucket ->
+                            new BucketOwner(
+                                bucket, random.nextInt(1 + random.nextInt(shardCount)), 2))
+                    .toList());
+
+    Map<Integer, Integer> moves = Rebalancer.planRebalance(table, MovePlan.EMPTY);
+
+    int floor = Buckets.COUNT / shardCount;
+    assertThat(countBuckets(table, moves)).allMatch(count -> count == floor || count == floor + 1);
+    List<Integer> initialCounts = countBuckets(table, Map.of());
+    int missingCount = initialCounts.stream().mapToInt(count -> Math.max(0, floor - count)).sum();
+    int excessCount =
+        initialCounts.stream().mapToInt(count -> Math.max(0, count - floor - 1)).sum();
+    assertThat(moves)
+        .hasSize(Math.max(missingCount, excessCount))
+        .doesNotContainKey(Buckets.HOME_BUCKET);
+    assertThat(Rebalancer.planRebalance(table, MovePlan.EMPTY.withMoves(moves))).isEmpty();
+  }
+
+  @Test
+  void movesEachSourceToOneTargetWhenGrowingFrom64To72() {
+    RoutingTable table = createTable(64, 8);
+
+    Map<Integer, Integer> moves = Rebalancer.planRebalance(table, MovePlan.EMPTY);
+
+    assertThat(moves.values()).hasSize(8 * 14).allMatch(target -> target >= 64);
+    assertThat(
+            moves.entrySet().stream()
+                .map(move -> List.of(table.owners()[move.getKey()], move.getValue()))
+                .distinct())
+        .hasSize(64);
+  }
+
+  @Test
+  void drainsOnlyTheDrainingShard() {
+    RoutingTable initial = createTable(4, 2);
+    RoutingTable table =
+        initial.withShard(initial.shards().getFirst().withState(ShardInfo.State.DRAINING));
+
+    assertThat(Rebalancer.planDrain(initial, MovePlan.EMPTY)).isEmpty();
+    assertThat(countBuckets(table, Rebalancer.planDrain(table, MovePlan.EMPTY)))
+        .containsExactly(0, 256, 256, 256, 128, 128);
+  }
+
+  /** Creates active shards, of which the last {@code emptyShardCount} own no bucket. */
+  static RoutingTable createTable(int owningShardCount, int emptyShardCount) {
+    RoutingTable table =
+        RoutingTable.createInitial(
+            IntStream.range(0, owningShardCount).mapToObj(RebalancerTest::createShard).toList());
+    for (int index = 0; index < emptyShardCount; index++) {
+      table = table.withShard(createShard(table.nextShardId()));
+    }
+    return table;
+  }
+
+  private static ShardInfo createShard(int id) {
+    return new ShardInfo(
+        id, "shard-" + id, "identity", ShardInfo.State.ACTIVE, List.of(), "shard-" + id, 1);
+  }
+
+  private static List<Integer> countBuckets(RoutingTable table, Map<Integer, Integer> moves) {
+    int[] owners = MovePlan.EMPTY.withMoves(moves).computeFinalOwners(table);
+    return table.shards().stream()
+        .map(shard -> BucketSet.matching(bucket -> owners[bucket] == shard.id()).size())
+        .toList();
+  }
+}

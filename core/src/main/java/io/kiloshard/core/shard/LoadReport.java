@@ -1,0 +1,15 @@
+package io.kiloshard.core.shard;
+
+import java.util.Map;
+
+/** An agent's reply to {@link #METHOD}: one entry for each shard that it is serving. */
+public record LoadReport(Map<Integer, ShardLoad> loadByShard) {
+  public static final String METHOD = "shard.report_load";
+
+  /**
+   * Counters of received statements. A restart may reset them.
+   *
+   * @param countsByBucket counts only the statements confined to one bucket
+   */
+  public record ShardLoad(long statementCount, Map<Integer, Long> countsByBucket) {}
+}
