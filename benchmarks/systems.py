@@ -43,6 +43,15 @@ def run_command(*command, **options):
     return process.stdout
 
 
+def select_toolchain():
+    """Makes every system use the JDK, Maven and PostgreSQL that bin/kiloshard finds or installs."""
+    script = """KILOSHARD_HOME=$PWD; source bin/lib/toolchain.sh
+        require_java javac; require_maven; require_postgres
+        echo "$JAVA_HOME"; echo "$JAVA_HOME/bin:$PATH" """
+    output = run_command("bash", "-c", script, cwd=BENCHMARKS_DIRECTORY.parent)
+    os.environ["JAVA_HOME"], os.environ["PATH"] = output.splitlines()
+
+
 def count_cores():
     return len(os.sched_getaffinity(0))
 
