@@ -118,6 +118,8 @@ def compute_postgres_settings(server_count):
         "max_wal_size": f"{16384 // server_count}MB",
         "checkpoint_timeout": "15min",
         "jit": "off",
+        # With the default, the generic plan of a page can sort all orders of the key.
+        "random_page_cost": 1.1,
     }
 
 
