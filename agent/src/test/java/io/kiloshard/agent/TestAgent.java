@@ -92,9 +92,6 @@ public final class TestAgent implements AutoCloseable {
     Polling.waitUntil(
         "an epoch after " + epoch,
         () -> getContext().listShards().stream().anyMatch(runtime -> runtime.getEpoch() > epoch));
-    getRuntime()
-        .getEventLoop()
-        .execute(() -> getRuntime().getGate().setState(BucketSet.ALL, BucketSet.ALL, List.of()));
   }
 
   /** Waits until {@code count} backends match a condition on pg_stat_activity. */

@@ -46,6 +46,9 @@ public final class ShardExecutor {
   /** Longer than a cutover's hold and than the detection of a deadlock that involves the pool. */
   private static final long QUEUE_TIMEOUT_MILLIS = 5000;
 
+  /** Reads do not join the batches of a queue whose commits take longer than this. */
+  private static final long MIXED_BATCH_LIMIT_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
+
   private final ShardResources shard;
   private final TransactionTable transactions;
   private final Map<ShardStatement, StatementProfile> profiles = new HashMap<>();
@@ -81,7 +84,8 @@ public final class ShardExecutor {
             commitCounter,
             witness,
             new RequestRegistry(),
-            new ShardMetrics(runtime));
+            new ShardMetrics(runtime),
+            new BatchPacer(runtime.getAgent().getConfig()));
     ShardExecutor executor =
         runtime.callOnLoop(() -> new ShardExecutor(resources).startServing(preparedNames));
     // The first backend stays open, so that the runtime closes as soon as the server stops.
@@ -227,12 +231,26 @@ public final class ShardExecutor {
       transactions.executeAlone(statement);
       return;
     }
-    boolean writes = statement.mayWrite();
-    (writes ? writeBatchers : readBatchers)
-        .computeIfAbsent(
-            statement.request.settings(),
-            settings -> new StatementBatcher(shard, settings, writes, transactions::executeAlone))
-        .addStatement(statement);
+    selectBatcher(statement).addStatement(statement);
+  }
+
+  private StatementBatcher selectBatcher(PendingStatement statement) {
+    SessionSettings settings = statement.request.settings();
+    if (statement.mayWrite()) {
+      return getBatcher(writeBatchers, settings);
+    }
+    StatementBatcher writeBatcher =
+        shard.pacer().mixesReadsAndWrites() ? writeBatchers.get(settings) : null;
+    return writeBatcher != null
+            && writeBatcher.isFasterThan(MIXED_BATCH_LIMIT_NANOS, statement.receivedNanos)
+        ? writeBatcher
+        : getBatcher(readBatchers, settings);
+  }
+
+  private StatementBatcher getBatcher(
+      Map<SessionSettings, StatementBatcher> batchers, SessionSettings settings) {
+    return batchers.computeIfAbsent(
+        settings, key -> new StatementBatcher(shard, key, transactions::executeAlone));
   }
 
   private StatementProfile getProfile(ShardStatement statement) {

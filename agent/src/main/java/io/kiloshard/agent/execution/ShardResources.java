@@ -13,7 +13,8 @@ record ShardResources(
     CommitCounter commitCounter,
     CommitWitness witness,
     RequestRegistry requests,
-    ShardMetrics metrics) {
+    ShardMetrics metrics,
+    BatchPacer pacer) {
 
   /** A failed step leaves requests and backends in an unknown state, which only a restart ends. */
   void restartOnFailure(CompletableFuture<?> step) {

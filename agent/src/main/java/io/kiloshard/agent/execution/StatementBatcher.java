@@ -2,70 +2,80 @@ package io.kiloshard.agent.execution;
 
 import io.kiloshard.agent.backend.Backend;
 import io.kiloshard.agent.backend.BackendPool;
-import io.kiloshard.agent.backend.Command;
-import io.kiloshard.agent.backend.Outcome;
+import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.error.SqlException;
-import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.SessionSettings;
-import io.kiloshard.core.shard.ShardReply.Failed;
 import io.kiloshard.core.shard.ShardReply.NotExecuted;
 import io.kiloshard.core.shard.ShardReply.Reason;
+import io.netty.util.concurrent.ScheduledFuture;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Runs the autocommit reads, or the autocommit writes, of one role and one set of settings. A batch
- * is whatever has queued, sent as one implicit transaction: one round trip and one commit.
- * PostgreSQL's own timeouts end a statement that would delay the others; it then runs alone.
- * Confined to the event loop.
+ * Queues autocommit statements of one role and one set of settings, and sends whatever has queued
+ * as a {@link Batch}: one round trip and one commit. PostgreSQL's own timeouts end a statement that
+ * would delay the others; it then runs alone. Confined to the event loop.
  */
 final class StatementBatcher {
   static final long STATEMENT_TIMEOUT_MILLIS = 50;
 
-  private static final Map<String, String> BATCH_SETTINGS =
+  private static final Map<String, String> TIMEOUTS =
       Map.of("statement_timeout", Long.toString(STATEMENT_TIMEOUT_MILLIS), "lock_timeout", "2");
+
+  /**
+   * The costs of cached pages. With the defaults, PostgreSQL sorts all rows of a hot key instead of
+   * reading a page from the index, or plans every execution again. See journal/shard-planning.md.
+   */
+  private static final Map<String, String> PLANNER_COSTS =
+      Map.of("seq_page_cost", "0.1", "random_page_cost", "0.1");
+
   private static final int MAX_BATCH_SIZE = 64;
   private static final int MAX_CONCURRENT_BATCHES = 6;
 
   /** How long running batches may delay the queue before it gets another backend. */
   private static final long SPILL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
+  /** Deadlines are rounded up to this, so that one wake-up of the loop serves several shards. */
+  private static final long TIMER_RESOLUTION_NANOS = TimeUnit.MICROSECONDS.toNanos(250);
+
   private final ShardResources shard;
   private final SessionSettings settings;
-  private final boolean writes;
   private final Consumer<PendingStatement> isolatedRunner;
   private final Deque<PendingStatement> queue = new ArrayDeque<>();
-  private final Runnable dispatchTask = this::resumeDispatch;
+  private final Runnable dispatchTask = this::acquireBackend;
 
-  /** Concurrent write batches have disjoint buckets, so they never wait for each other's rows. */
+  /** Concurrent batches write disjoint buckets, so they never wait for each other's rows. */
   private BucketSet busyBuckets = BucketSet.EMPTY;
 
   private int runningCount;
   private int nextBatchLimit = MAX_BATCH_SIZE;
-  private long lastSendNanos;
+  private long lastSendNanos = System.nanoTime() - TimeUnit.SECONDS.toNanos(1);
+  private long lastDurationNanos;
   private boolean dispatchPending;
-  private boolean spillScheduled;
+  private @Nullable ScheduledFuture<?> timer;
+  private long timerDeadlineNanos;
 
   StatementBatcher(
-      ShardResources shard,
-      SessionSettings settings,
-      boolean writes,
-      Consumer<PendingStatement> isolatedRunner) {
+      ShardResources shard, SessionSettings settings, Consumer<PendingStatement> isolatedRunner) {
     this.shard = shard;
-    this.settings = settings.withValues(BATCH_SETTINGS);
-    this.writes = writes;
+    boolean cachedPageCosts =
+        shard.runtime().getAgent().getConfig().getBoolean(Setting.BATCH_CACHED_PAGE_COSTS);
+    this.settings =
+        new SessionSettings(settings.getUser(), cachedPageCosts ? PLANNER_COSTS : Map.of())
+            .withValues(settings.getValues())
+            .withValues(TIMEOUTS);
     this.isolatedRunner = isolatedRunner;
   }
 
   void addStatement(PendingStatement statement) {
     queue.add(statement);
-    scheduleDispatch();
+    scheduleDispatch(statement.receivedNanos);
   }
 
   void removeFinished() {
@@ -76,26 +86,52 @@ final class StatementBatcher {
     return queue.isEmpty() && runningCount == 0 && !dispatchPending;
   }
 
-  /** Dispatches after the event loop has read every ready socket. */
-  private void scheduleDispatch() {
-    if (!dispatchPending && !queue.isEmpty()) {
+  /** Whether the last batch and the current one have taken less than {@code limitNanos}. */
+  boolean isFasterThan(long limitNanos, long nowNanos) {
+    return lastDurationNanos < limitNanos
+        && (runningCount == 0 || runningCount == 1 && nowNanos - lastSendNanos < limitNanos);
+  }
+
+  private void scheduleDispatch(long nowNanos) {
+    if (dispatchPending || queue.isEmpty() || runningCount == MAX_CONCURRENT_BATCHES) {
+      return;
+    }
+    long gapNanos = shard.pacer().getIntervalNanos() + runningCount * SPILL_DELAY_NANOS;
+    long deadlineNanos = lastSendNanos + gapNanos;
+    if (gapNanos == 0 || queue.size() >= nextBatchLimit || deadlineNanos - nowNanos <= 0) {
+      // The task runs after the event loop has read every ready socket.
       dispatchPending = true;
       shard.runtime().getEventLoop().execute(dispatchTask);
+    } else if (timer == null || deadlineNanos - timerDeadlineNanos < 0) {
+      setTimer(deadlineNanos);
     }
   }
 
-  private void resumeDispatch() {
-    dispatchPending = false;
-    if (queue.isEmpty() || runningCount == MAX_CONCURRENT_BATCHES || !shard.runtime().isOpen()) {
+  private void setTimer(long deadlineNanos) {
+    if (timer != null) {
+      timer.cancel(false);
+    }
+    timerDeadlineNanos = deadlineNanos;
+    long delayNanos =
+        Math.ceilDiv(deadlineNanos, TIMER_RESOLUTION_NANOS) * TIMER_RESOLUTION_NANOS
+            - System.nanoTime();
+    timer =
+        shard
+            .runtime()
+            .getEventLoop()
+            .schedule(
+                () -> {
+                  timer = null;
+                  scheduleDispatch(System.nanoTime());
+                },
+                delayNanos,
+                TimeUnit.NANOSECONDS);
+  }
+
+  private void acquireBackend() {
+    if (!shard.runtime().isOpen()) {
       return;
     }
-    if (runningCount > 0
-        && queue.size() < MAX_BATCH_SIZE
-        && System.nanoTime() - lastSendNanos < SPILL_DELAY_NANOS) {
-      scheduleSpill();
-      return;
-    }
-    dispatchPending = true;
     shard.restartOnFailure(
         shard
             .pool()
@@ -111,22 +147,6 @@ final class StatementBatcher {
                 }));
   }
 
-  private void scheduleSpill() {
-    if (!spillScheduled) {
-      spillScheduled = true;
-      shard
-          .runtime()
-          .getEventLoop()
-          .schedule(
-              () -> {
-                spillScheduled = false;
-                scheduleDispatch();
-              },
-              SPILL_DELAY_NANOS,
-              TimeUnit.NANOSECONDS);
-    }
-  }
-
   private void failQueue(SqlException error) {
     dispatchPending = false;
     while (!queue.isEmpty()) {
@@ -136,50 +156,47 @@ final class StatementBatcher {
 
   private void sendBatch(Backend backend) {
     dispatchPending = false;
-    List<PendingStatement> batch = takeBatch();
-    if (batch.isEmpty()) {
+    Batch batch = takeBatch();
+    if (batch.getCommands().isEmpty()) {
       shard.pool().releaseBackend(BackendPool.Purpose.SHARED, backend);
       return;
     }
-    var commands = new ArrayList<Command>(batch.size() + 1);
-    for (PendingStatement statement : batch) {
-      // A read has no effect, so it may be cancelled or time out while the shard is stalled.
-      statement.running = writes;
-      Command command = statement.createCommand();
-      if (writes) {
-        busyBuckets = busyBuckets.union(statement.request.buckets());
-      } else {
-        command.withByteLimit(PendingStatement.MAX_REPLY_BYTES);
-      }
-      commands.add(command);
-    }
-    if (writes) {
-      commands.add(CommitCounter.createXidCommand());
-    }
+    BucketSet writtenBuckets = batch.getWrittenBuckets();
+    busyBuckets = writtenBuckets.union(busyBuckets);
     runningCount++;
-    lastSendNanos = System.nanoTime();
+    long sendNanos = System.nanoTime();
+    lastSendNanos = sendNanos;
+    shard.metrics().batches.increment();
     shard.barrier().beginBatch();
     shard.restartOnFailure(
         backend
-            .runExchange(commands)
+            .runExchange(batch.getCommands())
             .thenAccept(
                 outcome -> {
-                  endBatch(backend, batch);
-                  if (writes) {
-                    finishWrites(batch, commands, outcome);
-                  } else {
-                    finishReads(batch, commands, outcome);
+                  runningCount--;
+                  lastDurationNanos = System.nanoTime() - sendNanos;
+                  busyBuckets =
+                      runningCount == 0 ? BucketSet.EMPTY : busyBuckets.subtract(writtenBuckets);
+                  shard.pool().releaseBackend(BackendPool.Purpose.SHARED, backend);
+                  batch
+                      .finishStatements(outcome, shard.commitCounter(), isolatedRunner)
+                      .reversed()
+                      .forEach(queue::addFirst);
+                  if (batch.countUndoneWrites(outcome) > 0) {
+                    // These writes replay by themselves, so that later failures cannot starve them.
+                    nextBatchLimit = batch.countUndoneWrites(outcome);
                   }
                   shard.barrier().endBatch();
-                  scheduleDispatch();
+                  scheduleDispatch(System.nanoTime());
                 }));
-    scheduleDispatch();
+    scheduleDispatch(sendNanos);
   }
 
-  private List<PendingStatement> takeBatch() {
-    var batch = new ArrayList<PendingStatement>(Math.min(queue.size(), nextBatchLimit));
+  private Batch takeBatch() {
+    var reads = new ArrayList<PendingStatement>();
+    var writes = new ArrayList<PendingStatement>();
     var blocked = new ArrayList<PendingStatement>();
-    while (batch.size() < nextBatchLimit
+    while (reads.size() + writes.size() < nextBatchLimit
         && blocked.size() < 4 * MAX_BATCH_SIZE
         && !queue.isEmpty()) {
       PendingStatement statement = queue.remove();
@@ -187,88 +204,16 @@ final class StatementBatcher {
         statement.fail(statement.abortError);
       } else if (shard.barrier().isStale(statement)) {
         statement.finish(new NotExecuted(Reason.STALE_CATALOG));
-      } else if (!busyBuckets.isEmpty() && busyBuckets.intersects(statement.request.buckets())) {
+      } else if (!statement.mayWrite()) {
+        reads.add(statement);
+      } else if (busyBuckets.intersects(statement.request.buckets())) {
         blocked.add(statement);
       } else {
-        batch.add(statement);
+        writes.add(statement);
       }
     }
-    requeueStatements(blocked);
+    blocked.reversed().forEach(queue::addFirst);
     nextBatchLimit = MAX_BATCH_SIZE;
-    return batch;
-  }
-
-  private void endBatch(Backend backend, List<PendingStatement> batch) {
-    runningCount--;
-    shard.pool().releaseBackend(BackendPool.Purpose.SHARED, backend);
-    for (PendingStatement statement : batch) {
-      statement.running = false;
-      busyBuckets =
-          runningCount == 0 ? BucketSet.EMPTY : busyBuckets.subtract(statement.request.buckets());
-    }
-  }
-
-  private void finishReads(List<PendingStatement> batch, List<Command> commands, Outcome outcome) {
-    int failedIndex = outcome.completedCount();
-    SqlException error = outcome.error();
-    if (error != null && failedIndex == batch.size()) {
-      batch.forEach(isolatedRunner);
-      return;
-    }
-    for (int index = 0; index < failedIndex; index++) {
-      PendingStatement statement = batch.get(index);
-      Command command = commands.get(index);
-      statement.finish(
-          command.hasOverflowed()
-              ? new NotExecuted(Reason.NEEDS_PORTAL)
-              : statement.createReply(command, 0));
-    }
-    if (error != null) {
-      requeueStatements(batch.subList(failedIndex + 1, batch.size()));
-      handleFailure(batch.get(failedIndex), error, true);
-    }
-  }
-
-  private void finishWrites(List<PendingStatement> batch, List<Command> commands, Outcome outcome) {
-    int failedIndex = outcome.completedCount();
-    SqlException error = outcome.error();
-    if (error == null) {
-      long commitCounter = shard.commitCounter().recordCommit(commands.getLast());
-      for (int index = 0; index < batch.size(); index++) {
-        PendingStatement statement = batch.get(index);
-        Command command = commands.get(index);
-        statement.finish(
-            command.hasOverflowed()
-                ? new Failed(PendingStatement.createOverflowError(SqlState.OUTCOME_UNKNOWN))
-                : statement.createReply(command, commitCounter));
-      }
-    } else if (failedIndex >= batch.size()) {
-      batch.forEach(isolatedRunner);
-    } else {
-      requeueStatements(batch.subList(failedIndex + 1, batch.size()));
-      requeueStatements(batch.subList(0, failedIndex));
-      if (failedIndex > 0) {
-        // The statements that succeeded replay by themselves, so later failures cannot starve them.
-        nextBatchLimit = failedIndex;
-      }
-      handleFailure(batch.get(failedIndex), error, failedIndex == 0);
-    }
-  }
-
-  /** {@code independent} is false if the statement saw writes that have now been rolled back. */
-  private void handleFailure(PendingStatement statement, SqlException error, boolean independent) {
-    boolean timedOut = error.hasSqlState(SqlState.QUERY_CANCELED);
-    statement.profile.slow |= timedOut;
-    if (independent && !timedOut && !error.hasSqlState(SqlState.LOCK_NOT_AVAILABLE)) {
-      statement.fail(error);
-    } else {
-      isolatedRunner.accept(statement);
-    }
-  }
-
-  private void requeueStatements(List<PendingStatement> statements) {
-    for (int index = statements.size() - 1; index >= 0; index--) {
-      queue.addFirst(statements.get(index));
-    }
+    return new Batch(reads, writes);
   }
 }

@@ -47,6 +47,8 @@ final class PostgresParameters {
     parameters.put("checkpoint_timeout", "15min");
     // Compilation takes longer than a typical statement.
     parameters.put("jit", "off");
+    // The default of 4 assumes rotating disks.
+    parameters.put("random_page_cost", 1.1);
 
     return HEADER
         + formatParameters(parameters)

@@ -40,6 +40,12 @@ public enum Setting {
 
   /** PostgreSQL's {@code max_connections} and {@code max_prepared_transactions} on each shard. */
   SHARD_MAX_CONNECTIONS(100, 20, 10_000),
+  /** Whether batched statements are planned with the page costs of cached data. */
+  BATCH_CACHED_PAGE_COSTS(true),
+  /** Shortest time between two batches of one shard. */
+  BATCH_INTERVAL_MICROS(0, 0, 100_000),
+  /** Whether reads share the round trips of writes. */
+  BATCH_READS_WITH_WRITES(false),
 
   // Controller
 

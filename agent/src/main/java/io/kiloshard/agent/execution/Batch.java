@@ -1,0 +1,113 @@
+package io.kiloshard.agent.execution;
+
+import io.kiloshard.agent.backend.Command;
+import io.kiloshard.agent.backend.Outcome;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.shard.ShardReply;
+import io.kiloshard.core.shard.ShardReply.Failed;
+import io.kiloshard.core.shard.ShardReply.NotExecuted;
+import io.kiloshard.core.shard.ShardReply.Reason;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Autocommit statements that run as one implicit transaction. The reads come first, so that none
+ * sees a write that may yet be rolled back.
+ */
+final class Batch {
+  private final List<PendingStatement> statements;
+  private final List<Command> commands;
+  private final int readCount;
+
+  Batch(List<PendingStatement> reads, List<PendingStatement> writes) {
+    readCount = reads.size();
+    statements = reads;
+    statements.addAll(writes);
+    commands = new ArrayList<>(statements.size() + 1);
+    for (PendingStatement statement : statements) {
+      // A read has no effect, so it may be cancelled or time out while the shard is stalled.
+      statement.running = statement.mayWrite();
+      Command command = statement.createCommand();
+      commands.add(
+          statement.running ? command : command.withByteLimit(PendingStatement.MAX_REPLY_BYTES));
+    }
+    if (hasWrites()) {
+      commands.add(CommitCounter.createXidCommand());
+    }
+  }
+
+  List<Command> getCommands() {
+    return commands;
+  }
+
+  BucketSet getWrittenBuckets() {
+    BucketSet buckets = BucketSet.EMPTY;
+    for (int index = readCount; index < statements.size(); index++) {
+      buckets = buckets.union(statements.get(index).request.buckets());
+    }
+    return buckets;
+  }
+
+  /** Returns how many writes succeeded before a failure rolled them back. */
+  int countUndoneWrites(Outcome outcome) {
+    return outcome.completedCount() < statements.size()
+        ? Math.max(0, outcome.completedCount() - readCount)
+        : 0;
+  }
+
+  /** Replies to the statements that have a result, and returns those to queue again. */
+  List<PendingStatement> finishStatements(
+      Outcome outcome, CommitCounter commitCounter, Consumer<PendingStatement> isolatedRunner) {
+    SqlException error = outcome.error();
+    int failedIndex = outcome.completedCount();
+    long counter =
+        error == null && hasWrites() ? commitCounter.recordCommit(commands.getLast()) : 0;
+    var retries = new ArrayList<PendingStatement>();
+    for (int index = 0; index < statements.size(); index++) {
+      PendingStatement statement = statements.get(index);
+      statement.running = false;
+      if (error == null) {
+        statement.finish(createReply(index, counter));
+      } else if (failedIndex >= statements.size()) {
+        isolatedRunner.accept(statement);
+      } else if (index == failedIndex) {
+        handleFailure(index, error, isolatedRunner);
+      } else if (index < failedIndex && index < readCount) {
+        statement.finish(createReply(index, 0));
+      } else {
+        retries.add(statement);
+      }
+    }
+    return retries;
+  }
+
+  private boolean hasWrites() {
+    return statements.size() > readCount;
+  }
+
+  private ShardReply createReply(int index, long commitCounter) {
+    Command command = commands.get(index);
+    if (!command.hasOverflowed()) {
+      return statements.get(index).createReply(command, index < readCount ? 0 : commitCounter);
+    }
+    return index < readCount
+        ? new NotExecuted(Reason.NEEDS_PORTAL)
+        : new Failed(PendingStatement.createOverflowError(SqlState.OUTCOME_UNKNOWN));
+  }
+
+  /** An error is final unless the batch's timeouts or its earlier writes can have caused it. */
+  private void handleFailure(
+      int index, SqlException error, Consumer<PendingStatement> isolatedRunner) {
+    PendingStatement statement = statements.get(index);
+    boolean timedOut = error.hasSqlState(SqlState.QUERY_CANCELED);
+    statement.profile.slow |= timedOut;
+    if (timedOut || error.hasSqlState(SqlState.LOCK_NOT_AVAILABLE) || index > readCount) {
+      isolatedRunner.accept(statement);
+    } else {
+      statement.fail(error);
+    }
+  }
+}
