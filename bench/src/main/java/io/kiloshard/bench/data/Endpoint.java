@@ -43,8 +43,16 @@ public record Endpoint(
   }
 
   public Connection openConnection() throws SQLException {
+    return openConnection(0);
+  }
+
+  /** Opens a connection that fails after {@code timeoutSeconds} without a reply; 0 is no limit. */
+  public Connection openConnection(int timeoutSeconds) throws SQLException {
     return DriverManager.getConnection(
-        "jdbc:postgresql://" + this + (tls ? "?sslmode=require" : ""), user, password);
+        "jdbc:postgresql://%s?socketTimeout=%d%s"
+            .formatted(this, timeoutSeconds, tls ? "&sslmode=require" : ""),
+        user,
+        password);
   }
 
   public ClientConnector createConnector() {

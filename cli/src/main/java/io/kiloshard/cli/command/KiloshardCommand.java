@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
 import java.sql.SQLException;
+import java.util.Objects;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -37,8 +38,9 @@ import picocli.CommandLine.ScopeType;
     })
 public final class KiloshardCommand implements CommandLine.IVersionProvider {
   public static CommandLine createCommandLine() {
-    return new CommandLine(new KiloshardCommand())
-        .setCaseInsensitiveEnumValuesAllowed(true)
+    var root = new CommandLine(new KiloshardCommand());
+    Objects.requireNonNull(root.getSubcommands().get("bench")).addSubcommand(new VerifyCommand());
+    return root.setCaseInsensitiveEnumValuesAllowed(true)
         .setExecutionExceptionHandler((error, commandLine, _) -> reportError(error, commandLine));
   }
 

@@ -1,0 +1,151 @@
+package io.kiloshard.bench.verify;
+
+import io.kiloshard.bench.data.Endpoint;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.random.RandomGenerator;
+
+/** A pgjdbc client that sends each request to a random endpoint and records it. Not thread-safe. */
+final class RecordingClient implements AutoCloseable {
+  private static final int TIMEOUT_SECONDS = 20;
+  private static final Duration ERROR_BACKOFF = Duration.ofMillis(20);
+  private static final String CONNECTION_FAILURE = "08006";
+
+  /** The statements of one operation. */
+  @FunctionalInterface
+  interface Request {
+    List<long[]> send() throws SQLException, InterruptedException;
+  }
+
+  private final List<Endpoint> endpoints;
+  private final History history;
+  private final RandomGenerator random;
+  private final Map<Endpoint, Connection> connections = new HashMap<>();
+  private Endpoint endpoint;
+
+  /** Whether the last message that was sent can commit a write. */
+  private boolean mayCommit;
+
+  RecordingClient(List<Endpoint> endpoints, History history, RandomGenerator random) {
+    this.endpoints = endpoints;
+    this.history = history;
+    this.random = random;
+    endpoint = endpoints.getFirst();
+  }
+
+  Operation recordOperation(OperationType type, long[] arguments, Request request)
+      throws InterruptedException {
+    switchEndpoint();
+    mayCommit = false;
+    long startNanos = history.getElapsedNanos();
+    Operation operation;
+    try {
+      List<long[]> rows = request.send();
+      operation =
+          new Operation(
+              type,
+              arguments,
+              startNanos,
+              history.getElapsedNanos(),
+              Operation.Outcome.ACKNOWLEDGED,
+              rows,
+              null);
+    } catch (SQLException e) {
+      String sqlState = Objects.requireNonNullElse(e.getSQLState(), CONNECTION_FAILURE);
+      var outcome =
+          mayCommit && sqlState.startsWith("08")
+              ? Operation.Outcome.UNKNOWN
+              : Operation.Outcome.NOT_APPLIED;
+      operation =
+          new Operation(
+              type,
+              arguments,
+              startNanos,
+              history.getElapsedNanos(),
+              outcome,
+              List.of(),
+              sqlState + " " + e.getMessage());
+    }
+    history.addOperation(operation);
+    if (!operation.isAcknowledged()) {
+      Thread.sleep(ERROR_BACKOFF);
+    }
+    return operation;
+  }
+
+  void switchEndpoint() {
+    endpoint = endpoints.get(random.nextInt(endpoints.size()));
+  }
+
+  /** Runs a statement with bigint parameters and columns. In a transaction, rows use a portal. */
+  List<long[]> executeStatement(String sql, long... parameters) throws SQLException {
+    Connection connection = getConnection();
+    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+      for (int index = 0; index < parameters.length; index++) {
+        statement.setLong(index + 1, parameters[index]);
+      }
+      statement.setFetchSize(sql.startsWith("SELECT") ? random.nextInt(5, 50) : 0);
+      mayCommit = connection.getAutoCommit();
+      return statement.execute() ? readRows(statement.getResultSet()) : List.of();
+    }
+  }
+
+  /** Commits the statements of {@code body}, or rolls them back if it throws. */
+  List<long[]> runTransaction(Request body) throws SQLException, InterruptedException {
+    Connection connection = getConnection();
+    connection.setAutoCommit(false);
+    try {
+      List<long[]> rows = body.send();
+      mayCommit = true;
+      connection.commit();
+      connection.setAutoCommit(true);
+      return rows;
+    } catch (SQLException e) {
+      try {
+        connection.rollback();
+        connection.setAutoCommit(true);
+      } catch (SQLException rollbackError) {
+        e.addSuppressed(rollbackError);
+        connection.close();
+      }
+      throw e;
+    }
+  }
+
+  @Override
+  public void close() throws SQLException {
+    for (Connection connection : connections.values()) {
+      connection.close();
+    }
+  }
+
+  private Connection getConnection() throws SQLException {
+    Connection connection = connections.get(endpoint);
+    if (connection == null || connection.isClosed()) {
+      connection = endpoint.openConnection(TIMEOUT_SECONDS);
+      connections.put(endpoint, connection);
+    }
+    return connection;
+  }
+
+  private static List<long[]> readRows(ResultSet result) throws SQLException {
+    int columnCount = result.getMetaData().getColumnCount();
+    var rows = new ArrayList<long[]>();
+    while (result.next()) {
+      long[] row = new long[columnCount];
+      for (int index = 0; index < columnCount; index++) {
+        row[index] = result.getLong(index + 1);
+      }
+      rows.add(row);
+    }
+    return rows;
+  }
+}

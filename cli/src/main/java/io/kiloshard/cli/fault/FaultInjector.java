@@ -1,0 +1,203 @@
+package io.kiloshard.cli.fault;
+
+import io.kiloshard.bench.verify.FaultSource;
+import io.kiloshard.bench.verify.VerificationReport;
+import io.kiloshard.cli.local.LocalCluster;
+import io.kiloshard.core.config.NodeConfig;
+import io.kiloshard.core.config.Role;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+
+/**
+ * Injects seeded random faults into a local cluster, two at a time, while its topology changes. The
+ * seed fixes the random draws; their interleaving depends on timing.
+ */
+public final class FaultInjector implements FaultSource {
+  private static final int CONCURRENT_FAULT_COUNT = 2;
+  private static final int CONCURRENT_MOVE_COUNT = 2;
+  private static final Duration COMPLETION_TIMEOUT = Duration.ofMinutes(4);
+  private static final List<Role> STATEFUL_ROLES =
+      List.of(Role.SHARD, Role.ID_SERVER, Role.METADATA);
+
+  private final Path configFile;
+  private final Set<FaultKind> kinds;
+  private final SplittableRandom seedRandom;
+  private final Consumer<String> log;
+  private final TopologyChanges topologyChanges;
+  private final Set<NodeConfig> faultyNodes = ConcurrentHashMap.newKeySet();
+
+  /** A restart of the whole cluster takes every permit, and any other fault takes one. */
+  private final Semaphore faultPermits = new Semaphore(CONCURRENT_FAULT_COUNT, true);
+
+  /** The promises assume that the other copies of a lost disk's data survive. */
+  private final Lock diskLossLock = new ReentrantLock();
+
+  private volatile long deadlineNanos;
+
+  /**
+   * Creates an injector.
+   *
+   * @param commandRunner runs a command on the cluster, and returns whether it succeeded
+   */
+  public FaultInjector(
+      Path configFile,
+      Set<FaultKind> kinds,
+      SplittableRandom seedRandom,
+      Predicate<List<String>> commandRunner,
+      Consumer<String> log) {
+    this.configFile = configFile;
+    this.kinds = kinds;
+    this.seedRandom = seedRandom;
+    this.log = log;
+    topologyChanges = new TopologyChanges(commandRunner);
+  }
+
+  @Override
+  public void injectFaults(Duration duration, VerificationReport report)
+      throws IOException, InterruptedException {
+    deadlineNanos = System.nanoTime() + duration.toNanos();
+    ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+    try {
+      List<Callable<Boolean>> tasks = createTasks(LocalCluster.open(configFile), report);
+      for (Future<Boolean> result :
+          executor.invokeAll(
+              tasks, duration.plus(COMPLETION_TIMEOUT).toNanos(), TimeUnit.NANOSECONDS)) {
+        result.get();
+      }
+    } catch (CancellationException e) {
+      throw new IOException(
+          "a command still runs " + COMPLETION_TIMEOUT.toSeconds() + " s after the round", e);
+    } catch (ExecutionException e) {
+      throw new IOException(e.getMessage(), e);
+    } finally {
+      executor.shutdownNow();
+    }
+  }
+
+  private List<Callable<Boolean>> createTasks(LocalCluster cluster, VerificationReport report) {
+    var tasks = new ArrayList<Callable<Boolean>>();
+    var nodes = new ArrayList<>(cluster.getLocalNodes());
+    if (kinds.contains(FaultKind.RESIZE)) {
+      if (topologyChanges.hasExtraShard()) {
+        String shardName = drawShardName(nodes, seedRandom);
+        nodes.removeAll(cluster.getConfig().getShardNodes(shardName));
+        tasks.add(() -> topologyChanges.removeShard(shardName, report));
+      } else {
+        tasks.add(() -> topologyChanges.addShard(report));
+      }
+    }
+    for (int index = 0; index < CONCURRENT_MOVE_COUNT && kinds.contains(FaultKind.MOVE); index++) {
+      SplittableRandom random = seedRandom.split();
+      tasks.add(
+          repeatUntilDeadline(
+              () ->
+                  topologyChanges.moveBusyBucket(
+                      cluster.getConfig(), drawShardName(nodes, random), random, report)));
+    }
+    List<FaultKind> nodeKinds =
+        kinds.stream().filter(kind -> !kind.isTopologyChange()).sorted().toList();
+    for (int index = 0; index < CONCURRENT_FAULT_COUNT && !nodeKinds.isEmpty(); index++) {
+      SplittableRandom random = seedRandom.split();
+      tasks.add(
+          repeatUntilDeadline(
+              () -> {
+                Thread.sleep(random.nextInt(500, 5000));
+                return injectFault(
+                    new NodeFaults(cluster), drawElement(nodeKinds, random), nodes, random, report);
+              }));
+    }
+    return tasks;
+  }
+
+  private Callable<Boolean> repeatUntilDeadline(Callable<Boolean> step) {
+    return () -> {
+      boolean hasSucceeded = false;
+      while (System.nanoTime() - deadlineNanos < 0) {
+        hasSucceeded |= step.call();
+      }
+      return hasSucceeded;
+    };
+  }
+
+  /** Returns false if the drawn fault conflicts with one that is in progress. */
+  private boolean injectFault(
+      NodeFaults faults,
+      FaultKind kind,
+      List<NodeConfig> nodes,
+      RandomGenerator random,
+      VerificationReport report)
+      throws IOException, InterruptedException {
+    Role role = drawElement(kind.losesDisk() ? STATEFUL_ROLES : List.of(Role.values()), random);
+    NodeConfig node =
+        drawElement(nodes.stream().filter(candidate -> candidate.role() == role).toList(), random);
+    // Log-uniform from 0.2 s to 15 s, so that faults end both before and after each timeout.
+    Duration duration = Duration.ofMillis((long) (200 * Math.pow(75, random.nextDouble())));
+    if (!faultyNodes.add(node)) {
+      return false;
+    }
+    boolean isClusterWide = kind == FaultKind.CLUSTER_RESTART;
+    int permitCount = isClusterWide ? CONCURRENT_FAULT_COUNT : 1;
+    faultPermits.acquire(permitCount);
+    try {
+      String description = isClusterWide ? kind.toString() : kind + " " + node.name();
+      log.accept(description + " for " + duration.toMillis() + " ms");
+      switch (kind) {
+        case KILL -> faults.killNodes(List.of(node), duration);
+        case STOP -> faults.stopNode(node, duration);
+        case PAUSE -> faults.pauseNode(node, duration);
+        case OLD_DISK, EMPTY_DISK -> replaceDisk(faults, node, kind, duration);
+        case CLUSTER_RESTART -> faults.killNodes(nodes, duration);
+        case MOVE, RESIZE -> throw new IllegalArgumentException(kind + " is not a node fault");
+      }
+      faults.waitUntilReady(isClusterWide ? nodes : List.of(node));
+      log.accept("recovered from " + description);
+      report.addFault(isClusterWide ? kind.toString() : kind + " " + role);
+      return true;
+    } finally {
+      faultPermits.release(permitCount);
+      faultyNodes.remove(node);
+    }
+  }
+
+  private void replaceDisk(NodeFaults faults, NodeConfig node, FaultKind kind, Duration duration)
+      throws IOException, InterruptedException {
+    diskLossLock.lockInterruptibly();
+    try {
+      faults.replaceDisk(node, kind == FaultKind.OLD_DISK, duration);
+    } finally {
+      diskLossLock.unlock();
+    }
+  }
+
+  private static String drawShardName(List<NodeConfig> nodes, RandomGenerator random) {
+    return drawElement(
+            nodes.stream()
+                .filter(node -> node.role() == Role.SHARD && node.standbyOf() == null)
+                .toList(),
+            random)
+        .name();
+  }
+
+  private static <T> T drawElement(List<T> elements, RandomGenerator random) {
+    return elements.get(random.nextInt(elements.size()));
+  }
+}

@@ -1,0 +1,36 @@
+package io.kiloshard.cli.fault;
+
+import java.util.Locale;
+
+/** The faults and topology changes that {@link FaultInjector} can cause. */
+public enum FaultKind {
+  /** SIGKILL to a node's processes; it restarts after a delay. */
+  KILL,
+  /** A graceful stop of a node; it restarts after a delay. */
+  STOP,
+  /** SIGSTOP to a node's processes, then SIGCONT. */
+  PAUSE,
+  /** A node restarts from a copy of its directory that is several seconds old. */
+  OLD_DISK,
+  /** A node restarts without its directory. */
+  EMPTY_DISK,
+  /** SIGKILL to every node at once. */
+  CLUSTER_RESTART,
+  /** Busy buckets move to random shards for the whole round. */
+  MOVE,
+  /** A shard is added in one round, and a random shard is removed in the next. */
+  RESIZE;
+
+  boolean isTopologyChange() {
+    return this == MOVE || this == RESIZE;
+  }
+
+  boolean losesDisk() {
+    return this == OLD_DISK || this == EMPTY_DISK;
+  }
+
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

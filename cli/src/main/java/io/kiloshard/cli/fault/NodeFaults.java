@@ -1,0 +1,126 @@
+package io.kiloshard.cli.fault;
+
+import io.kiloshard.cli.local.LocalCluster;
+import io.kiloshard.cli.local.NodeProbe;
+import io.kiloshard.cli.node.Signals;
+import io.kiloshard.core.config.NodeConfig;
+import io.kiloshard.core.config.Role;
+import io.kiloshard.core.file.DurableFiles;
+import io.kiloshard.core.postgres.PostgresInstallation;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+
+/** Faults of local nodes. A method that injects a fault also ends it. */
+final class NodeFaults {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+  private static final Duration READINESS_TIMEOUT = Duration.ofMinutes(2);
+
+  /** The minimum age of an old disk. */
+  private static final Duration COPY_AGE = Duration.ofSeconds(2);
+
+  private final LocalCluster cluster;
+
+  NodeFaults(LocalCluster cluster) {
+    this.cluster = cluster;
+  }
+
+  void killNodes(List<NodeConfig> nodes, Duration duration)
+      throws IOException, InterruptedException {
+    crashNodes(nodes);
+    Thread.sleep(duration);
+    cluster.startNodes(nodes);
+  }
+
+  void stopNode(NodeConfig node, Duration duration) throws IOException, InterruptedException {
+    cluster.stopNodes(List.of(node));
+    Thread.sleep(duration);
+    cluster.startNodes(List.of(node));
+  }
+
+  void pauseNode(NodeConfig node, Duration duration) throws InterruptedException {
+    signalNode("STOP", node);
+    try {
+      Thread.sleep(duration);
+    } finally {
+      signalNode("CONT", node);
+    }
+  }
+
+  /**
+   * Restarts {@code node} with an old or an empty directory. A shard without a standby cannot catch
+   * up, so after {@code duration} it gets its own directory back, as it would from an operator.
+   */
+  void replaceDisk(NodeConfig node, boolean useOldCopy, Duration duration)
+      throws IOException, InterruptedException {
+    Path directory = cluster.getConfig().getNodeDirectory(node.name());
+    Path oldCopy = directory.resolveSibling(node.name() + ".old");
+    Path original = directory.resolveSibling(node.name() + ".original");
+    if (useOldCopy) {
+      copyDirectory(node, directory, oldCopy);
+      Thread.sleep(COPY_AGE);
+    }
+    crashNodes(List.of(node));
+    Files.move(directory, original);
+    if (useOldCopy) {
+      Files.move(oldCopy, directory);
+    }
+    cluster.startNodes(List.of(node));
+    Thread.sleep(duration);
+    if (node.role() == Role.SHARD
+        && node.standbyOf() == null
+        && cluster.getConfig().getShardNodes(node.name()).size() == 1) {
+      crashNodes(List.of(node));
+      DurableFiles.deleteTree(directory);
+      Files.move(original, directory);
+      cluster.startNodes(List.of(node));
+    }
+    waitUntilReady(List.of(node));
+    DurableFiles.deleteTree(original);
+  }
+
+  void waitUntilReady(List<NodeConfig> nodes) throws IOException, InterruptedException {
+    long startNanos = System.nanoTime();
+    List<NodeConfig> unreadyNodes = nodes;
+    while (!unreadyNodes.isEmpty()) {
+      if (System.nanoTime() - startNanos > READINESS_TIMEOUT.toNanos()) {
+        throw new IOException(
+            "%s is not ready after %d s"
+                .formatted(unreadyNodes.getFirst().name(), READINESS_TIMEOUT.toSeconds()));
+      }
+      Thread.sleep(POLL_INTERVAL);
+      unreadyNodes = NodeProbe.findUnreadyNodes(cluster.getConfig(), unreadyNodes);
+    }
+  }
+
+  /** Pauses the node, so that the copy is what a crash would leave. */
+  private void copyDirectory(NodeConfig node, Path source, Path target)
+      throws IOException, InterruptedException {
+    signalNode("STOP", node);
+    try {
+      // A system call that is in progress completes before its process stops.
+      Thread.sleep(POLL_INTERVAL);
+      PostgresInstallation.runToCompletion(
+          new ProcessBuilder("cp", "-a", source.toString(), target.toString()), "");
+    } finally {
+      signalNode("CONT", node);
+    }
+  }
+
+  private void crashNodes(List<NodeConfig> nodes) throws IOException, InterruptedException {
+    cluster.markStopped(nodes);
+    do {
+      nodes.parallelStream().forEach(node -> signalNode("KILL", node));
+      Thread.sleep(POLL_INTERVAL);
+    } while (nodes.stream().anyMatch(cluster::isRunning));
+  }
+
+  private void signalNode(String signal, NodeConfig node) {
+    cluster
+        .getRunDirectory()
+        .findProcess(node.name())
+        .ifPresent(process -> Signals.signalProcessTree(signal, process.pid()));
+  }
+}

@@ -1,0 +1,46 @@
+package io.kiloshard.tests.fault;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.kiloshard.core.json.Json;
+import io.kiloshard.tests.harness.CommandResult;
+import io.kiloshard.tests.harness.TestCluster;
+import java.nio.charset.StandardCharsets;
+import org.junit.jupiter.api.Test;
+
+/** Runs the history checker on a real cluster. */
+class VerifyTest {
+  @Test
+  void keepsPromisesUnderFaultsAndMoves() {
+    try (TestCluster cluster =
+        TestCluster.builder().withShards(3).withAgents(2).withProxies(2).start()) {
+      CommandResult result =
+          cluster.tryCommand(
+              "bench",
+              "verify",
+              "--json",
+              "--seed=1",
+              "--duration=20",
+              "--clients=2",
+              "--faults=kill,stop,pause,old_disk,empty_disk,cluster_restart,move",
+              "--history=target/verify-history.jsonl");
+
+      assertThat(result.exitCode()).as("%s%n%s", result.errorOutput(), result.output()).isZero();
+      JsonNode report =
+          Json.decode(result.output().getBytes(StandardCharsets.UTF_8), JsonNode.class);
+      assertThat(report.get("fault_counts")).isNotEmpty();
+      assertThat(report.get("acknowledged_counts").fieldNames())
+          .toIterable()
+          .contains("NEXT_IDS", "INCREMENT", "TRANSFER", "INSERT_ROW", "SCAN_ROWS", "STATIC_QUERY");
+    }
+  }
+
+  @Test
+  void injectsNoFaultWithoutExplicitDataDirectory() {
+    CommandResult result = CommandResult.executeCommand("bench", "verify", "--faults=kill");
+
+    assertThat(result.exitCode()).isNotZero();
+    assertThat(result.errorOutput()).contains("--faults requires an explicit --data-dir");
+  }
+}
