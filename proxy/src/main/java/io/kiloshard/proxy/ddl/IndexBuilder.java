@@ -15,6 +15,7 @@ import io.kiloshard.proxy.query.QueryContext;
 import io.kiloshard.sql.ddl.DdlStatement;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -26,6 +27,8 @@ import java.util.stream.Stream;
  */
 final class IndexBuilder {
   static final String NAME_PREFIX = "kiloshard_build_";
+
+  private static final Result CREATED = Result.ofCommand("CREATE INDEX");
 
   /** Finds the table, and the requested name or else the first free one in PostgreSQL's pattern. */
   private static final String RESOLVE_SQL =
@@ -54,7 +57,7 @@ final class IndexBuilder {
     this.engine = engine;
     this.context = context;
     this.index = index;
-    gateway = context.getGateway();
+    gateway = context.getGateway().withSettings(Map.of("client_min_messages", "warning"));
   }
 
   CompletableFuture<Result> createIndex() {
@@ -78,7 +81,7 @@ final class IndexBuilder {
     if (!index.ifNotExists()) {
       throw new SqlException(SqlState.DUPLICATE_TABLE, "relation \"" + name + "\" already exists");
     }
-    return CompletableFuture.completedFuture(Result.ofCommand("CREATE INDEX"));
+    return CompletableFuture.completedFuture(CREATED);
   }
 
   private CompletableFuture<Result> buildAndPublish(TableName table, String name) {
@@ -106,7 +109,8 @@ final class IndexBuilder {
             failure ->
                 discardBuilds(buildName, SqlException.from(failure))
                     .thenCompose(_ -> CompletableFuture.failedFuture(failure)))
-        .thenCompose(_ -> engine.changeSchema(context, rename, List.of(finalSql)));
+        .thenCompose(_ -> engine.changeSchema(context, rename, List.of(finalSql)))
+        .thenApply(_ -> CREATED);
   }
 
   private CompletableFuture<Result> buildOnShard(
