@@ -5,6 +5,7 @@ import io.kiloshard.agent.execution.ProxyConnection;
 import io.kiloshard.agent.execution.ShardExecutor;
 import io.kiloshard.agent.move.ShardMoves;
 import io.kiloshard.agent.recovery.Recovery;
+import io.kiloshard.agent.replication.ReplicatedPrimary;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.ShardDatabase;
 import io.kiloshard.agent.schema.ShardSchema;
@@ -93,6 +94,7 @@ public final class AgentServer implements AutoCloseable {
     CommitWitness witness = CommitWitness.start(context);
     closeActions.add(witness::close);
     context.addActivationHook(runtime -> ShardExecutor.install(runtime, witness));
+    ReplicatedPrimary.install(context);
     ShardMoves.install(context);
     closeActions.add(Recovery.install(context)::close);
   }

@@ -2,6 +2,8 @@ package io.kiloshard.controller;
 
 import io.kiloshard.controller.admin.AdminService;
 import io.kiloshard.controller.move.MoveScheduler;
+import io.kiloshard.controller.replication.PrimaryChange;
+import io.kiloshard.controller.replication.ReplicationManager;
 import io.kiloshard.controller.shard.ShardLifecycle;
 import io.kiloshard.controller.state.AgentClient;
 import io.kiloshard.controller.state.ClusterState;
@@ -36,6 +38,7 @@ public final class ControllerServer implements AutoCloseable {
   private final MetadataStore store;
   private final ControlClient client;
   private final ClusterState state;
+  private final ReplicationManager replication;
   private @Nullable Election election;
 
   private ControllerServer(ClusterConfig config, String nodeName) {
@@ -44,6 +47,7 @@ public final class ControllerServer implements AutoCloseable {
     store = MetadataStore.connect(config);
     client = new ControlClient(RpcSecurity.from(config));
     state = new ClusterState(store);
+    replication = new ReplicationManager(config, store, client);
   }
 
   public static ControllerServer start(ClusterConfig config, String nodeName) {
@@ -73,6 +77,7 @@ public final class ControllerServer implements AutoCloseable {
     var collector = new StatusCollector(state, agents);
     StatusPage.install(metrics, state, agents, collector);
     methods.register(ClusterStatus.METHOD, Empty.class, _ -> collector.collectStatus());
+    methods.register(PrimaryChange.METHOD, PrimaryChange.class, replication::changePrimary);
     new AdminService(state).registerMethods(methods);
     RpcServer.start(
         group, node.getListenAddress(node.rpcPort()), RpcSecurity.from(config), methods);
@@ -89,6 +94,7 @@ public final class ControllerServer implements AutoCloseable {
     var scheduler = new MoveScheduler(config, state, agents);
     List<Thread> threads =
         List.of(
+            Thread.ofVirtual().name("replication").start(replication::runAsLeader),
             new PeriodicTask(ROUND_INTERVAL, lifecycle::createShards).startThread("shard-creation"),
             new PeriodicTask(ROUND_INTERVAL, lifecycle::removeDrainedShards)
                 .startThread("shard-removal"),

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * and the other ranges are discarded. Confined to one event loop.
  */
 final class FailoverRangeSource implements RangeSource {
-  private static final long HEDGE_DELAY_MILLIS = 50;
+  private static final long HEDGE_DELAY_MILLIS = 3;
   private static final long RETRY_DELAY_MILLIS = 10;
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 

@@ -143,6 +143,9 @@ public final class Backend {
   }
 
   void endExchange(Outcome outcome, int parsedCount, byte newTransactionStatus) {
+    if (closed) {
+      return;
+    }
     transactionStatus = newTransactionStatus;
     cancellable = false;
     encoder.endExchange(parsedCount);

@@ -106,13 +106,18 @@ final class ResponseDecoder extends ByteToMessageDecoder {
                 command.description.parameterTypes(), ResponseBodies.readRowDescription(body));
       }
       case 'E' -> error = ResponseBodies.readError(body);
-      case 'N' -> {
-        if (commandIndex < commands.size()) {
-          commands.get(commandIndex).addNotice(ResponseBodies.readError(body), MAX_NOTICE_COUNT);
-        }
-      }
+      case 'N' -> handleNotice(ResponseBodies.readError(body));
       case 'Z' -> endExchange(body.readByte());
       default -> {}
+    }
+  }
+
+  private void handleNotice(SqlException notice) {
+    if ("SyncRepWaitForLSN".equals(notice.getFields().get('R'))) {
+      // A timeout that fires just before a commit ends its wait for the standbys, with no error.
+      backend.reportLoss("a commit was not replicated: " + notice.getMessage());
+    } else if (commandIndex < commands.size()) {
+      commands.get(commandIndex).addNotice(notice, MAX_NOTICE_COUNT);
     }
   }
 

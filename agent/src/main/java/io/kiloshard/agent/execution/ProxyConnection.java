@@ -1,6 +1,7 @@
 package io.kiloshard.agent.execution;
 
 import io.kiloshard.agent.runtime.AgentContext;
+import io.kiloshard.agent.runtime.ReadLease;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
@@ -11,12 +12,15 @@ import io.kiloshard.core.shard.ShardReply.NotExecuted;
 import io.kiloshard.core.shard.ShardReply.Reason;
 import io.kiloshard.core.shard.ShardReplyCodec;
 import io.kiloshard.core.shard.ShardRequest;
+import io.kiloshard.core.shard.ShardRequest.Execute;
 import io.kiloshard.core.shard.ShardRequestCodec;
+import io.kiloshard.core.shard.ShardStatement.Access;
 import io.netty.buffer.ByteBuf;
-import java.util.function.Consumer;
 
 /** Passes the requests of one proxy connection to the executors of their shards. */
 public final class ProxyConnection implements RpcHandler {
+  private static final ShardReply UNAVAILABLE = new NotExecuted(Reason.UNAVAILABLE);
+
   private final AgentContext agent;
   private final RpcPeer peer;
   private final ShardRequestCodec codec = new ShardRequestCodec();
@@ -32,14 +36,50 @@ public final class ProxyConnection implements RpcHandler {
       throw new SqlException(SqlState.INTERNAL_ERROR, "unexpected RPC type " + type);
     }
     ShardRequest request = codec.decodeRequest(payload);
-    Consumer<ShardReply> replySink =
-        reply -> peer.reply(requestId, output -> ShardReplyCodec.encodeReply(output, reply));
     ShardRuntime runtime = agent.findShard(request.shardId());
-    if (runtime == null) {
-      replySink.accept(new NotExecuted(Reason.UNAVAILABLE));
+    ShardExecutor executor = runtime == null ? null : runtime.getService(ShardExecutor.class);
+    if (runtime == null || executor == null || !executor.admitsRequest(request)) {
+      sendReply(requestId, UNAVAILABLE);
     } else {
-      runtime.getService(ShardExecutor.class).handleRequest(this, request, replySink);
+      executor.handleRequest(
+          this, request, reply -> sendUnderLease(runtime.getLease(), requestId, request, reply));
     }
+  }
+
+  /** Holds {@code reply} while another node may have become the shard's primary. */
+  private void sendUnderLease(
+      ReadLease lease, int requestId, ShardRequest request, ShardReply reply) {
+    if (lease.isValid() || reply instanceof NotExecuted) {
+      sendReply(requestId, reply);
+    } else {
+      lease
+          .awaitValidity()
+          .whenComplete(
+              (_, failure) ->
+                  sendReply(
+                      requestId,
+                      failure == null
+                          ? reply
+                          : createUnconfirmedReply(request, SqlException.from(failure))));
+    }
+  }
+
+  private static ShardReply createUnconfirmedReply(ShardRequest request, SqlException cause) {
+    boolean autocommit = request instanceof Execute execute && execute.transaction() == null;
+    if (request instanceof Execute execute
+            && autocommit
+            && execute.call().statement().access() == Access.READ
+        || request instanceof ShardRequest.Describe) {
+      return UNAVAILABLE;
+    }
+    boolean mayHaveCommitted = autocommit || request instanceof ShardRequest.End;
+    return new ShardReply.Failed(
+        cause.withField(
+            'C', mayHaveCommitted ? SqlState.OUTCOME_UNKNOWN : SqlState.SERIALIZATION_FAILURE));
+  }
+
+  private void sendReply(int requestId, ShardReply reply) {
+    peer.reply(requestId, output -> ShardReplyCodec.encodeReply(output, reply));
   }
 
   @Override

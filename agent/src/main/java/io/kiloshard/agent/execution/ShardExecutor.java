@@ -55,6 +55,8 @@ public final class ShardExecutor {
   private final Map<SessionSettings, StatementBatcher> readBatchers = new HashMap<>();
   private final Map<SessionSettings, StatementBatcher> writeBatchers = new HashMap<>();
 
+  private boolean draining;
+
   private ShardExecutor(ShardResources shard) {
     this.shard = shard;
     transactions = new TransactionTable(shard);
@@ -129,6 +131,22 @@ public final class ShardExecutor {
                 Collectors.toMap(
                     ShardRuntime::getShardId,
                     runtime -> runtime.getService(ShardExecutor.class).shard.metrics().getLoad())));
+  }
+
+  /** While set, requests that would start a transaction or an autocommit statement are refused. */
+  public void setDraining(boolean value) {
+    draining = value;
+  }
+
+  public boolean isIdle() {
+    return shard.requests().getRequestCount() == 0 && transactions.isEmpty();
+  }
+
+  /** Returns false for new work while the shard drains or may have been deposed. */
+  boolean admitsRequest(ShardRequest request) {
+    return (!draining && shard.runtime().getLease().isValid())
+        || !(request instanceof Execute execute)
+        || (execute.transaction() != null && transactions.contains(execute.transaction().id()));
   }
 
   /** Ends the statements and open transactions of a connection that has closed. */

@@ -50,6 +50,14 @@ final class TransactionTable implements TransactionControl {
     token = ShardRoles.deriveToken(shard.runtime().getAgent().getConfig());
   }
 
+  boolean isEmpty() {
+    return transactions.isEmpty();
+  }
+
+  boolean contains(TransactionId id) {
+    return transactions.containsKey(id);
+  }
+
   void inheritPrepared(PreparedName name) {
     createTransaction(name.transactionId(), this).inheritPrepared(name);
   }

@@ -156,9 +156,11 @@ public final class ShardMoves {
    * The order matters: a release is recorded, or the runtime closed, before its export is removed.
    */
   private boolean isAbandoned(Attempt attempt) {
-    return !exports.containsKey(attempt)
-        && store.getOwnership().findRelease(attempt).isEmpty()
-        && runtime.isOpen();
+    boolean abandoned =
+        !exports.containsKey(attempt) && store.getOwnership().findRelease(attempt).isEmpty();
+    // A deposed primary knows neither the attempts nor the releases of its successor.
+    runtime.confirmPrimary();
+    return abandoned;
   }
 
   private boolean beginImport(MovePeers.BeginImport request) {

@@ -1,19 +1,19 @@
 package io.kiloshard.agent.recovery;
 
 import io.kiloshard.agent.runtime.AgentContext;
+import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.agent.runtime.TransactionControl;
 import io.kiloshard.agent.runtime.TransactionControl.PreparedTransaction;
+import io.kiloshard.agent.schema.ShardSchema;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
-import io.kiloshard.core.json.Json;
 import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.core.rpc.Empty;
 import io.kiloshard.core.shard.PreparedName;
 import io.kiloshard.core.shard.PreparedTransactions;
 import io.kiloshard.core.shard.TransactionId;
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -82,8 +82,7 @@ final class AgentRecoveryCluster implements RecoveryCluster {
    */
   @Override
   public Set<Integer> listPossibleParticipants(int localShardId) throws SQLException {
-    Catalog catalog =
-        agent.getShard(localShardId).withConnection(AgentRecoveryCluster::readCatalog);
+    Catalog catalog = agent.getShard(localShardId).withConnection(ShardSchema::readCatalog);
     Set<Integer> shardIds = new HashSet<>(catalog.shardIds());
     agent.getRoutingTable().shards().stream()
         .filter(shard -> shard.state() != ShardInfo.State.CREATING)
@@ -96,21 +95,15 @@ final class AgentRecoveryCluster implements RecoveryCluster {
     return agent
         .getShard(localShardId)
         .withConnection(
-            connection -> {
-              List<TransactionId> ids = new ArrayList<>();
-              try (var query = connection.createStatement();
-                  var rows =
-                      query.executeQuery(
-                          "SELECT transaction_id FROM kiloshard.decisions LIMIT "
-                              + MAX_DECISIONS_PER_ROUND)) {
-                while (rows.next()) {
-                  UUID id = rows.getObject(1, UUID.class);
-                  ids.add(
-                      new TransactionId(id.getMostSignificantBits(), id.getLeastSignificantBits()));
-                }
-              }
-              return ids;
-            });
+            connection ->
+                Queries.queryColumn(
+                    connection,
+                    UUID.class,
+                    "SELECT transaction_id FROM kiloshard.decisions LIMIT ?",
+                    MAX_DECISIONS_PER_ROUND))
+        .stream()
+        .map(id -> new TransactionId(id.getMostSignificantBits(), id.getLeastSignificantBits()))
+        .toList();
   }
 
   @Override
@@ -129,27 +122,21 @@ final class AgentRecoveryCluster implements RecoveryCluster {
             });
   }
 
-  private static Catalog readCatalog(Connection connection) throws SQLException {
-    try (var query = connection.createStatement();
-        var rows = query.executeQuery("SELECT document FROM kiloshard.catalog")) {
-      rows.next();
-      return Json.decode(rows.getBytes(1), Catalog.class);
-    }
-  }
-
   private boolean resolveLocally(PreparedName name) {
-    return agent
-        .getShard(name.decisionShardId())
-        .getService(TransactionControl.class)
-        .resolve(name.transactionId());
+    ShardRuntime shard = agent.getShard(name.decisionShardId());
+    boolean committed = shard.getService(TransactionControl.class).resolve(name.transactionId());
+    shard.confirmPrimary();
+    return committed;
   }
 
   private PreparedTransactions listLocalPrepared() {
     Map<Integer, List<PreparedName>> namesByShard = new HashMap<>();
     for (ShardRuntime shard : agent.listShards()) {
       var prepared = shard.getService(TransactionControl.class).listPrepared();
-      namesByShard.put(
-          shard.getShardId(), prepared.stream().map(PreparedTransaction::name).toList());
+      if (shard.callOnLoop(shard.getLease()::isValid)) {
+        namesByShard.put(
+            shard.getShardId(), prepared.stream().map(PreparedTransaction::name).toList());
+      }
     }
     return new PreparedTransactions(namesByShard);
   }

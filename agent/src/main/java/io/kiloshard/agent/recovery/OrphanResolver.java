@@ -8,12 +8,13 @@ import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Finishes the prepared transactions of one shard that their proxy has not finished in time. */
 final class OrphanResolver {
-  static final Duration INTERVAL = Duration.ofMillis(500);
+  static final Duration INTERVAL = Duration.ofMillis(250);
 
   /** Resolving early is safe, but rolls back a transaction whose proxy is merely slow. */
   static final Duration ORPHAN_AGE = Duration.ofSeconds(3);
@@ -25,16 +26,24 @@ final class OrphanResolver {
   private final Executor executor;
   private final Set<PreparedName> resolving = ConcurrentHashMap.newKeySet();
 
+  /** Those of an earlier agent epoch, whose proxies have lost their connection or their shard. */
+  private final Set<PreparedName> inheritedNames;
+
   OrphanResolver(TransactionControl transactions, RecoveryCluster cluster, Executor executor) {
     this.transactions = transactions;
     this.cluster = cluster;
     this.executor = executor;
+    inheritedNames =
+        transactions.listPrepared().stream()
+            .map(PreparedTransaction::name)
+            .collect(Collectors.toSet());
   }
 
   /** Starts one task per orphan, so that an unreachable decision shard delays only its own. */
   void resolveOrphans() {
     for (PreparedTransaction prepared : transactions.listPrepared()) {
-      if (prepared.age().compareTo(ORPHAN_AGE) >= 0 && resolving.add(prepared.name())) {
+      if ((prepared.age().compareTo(ORPHAN_AGE) >= 0 || inheritedNames.contains(prepared.name()))
+          && resolving.add(prepared.name())) {
         executor.execute(() -> resolveOrphan(prepared.name()));
       }
     }

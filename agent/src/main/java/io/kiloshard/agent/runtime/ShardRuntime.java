@@ -45,6 +45,7 @@ public final class ShardRuntime {
   private final BucketGate gate =
       new BucketGate(
           (task, delayMillis) -> getEventLoop().schedule(task, delayMillis, TimeUnit.MILLISECONDS));
+  private final ReadLease lease = new ReadLease();
   private volatile Catalog catalog;
 
   public ShardRuntime(AgentContext agent, ShardInfo info, long epoch, Catalog catalog) {
@@ -57,6 +58,7 @@ public final class ShardRuntime {
             new ShardDatabase(agent.getConfig(), info.getPrimaryNode()),
             epoch,
             () -> restart("the agent epoch has ended"));
+    addCloseHook(() -> lease.failWaiters(createClosedError()));
   }
 
   public AgentContext getAgent() {
@@ -74,6 +76,16 @@ public final class ShardRuntime {
   /** Returns the shard as the routing table described it at activation. */
   public ShardInfo getInfo() {
     return info;
+  }
+
+  /** Returns the lease, which only the event loop may use. */
+  public ReadLease getLease() {
+    return lease;
+  }
+
+  /** Blocks until it is proved that what the caller has read from the shard was not stale. */
+  public void confirmPrimary() {
+    awaitOnLoop(lease::awaitValidity);
   }
 
   public long getEpoch() {

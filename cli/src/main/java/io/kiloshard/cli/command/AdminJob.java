@@ -6,6 +6,7 @@ import io.kiloshard.controller.status.ClusterStatus;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.function.Predicate;
 
 /** Submits a request to the controllers and follows it. The job continues if the command ends. */
@@ -76,6 +77,22 @@ final class AdminJob implements AutoCloseable {
         Thread.sleep(POLL_INTERVAL);
       }
     }
+  }
+
+  /**
+   * Returns the first status that satisfies {@code condition}, or nothing after {@code timeout}.
+   */
+  Optional<ClusterStatus> waitForStatus(Duration timeout, Predicate<ClusterStatus> condition)
+      throws InterruptedException {
+    long startNanos = System.nanoTime();
+    while (Duration.ofNanos(System.nanoTime() - startNanos).compareTo(timeout) < 0) {
+      ClusterStatus status = controller.getStatus();
+      if (status.current() && condition.test(status)) {
+        return Optional.of(status);
+      }
+      Thread.sleep(POLL_INTERVAL);
+    }
+    return Optional.empty();
   }
 
   @Override

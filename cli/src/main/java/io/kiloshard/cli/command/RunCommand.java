@@ -7,12 +7,15 @@ import io.kiloshard.controller.ControllerServer;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Role;
+import io.kiloshard.core.replication.RestartRequest;
 import io.kiloshard.id.IdServer;
 import io.kiloshard.metadata.MetadataServer;
 import io.kiloshard.proxy.ProxyServer;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,7 +49,7 @@ final class RunCommand implements Callable<Integer> {
           "node %s has role %s, not %s".formatted(node.name(), node.role(), role));
     }
     if (role == Role.SHARD) {
-      return runPostgres(config, node);
+      return runPostgres(node);
     }
     closeOnExit(startServer(config, node.name()));
     LOG.info("Started {}", node.name());
@@ -79,17 +82,26 @@ final class RunCommand implements Callable<Integer> {
     return names.getFirst();
   }
 
-  private static int runPostgres(ClusterConfig config, NodeConfig node)
-      throws IOException, InterruptedException {
-    Process process = new ShardLauncher(config).prepareProcess(node).inheritIO().start();
+  /** Runs PostgreSQL until it exits for another reason than a request of the controller. */
+  private int runPostgres(NodeConfig node) throws IOException, InterruptedException {
+    var current = new AtomicReference<Process>();
     closeOnExit(
         () -> {
-          if (process.isAlive()) {
+          Process process = current.get();
+          if (process != null && process.isAlive()) {
             Signals.sendSignal("INT", List.of(process.pid()));
             process.waitFor();
           }
         });
-    return process.waitFor();
+    while (true) {
+      ClusterConfig config = options.readConfig();
+      Process process = new ShardLauncher(config).prepareProcess(node).inheritIO().start();
+      current.set(process);
+      int exitCode = process.waitFor();
+      if (Files.notExists(config.getNodeDirectory(node.name()).resolve(RestartRequest.FILE_NAME))) {
+        return exitCode;
+      }
+    }
   }
 
   private static void closeOnExit(AutoCloseable server) {

@@ -8,5 +8,7 @@ import picocli.CommandLine.Command;
     subcommands = {
       ShardAddCommand.class,
       ShardRemoveCommand.class,
+      ShardAddStandbyCommand.class,
+      ShardSwitchoverCommand.class,
     })
 final class ShardCommand {}

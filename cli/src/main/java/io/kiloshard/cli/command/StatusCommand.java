@@ -128,7 +128,9 @@ final class StatusCommand implements Callable<Integer> {
         shard ->
             List.of(
                 shard.name(),
-                shard.state() + (shard.serving() ? "" : ", not serving"),
+                shard.state()
+                    + (shard.serving() ? "" : ", not serving")
+                    + (shard.degraded() ? ", degraded" : ""),
                 shard.primary(),
                 shard.buckets().size(),
                 Objects.toString(shard.lastMoveError(), "-")));

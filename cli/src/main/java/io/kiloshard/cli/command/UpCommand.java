@@ -6,6 +6,7 @@ import io.kiloshard.cli.local.LocalCluster;
 import io.kiloshard.cli.local.LocalTopology;
 import io.kiloshard.cli.local.NodeProbe;
 import io.kiloshard.cli.node.HostResources;
+import io.kiloshard.controller.status.ClusterStatus;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.ConfigFile;
 import io.kiloshard.core.config.NodeConfig;
@@ -14,6 +15,7 @@ import io.kiloshard.core.routing.Buckets;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +32,7 @@ import picocli.CommandLine.Option;
 final class UpCommand implements Callable<Integer> {
   private static final int CORES_PER_AGENT = 6;
   private static final int CORES_PER_PROXY_EVENT_LOOP = 4;
+  private static final Duration STANDBY_TIMEOUT = Duration.ofMinutes(1);
   private static final List<String> TOPOLOGY_OPTIONS =
       List.of("--shards", "--agents", "--proxies", "--standbys", "--port");
 
@@ -93,6 +96,10 @@ final class UpCommand implements Callable<Integer> {
       cluster = cluster.updateConfig(config);
     }
     startCluster(cluster);
+    if (options.configFile == null
+        && config.nodes().stream().anyMatch(node -> node.standbyOf() != null)) {
+      waitForStandbys();
+    }
     config.formatProxyUrls().forEach(options.getOutput()::println);
     return ExitCode.OK;
   }
@@ -125,6 +132,17 @@ final class UpCommand implements Callable<Integer> {
     }
     Files.createDirectories(directory);
     ConfigFile.writeConfig(options.getConfigFile(), config);
+  }
+
+  private void waitForStandbys() throws IOException, InterruptedException {
+    try (AdminJob job = AdminJob.connect(options)) {
+      if (job.waitForStatus(
+              STANDBY_TIMEOUT,
+              status -> status.shards().stream().noneMatch(ClusterStatus.Shard::degraded))
+          .isEmpty()) {
+        options.getProgressOutput().println("warning: some standbys are still catching up");
+      }
+    }
   }
 
   /** After a failure or an interrupt, stops the nodes that were not running before. */

@@ -3,6 +3,8 @@ package io.kiloshard.cli.local;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Role;
+import io.kiloshard.core.postgres.SuperuserConnections;
+import io.kiloshard.core.routing.Address;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.InetAddress;
@@ -11,11 +13,9 @@ import java.net.Proxy;
 import java.net.ServerSocket;
 import java.net.URI;
 import java.net.URISyntaxException;
-import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
-import java.util.Properties;
 import java.util.stream.Gatherers;
 
 /** Network checks of configured nodes. */
@@ -69,21 +69,10 @@ public final class NodeProbe {
     }
   }
 
-  private static boolean acceptsLogin(ClusterConfig config, NodeConfig node)
-      throws SQLException, URISyntaxException {
-    Properties properties = config.createSuperuserProperties();
-    properties.setProperty("connectTimeout", Integer.toString(TIMEOUT_SECONDS));
-    properties.setProperty("socketTimeout", Integer.toString(TIMEOUT_SECONDS));
-    URI uri =
-        new URI(
-            "postgresql",
-            null,
-            node.host(),
-            node.port(),
-            "/" + ClusterConfig.DATABASE_NAME,
-            null,
-            null);
-    try (var _ = DriverManager.getConnection("jdbc:" + uri, properties)) {
+  private static boolean acceptsLogin(ClusterConfig config, NodeConfig node) throws SQLException {
+    try (var _ =
+        SuperuserConnections.openConnection(
+            config, new Address(node.host(), node.port()), TIMEOUT_SECONDS)) {
       return true;
     }
   }

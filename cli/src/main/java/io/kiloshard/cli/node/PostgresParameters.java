@@ -35,6 +35,14 @@ final class PostgresParameters {
     // The slot of a stalled move must not fill the disk.
     parameters.put("max_slot_wal_keep_size", "8GB");
 
+    if (config.isReplicated(node)) {
+      // pg_rewind needs both: hint bits in the WAL, and the WAL since the last common checkpoint.
+      parameters.put("wal_log_hints", "on");
+      parameters.put("wal_keep_size", "64MB");
+      // A standby notices its promotion and a new primary only between retries.
+      parameters.put("wal_retrieve_retry_interval", "200ms");
+    }
+
     // Statements and parameters can contain credentials.
     parameters.put("log_min_error_statement", "panic");
     parameters.put("log_parameter_max_length", 0);
@@ -64,7 +72,7 @@ final class PostgresParameters {
             .formatted(config.tls().internal() ? "hostssl" : "host");
   }
 
-  private static String formatParameters(Map<String, ?> parameters) {
+  static String formatParameters(Map<String, ?> parameters) {
     return parameters.entrySet().stream()
         .map(entry -> entry.getKey() + " = " + quoteValue(entry.getValue().toString()) + "\n")
         .collect(Collectors.joining());

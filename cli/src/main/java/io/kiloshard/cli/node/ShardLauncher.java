@@ -58,13 +58,18 @@ public final class ShardLauncher {
 
   /** Writes the node's configuration files and returns its postgres command. */
   public ProcessBuilder prepareProcess(NodeConfig node) throws IOException {
+    var replica = new ReplicaDirectory(config, installation, node.name());
+    replica.runRestartRequest();
     createMissingDirectories(List.of(node));
+    if (config.isReplicated(node)) {
+      replica.prepareRecovery();
+    }
     Path directory = config.getNodeDirectory(node.name());
     installation.createPrivateDirectory(config.getSocketDirectory());
-    writePrivateFile(
+    installation.writePrivateFile(
         directory.resolve("postgresql.conf"),
         PostgresParameters.formatConfiguration(config, node, HostResources.detectResources()));
-    writePrivateFile(
+    installation.writePrivateFile(
         directory.resolve("pg_hba.conf"), PostgresParameters.formatAuthenticationRules(config));
     if (config.tls().internal()) {
       // PostgreSQL requires a key file that only its own account can read.
@@ -101,11 +106,6 @@ public final class ShardLauncher {
   }
 
   private void copyPrivateFile(String source, Path target) throws IOException {
-    writePrivateFile(target, Files.readString(Path.of(source)));
-  }
-
-  private void writePrivateFile(Path file, String content) throws IOException {
-    DurableFiles.writeAtomically(file, content);
-    installation.transferOwnership(file);
+    installation.writePrivateFile(target, Files.readString(Path.of(source)));
   }
 }

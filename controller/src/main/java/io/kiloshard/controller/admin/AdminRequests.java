@@ -12,6 +12,11 @@ public final class AdminRequests {
     public static final String METHOD = "controller.add_shards";
   }
 
+  /** Adds a node to a shard, which the leading controller then makes a standby. */
+  public record AddStandby(String shardName, ShardNode node) {
+    public static final String METHOD = "controller.add_standby";
+  }
+
   /** Drains a shard and then removes it. */
   public record RemoveShard(String name) {
     public static final String METHOD = "controller.remove_shard";

@@ -1,6 +1,7 @@
 package io.kiloshard.controller.admin;
 
 import io.kiloshard.controller.admin.AdminRequests.AddShards;
+import io.kiloshard.controller.admin.AdminRequests.AddStandby;
 import io.kiloshard.controller.admin.AdminRequests.CancelAllMoves;
 import io.kiloshard.controller.admin.AdminRequests.MoveBucket;
 import io.kiloshard.controller.admin.AdminRequests.PauseMoves;
@@ -36,6 +37,7 @@ public final class AdminService {
   public void registerMethods(ControlMethods methods) {
     methods
         .register(AddShards.METHOD, AddShards.class, this::addShards)
+        .register(AddStandby.METHOD, AddStandby.class, this::addStandby)
         .register(RemoveShard.METHOD, RemoveShard.class, this::removeShard)
         .register(MoveBucket.METHOD, MoveBucket.class, this::moveBucket)
         .register(Rebalance.METHOD, Rebalance.class, this::rebalanceBuckets)
@@ -82,6 +84,12 @@ public final class AdminService {
             nodes,
             name,
             1));
+  }
+
+  private Empty addStandby(AddStandby request) {
+    state.updateTable(
+        table -> table.withShard(getShard(table, request.shardName()).withNode(request.node())));
+    return new Empty();
   }
 
   private Empty removeShard(RemoveShard request) {

@@ -1,5 +1,6 @@
 package io.kiloshard.controller.state;
 
+import io.kiloshard.controller.replication.ReplicationState;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.RoutingTable;
@@ -73,6 +74,21 @@ public final class ClusterState {
         .readRecord(PLAN_PATH, MovePlan.class)
         .orElseThrow(ClusterState::createNotFoundedError)
         .value();
+  }
+
+  /**
+   * Returns the promotable standbys in the shard's term, or none while ZooKeeper is unavailable.
+   */
+  public List<String> readPromotableStandbys(ShardInfo shard) {
+    if (shard.nodes().size() == 1 || !isConnected()) {
+      return List.of();
+    }
+    return ReplicationState.readState(store, shard.id())
+        .filter(stored -> stored.value().term() == shard.term())
+        .stream()
+        .flatMap(stored -> stored.value().promotable().keySet().stream())
+        .sorted()
+        .toList();
   }
 
   public RoutingTable updateTable(UnaryOperator<RoutingTable> change) {

@@ -23,6 +23,7 @@ public record ClusterStatus(
    * One shard.
    *
    * @param serving whether its agent answered for it
+   * @param degraded whether any of its standbys is not known to be promotable
    * @param foreignBucketCount the buckets that it is importing or has not deleted yet
    */
   public record Shard(
@@ -31,7 +32,10 @@ public record ClusterStatus(
       String state,
       boolean serving,
       String primary,
+      long term,
       List<String> nodes,
+      List<String> promotableStandbys,
+      boolean degraded,
       List<Integer> buckets,
       int foreignBucketCount,
       @Nullable String lastMoveError) {}
@@ -42,6 +46,11 @@ public record ClusterStatus(
 
   /** One shard's prepared part of a cross-shard transaction. */
   public record Transaction(String id, String shard, String decisionShard) {}
+
+  public Shard getShard(String name) {
+    return findShard(name)
+        .orElseThrow(() -> new IllegalArgumentException("no shard is named '" + name + "'"));
+  }
 
   public Optional<Shard> findShard(String name) {
     return shards.stream().filter(shard -> shard.name().equals(name)).findFirst();

@@ -45,15 +45,19 @@ public final class StatusCollector {
         listTransactions(table));
   }
 
-  private static ClusterStatus.Shard describeShard(
+  private ClusterStatus.Shard describeShard(
       RoutingTable table, ShardInfo shard, @Nullable BucketReport report) {
+    List<String> promotable = state.readPromotableStandbys(shard);
     return new ClusterStatus.Shard(
         shard.id(),
         shard.name(),
         formatConstant(shard.state()),
         report != null,
         shard.primary(),
+        shard.term(),
         shard.nodes().stream().map(ShardNode::name).toList(),
+        promotable,
+        promotable.size() < shard.nodes().size() - 1,
         table.getBuckets(shard.id()).stream().boxed().toList(),
         report == null ? 0 : report.foreign().size(),
         report == null ? null : report.lastError());

@@ -253,6 +253,11 @@ public record ClusterConfig(
         .toList();
   }
 
+  /** Returns whether the shard that {@code node} belongs to has standbys. */
+  public boolean isReplicated(NodeConfig node) {
+    return node.standbyOf() != null || getShardNodes(node.name()).size() > 1;
+  }
+
   /** Converts a node of role shard to its routing table entry. */
   public ShardNode createShardNode(NodeConfig node) {
     NodeConfig agent = getNode(Objects.requireNonNull(node.agent()));

@@ -36,6 +36,11 @@ public enum Setting {
 
   // IDs, recovery and failover
 
+  /**
+   * How long a primary or a standby may be silent before the controller replaces or releases it.
+   */
+  FAILOVER_TIMEOUT_MILLIS(2_000, 500, 600_000),
+
   // Agents
 
   /** PostgreSQL's {@code max_connections} and {@code max_prepared_transactions} on each shard. */

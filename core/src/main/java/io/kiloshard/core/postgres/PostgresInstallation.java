@@ -3,6 +3,7 @@ package io.kiloshard.core.postgres;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.security.auth.module.UnixSystem;
+import io.kiloshard.core.file.DurableFiles;
 import java.io.File;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -63,6 +64,12 @@ public final class PostgresInstallation {
           path,
           path.getFileSystem().getUserPrincipalLookupService().lookupPrincipalByName(account));
     }
+  }
+
+  /** Atomically writes a file that only the account that runs PostgreSQL can read. */
+  public void writePrivateFile(Path file, String content) throws IOException {
+    DurableFiles.writeAtomically(file, content);
+    transferOwnership(file);
   }
 
   /** Runs initdb with SCRAM authentication, UTF8 and the C collation, without fsync. */

@@ -1,6 +1,7 @@
 package io.kiloshard.core.routing;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A shard in the routing table.
@@ -33,12 +34,32 @@ public record ShardInfo(
   }
 
   public ShardNode getPrimaryNode() {
+    return getNode(primary);
+  }
+
+  public ShardNode getNode(String nodeName) {
     for (ShardNode node : nodes) {
-      if (node.name().equals(primary)) {
+      if (node.name().equals(nodeName)) {
         return node;
       }
     }
-    throw new IllegalStateException("shard " + name + " has no node named " + primary);
+    throw new IllegalStateException("shard " + name + " has no node named " + nodeName);
+  }
+
+  public ShardInfo withPrimary(String nodeName, long newTerm) {
+    return new ShardInfo(id, name, identity, state, nodes, nodeName, newTerm);
+  }
+
+  /** Adds {@code node} unless the shard already has it. */
+  public ShardInfo withNode(ShardNode node) {
+    return new ShardInfo(
+        id,
+        name,
+        identity,
+        state,
+        Stream.concat(nodes.stream(), Stream.of(node)).distinct().toList(),
+        primary,
+        term);
   }
 
   public ShardInfo withState(State newState) {

@@ -12,6 +12,7 @@ import io.kiloshard.core.shard.ShardRequest;
 import io.kiloshard.core.shard.ShardRequestCodec;
 import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,9 @@ final class AgentConnection {
 
   private static final Logger LOG = LoggerFactory.getLogger(AgentConnection.class);
   private static final long RECONNECT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** Connecting to a silent agent takes seconds to fail, and its shards may fail over meanwhile. */
+  private static final long MAX_QUEUE_MILLIS = 250;
 
   private record QueuedRequest(ShardRequest request, CompletableFuture<ShardReply> reply) {}
 
@@ -57,6 +61,9 @@ final class AgentConnection {
     if (System.nanoTime() - nextAttemptNanos < 0) {
       return CompletableFuture.completedFuture(UNREACHABLE);
     }
+    if (queue.isEmpty()) {
+      loop.schedule(this::rejectQueuedRequests, MAX_QUEUE_MILLIS, TimeUnit.MILLISECONDS);
+    }
     var reply = new CompletableFuture<ShardReply>();
     queue.add(new QueuedRequest(request, reply));
     if (!connecting) {
@@ -65,6 +72,12 @@ final class AgentConnection {
           .whenCompleteAsync(this::finishConnecting, loop);
     }
     return reply;
+  }
+
+  private void rejectQueuedRequests() {
+    List<QueuedRequest> rejected = List.copyOf(queue);
+    queue.clear();
+    rejected.forEach(queued -> queued.reply().complete(UNREACHABLE));
   }
 
   private void finishConnecting(@Nullable RpcConnection opened, @Nullable Throwable failure) {

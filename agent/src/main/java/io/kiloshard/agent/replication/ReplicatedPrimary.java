@@ -1,0 +1,126 @@
+package io.kiloshard.agent.replication;
+
+import io.kiloshard.agent.execution.ShardExecutor;
+import io.kiloshard.agent.runtime.AgentContext;
+import io.kiloshard.agent.runtime.Queries;
+import io.kiloshard.agent.runtime.ShardRuntime;
+import io.kiloshard.agent.runtime.TransactionControl;
+import io.kiloshard.core.config.Setting;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.replication.Replication;
+import io.kiloshard.core.rpc.Empty;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+
+/** The agent's part in replication: it renews the read lease, and drains for a switchover. */
+public final class ReplicatedPrimary {
+  private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(200);
+
+  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(10);
+
+  /** A drained shard admits work again if the controller has not stopped it within this time. */
+  private static final Duration RESUME_DELAY = Duration.ofSeconds(3);
+
+  /** Writes WAL in a transaction, so its commit waits for the standbys, but leaves no dead row. */
+  private static final String HEARTBEAT =
+      "SELECT pg_logical_emit_message(true, 'kiloshard.lease', '')";
+
+  private ReplicatedPrimary() {}
+
+  public static void install(AgentContext agent) {
+    agent
+        .getControlMethods()
+        .register(Replication.PING_METHOD, Empty.class, request -> request)
+        .register(
+            Replication.ENABLE_LEASE_METHOD, Integer.class, id -> enableLease(agent.getShard(id)))
+        .register(Replication.DRAIN_METHOD, Integer.class, id -> drainShard(agent.getShard(id)));
+    // The server's setting decides, because this agent's routing table may predate the standbys.
+    agent.addActivationHook(
+        shard -> {
+          if (!shard
+              .withConnection(
+                  connection ->
+                      Queries.queryValue(
+                          connection, String.class, "SHOW synchronous_standby_names"))
+              .isEmpty()) {
+            enableLease(shard);
+          }
+        });
+  }
+
+  private static Empty enableLease(ShardRuntime shard) {
+    shard.awaitOnLoop(
+        () -> {
+          if (!shard.getLease().isLimited()) {
+            startHeartbeats(shard);
+          }
+          return shard.getLease().awaitValidity();
+        });
+    return new Empty();
+  }
+
+  private static void startHeartbeats(ShardRuntime shard) {
+    shard.getLease().setExpiry(System.nanoTime());
+    shard.startThread("lease", () -> sendHeartbeats(shard));
+    // The controller releases a lost standby within this time, and the lease then resumes.
+    long maxExpiredNanos =
+        Replication.READ_LEASE
+            .plusMillis(shard.getAgent().getConfig().getLong(Setting.FAILOVER_TIMEOUT_MILLIS))
+            .toNanos();
+    Runnable checkExpiry =
+        () -> {
+          if (shard.getLease().getExpiredNanos() > maxExpiredNanos) {
+            shard.restart("its read lease has expired");
+          }
+        };
+    long intervalMillis = HEARTBEAT_INTERVAL.toMillis();
+    var timer =
+        shard
+            .getEventLoop()
+            .scheduleWithFixedDelay(
+                checkExpiry, intervalMillis, intervalMillis, TimeUnit.MILLISECONDS);
+    shard.addCloseHook(() -> timer.cancel(false));
+  }
+
+  private static void sendHeartbeats(ShardRuntime shard) {
+    try (Connection connection = shard.openConnection()) {
+      while (shard.isOpen()) {
+        long expiryNanos = System.nanoTime() + Replication.READ_LEASE.toNanos();
+        Queries.execute(connection, HEARTBEAT);
+        shard.getEventLoop().execute(() -> shard.getLease().setExpiry(expiryNanos));
+        Thread.sleep(HEARTBEAT_INTERVAL);
+      }
+    } catch (SQLException | InterruptedException e) {
+      shard.restart("a lease heartbeat failed: " + e.getMessage());
+    }
+  }
+
+  private static Empty drainShard(ShardRuntime shard) throws InterruptedException {
+    ShardExecutor executor = shard.getService(ShardExecutor.class);
+    TransactionControl transactions = shard.getService(TransactionControl.class);
+    shard.getEventLoop().execute(() -> executor.setDraining(true));
+    long deadlineNanos = System.nanoTime() + DRAIN_TIMEOUT.toNanos();
+    while (!shard.callOnLoop(executor::isIdle)) {
+      if (System.nanoTime() - deadlineNanos > 0) {
+        shard.getEventLoop().execute(() -> executor.setDraining(false));
+        throw new SqlException(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "%s still has %d open transactions after %d ms"
+                .formatted(
+                    shard.getInfo().name(),
+                    transactions.listBackends().size(),
+                    DRAIN_TIMEOUT.toMillis()));
+      }
+      Thread.sleep(DRAIN_POLL_INTERVAL);
+    }
+    shard
+        .getEventLoop()
+        .schedule(
+            () -> executor.setDraining(false), RESUME_DELAY.toMillis(), TimeUnit.MILLISECONDS);
+    return new Empty();
+  }
+}

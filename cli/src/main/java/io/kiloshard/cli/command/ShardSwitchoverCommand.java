@@ -1,0 +1,71 @@
+package io.kiloshard.cli.command;
+
+import io.kiloshard.controller.replication.PrimaryChange;
+import io.kiloshard.controller.status.ClusterStatus;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "switchover",
+    description = "Make a standby the primary of its shard, and print its name.")
+final class ShardSwitchoverCommand implements Callable<Integer> {
+  private static final Duration TIMEOUT = Duration.ofMinutes(5);
+
+  @Mixin ClusterOptions options;
+
+  @Parameters(paramLabel = "NAME", description = "The shard.")
+  String shardName;
+
+  @Option(
+      names = "--to",
+      paramLabel = "NODE",
+      description = "The new primary (default: any promotable standby).")
+  @Nullable String target;
+
+  @Option(
+      names = "--force",
+      description =
+          "Promote NODE although it may lack acknowledged writes. The primary must be down for good.")
+  boolean force;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (force && target == null) {
+      throw new IllegalArgumentException("--force requires --to");
+    }
+    try (AdminJob job = AdminJob.connect(options)) {
+      ClusterStatus.Shard before = job.getInitialStatus().getShard(shardName);
+      if (before.nodes().size() == 1) {
+        throw new IllegalArgumentException(
+            shardName + " has no standby; 'kiloshard shard add-standby' adds one");
+      }
+      job.getController()
+          .sendRequest(
+              PrimaryChange.METHOD, new PrimaryChange(before.id(), before.term(), target, force));
+      int expectedCount = force ? 0 : before.promotableStandbys().size();
+      ClusterStatus after =
+          job.waitForStatus(
+                  TIMEOUT,
+                  status -> {
+                    ClusterStatus.Shard shard = status.getShard(shardName);
+                    return shard.term() > before.term()
+                        && (force || shard.serving())
+                        && shard.promotableStandbys().size() >= expectedCount;
+                  })
+              .orElseThrow(
+                  () ->
+                      new IOException(
+                          shardName
+                              + " has not recovered from the switchover; see 'kiloshard status'"));
+      options.getOutput().println(after.getShard(shardName).primary());
+    }
+    return ExitCode.OK;
+  }
+}

@@ -1,0 +1,149 @@
+package io.kiloshard.cli.node;
+
+import static io.kiloshard.core.config.ClusterConfig.SUPERUSER_NAME;
+
+import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.file.DurableFiles;
+import io.kiloshard.core.json.Json;
+import io.kiloshard.core.postgres.PostgresInstallation;
+import io.kiloshard.core.replication.Replication;
+import io.kiloshard.core.replication.RestartRequest;
+import io.kiloshard.core.replication.RestartRequest.Repair;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Prepares the data directory of a stopped node of a replicated shard. */
+final class ReplicaDirectory {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaDirectory.class);
+
+  private final ClusterConfig config;
+  private final PostgresInstallation installation;
+  private final String nodeName;
+  private final Path directory;
+
+  ReplicaDirectory(ClusterConfig config, PostgresInstallation installation, String nodeName) {
+    this.config = config;
+    this.installation = installation;
+    this.nodeName = nodeName;
+    this.directory = config.getNodeDirectory(nodeName);
+  }
+
+  /**
+   * Makes the node start in recovery and fenced, whatever its previous role was. Its disk may be
+   * old, so it must write no WAL until the controller has compared it with the other nodes.
+   */
+  void prepareRecovery() throws IOException {
+    installation.writePrivateFile(directory.resolve("standby.signal"), "");
+    setParameters(
+        directory, Map.of("synchronous_standby_names", '"' + Replication.FENCE_STANDBY + '"'));
+    installation.writePrivateFile(
+        directory.resolve(Replication.PASSWORD_FILE),
+        "*:*:*:*:" + config.deriveShardPassword(SUPERUSER_NAME));
+    // Slots from a term as primary would retain WAL forever.
+    DurableFiles.deleteTree(directory.resolve("pg_replslot"));
+    installation.createPrivateDirectory(directory.resolve("pg_replslot"));
+    deleteUnreachedTimelines();
+  }
+
+  /**
+   * Runs the controller's {@link RestartRequest}, if there is one. A failure or a crash leaves the
+   * directory either unchanged or absent, and the controller then asks again.
+   */
+  void runRestartRequest() throws IOException {
+    Path requestFile = directory.resolve(RestartRequest.FILE_NAME);
+    if (!Files.exists(requestFile)) {
+      return;
+    }
+    byte[] json = Files.readAllBytes(requestFile);
+    Files.delete(requestFile);
+    RestartRequest request = Json.decode(json, RestartRequest.class);
+    var streamingParameters =
+        Replication.createStreamingParameters(config, nodeName, request.primary());
+    if (request.repair() == Repair.NONE) {
+      setParameters(directory, streamingParameters);
+      return;
+    }
+    String source = Replication.formatConnectionString(config, request.primary());
+    // This proves that the primary is reachable, and shows its new timeline to pg_rewind.
+    runTool("psql", directory, "--no-psqlrc", "--command=CHECKPOINT", source);
+    Path repaired = directory.resolveSibling("." + nodeName + ".repair");
+    DurableFiles.deleteTree(repaired);
+    renameDurably(directory, repaired);
+    if (request.repair() == Repair.REBUILD || !tryRewind(repaired, source)) {
+      DurableFiles.deleteTree(repaired);
+      installation.createPrivateDirectory(repaired);
+      runTool(
+          "pg_basebackup",
+          repaired,
+          "--pgdata=" + installation.getProcessPath(repaired) + "/.",
+          "--checkpoint=fast",
+          "--no-manifest",
+          "--dbname=" + source);
+    }
+    setParameters(repaired, streamingParameters);
+    renameDurably(repaired, directory);
+    LOG.info("Repaired {} from {}", nodeName, request.primary());
+  }
+
+  /**
+   * A diverged standby fetches its primary's timeline history, and then refuses to start with it.
+   */
+  private void deleteUnreachedTimelines() throws IOException {
+    Path walDirectory = directory.resolve("pg_wal");
+    List<String> names;
+    try (var files = Files.list(walDirectory)) {
+      names = files.map(file -> file.getFileName().toString()).sorted().toList();
+    }
+    // Both kinds of name begin with the timeline, and a history file sorts before its segments.
+    for (String name : names.reversed()) {
+      if (name.matches("[0-9A-F]{24}")) {
+        return;
+      }
+      if (name.endsWith(".history")) {
+        Files.delete(walDirectory.resolve(name));
+      }
+    }
+  }
+
+  private boolean tryRewind(Path target, String source) {
+    try {
+      runTool(
+          "pg_rewind",
+          target,
+          "--target-pgdata=" + installation.getProcessPath(target) + "/.",
+          "--source-server=" + source);
+      return true;
+    } catch (IOException e) {
+      LOG.warn("Rebuilding {}, because it cannot be rewound: {}", nodeName, e.getMessage());
+      return false;
+    }
+  }
+
+  private void runTool(String program, Path dataDirectory, String... arguments) throws IOException {
+    ProcessBuilder process = installation.createProcess(program, dataDirectory, arguments);
+    process.environment().put("PGPASSWORD", config.deriveShardPassword(SUPERUSER_NAME));
+    PostgresInstallation.runToCompletion(process, "");
+  }
+
+  /** Has the effect of ALTER SYSTEM. */
+  private void setParameters(Path dataDirectory, Map<String, String> parameters)
+      throws IOException {
+    Path file = dataDirectory.resolve("postgresql.auto.conf");
+    String otherLines =
+        Files.readString(file)
+            .replaceAll("(?m)^(" + String.join("|", parameters.keySet()) + ") =.*\n", "");
+    installation.writePrivateFile(
+        file, otherLines + PostgresParameters.formatParameters(parameters));
+  }
+
+  private void renameDurably(Path source, Path target) throws IOException {
+    Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+    DurableFiles.syncPath(Path.of(config.dataDirectory()));
+  }
+}

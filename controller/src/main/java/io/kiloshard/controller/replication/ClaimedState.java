@@ -1,0 +1,43 @@
+package io.kiloshard.controller.replication;
+
+import io.kiloshard.metadata.MetadataException;
+import io.kiloshard.metadata.Versioned;
+
+/**
+ * The replication state as this controller last wrote it. Claiming rewrites the record, which
+ * proves that the read was current and makes the next write of any other controller fail.
+ */
+final class ClaimedState {
+  private final ReplicaSet replicas;
+  private Versioned<ReplicationState> stored;
+  private boolean valid;
+
+  private ClaimedState(ReplicaSet replicas) {
+    this.replicas = replicas;
+    this.stored = replicas.readState();
+  }
+
+  static ClaimedState claimState(ReplicaSet replicas) {
+    var claim = new ClaimedState(replicas);
+    claim.writeState(claim.getState());
+    return claim;
+  }
+
+  ReplicationState getState() {
+    return stored.value();
+  }
+
+  /** Returns false once a write has failed or had an unknown outcome. */
+  boolean isValid() {
+    return valid;
+  }
+
+  void writeState(ReplicationState state) {
+    valid = false;
+    if (!replicas.replaceState(state, stored.version())) {
+      throw new MetadataException("another controller has claimed the replication state");
+    }
+    stored = new Versioned<>(state, stored.version() + 1);
+    valid = true;
+  }
+}

@@ -1,0 +1,210 @@
+package io.kiloshard.controller.replication;
+
+import io.kiloshard.core.catalog.SqlText;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.json.Json;
+import io.kiloshard.core.replication.RestartRequest;
+import java.nio.charset.StandardCharsets;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/** The controller's exclusive superuser session on one PostgreSQL server. Any error closes it. */
+final class NodeSession implements AutoCloseable {
+  private static final AtomicLong LAST_SESSION_ID = new AtomicLong();
+  private static final Pattern QUOTED_NAME = Pattern.compile("\"([^\"]+)\"");
+  private static final int COMMAND_TIMEOUT_MILLIS = 5000;
+
+  private static final String TERMINATE_OTHER_SESSIONS =
+      """
+      SELECT count(pg_terminate_backend(pid, 100)) FROM pg_stat_activity
+       WHERE application_name = 'kiloshard-controller' AND usename = current_user
+         AND pid <> pg_backend_pid()
+      """;
+
+  private static final String SELECT_STATUS =
+      """
+      SELECT (extract(epoch FROM pg_postmaster_start_time()) * 1000000)::bigint AS incarnation,
+             in_recovery,
+             (CASE WHEN in_recovery THEN pg_last_wal_replay_lsn()
+                   ELSE pg_current_wal_flush_lsn() END - '0/0'::pg_lsn)::bigint AS lsn,
+             replay_idle,
+             current_setting('primary_conninfo') AS upstream,
+             current_setting('synchronous_standby_names') AS required_standbys,
+             ARRAY(SELECT ARRAY[application_name, (flush_lsn - '0/0'::pg_lsn)::text]
+                     FROM pg_stat_replication
+                    WHERE state IN ('streaming', 'stopping') AND flush_lsn IS NOT NULL) AS standbys
+        FROM (SELECT pg_is_in_recovery() AS in_recovery,
+                     EXISTS (SELECT FROM pg_stat_get_activity(NULL)
+                              WHERE wait_event IN ('RecoveryWalStream', 'RecoveryRetrieveRetryInterval'))
+                       AS replay_idle
+              OFFSET 0) AS read_before_lsn
+      """;
+
+  private final long sessionId = LAST_SESSION_ID.incrementAndGet();
+  private final Connection connection;
+  private final long systemId;
+  private boolean hasShardData;
+  private volatile boolean closed;
+
+  /** Takes {@code connection} over, and waits until every other controller session has ended. */
+  NodeSession(Connection connection) throws SQLException {
+    this.connection = connection;
+    try {
+      executeStatement("SET application_name = 'kiloshard-controller'");
+      long otherCount;
+      do {
+        otherCount = queryLong(TERMINATE_OTHER_SESSIONS);
+      } while (otherCount > 0);
+      systemId = queryLong("SELECT system_identifier FROM pg_control_system()");
+    } catch (SQLException e) {
+      connection.close();
+      throw e;
+    }
+  }
+
+  /** {@code upstreamNamer} converts the server's primary_conninfo to a node name. */
+  NodeStatus readStatus(
+      String shardIdentity, UnaryOperator<String> upstreamNamer, int timeoutMillis) {
+    try (var query = connection.prepareStatement(SELECT_STATUS)) {
+      connection.setNetworkTimeout(Runnable::run, timeoutMillis);
+      ResultSet row = query.executeQuery();
+      row.next();
+      hasShardData = hasShardData || hasIdentity(shardIdentity);
+      Map<String, Long> flushLsns = new HashMap<>();
+      for (Object element : (Object[]) row.getArray("standbys").getArray()) {
+        String[] standby = (String[]) element;
+        flushLsns.merge(standby[0], Long.parseLong(standby[1]), Math::max);
+      }
+      return new NodeStatus(
+          sessionId,
+          row.getLong("incarnation"),
+          systemId,
+          hasShardData,
+          row.getBoolean("in_recovery"),
+          row.getLong("lsn"),
+          row.getBoolean("replay_idle"),
+          upstreamNamer.apply(row.getString("upstream")),
+          QUOTED_NAME
+              .matcher(row.getString("required_standbys"))
+              .results()
+              .map(match -> match.group(1))
+              .collect(Collectors.toSet()),
+          flushLsns);
+    } catch (SQLException e) {
+      throw closeAfterFailure(e);
+    }
+  }
+
+  void promoteServer() {
+    executeCommand("SELECT pg_promote(true, 1) WHERE pg_is_in_recovery()");
+    setParameters(Map.of("primary_conninfo", ""));
+  }
+
+  void requireStandbys(Set<String> names) {
+    String list = names.stream().map(name -> '"' + name + '"').collect(Collectors.joining(","));
+    setParameters(
+        Map.of(
+            "synchronous_standby_names",
+            names.isEmpty() ? "" : "ANY " + names.size() + " (" + list + ")"));
+  }
+
+  /** A slot that exceeded max_slot_wal_keep_size cannot be used again. */
+  void createSlots(List<String> slotNames) {
+    executeCommand(
+        """
+      SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots
+       WHERE slot_type = 'physical' AND wal_status = 'lost' AND NOT active;
+      SELECT pg_create_physical_replication_slot(slot, true) FROM unnest('{%s}'::text[]) AS slot
+       WHERE slot NOT IN (SELECT slot_name FROM pg_replication_slots)
+      """
+            .formatted(String.join(",", slotNames)));
+  }
+
+  void setParameters(Map<String, String> parameters) {
+    parameters.forEach(
+        (name, value) ->
+            executeCommand("ALTER SYSTEM SET " + name + " = " + SqlText.quoteLiteral(value)));
+    executeCommand("SELECT pg_reload_conf()");
+  }
+
+  /** SQL has no shutdown command, so a program in the data directory signals the postmaster. */
+  void requestRestart(RestartRequest request) {
+    String program =
+        "cat > %1$s.tmp && mv %1$s.tmp %1$s && kill -INT $(head -n 1 postmaster.pid)"
+            .formatted(RestartRequest.FILE_NAME);
+    String json = new String(Json.encode(request), StandardCharsets.UTF_8);
+    try {
+      executeStatement(
+          "COPY (SELECT "
+              + SqlText.quoteLiteral(json)
+              + ") TO PROGRAM "
+              + SqlText.quoteLiteral(program));
+    } catch (SQLException e) {
+      // The shutdown usually ends the session before the command returns.
+      if (!String.valueOf(e.getSQLState()).matches("57P01|08...|38000")) {
+        throw closeAfterFailure(e);
+      }
+    }
+    close();
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    try {
+      connection.abort(Runnable::run);
+    } catch (SQLException e) {
+      throw new IllegalStateException("cannot abort the connection", e);
+    }
+  }
+
+  private void executeCommand(String sql) {
+    try {
+      connection.setNetworkTimeout(Runnable::run, COMMAND_TIMEOUT_MILLIS);
+      executeStatement(sql);
+    } catch (SQLException e) {
+      throw closeAfterFailure(e);
+    }
+  }
+
+  private boolean hasIdentity(String identity) throws SQLException {
+    return queryLong("SELECT count(to_regclass('kiloshard.shard'))") > 0
+        && queryLong(
+                "SELECT count(*) FROM kiloshard.shard WHERE identity = "
+                    + SqlText.quoteLiteral(identity))
+            > 0;
+  }
+
+  private void executeStatement(String sql) throws SQLException {
+    try (var statement = connection.createStatement()) {
+      statement.execute(sql);
+    }
+  }
+
+  private long queryLong(String sql) throws SQLException {
+    try (var statement = connection.createStatement();
+        ResultSet row = statement.executeQuery(sql)) {
+      row.next();
+      return row.getLong(1);
+    }
+  }
+
+  private SqlException closeAfterFailure(SQLException failure) {
+    close();
+    return new SqlException(SqlState.UNAVAILABLE, String.valueOf(failure.getMessage()));
+  }
+}

@@ -1,0 +1,27 @@
+package io.kiloshard.controller.replication;
+
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * One probe of a PostgreSQL server.
+ *
+ * @param sessionId differs for each connection of this controller to the server
+ * @param hasShardData whether the database carries the shard's identity
+ * @param lsn the end of the replayed WAL in recovery, otherwise the end of the flushed WAL
+ * @param replayIdle whether recovery has applied all the WAL that the server has
+ * @param upstream the node that the server is configured to stream from, or an empty string
+ * @param requiredStandbys the standbys that its commits wait for
+ * @param standbyFlushLsns the position that each streaming standby has acknowledged, by name
+ */
+record NodeStatus(
+    long sessionId,
+    long incarnation,
+    long systemId,
+    boolean hasShardData,
+    boolean inRecovery,
+    long lsn,
+    boolean replayIdle,
+    String upstream,
+    Set<String> requiredStandbys,
+    Map<String, Long> standbyFlushLsns) {}

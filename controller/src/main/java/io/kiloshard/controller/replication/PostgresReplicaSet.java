@@ -1,0 +1,229 @@
+package io.kiloshard.controller.replication;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.config.Setting;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.replication.Replication;
+import io.kiloshard.core.replication.RestartRequest;
+import io.kiloshard.core.routing.ShardInfo;
+import io.kiloshard.core.routing.ShardNode;
+import io.kiloshard.core.rpc.ControlClient;
+import io.kiloshard.core.rpc.Empty;
+import io.kiloshard.metadata.MetadataStore;
+import io.kiloshard.metadata.Versioned;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The real nodes, agents and metadata of one shard. Its methods must not overlap. */
+final class PostgresReplicaSet implements ReplicaSet, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(PostgresReplicaSet.class);
+  private static final Duration LEASE_CALL_TIMEOUT = Duration.ofMillis(500);
+
+  private final ClusterConfig config;
+  private final MetadataStore store;
+  private final ControlClient client;
+  private final AgentMonitor agents;
+  private final int timeoutMillis;
+  private final Map<String, NodeConnector> connectors = new ConcurrentHashMap<>();
+  private final Map<String, String> namesByConnectionString = new HashMap<>();
+  private final Map<String, NodeSession> probedSessions = new HashMap<>();
+  private ShardInfo shard;
+
+  PostgresReplicaSet(
+      ClusterConfig config,
+      MetadataStore store,
+      ControlClient client,
+      AgentMonitor agents,
+      ShardInfo shard) {
+    this.config = config;
+    this.store = store;
+    this.client = client;
+    this.agents = agents;
+    this.timeoutMillis = config.getInt(Setting.FAILOVER_TIMEOUT_MILLIS);
+    this.shard = shard;
+  }
+
+  /** Adopts the shard's current entry of the routing table, and connects to its new nodes. */
+  void updateShard(ShardInfo current) {
+    shard = current;
+    for (ShardNode node : current.nodes()) {
+      if (!connectors.containsKey(node.name())) {
+        connectors.put(node.name(), new NodeConnector(config, node, timeoutMillis));
+        namesByConnectionString.put(
+            Replication.formatConnectionString(config, node.address()), node.name());
+      }
+    }
+  }
+
+  /** May overlap with other methods. */
+  Future<?> startCheckpoint(String node) {
+    return requireNonNull(connectors.get(node)).startCheckpoint();
+  }
+
+  @Override
+  public long getMonotonicMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+  }
+
+  @Override
+  public Versioned<ReplicationState> readState() {
+    store.createRecord(
+        ReplicationState.getRecordPath(shard.id()),
+        ReplicationState.createTerm(shard.term(), shard.primary(), 0, 0));
+    return ReplicationState.readState(store, shard.id()).orElseThrow();
+  }
+
+  @Override
+  public boolean replaceState(ReplicationState state, int expectedVersion) {
+    return store.replaceRecord(ReplicationState.getRecordPath(shard.id()), state, expectedVersion);
+  }
+
+  @Override
+  public void publishPrimary(String node, long term) {
+    if (shard.term() < term) {
+      store.updateRoutingTable(
+          table ->
+              table
+                  .findShard(shard.id())
+                  .filter(stored -> stored.term() < term)
+                  .map(stored -> table.withShard(stored.withPrimary(node, term)))
+                  .orElse(table));
+    }
+  }
+
+  @Override
+  public Map<String, NodeStatus> probeNodes() {
+    Map<String, NodeStatus> statuses = new ConcurrentHashMap<>();
+    probedSessions.clear();
+    try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      connectors.forEach(
+          (name, connector) -> {
+            NodeSession session = connector.findSession();
+            if (session != null) {
+              probedSessions.put(name, session);
+              executor.execute(() -> probeNode(name, session, statuses));
+            }
+          });
+    }
+    return statuses;
+  }
+
+  @Override
+  public boolean isStopped(String node) {
+    NodeConnector connector = connectors.get(node);
+    return connector != null && connector.isStopped();
+  }
+
+  @Override
+  public boolean isAgentResponsive(String node) {
+    return agents.isResponsive(shard.getNode(node).agentAddress());
+  }
+
+  @Override
+  public boolean enableLease(String node) {
+    var agent = shard.getNode(node).agentAddress().toSocketAddress();
+    return client
+        .callAsync(
+            agent, Replication.ENABLE_LEASE_METHOD, shard.id(), Empty.class, LEASE_CALL_TIMEOUT)
+        .handle((_, failure) -> failure == null)
+        .join();
+  }
+
+  @Override
+  public void drainAgent(String node) {
+    client.call(
+        shard.getNode(node).agentAddress().toSocketAddress(),
+        Replication.DRAIN_METHOD,
+        shard.id(),
+        Empty.class);
+  }
+
+  @Override
+  public void promoteNode(String node) {
+    // The first checkpoint after the promotion would remove WAL that the other nodes need.
+    retainWal(node);
+    getSession(node).promoteServer();
+  }
+
+  @Override
+  public void requireStandbys(String primary, Set<String> standbys) {
+    getSession(primary).requireStandbys(standbys);
+  }
+
+  /**
+   * A reload is asynchronous, and backends learn from the checkpointer whether to wait for
+   * standbys. A new connection follows the postmaster's reload, and its checkpoint follows the
+   * checkpointer's.
+   */
+  @Override
+  public Future<?> confirmRequiredStandbys(String primary) {
+    return startCheckpoint(primary);
+  }
+
+  @Override
+  public void retainWal(String primary) {
+    getSession(primary)
+        .createSlots(
+            shard.nodes().stream()
+                .map(ShardNode::name)
+                .filter(name -> !name.equals(primary))
+                .map(Replication::getSlotName)
+                .toList());
+  }
+
+  @Override
+  public void followPrimary(String node, String primary) {
+    getSession(node)
+        .setParameters(
+            Replication.createStreamingParameters(config, node, shard.getNode(primary).address()));
+  }
+
+  @Override
+  public void restartNode(String node, RestartRequest.Repair repair, String primary) {
+    getSession(node)
+        .requestRestart(
+            new RestartRequest(
+                RestartRequest.FORMAT_VERSION, repair, shard.getNode(primary).address()));
+  }
+
+  @Override
+  public void close() {
+    connectors.values().forEach(NodeConnector::close);
+  }
+
+  private void probeNode(String name, NodeSession session, Map<String, NodeStatus> statuses) {
+    try {
+      statuses.put(
+          name, session.readStatus(shard.identity(), this::findUpstreamName, timeoutMillis));
+    } catch (SqlException e) {
+      LOG.warn("Lost the session on {}: {}", name, e.getMessage());
+    }
+  }
+
+  private String findUpstreamName(String connectionInfo) {
+    return namesByConnectionString.entrySet().stream()
+        .filter(node -> connectionInfo.startsWith(node.getKey()))
+        .map(Map.Entry::getValue)
+        .findAny()
+        .orElse("");
+  }
+
+  private NodeSession getSession(String node) {
+    NodeSession session = probedSessions.get(node);
+    if (session == null) {
+      throw new SqlException(SqlState.UNAVAILABLE, node + " is unreachable");
+    }
+    return session;
+  }
+}

@@ -1,0 +1,55 @@
+package io.kiloshard.controller.replication;
+
+import io.kiloshard.core.replication.RestartRequest.Repair;
+import io.kiloshard.metadata.Versioned;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Future;
+
+/**
+ * The clock, the metadata and the nodes of one replicated shard. Methods block, and throw {@code
+ * SqlException} with an unknown outcome.
+ *
+ * <p>A node has at most one controller session: opening one ends all others. A command runs on the
+ * session of the node's latest probe, or fails.
+ */
+interface ReplicaSet {
+  long getMonotonicMillis();
+
+  Versioned<ReplicationState> readState();
+
+  boolean replaceState(ReplicationState state, int expectedVersion);
+
+  /** Names the primary in the routing table, unless that has reached {@code term}. */
+  void publishPrimary(String node, long term);
+
+  /** Returns the status of each node that answers. */
+  Map<String, NodeStatus> probeNodes();
+
+  /** Returns whether the node's host reports that nothing listens on its port. */
+  boolean isStopped(String node);
+
+  boolean isAgentResponsive(String node);
+
+  /** Returns true if the node's agent serves the shard under a read lease. */
+  boolean enableLease(String node);
+
+  /** Returns once the node's agent has no running work and admits none for some seconds. */
+  void drainAgent(String node);
+
+  /** Ends recovery on the node, after it has replayed all the WAL that it has acknowledged. */
+  void promoteNode(String node);
+
+  void requireStandbys(String primary, Set<String> standbys);
+
+  /** Completes once every process of the server obeys the latest {@link #requireStandbys}. */
+  Future<?> confirmRequiredStandbys(String primary);
+
+  /** Makes {@code primary} keep the WAL that each other node still needs. */
+  void retainWal(String primary);
+
+  void followPrimary(String node, String primary);
+
+  /** Ends the node's incarnation. It returns as a standby of {@code primary}. */
+  void restartNode(String node, Repair repair, String primary);
+}

@@ -1,0 +1,182 @@
+package io.kiloshard.controller.replication;
+
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.replication.RestartRequest.Repair;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps one replicated shard supplied with a primary. Commits wait for every promotable standby, so
+ * promoting any one of them both keeps all acknowledged writes and blocks the old primary. Not
+ * thread-safe.
+ */
+final class ShardReplicator {
+  private static final Logger LOG = LoggerFactory.getLogger(ShardReplicator.class);
+
+  private final ReplicaSet replicas;
+  private final long timeoutMillis;
+  private Map<String, Long> claimedSessionIds = Map.of();
+  private @Nullable ClaimedState claim;
+  private @Nullable StandbyManager standbys;
+  private String preferredPrimary = "";
+  private long primarySeenMillis;
+
+  ShardReplicator(ReplicaSet replicas, long timeoutMillis) {
+    this.replicas = replicas;
+    this.timeoutMillis = timeoutMillis;
+    this.primarySeenMillis = replicas.getMonotonicMillis();
+  }
+
+  /** Probes the nodes and takes the next step toward a primary with promotable standbys. */
+  void runRound() {
+    Map<String, NodeStatus> statuses = replicas.probeNodes();
+    ClaimedState current = verifyClaim(statuses);
+    if (current == null) {
+      return;
+    }
+    if (needsNewPrimary(current.getState(), statuses)) {
+      electPrimary(current, statuses);
+    }
+    ReplicationState state = current.getState();
+    NodeStatus primary = statuses.get(state.primary());
+    if (primary == null || !holdsTerm(state, primary)) {
+      return;
+    }
+    if (primary.inRecovery()) {
+      replicas.promoteNode(state.primary());
+      return;
+    }
+    replicas.publishPrimary(state.primary(), state.term());
+    if (standbys == null) {
+      standbys = new StandbyManager(replicas, current, timeoutMillis);
+    }
+    standbys.runRound(primary, statuses);
+  }
+
+  /**
+   * Drains and cleanly restarts the primary, so that the next rounds elect {@code target}, or any
+   * promotable standby if that is null. Does nothing once {@code term} has ended.
+   */
+  void startSwitchover(long term, @Nullable String target) {
+    Map<String, NodeStatus> statuses = replicas.probeNodes();
+    ReplicationState state = requireClaim(statuses).getState();
+    if (state.term() != term) {
+      return;
+    }
+    String successor =
+        Candidates.findCandidates(state, statuses).keySet().stream()
+            .filter(
+                name -> (target == null || name.equals(target)) && replicas.isAgentResponsive(name))
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    createRefusal(
+                        target == null
+                            ? "no standby is promotable"
+                            : target + " is not a promotable standby"));
+    replicas.drainAgent(state.primary());
+    preferredPrimary = successor;
+    primarySeenMillis = replicas.getMonotonicMillis();
+    replicas.restartNode(state.primary(), Repair.NONE, successor);
+  }
+
+  /** Elects {@code target} although it may lack acknowledged writes. */
+  void forcePrimary(long term, String target) {
+    Map<String, NodeStatus> statuses = replicas.probeNodes();
+    ClaimedState current = requireClaim(statuses);
+    if (current.getState().term() != term) {
+      return;
+    }
+    NodeStatus status = statuses.get(target);
+    if (status == null || !status.inRecovery() || !status.hasShardData()) {
+      throw createRefusal(target + " is not a running standby with the shard's data");
+    }
+
+    startTerm(current, target, status);
+  }
+
+  /**
+   * Returns the claim if it was made after all sessions of {@code statuses} were opened. Otherwise
+   * another controller may have acted on a node, so this claims the state and returns null.
+   */
+  private @Nullable ClaimedState verifyClaim(Map<String, NodeStatus> statuses) {
+    Map<String, Long> sessionIds = new HashMap<>();
+    statuses.forEach((name, status) -> sessionIds.put(name, status.sessionId()));
+    if (claim == null || !claim.isValid()) {
+      standbys = null;
+      claim = ClaimedState.claimState(replicas);
+      claimedSessionIds = sessionIds;
+      return null;
+    }
+    if (!claimedSessionIds.entrySet().containsAll(sessionIds.entrySet())) {
+      // Success shows that no other controller has claimed the state, and so none has acted.
+      claim.writeState(claim.getState());
+      claimedSessionIds = sessionIds;
+    }
+    return claim;
+  }
+
+  private ClaimedState requireClaim(Map<String, NodeStatus> statuses) {
+    ClaimedState current = verifyClaim(statuses);
+    if (current == null) {
+      throw new SqlException(SqlState.UNAVAILABLE, "the controller is still taking the shard over");
+    }
+    return current;
+  }
+
+  private boolean needsNewPrimary(ReplicationState state, Map<String, NodeStatus> statuses) {
+    NodeStatus primary = statuses.get(state.primary());
+    if (primary == null) {
+      return replicas.isStopped(state.primary())
+          || replicas.getMonotonicMillis() - primarySeenMillis >= timeoutMillis;
+    }
+    primarySeenMillis = replicas.getMonotonicMillis();
+    return !holdsTerm(state, primary)
+        || (!replicas.isAgentResponsive(state.primary())
+            && state.promotable().keySet().stream().anyMatch(replicas::isAgentResponsive));
+  }
+
+  /** A server that ran before the shard got its first standby is a primary without an election. */
+  private static boolean holdsTerm(ReplicationState state, NodeStatus primary) {
+    return primary.incarnation() == state.primaryIncarnation()
+        || (!primary.inRecovery() && state.promotable().isEmpty());
+  }
+
+  private void electPrimary(ClaimedState current, Map<String, NodeStatus> statuses) {
+    Candidates.findCandidates(current.getState(), statuses).entrySet().stream()
+        .max(
+            Comparator.<Map.Entry<String, NodeStatus>, Boolean>comparing(
+                    node -> node.getKey().equals(preferredPrimary))
+                .thenComparing(node -> replicas.isAgentResponsive(node.getKey()))
+                .thenComparing(node -> node.getKey().equals(current.getState().primary()))
+                .thenComparingLong(node -> node.getValue().lsn()))
+        .ifPresent(node -> startTerm(current, node.getKey(), node.getValue()));
+  }
+
+  private void startTerm(ClaimedState current, String name, NodeStatus status) {
+    ReplicationState previous = current.getState();
+    standbys = null;
+    current.writeState(
+        ReplicationState.createTerm(
+            previous.term() + 1,
+            name,
+            status.incarnation(),
+            status.hasShardData() ? status.lsn() : 0));
+    preferredPrimary = "";
+    primarySeenMillis = replicas.getMonotonicMillis();
+    LOG.info(
+        "Elected {} as primary for term {}, after {}",
+        name,
+        previous.term() + 1,
+        previous.primary());
+  }
+
+  private static SqlException createRefusal(String message) {
+    return new SqlException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, message);
+  }
+}

@@ -1,0 +1,184 @@
+package io.kiloshard.controller.replication;
+
+import io.kiloshard.core.replication.Replication;
+import io.kiloshard.core.replication.RestartRequest.Repair;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Manages the standbys of one primary during one term. The standbys that commits wait for always
+ * include the promotable ones: a standby is required before it is recorded as promotable, and
+ * recorded as not promotable before it is released.
+ */
+final class StandbyManager {
+  private static final Logger LOG = LoggerFactory.getLogger(StandbyManager.class);
+
+  /** The read lease, plus 10% for clocks that run at different rates. */
+  private static final long FENCE_MILLIS = Replication.READ_LEASE.toMillis() * 11 / 10;
+
+  /** A dying primary may lose its WAL senders first. Its standbys must then stay promotable. */
+  private static final long DISCONNECT_MILLIS = 400;
+
+  /** A standby that finds no WAL to replay for this long has diverged or lost its WAL. */
+  private static final long REPAIR_DELAY_MILLIS = 5000;
+
+  private final ReplicaSet replicas;
+  private final ClaimedState claim;
+  private final String primaryName;
+  private final long timeoutMillis;
+  private final long startMillis;
+  private final Map<String, Progress> flushProgress = new HashMap<>();
+  private final Map<String, Progress> replayProgress = new HashMap<>();
+  private final Map<String, Join> joins = new TreeMap<>();
+  private final Set<String> rewoundNames = new HashSet<>();
+  private long replayedLsn;
+
+  /** When a standby first reported {@code lsn}, and the primary's position at that time. */
+  private record Progress(long lsn, long primaryLsn, long sinceMillis) {}
+
+  /** A standby that commits are about to wait for, but that is not promotable yet. */
+  private static final class Join {
+    final long incarnation;
+    @Nullable Future<?> confirmation;
+    boolean confirmed;
+    long targetLsn = Long.MAX_VALUE;
+    long replayLsn;
+
+    Join(long incarnation) {
+      this.incarnation = incarnation;
+    }
+  }
+
+  /** Must be created after the primary has left recovery. */
+  StandbyManager(ReplicaSet replicas, ClaimedState claim, long timeoutMillis) {
+    this.replicas = replicas;
+    this.claim = claim;
+    this.primaryName = claim.getState().primary();
+    this.timeoutMillis = timeoutMillis;
+    this.startMillis = replicas.getMonotonicMillis();
+  }
+
+  void runRound(NodeStatus primary, Map<String, NodeStatus> statuses) {
+    if (primary.requiredStandbys().contains(Replication.FENCE_STANDBY)
+        && replicas.getMonotonicMillis() - startMillis < FENCE_MILLIS) {
+      return;
+    }
+    updatePromotable(primary, statuses);
+    Set<String> required = new TreeSet<>(claim.getState().promotable().keySet());
+    required.addAll(joins.keySet());
+    if (!required.equals(primary.requiredStandbys())) {
+      replicas.requireStandbys(primaryName, required);
+    }
+    for (Join join : joins.values()) {
+      if (join.confirmation == null || join.confirmation.state() == Future.State.FAILED) {
+        join.confirmation = replicas.confirmRequiredStandbys(primaryName);
+      }
+      join.confirmed = join.confirmation.state() == Future.State.SUCCESS;
+    }
+    Map<String, NodeStatus> lagging = new TreeMap<>(statuses);
+    lagging.keySet().removeIf(name -> name.equals(primaryName) || required.contains(name));
+    // A primary that its agent refuses to serve may have an old disk, and must overwrite no node.
+    if (lagging.isEmpty() || !replicas.enableLease(primaryName)) {
+      replayProgress.clear();
+      return;
+    }
+    replayProgress.keySet().retainAll(lagging.keySet());
+    replicas.retainWal(primaryName);
+    lagging.forEach((name, standby) -> attachStandby(name, standby, primary));
+  }
+
+  private void updatePromotable(NodeStatus primary, Map<String, NodeStatus> statuses) {
+    Map<String, Long> promotable = new TreeMap<>(claim.getState().promotable());
+    promotable
+        .entrySet()
+        .removeIf(node -> hasFailed(node.getKey(), node.getValue(), primary, statuses));
+    joins
+        .entrySet()
+        .removeIf(node -> hasFailed(node.getKey(), node.getValue().incarnation, primary, statuses));
+    statuses.forEach(
+        (name, standby) -> {
+          Join join = joins.get(name);
+          if (join != null && join.confirmed) {
+            // This probe began after the confirmation, so it covers every commit that did not wait.
+            join.targetLsn = Math.min(join.targetLsn, primary.lsn());
+            if (standby.lsn() >= join.targetLsn) {
+              promotable.put(name, join.incarnation);
+            } else if (standby.replayIdle() && standby.lsn() == join.replayLsn) {
+              // PostgreSQL also acknowledges WAL that does not continue the standby's history.
+              joins.remove(name);
+            }
+            join.replayLsn = standby.lsn();
+          }
+          if (promotable.containsKey(name)) {
+            replayedLsn = Math.max(replayedLsn, standby.lsn());
+          }
+        });
+    if (!promotable.equals(claim.getState().promotable())) {
+      claim.writeState(
+          claim.getState().withPromotable(primary.incarnation(), promotable, replayedLsn));
+      joins.keySet().removeAll(promotable.keySet());
+      LOG.info("The promotable standbys of {} are {}", primaryName, promotable.keySet());
+    }
+  }
+
+  /** Returns whether a required standby has restarted, disconnected or stopped acknowledging. */
+  private boolean hasFailed(
+      String name, long incarnation, NodeStatus primary, Map<String, NodeStatus> statuses) {
+    NodeStatus standby = statuses.get(name);
+    Progress progress = flushProgress.remove(name);
+    if (standby != null && standby.incarnation() != incarnation) {
+      return true;
+    }
+    long flushLsn = primary.standbyFlushLsns().getOrDefault(name, 0L);
+    long nowMillis = replicas.getMonotonicMillis();
+    if (progress == null || flushLsn != progress.lsn() || flushLsn >= primary.lsn()) {
+      progress = new Progress(flushLsn, primary.lsn(), nowMillis);
+    } else if (flushLsn >= progress.primaryLsn()) {
+      // A single probe can catch a healthy standby between a commit and its acknowledgement.
+      progress = new Progress(flushLsn, primary.lsn(), progress.sinceMillis());
+    } else if (nowMillis - progress.sinceMillis()
+        >= (flushLsn == 0 || standby == null ? DISCONNECT_MILLIS : timeoutMillis)) {
+      return true;
+    }
+    flushProgress.put(name, progress);
+    return false;
+  }
+
+  private void attachStandby(String name, NodeStatus standby, NodeStatus primary) {
+    Progress previous = replayProgress.remove(name);
+    long nowMillis = replicas.getMonotonicMillis();
+    if (standby.systemId() != primary.systemId()) {
+      repairStandby(name, Repair.REBUILD);
+    } else if (!standby.inRecovery()) {
+      repairStandby(name, Repair.REWIND);
+    } else if (!standby.upstream().equals(primaryName)) {
+      replicas.followPrimary(name, primaryName);
+    } else if (previous == null || standby.lsn() != previous.lsn() || !standby.replayIdle()) {
+      replayProgress.put(name, new Progress(standby.lsn(), primary.lsn(), nowMillis));
+      if (previous != null
+          && standby.lsn() > previous.lsn()
+          && primary.standbyFlushLsns().getOrDefault(name, 0L) >= previous.primaryLsn()) {
+        joins.put(name, new Join(standby.incarnation()));
+        rewoundNames.remove(name);
+      }
+    } else if (nowMillis - previous.sinceMillis() >= REPAIR_DELAY_MILLIS
+        && primary.lsn() > previous.primaryLsn()) {
+      repairStandby(name, rewoundNames.add(name) ? Repair.REWIND : Repair.REBUILD);
+    } else {
+      replayProgress.put(name, previous);
+    }
+  }
+
+  private void repairStandby(String name, Repair repair) {
+    LOG.info("Restarting {} with repair {} from {}", name, repair, primaryName);
+    replicas.restartNode(name, repair, primaryName);
+  }
+}

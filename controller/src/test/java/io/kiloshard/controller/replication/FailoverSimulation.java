@@ -1,0 +1,195 @@
+package io.kiloshard.controller.replication;
+
+import io.kiloshard.controller.replication.SimulatedNode.Commit;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.replication.Replication;
+import io.kiloshard.metadata.Versioned;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+
+/**
+ * One replicated shard with two controllers that both believe they lead. Each episode may begin by
+ * giving one node an old disk, continues with random crashes, pauses and partitions, and must end
+ * with a serving primary whose standbys are all promotable.
+ */
+final class FailoverSimulation {
+  /** A protocol rule that the simulated environment breaks, to show that the checks notice. */
+  enum Defect {
+    NONE,
+    PROMOTION_NOT_FENCED,
+    RELOAD_NOT_CONFIRMED,
+    OLD_DISK_KEEPS_INCARNATION
+  }
+
+  final Map<String, SimulatedNode> nodes = new TreeMap<>();
+  final Defect defect;
+  Versioned<ReplicationState> stored =
+      new Versioned<>(ReplicationState.createTerm(1, "replica-0", 0, 0), 0);
+  long nowMillis;
+
+  private final List<SimulatedController> controllers = new ArrayList<>();
+  private final List<String> violations = new ArrayList<>();
+  private final SplittableRandom random;
+  private boolean faultsEnabled;
+  private int lastRecord;
+  private int acknowledgedRecord;
+  private int acknowledgedLsn = 1;
+
+  FailoverSimulation(long seed, Defect defect) {
+    this.random = new SplittableRandom(seed);
+    this.defect = defect;
+    for (int index = random.nextInt(1, 3); index >= 0; index--) {
+      nodes.put("replica-" + index, new SimulatedNode("replica-" + index));
+    }
+    controllers.addAll(List.of(new SimulatedController(this), new SimulatedController(this)));
+  }
+
+  List<String> findViolations() {
+    recoverShard();
+    for (int episode = 0; episode < 5 && violations.isEmpty(); episode++) {
+      if (random.nextBoolean()) {
+        restoreOldDisk(chooseNode());
+      }
+      faultsEnabled = true;
+      runSteps(1500);
+      faultsEnabled = false;
+      recoverShard();
+    }
+    return violations;
+  }
+
+  /** Pauses the calling controller, sometimes for long, and sometimes fails its operation. */
+  void interleaveFaults() {
+    if (faultsEnabled) {
+      runSteps(random.nextInt(100) == 0 ? 300 : random.nextInt(2));
+      if (random.nextInt(50) == 0) {
+        throw new SqlException(SqlState.UNAVAILABLE, "connection lost");
+      }
+    }
+  }
+
+  void promoteNode(SimulatedNode node) {
+    node.inRecovery = false;
+    node.upstream = "";
+    node.wal.add(++lastRecord);
+    if (defect == Defect.PROMOTION_NOT_FENCED) {
+      node.configuredStandbys = Set.of();
+    }
+  }
+
+  private void restoreOldDisk(SimulatedNode node) {
+    node.wal =
+        new ArrayList<>(node.wal.subList(0, Math.max(1, node.wal.size() - 1 - random.nextInt(20))));
+    node.restartServer();
+    if (defect == Defect.OLD_DISK_KEEPS_INCARNATION) {
+      node.incarnation--;
+    }
+  }
+
+  private void runSteps(int stepCount) {
+    for (int step = 0; step < stepCount; step++) {
+      nowMillis += 20;
+      int draw = random.nextInt(100);
+      if (draw == 0) {
+        injectFault(chooseNode(), random.nextInt(controllers.size()));
+      } else if (draw < 20) {
+        controllers.get(draw == 1 ? 1 : 0).runRound(false);
+      } else {
+        advanceNode(chooseNode());
+      }
+    }
+  }
+
+  private void injectFault(SimulatedNode node, int controllerIndex) {
+    SimulatedController controller = controllers.get(controllerIndex);
+    switch (random.nextInt(10)) {
+      case 0 -> node.running = false;
+      case 1 -> node.restartServer();
+      case 2 -> node.replicationPartitioned = true;
+      case 3 -> node.agentResponsive = false;
+      case 4 -> controller.unreachableNames.add(node.name);
+      case 5 -> controllers.set(controllerIndex, new SimulatedController(this));
+      case 6 -> controller.runRound(true);
+      default -> healFaults();
+    }
+  }
+
+  private void healFaults() {
+    controllers.forEach(controller -> controller.unreachableNames.clear());
+    for (SimulatedNode node : nodes.values()) {
+      node.replicationPartitioned = false;
+      node.agentResponsive = true;
+      if (!node.running) {
+        node.restartServer();
+      }
+    }
+  }
+
+  private void recoverShard() {
+    healFaults();
+    for (int round = 0; round < 100; round++, nowMillis += 250) {
+      controllers.getFirst().runRound(false);
+      nodes.values().forEach(this::advanceNode);
+    }
+    ReplicationState state = stored.value();
+    if (state.promotable().size() != nodes.size() - 1 || !nodes.get(state.primary()).served) {
+      violations.add(
+          "no recovery from "
+              + state
+              + " with "
+              + nodes.values().stream().map(SimulatedNode::getStatus).toList());
+    }
+  }
+
+  private void advanceNode(SimulatedNode node) {
+    if (!node.running) {
+      return;
+    }
+    if (!node.inRecovery) {
+      serveClients(node);
+      return;
+    }
+    node.replayLsn = node.wal.size();
+    if (!node.upstream.isEmpty()) {
+      node.streamFrom(nodes.get(node.upstream));
+    }
+  }
+
+  private void serveClients(SimulatedNode node) {
+    if (!faultsEnabled || random.nextInt(20) == 0) {
+      node.effectiveStandbys = node.configuredStandbys;
+    }
+    node.wal.add(++lastRecord);
+    node.waitingCommits.add(new Commit(node.wal.size(), nowMillis));
+    while (!node.waitingCommits.isEmpty() && node.isReplicated(node.waitingCommits.element())) {
+      Commit commit = node.waitingCommits.remove();
+      node.served = true;
+      node.leaseExpiryMillis = commit.sentMillis() + Replication.READ_LEASE.toMillis();
+      if (node.wal.get(commit.lsn() - 1) > acknowledgedRecord) {
+        checkHasAcknowledgedWrites(node, "lost write");
+        acknowledgedLsn = commit.lsn();
+        acknowledgedRecord = node.wal.get(commit.lsn() - 1);
+      }
+    }
+    if (node.served && (!node.leaseEnabled || nowMillis < node.leaseExpiryMillis)) {
+      checkHasAcknowledgedWrites(node, "stale read");
+    }
+  }
+
+  /** A WAL that contains a record also contains the whole history before it. */
+  private void checkHasAcknowledgedWrites(SimulatedNode node, String violation) {
+    if (node.wal.size() < acknowledgedLsn
+        || node.wal.get(acknowledgedLsn - 1) != acknowledgedRecord) {
+      violations.add(violation + " on " + node.name + " at " + nowMillis + " ms");
+    }
+  }
+
+  private SimulatedNode chooseNode() {
+    return nodes.get("replica-" + random.nextInt(nodes.size()));
+  }
+}

@@ -1,0 +1,35 @@
+package io.kiloshard.controller.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kiloshard.controller.replication.FailoverSimulation.Defect;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class FailoverSimulationTest {
+  private static final int SEED_COUNT = Integer.getInteger("failover.seeds", 1200);
+
+  @Test
+  void losesNoWriteServesNoStaleReadAndRecovers() {
+    long termCount = 0;
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      var simulation = new FailoverSimulation(seed, Defect.NONE);
+      assertThat(simulation.findViolations()).as("seed %d", seed).isEmpty();
+      termCount += simulation.stored.value().term();
+    }
+    assertThat(termCount).isGreaterThan(5L * SEED_COUNT);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "NONE", mode = EnumSource.Mode.EXCLUDE)
+  void detectsViolationWhenRuleIsBroken(Defect defect) {
+    var violations =
+        IntStream.range(0, SEED_COUNT)
+            .boxed()
+            .flatMap(seed -> new FailoverSimulation(seed, defect).findViolations().stream());
+    String expected = defect == Defect.PROMOTION_NOT_FENCED ? "stale read" : "lost write";
+    assertThat(violations.anyMatch(violation -> violation.startsWith(expected))).isTrue();
+  }
+}

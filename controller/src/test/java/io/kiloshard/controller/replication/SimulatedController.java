@@ -1,0 +1,161 @@
+package io.kiloshard.controller.replication;
+
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.replication.RestartRequest.Repair;
+import io.kiloshard.metadata.Versioned;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+
+/** The production {@link ShardReplicator} with its own sessions on the simulated nodes. */
+final class SimulatedController implements ReplicaSet {
+  private static final long TIMEOUT_MILLIS = 2000;
+
+  final Set<String> unreachableNames = new HashSet<>();
+
+  private final FailoverSimulation simulation;
+  private final Map<String, Long> sessionIds = new HashMap<>();
+  private final ShardReplicator replicator;
+  private boolean inRound;
+
+  SimulatedController(FailoverSimulation simulation) {
+    this.simulation = simulation;
+    this.replicator = new ShardReplicator(this, TIMEOUT_MILLIS);
+  }
+
+  void runRound(boolean switchover) {
+    if (!inRound) {
+      inRound = true;
+      try {
+        if (switchover) {
+          replicator.startSwitchover(simulation.stored.value().term(), null);
+        } else {
+          replicator.runRound();
+        }
+      } catch (SqlException expected) {
+        // The next round starts again from a probe.
+      }
+      inRound = false;
+    }
+  }
+
+  @Override
+  public long getMonotonicMillis() {
+    return simulation.nowMillis;
+  }
+
+  @Override
+  public Versioned<ReplicationState> readState() {
+    simulation.interleaveFaults();
+    return simulation.stored;
+  }
+
+  @Override
+  public boolean replaceState(ReplicationState state, int expectedVersion) {
+    boolean matches = readState().version() == expectedVersion;
+    if (matches) {
+      simulation.stored = new Versioned<>(state, expectedVersion + 1);
+    }
+    simulation.interleaveFaults();
+    return matches;
+  }
+
+  @Override
+  public void publishPrimary(String node, long term) {
+    // Clients try every node, as with arbitrarily stale routing.
+  }
+
+  @Override
+  public Map<String, NodeStatus> probeNodes() {
+    Map<String, NodeStatus> statuses = new TreeMap<>();
+    for (SimulatedNode node : simulation.nodes.values()) {
+      if (node.running && !unreachableNames.contains(node.name)) {
+        if (sessionIds.getOrDefault(node.name, 0L) != node.sessionId) {
+          sessionIds.put(node.name, ++node.sessionId);
+        }
+        statuses.put(node.name, node.getStatus());
+        simulation.interleaveFaults();
+      }
+    }
+    return statuses;
+  }
+
+  @Override
+  public boolean isStopped(String node) {
+    return !simulation.nodes.get(node).running;
+  }
+
+  @Override
+  public boolean isAgentResponsive(String node) {
+    return simulation.nodes.get(node).agentResponsive;
+  }
+
+  @Override
+  public boolean enableLease(String name) {
+    SimulatedNode node = simulation.nodes.get(name);
+    node.leaseEnabled = node.served;
+    return node.served;
+  }
+
+  @Override
+  public void drainAgent(String node) {
+    simulation.interleaveFaults();
+  }
+
+  @Override
+  public void promoteNode(String name) {
+    SimulatedNode node = useSession(name);
+    if (node.inRecovery) {
+      simulation.promoteNode(node);
+    }
+  }
+
+  @Override
+  public void requireStandbys(String primary, Set<String> standbys) {
+    useSession(primary).configuredStandbys = Set.copyOf(standbys);
+  }
+
+  @Override
+  public Future<?> confirmRequiredStandbys(String primary) {
+    SimulatedNode node = simulation.nodes.get(primary);
+    if (simulation.defect != FailoverSimulation.Defect.RELOAD_NOT_CONFIRMED) {
+      node.effectiveStandbys = node.configuredStandbys;
+    }
+    return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
+  public void retainWal(String primary) {
+    useSession(primary);
+  }
+
+  @Override
+  public void followPrimary(String node, String primary) {
+    useSession(node).upstream = primary;
+  }
+
+  @Override
+  public void restartNode(String name, Repair repair, String primary) {
+    SimulatedNode node = useSession(name);
+    if (repair != Repair.NONE) {
+      node.wal = new ArrayList<>(simulation.nodes.get(primary).wal);
+    }
+    node.upstream = primary;
+    node.restartServer();
+  }
+
+  private SimulatedNode useSession(String name) {
+    simulation.interleaveFaults();
+    SimulatedNode node = simulation.nodes.get(name);
+    if (!node.running || sessionIds.getOrDefault(name, 0L) != node.sessionId) {
+      throw new SqlException(SqlState.UNAVAILABLE, "the session has ended");
+    }
+    return node;
+  }
+}

@@ -1,0 +1,87 @@
+package io.kiloshard.controller.replication;
+
+import io.kiloshard.core.replication.Replication;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+
+/** A model of one PostgreSQL server with its agent. An LSN is a count of WAL records. */
+final class SimulatedNode {
+  /** A commit that waits for standbys. Every commit also serves as a lease heartbeat. */
+  record Commit(int lsn, long sentMillis) {}
+
+  final String name;
+  final Map<String, Long> standbyFlushLsns = new HashMap<>();
+  final Queue<Commit> waitingCommits = new ArrayDeque<>();
+  List<Integer> wal = new ArrayList<>(List.of(0));
+  int replayLsn;
+  long incarnation;
+  long sessionId;
+  boolean running;
+  boolean inRecovery;
+  boolean replicationPartitioned;
+  boolean agentResponsive = true;
+  String upstream = "";
+
+  /** A configuration reload takes effect some time after sessions see it. */
+  Set<String> configuredStandbys;
+
+  Set<String> effectiveStandbys;
+  boolean served;
+  boolean leaseEnabled;
+  long leaseExpiryMillis;
+
+  SimulatedNode(String name) {
+    this.name = name;
+    restartServer();
+  }
+
+  void restartServer() {
+    running = true;
+    inRecovery = true;
+    incarnation++;
+    sessionId++;
+    replayLsn = 1;
+    configuredStandbys = Set.of(Replication.FENCE_STANDBY);
+    effectiveStandbys = configuredStandbys;
+    standbyFlushLsns.clear();
+    waitingCommits.clear();
+    served = false;
+    leaseEnabled = false;
+  }
+
+  void streamFrom(SimulatedNode source) {
+    boolean sharesHistory =
+        wal.size() <= source.wal.size() && source.wal.get(wal.size() - 1).equals(wal.getLast());
+    if (source.running
+        && sharesHistory
+        && !replicationPartitioned
+        && !source.replicationPartitioned) {
+      wal.addAll(source.wal.subList(wal.size(), source.wal.size()));
+      source.standbyFlushLsns.put(name, (long) wal.size());
+    }
+  }
+
+  boolean isReplicated(Commit commit) {
+    return effectiveStandbys.stream()
+        .allMatch(standby -> standbyFlushLsns.getOrDefault(standby, 0L) >= commit.lsn());
+  }
+
+  NodeStatus getStatus() {
+    return new NodeStatus(
+        sessionId,
+        incarnation,
+        1,
+        true,
+        inRecovery,
+        inRecovery ? replayLsn : wal.size(),
+        replayLsn == wal.size(),
+        upstream,
+        configuredStandbys,
+        Map.copyOf(standbyFlushLsns));
+  }
+}

@@ -1,0 +1,25 @@
+package io.kiloshard.core.postgres;
+
+import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.routing.Address;
+import io.netty.util.NetUtil;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.Properties;
+
+/** Opens JDBC connections for monitoring and administering a shard node. */
+public final class SuperuserConnections {
+  private SuperuserConnections() {}
+
+  /** {@code timeoutSeconds} limits connecting and each read from the socket. */
+  public static Connection openConnection(ClusterConfig config, Address server, int timeoutSeconds)
+      throws SQLException {
+    Properties properties = config.createSuperuserProperties();
+    properties.setProperty("connectTimeout", Integer.toString(timeoutSeconds));
+    properties.setProperty("socketTimeout", Integer.toString(timeoutSeconds));
+    String authority = NetUtil.toSocketAddressString(server.host(), server.port());
+    return DriverManager.getConnection(
+        "jdbc:postgresql://" + authority + "/" + ClusterConfig.DATABASE_NAME, properties);
+  }
+}

@@ -1,0 +1,67 @@
+package io.kiloshard.core.replication;
+
+import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.routing.Address;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Properties;
+import java.util.stream.Collectors;
+
+/** What the controller, the agents and the shard launcher agree on for replicated shards. */
+public final class Replication {
+  /** For this long after sending a heartbeat that got replicated, an agent may answer requests. */
+  public static final Duration READ_LEASE = Duration.ofSeconds(1);
+
+  /**
+   * A standby that never connects. Every replicated node starts with it as its synchronous standby,
+   * so that after a promotion it commits nothing until the previous primary's lease has expired.
+   */
+  public static final String FENCE_STANDBY = "kiloshard_fence";
+
+  /** Agent method, given a shard ID: succeeds if the shard is served, from now on under a lease. */
+  public static final String ENABLE_LEASE_METHOD = "replication.enable_lease";
+
+  /** Agent method, given a shard ID: stops admitting work and returns once none is running. */
+  public static final String DRAIN_METHOD = "replication.drain";
+
+  /** Agent method that does nothing. */
+  public static final String PING_METHOD = "replication.ping";
+
+  /** In the data directory. PostgreSQL would log a password that is part of primary_conninfo. */
+  public static final String PASSWORD_FILE = "replication.pgpass";
+
+  private Replication() {}
+
+  public static String getSlotName(String standbyName) {
+    return "standby_" + standbyName.replace('-', '_');
+  }
+
+  /**
+   * Returns the PostgreSQL parameters that make {@code standbyName} stream from {@code primary}.
+   */
+  public static Map<String, String> createStreamingParameters(
+      ClusterConfig config, String standbyName, Address primary) {
+    return Map.of(
+        "primary_conninfo",
+        "%s application_name=%s passfile=%s"
+            .formatted(formatConnectionString(config, primary), standbyName, PASSWORD_FILE),
+        "primary_slot_name",
+        getSlotName(standbyName));
+  }
+
+  /** Returns a libpq connection string for the superuser, without the password. */
+  public static String formatConnectionString(ClusterConfig config, Address server) {
+    Properties properties = config.createSuperuserProperties();
+    properties.remove("password");
+    properties.setProperty("host", server.host());
+    properties.setProperty("port", String.valueOf(server.port()));
+    properties.setProperty("dbname", ClusterConfig.DATABASE_NAME);
+    properties.setProperty("connect_timeout", "5");
+    properties.setProperty("keepalives_idle", "10");
+    properties.setProperty("keepalives_interval", "2");
+    return properties.stringPropertyNames().stream()
+        .sorted()
+        .map(key -> key + "='" + properties.getProperty(key).replaceAll("['\\\\]", "\\\\$0") + "'")
+        .collect(Collectors.joining(" "));
+  }
+}

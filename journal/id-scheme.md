@@ -1,0 +1,62 @@
+# IDs: segments against clocks
+
+## Problem
+
+200,000 IDs a second must never repeat, should sort by time, and must carry a bucket.
+`NaiveIdServiceTest` runs the obvious designs at that rate for 2 simulated seconds:
+
+| Design | Fault | Result |
+|---|---|---|
+| Wall clock and sequence | Clock steps back 200 ms | 40,000 duplicates |
+| Counter, checkpointed every 500 ms | Failover | 46,000 duplicates |
+| Counter segments of 100,000, fetched when empty | 20 ms store latency | 12,000 stalled calls |
+| Leased time segments | Each of the above | No duplicate, no stall |
+
+## Decision
+
+A segment is an interval of *time*, leased by compare-and-set before use. That gives a segment
+counter's safety and a clock's ordering: the clock only chooses where in the segment to continue.
+All servers are active, so there is no failover to get wrong.
+
+- **One segment per process, only ever extended.** Keeping separate grants would make the server skip
+  its 10 s reserve after every compare-and-set with an unknown outcome, which is exactly when it needs
+  the reserve. The stored ceiling names its holder, so a later confirmed extension proves that nobody
+  else was granted the gap.
+- **No "ZooKeeper is away" mode.** The server follows the clock only up to 8 s below its ceiling. When
+  renewals stop, it reaches that bound and counts densely by itself.
+- **The clock is monotonic time with a 1% slew.** Accepting a forward step that a majority of *wall*
+  clocks agrees on was the first idea. It fails when one time source steps them all by a year, and a
+  ceiling in the future can never be lowered. Peers therefore report their bounded clocks. The first
+  server of a cold start has only the ZooKeeper leader's clock as a witness.
+
+## What the simulation found
+
+`LeaseSimulationTest` (seed 335) issued overlapping ranges. The leaser recorded that it held the server
+number, then wrote the local high-water mark, then published the segment. If the write threw, the next
+renewal "extended" an empty segment that began at 0. The holder is now recorded last.
+
+## Latency through faults
+
+`IdServiceFaultTest` with `-Dids.rate=200000 -Dids.phase.millis=5000`: three ID servers and three
+ZooKeeper members as processes, one row ID per RPC, open loop, about 10.5 million IDs a run. A run has
+three clock steps, three kills with an emptied disk, a paused server that returns after its
+replacement, and a ZooKeeper leader kill. The 32-core AMD EPYC host was shared (load average 3 to 9),
+and the variants ran one after another, not alternately. No run had a duplicate, an order violation or
+a refusal. The median was 0.35 to 0.55 ms.
+
+| Variant | p99.9 of each run, ms | Worst request, ms |
+|---|---|---|
+| Ask another server when a *request* takes 50 ms (servers limited to the C1 compiler) | Collapsed; 10,125 in the last phase | |
+| Ask another when the *server* is silent for 50 ms (default compilers, bounded generator bursts) | 50.4, 50.7, 50.6 | 121 |
+| The same with 3 ms (chosen) | 16.3, 13.6 | 51 |
+| 3 ms, generator's history preallocated (reverted) | 20.2 | 38 |
+| 3 ms, generator on ZGC | 13.9, 6.7, 10.8 | 57 |
+
+Hedging by request latency triples the load of a service that is already behind. The second row
+changed three things at once, so it does not show how much of the collapse that caused. The 3 ms delay
+also helps after a restart: clients leave the cold JVM, and those phases went from 20-101 ms to
+9-40 ms.
+
+The target of 10 ms was met in one run of six. The safepoint log of a G1 run shows generator pauses of
+13 to 21 ms, which no hedging can hide. The guess that copying the ID history caused them was wrong.
+What remains under ZGC is not attributed.

@@ -1,0 +1,161 @@
+package io.kiloshard.tests.replication;
+
+import static io.kiloshard.core.testing.Polling.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.kiloshard.core.file.DurableFiles;
+import io.kiloshard.core.postgres.PostgresInstallation;
+import io.kiloshard.tests.harness.TestCluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** Replaces the primary of shard-0 in every way, under checked load. */
+class FailoverTest {
+  private static final String FIRST = "shard-0";
+  private static final String SECOND = "shard-0-standby-0";
+
+  private TestCluster cluster;
+  private CounterLoad load;
+
+  @AfterEach
+  void stopCluster() {
+    try (var _ = cluster) {
+      if (load != null) {
+        load.close();
+      }
+    }
+  }
+
+  @Test
+  void failsOverFromDestroyedPrimaryAndSwitchesBackWithoutError() throws Exception {
+    startCluster(1);
+    cluster.crashNode(FIRST);
+    DurableFiles.deleteTree(getDirectory(FIRST));
+    load.verifyProgress("destroyed primary");
+    waitForShard(SECOND, true);
+    cluster.startNode(FIRST);
+    waitForShard(SECOND, false);
+    load.verifyProgress("rebuilt standby");
+
+    load.errors.clear();
+    cluster.runCommand("shard", "switchover", FIRST);
+    waitForShard(FIRST, false);
+    load.verifyProgress("switchover");
+    assertThat(load.errors).isEmpty();
+  }
+
+  @Test
+  void deposedPrimaryAnswersNoStaleReadToProxyWithStaleRouting() throws Exception {
+    startCluster(1);
+    try (var staleConnection = cluster.openConnection(1)) {
+      load.verifyFreshness(staleConnection);
+      List<String> isolated = List.of("proxy-1", cluster.getConfig().getNode(FIRST).agent(), FIRST);
+      isolated.forEach(cluster::pauseNode);
+      load.verifyProgress("paused primary and agent");
+
+      // Without ZooKeeper, the resumed nodes cannot learn that they were deposed.
+      List<String> members = List.of("metadata-0", "metadata-1", "metadata-2");
+      members.forEach(cluster::pauseNode);
+      isolated.reversed().forEach(cluster::resumeNode);
+      load.verifyFreshness(staleConnection);
+      members.forEach(cluster::resumeNode);
+    }
+    waitForShard(SECOND, false);
+    load.verifyProgress("rewound primary");
+
+    cluster.pauseNode(FIRST);
+    load.verifyProgress("paused standby");
+    assertThat(getShardStatus().get("degraded").asBoolean()).isTrue();
+  }
+
+  @Test
+  @Tag("long")
+  void electsStandbyWhenPrimaryReturnsWithOldDiskAfterWholeClusterRestart() throws Exception {
+    startCluster(1);
+    Path backup = cluster.getDirectory().resolve("backup");
+    cluster.runCommand("down");
+    PostgresInstallation.runToCompletion(
+        new ProcessBuilder("cp", "-a", getDirectory(FIRST).toString(), backup.toString()), "");
+    cluster.runCommand("up");
+    waitForShard(FIRST, false);
+    load.verifyProgress("restarted cluster");
+
+    cluster.runCommand("down");
+    DurableFiles.deleteTree(getDirectory(FIRST));
+    Files.move(backup, getDirectory(FIRST));
+    cluster.runCommand("up");
+    waitForShard(SECOND, false);
+    load.verifyProgress("old disk");
+  }
+
+  @Test
+  @Tag("long")
+  void promotesRestartedStandbyOnlyWhenForced() throws Exception {
+    startCluster(0);
+    cluster.runCommand("shard", "add-standby", FIRST);
+    load.verifyProgress("added standby");
+    assertThat(load.errors).isEmpty();
+
+    cluster.pauseNode(FIRST);
+    cluster.killNode(SECOND);
+    cluster.crashNode(FIRST);
+    waitUntil("the standby runs", () -> cluster.isReady(SECOND));
+    Thread.sleep(4000);
+    assertThat(getShardStatus().get("primary").asText()).isEqualTo(FIRST);
+
+    cluster.runCommand("shard", "switchover", FIRST, "--to", SECOND, "--force");
+    load.verifyProgress("forced promotion");
+  }
+
+  @Test
+  @Tag("long")
+  void finishesRebalanceWhilePrimariesAreKilled() throws Exception {
+    startCluster(1);
+    for (int round = 0; round < 6; round++) {
+      String[] arguments =
+          round % 2 == 0
+              ? new String[] {"shard", "add"}
+              : new String[] {"shard", "remove", cluster.getStatus().at("/shards/2/name").asText()};
+      var command = CompletableFuture.runAsync(() -> cluster.runCommand(arguments));
+      waitUntil(
+          "buckets move", () -> command.isDone() || !cluster.getStatus().get("moves").isEmpty());
+      JsonNode shards = cluster.getStatus().get("shards");
+      cluster.killNode(shards.get(round % 4 == 2 ? 2 : 0).get("primary").asText());
+      command.join();
+      load.verifyProgress("failover during moves");
+      waitUntil(
+          "no shard is degraded",
+          () -> !cluster.getStatus().findValuesAsText("degraded").contains("true"));
+    }
+  }
+
+  private void startCluster(int standbyCount) throws Exception {
+    cluster = TestCluster.builder().withShards(2).withStandbys(standbyCount).start();
+    load = new CounterLoad(cluster);
+    load.verifyProgress("start");
+  }
+
+  private void waitForShard(String primary, boolean degraded) {
+    waitUntil(
+        "the primary is " + primary + " and degraded is " + degraded,
+        () -> {
+          JsonNode shard = getShardStatus();
+          return shard.get("primary").asText().equals(primary)
+              && shard.get("degraded").asBoolean() == degraded;
+        });
+  }
+
+  private JsonNode getShardStatus() {
+    return cluster.getStatus().at("/shards/0");
+  }
+
+  private Path getDirectory(String nodeName) {
+    return cluster.getConfig().getNodeDirectory(nodeName);
+  }
+}
