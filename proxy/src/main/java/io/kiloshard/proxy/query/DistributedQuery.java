@@ -8,8 +8,8 @@ import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
+import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.pgwire.value.SortKey;
-import io.kiloshard.proxy.gateway.Futures;
 import io.kiloshard.proxy.gateway.ShardGateway;
 import io.kiloshard.proxy.paging.ScatterPlan;
 import io.kiloshard.sql.plan.DistributedPlan;
@@ -24,20 +24,24 @@ import java.util.concurrent.CompletableFuture;
 /** The equivalent plans of a statement that needs several buckets. Thread-safe. */
 final class DistributedQuery {
   private final List<DistributedPlan> plans;
-  private final int maxIntermediateBytes;
+  private final boolean locksInEarlierStep;
+  private final IntermediateMemory memory;
   private final IdentityHashMap<Step, ScatterPlan> scatterPlans = new IdentityHashMap<>();
 
-  DistributedQuery(List<DistributedPlan> plans, int maxIntermediateBytes) {
+  DistributedQuery(List<DistributedPlan> plans, IntermediateMemory memory) {
     this.plans = plans;
-    this.maxIntermediateBytes = maxIntermediateBytes;
+    this.memory = memory;
+    locksInEarlierStep =
+        plans.getFirst().intermediates().stream()
+            .anyMatch(rows -> rows.step().statement().access() != ShardStatement.Access.READ);
     for (DistributedPlan plan : plans) {
       plan.intermediates().forEach(intermediate -> addScatterPlan(intermediate.step()));
       addScatterPlan(plan.lastStep());
     }
   }
 
-  int getMaxIntermediateBytes() {
-    return maxIntermediateBytes;
+  IntermediateMemory getMemory() {
+    return memory;
   }
 
   ScatterPlan getScatterPlan(Step step) {
@@ -45,7 +49,9 @@ final class DistributedQuery {
   }
 
   CompletableFuture<Result> execute(ShardGateway gateway, Parameters parameters) {
-    return executePlan(0, gateway, parameters);
+    return locksInEarlierStep
+        ? gateway.runAtomically(scope -> executePlan(0, scope, parameters))
+        : executePlan(0, gateway, parameters);
   }
 
   /** Describes the first plan. Buckets that depend on an earlier step are an upper bound. */
@@ -100,8 +106,7 @@ final class DistributedQuery {
   private CompletableFuture<Result> executePlan(
       int index, ShardGateway gateway, Parameters parameters) {
     CompletableFuture<Result> result =
-        Futures.callSafely(
-            new PlanExecution(this, plans.get(index), gateway, parameters)::executePlan);
+        new PlanExecution(this, plans.get(index), gateway, parameters).executePlan();
     if (index + 1 == plans.size()) {
       return result;
     }

@@ -4,9 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import io.kiloshard.core.config.Setting;
-import io.kiloshard.core.error.SqlException;
-import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
@@ -41,6 +38,7 @@ final class PlanExecution {
   private final short[] formats;
   private final byte[][] values;
   private final BucketResolver resolver;
+  private final IntermediateMemory.Reservation reservation;
   private long heldBytes;
   private long prefixLength;
   private boolean isPrefixTruncated;
@@ -54,6 +52,7 @@ final class PlanExecution {
     this.plan = plan;
     this.gateway = gateway;
     this.clientParameters = clientParameters;
+    reservation = query.getMemory().createReservation();
     values = Arrays.copyOf(clientParameters.values(), plan.parameterTypes().length);
     formats = new short[values.length];
     for (int index = 0; index < formats.length; index++) {
@@ -69,9 +68,11 @@ final class PlanExecution {
   }
 
   CompletableFuture<Result> executePlan() {
-    if (!plan.readsPrefix()) {
-      return executeSteps();
-    }
+    return Futures.callSafely(plan.readsPrefix() ? this::executeOverPrefix : this::executeSteps)
+        .whenComplete((_, _) -> reservation.setSize(0));
+  }
+
+  private CompletableFuture<Result> executeOverPrefix() {
     LimitClause range = requireNonNull(plan.intermediates().getFirst().step().merge()).range();
     long limit = resolver.resolveLimit(range);
     prefixLength =
@@ -83,7 +84,8 @@ final class PlanExecution {
   /** Ends at the latest when the prefix exceeds the limit on intermediate results. */
   private CompletableFuture<Result> fillPage(long limit) {
     return executeSteps()
-        .thenCompose(result -> Results.collectRows(result, query.getMaxIntermediateBytes()))
+        .thenCompose(
+            result -> Results.collectRows(result, query.getMemory().getMaxStatementBytes()))
         .thenCompose(
             page -> {
               if (page.rows().rowCount() >= limit || !isPrefixTruncated) {
@@ -153,10 +155,11 @@ final class PlanExecution {
   private CompletableFuture<Void> appendBatch(
       Intermediate intermediate, ColumnArrays rows, RowBatch batch) {
     rows.appendRows(batch);
-    long availableBytes = query.getMaxIntermediateBytes() - heldBytes;
+    long availableBytes = query.getMemory().getMaxStatementBytes() - heldBytes;
     Step combiner = intermediate.combiner();
     if (combiner == null || rows.getByteCount() <= availableBytes) {
-      return checkSize(rows, availableBytes);
+      reservation.setSize(heldBytes + rows.getByteCount());
+      return CompletableFuture.allOf();
     }
     rows.drainArrays(values, intermediate.firstParameterIndex());
     return executeStep(combiner, getResultFormats(intermediate), false)
@@ -166,21 +169,11 @@ final class PlanExecution {
                     result,
                     combined -> {
                       rows.appendRows(combined);
-                      return checkSize(rows, availableBytes * 3 / 4);
+                      return rows.getByteCount() <= availableBytes * 3 / 4
+                          ? CompletableFuture.allOf()
+                          : failedFuture(query.getMemory().createLimitError());
                     }))
         .thenAccept(_ -> {});
-  }
-
-  private CompletableFuture<Void> checkSize(ColumnArrays rows, long availableBytes) {
-    return rows.getByteCount() <= availableBytes
-        ? CompletableFuture.allOf()
-        : failedFuture(
-            new SqlException(
-                    SqlState.PROGRAM_LIMIT_EXCEEDED,
-                    "the rows that this statement moves between shards exceed %s (%d)"
-                        .formatted(
-                            Setting.INTERMEDIATE_RESULT_BYTES, query.getMaxIntermediateBytes()))
-                .withHint("Filter the rows further, or join and group by the shard key."));
   }
 
   private static short[] getResultFormats(Intermediate intermediate) {

@@ -41,10 +41,12 @@ import org.jspecify.annotations.Nullable;
 public final class QueryEngine {
   private final PlanCache cache;
   private final int maxIntermediateBytes;
+  private final IntermediateMemory memory;
 
   public QueryEngine(ClusterConfig config) {
     cache = new PlanCache(config.getInt(Setting.PLAN_CACHE_SIZE));
     maxIntermediateBytes = config.getInt(Setting.INTERMEDIATE_RESULT_BYTES);
+    memory = new IntermediateMemory(maxIntermediateBytes, Runtime.getRuntime().maxMemory());
   }
 
   /**
@@ -151,7 +153,7 @@ public final class QueryEngine {
     return completedFuture(
         target != null && target.kind() == Table.Kind.REFERENCE
             ? new ReferenceWrite(analysis, target, description, maxIntermediateBytes)
-            : new RoutedQuery(analysis, description, maxIntermediateBytes));
+            : new RoutedQuery(analysis, description, memory));
   }
 
   /**

@@ -29,13 +29,13 @@ final class RoutedQuery implements PreparedQuery {
   private final Description description;
   private final BucketConstraint buckets;
   private final ShardStatement statement;
-  private final int maxIntermediateBytes;
+  private final IntermediateMemory memory;
   private volatile @Nullable DistributedQuery distributedQuery;
 
-  RoutedQuery(Analysis analysis, Description description, int maxIntermediateBytes) {
+  RoutedQuery(Analysis analysis, Description description, IntermediateMemory memory) {
     this.analysis = analysis;
     this.description = description;
-    this.maxIntermediateBytes = maxIntermediateBytes;
+    this.memory = memory;
     Route route = Route.planRoute(analysis);
     buckets = route.buckets();
     statement = ShardStatement.of(route.access(), analysis.sql(), description.parameterTypes());
@@ -68,7 +68,7 @@ final class RoutedQuery implements PreparedQuery {
             "EXPLAIN (COSTS OFF) " + statement.sql(),
             statement.parameterTypes());
     return executeOnBucket(gateway, bucket, new ShardCall(explain, parameters.withResultFormats()))
-        .thenCompose(result -> Results.collectRows(result, maxIntermediateBytes))
+        .thenCompose(result -> Results.collectRows(result, memory.getMaxStatementBytes()))
         .thenApply(
             result -> {
               var lines =
@@ -118,8 +118,7 @@ final class RoutedQuery implements PreparedQuery {
     return CompletableFuture.supplyAsync(
             () ->
                 new DistributedQuery(
-                    DistributedPlanner.planStatement(analysis, description, describer),
-                    maxIntermediateBytes),
+                    DistributedPlanner.planStatement(analysis, description, describer), memory),
             Thread::startVirtualThread)
         .whenCompleteAsync(
             (query, _) -> distributedQuery = query, context.getGateway().getEventLoop());

@@ -9,14 +9,13 @@ import java.util.Set;
  * A statement with its names resolved and its tables restricted to buckets.
  *
  * @param writes the blocks of the INSERT, UPDATE and DELETE statements, those in WITH included
+ * @param lockingBlocks the blocks with FOR UPDATE or FOR SHARE
  */
-public record Analysis(String sql, Block root, List<Block> writes, Set<Feature> features) {
+public record Analysis(
+    String sql, Block root, List<Block> writes, List<Block> lockingBlocks, Set<Feature> features) {
   /** Properties of the whole statement. */
   public enum Feature {
-    /** Has FOR UPDATE or FOR SHARE. */
-    LOCKS_ROWS,
-    /** Has FOR UPDATE or FOR SHARE below its top level. */
-    LOCKS_SUBQUERY_ROWS,
+
     /** Calls a function that changes a sequence or takes an advisory lock. */
     WRITES_HOME,
     /** Uses object identifiers, which are stable only if they always come from one shard. */
@@ -32,7 +31,7 @@ public record Analysis(String sql, Block root, List<Block> writes, Set<Feature> 
     var binder = new Binder(sql, catalog, searchPath);
     var root = new Block(statement, null);
     binder.bindBlock(root, null);
-    return new Analysis(sql, root, binder.writes, binder.features);
+    return new Analysis(sql, root, binder.writes, binder.lockingBlocks, binder.features);
   }
 
   public boolean hasFeature(Feature feature) {

@@ -12,6 +12,7 @@ import io.kiloshard.sql.model.Insert;
 import io.kiloshard.sql.model.Modification;
 import io.kiloshard.sql.model.Query;
 import io.kiloshard.sql.model.QueryBody;
+import io.kiloshard.sql.model.SelectItem;
 import io.kiloshard.sql.model.SortItem;
 import io.kiloshard.sql.model.Span;
 import io.kiloshard.sql.model.Statement;
@@ -20,7 +21,6 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,11 +31,15 @@ final class Binder {
   /** WITH entries are bound once for each reference, which can multiply the blocks. */
   private static final int MAX_RELATION_COUNT = 5_000;
 
+  /** PostgreSQL's limit on the entries of a select list. */
+  private static final int MAX_COLUMN_COUNT = 1_664;
+
   final String sql;
   final Catalog catalog;
   final List<String> searchPath;
   final Set<Feature> features = EnumSet.noneOf(Feature.class);
   final List<Block> writes = new ArrayList<>();
+  final List<Block> lockingBlocks = new ArrayList<>();
   final ExpressionBinder expressions = new ExpressionBinder(this);
   private final FromBinder fromItems = new FromBinder(this);
   private int relationCount;
@@ -70,10 +74,14 @@ final class Binder {
   }
 
   void countRelation() {
-    if (++relationCount > MAX_RELATION_COUNT) {
+    relationCount++;
+    checkCount(relationCount, MAX_RELATION_COUNT, "subqueries and table references");
+  }
+
+  static void checkCount(int count, int maximum, String subject) {
+    if (count > maximum) {
       throw new SqlException(
-          SqlState.STATEMENT_TOO_COMPLEX,
-          "statement has more than " + MAX_RELATION_COUNT + " subqueries and table references");
+          SqlState.STATEMENT_TOO_COMPLEX, "statement has more than " + maximum + " " + subject);
     }
   }
 
@@ -84,6 +92,7 @@ final class Binder {
       case QueryBody.Select select -> scope = bindSelect(select, outerScope);
       case QueryBody.SetOperation operation -> bindSetOperation(operation, outerScope);
       case QueryBody.Values values -> {
+        checkCount(values.rows().getFirst().cells().size(), MAX_COLUMN_COUNT, "columns in VALUES");
         values.rows().forEach(row -> expressions.bindExpressions(row.cells(), outerScope));
         for (int number = 1; number <= values.rows().getFirst().cells().size(); number++) {
           block.outputs.add(new Block.Output("column" + number, new Term(null, null)));
@@ -99,10 +108,7 @@ final class Binder {
       block.markNondeterministic();
     }
     if (query.locking() != null) {
-      features.add(Feature.LOCKS_ROWS);
-      if (block.parent != null) {
-        features.add(Feature.LOCKS_SUBQUERY_ROWS);
-      }
+      lockingBlocks.add(block);
     }
   }
 
@@ -128,7 +134,10 @@ final class Binder {
     Block block = outerScope.block();
     Scope scope = fromItems.bindItems(select.from(), outerScope);
     bindWhere(select.where(), scope);
-    select.items().forEach(item -> expressions.bindSelectItem(item, scope));
+    for (SelectItem item : select.items()) {
+      expressions.bindSelectItem(item, scope);
+      checkCount(block.outputs.size(), MAX_COLUMN_COUNT, "columns in one SELECT");
+    }
     select.groupBy().forEach(element -> bindGrouping(element, scope));
     expressions.bindExpression(select.having(), scope);
     for (Window window : select.windows().values()) {
@@ -162,19 +171,21 @@ final class Binder {
     }
     Block block = scope.block();
     String name = findBareName(element);
-    Term term;
-    if (name != null && Namespace.findColumn(scope.namespace().columns(), name) != null) {
-      expressions.bindExpression(element, scope);
-      term = block.createTerm(element);
-    } else {
-      term = bindResultTerm(element, scope);
+    boolean isInput =
+        name != null && Namespace.findColumn(scope.namespace().columns(), name) != null;
+    int outputIndex = isInput ? -1 : findOutputIndex(element, block);
+    Term term =
+        outputIndex < 0 ? bindInputTerm(element, scope) : block.outputs.get(outputIndex).term();
+    if (outputIndex >= 0) {
+      // A relation with unknown columns may have an input column of this name.
+
       boolean isSameColumn = term.column() != null && term.column().name.equals(name);
       if (name != null && scope.namespace().isOpaque() && !isSameColumn) {
         block.traits.add(Trait.INDIVISIBLE);
         term = new Term(element, null);
       }
     }
-    block.groupings.add(new Block.Grouping(element.span(), term));
+    block.groupings.add(new Block.Grouping(element.span(), term, outputIndex));
   }
 
   private boolean isGroupingList(Expression.Operation operation) {
@@ -183,9 +194,8 @@ final class Binder {
             && sql.charAt(operation.span().start()) == '(');
   }
 
-  /** Resolves an output's name, an output's ordinal, or else an expression over the input. */
-  private Term bindResultTerm(Expression expression, Scope scope) {
-    Block block = scope.block();
+  /** Returns the index of the output that a name or an ordinal refers to, or -1. */
+  private static int findOutputIndex(Expression expression, Block block) {
     String name = findBareName(expression);
     String ordinal =
         expression instanceof Expression.Literal literal
@@ -196,26 +206,33 @@ final class Binder {
       for (int index = 0; index < block.outputs.size(); index++) {
         Block.Output output = block.outputs.get(index);
         if (output.name().equals(name) || Integer.toString(index + 1).equals(ordinal)) {
-          return output.term();
+          return index;
         }
       }
     }
+    return -1;
+  }
+
+  private Term bindInputTerm(Expression expression, Scope scope) {
     expressions.bindExpression(expression, scope);
-    return block.createTerm(expression);
+    return scope.block().createTerm(expression);
   }
 
   /** Returns an earlier term that equals the expression, since PostgreSQL evaluates both as one. */
   private Term bindSortTerm(Expression expression, Scope scope) {
     Block block = scope.block();
-    Term term = bindResultTerm(expression, scope);
-    TermSignature signature = TermSignature.of(sql, block, term);
-    return block.getOutputTerms().contains(term)
-        ? term
-        : Stream.of(block.getOutputTerms(), block.distinctTerms, block.sortTerms)
-            .flatMap(List::stream)
-            .filter(earlier -> TermSignature.of(sql, block, earlier).equals(signature))
-            .findFirst()
-            .orElse(term);
+    int outputIndex = findOutputIndex(expression, block);
+    if (outputIndex >= 0) {
+      return block.outputs.get(outputIndex).term();
+    }
+    if (block.termsBySignature.isEmpty()) {
+      block.outputs.forEach(earlier -> internTerm(block, earlier.term()));
+    }
+    return internTerm(block, bindInputTerm(expression, scope));
+  }
+
+  private Term internTerm(Block block, Term term) {
+    return block.termsBySignature.computeIfAbsent(TermSignature.of(sql, block, term), _ -> term);
   }
 
   private void bindModification(Modification modification, Scope outerScope) {

@@ -11,10 +11,12 @@ import io.kiloshard.sql.model.Statement;
 import io.kiloshard.sql.model.Window;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,8 +27,12 @@ public final class Block {
   /** A column of the result, after stars are expanded. */
   public record Output(String name, Term term) {}
 
-  /** An entry of GROUP BY, and the term that its name or ordinal stands for. */
-  public record Grouping(Span span, Term term) {}
+  /**
+   * An entry of GROUP BY.
+   *
+   * @param outputIndex the output that the entry refers to by name or ordinal, or -1
+   */
+  public record Grouping(Span span, Term term, int outputIndex) {}
 
   /** A block in an expression or a set operation. A parenthesized query can replace the span. */
   public record Nested(Span span, Block block) {}
@@ -64,6 +70,7 @@ public final class Block {
   final List<FunctionCall> aggregates = new ArrayList<>();
   final List<Window> windows = new ArrayList<>();
   final Map<Span, SourceColumn> references = new LinkedHashMap<>();
+  final Map<TermSignature, Term> termsBySignature = new HashMap<>();
   @Nullable CommonTable commonTable;
   int outerReferenceCount;
 
@@ -121,6 +128,28 @@ public final class Block {
 
   public List<Term> getOutputTerms() {
     return outputs.stream().map(Output::term).toList();
+  }
+
+  /** Compares by identity, because grouping sets can give two equal outputs different values. */
+  @SuppressWarnings("ReferenceEquality")
+  public int findOutputIndex(Term term) {
+    return IntStream.range(0, outputs.size())
+        .filter(index -> outputs.get(index).term() == term)
+        .findFirst()
+        .orElse(-1);
+  }
+
+  /** Tests whether GROUP BY has the table's primary key, which makes all its columns selectable. */
+  public boolean groupsByPrimaryKey(@Nullable Source table) {
+    QueryBody.Select select = getSelect();
+    List<SourceColumn> primaryKey = table == null ? List.of() : table.getPrimaryKey();
+    return select != null
+        && !select.hasGroupingSets()
+        && !primaryKey.isEmpty()
+        && primaryKey.stream()
+            .allMatch(
+                column ->
+                    groupings.stream().anyMatch(grouping -> grouping.term().column() == column));
   }
 
   public List<Grouping> getGroupings() {

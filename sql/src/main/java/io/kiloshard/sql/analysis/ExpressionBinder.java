@@ -43,9 +43,9 @@ final class ExpressionBinder {
         bindCall(call, scope);
         return;
       }
-      // (argument).name calls the function of that name.
+
       case Expression.FieldSelection selection ->
-          Functions.checkAllowed(Objects.toString(selection.field(), ""));
+          bindFieldOrCall(Objects.toString(selection.field(), ""), scope.block());
       case Expression.Cast cast when cast.typeName().startsWith("reg") ->
           binder.features.add(Feature.PREFERS_HOME);
       default -> {}
@@ -127,6 +127,18 @@ final class ExpressionBinder {
     }
   }
 
+  /**
+   * Unless the value has such a field, PostgreSQL reads {@code value.name} as {@code name(value)}.
+   */
+  private void bindFieldOrCall(String name, Block block) {
+    Functions.checkAllowed(name);
+    if (Functions.isAggregateName(name)) {
+      block.traits.addAll(List.of(Trait.AGGREGATED, Trait.INDIVISIBLE));
+    } else if (Functions.isHomeWriterName(name)) {
+      binder.features.add(Feature.WRITES_HOME);
+    }
+  }
+
   private void bindColumn(ColumnReference reference, Scope scope) {
     if (SHARD_LOCAL_COLUMNS.contains(reference.names().getLast())) {
       binder.features.add(Feature.SHARD_LOCAL_VALUE);
@@ -150,8 +162,10 @@ final class ExpressionBinder {
         && relation != null
         && !relation.isOpaque()
         && !VERSION_COLUMNS.contains(reference.names().getLast())) {
-      // table.name can also apply a function to the whole row.
       bindWholeRow(qualifier, scope);
+    }
+    if (column == null) {
+      bindFieldOrCall(reference.names().getLast(), owner.block());
     }
     addReference(reference, column, owner.block());
   }

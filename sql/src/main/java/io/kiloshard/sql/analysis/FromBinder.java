@@ -62,6 +62,7 @@ final class FromBinder {
   /** The namespace of {@code scope} holds the preceding items, which only LATERAL items see. */
   private Namespace bindItem(FromItem item, Scope scope) {
     binder.countRelation();
+    Binder.checkCount(scope.block().sources.size() + 1, Parser.MAX_DEPTH, "tables in one FROM");
     return switch (item) {
       case TableReference reference -> bindReference(reference, scope);
       case FromItem.DerivedTable derived -> {

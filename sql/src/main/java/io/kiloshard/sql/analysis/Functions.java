@@ -49,15 +49,19 @@ public final class Functions {
   /** These reach rows that the planner cannot see, or store data that no move would copy. */
   private static final Pattern HIDDEN_ACCESS =
       Pattern.compile(
-          "(query|table|schema|database|cursor)_to_xml\\w*|ts_stat|ts_rewrite|lo_\\w+"
+          "(query|table|schema|database|cursor)_to_xml\\w*|ts_stat|ts_rewrite|lo_(import|export)"
+              + "|lo_(creat|create|from_bytea|get|put|open|unlink)"
               + "|loread|lowrite|crosstab\\d?|connectby");
 
   private Functions() {}
 
   /** Tests for an aggregate call or GROUPING. An aggregate with OVER is a window call instead. */
   public static boolean isAggregate(FunctionCall call) {
-    return call.window() == null
-        && (!call.orderBy().isEmpty() || AGGREGATES.matcher(call.getName()).matches());
+    return call.window() == null && (!call.orderBy().isEmpty() || isAggregateName(call.getName()));
+  }
+
+  static boolean isAggregateName(String name) {
+    return AGGREGATES.matcher(name).matches();
   }
 
   /** Tests for a call whose result can differ between two evaluations in one statement. */
@@ -73,7 +77,11 @@ public final class Functions {
   }
 
   public static boolean writesHome(FunctionCall call) {
-    return HOME_WRITERS.matcher(call.getName()).matches();
+    return isHomeWriterName(call.getName());
+  }
+
+  static boolean isHomeWriterName(String name) {
+    return HOME_WRITERS.matcher(name).matches();
   }
 
   static boolean isShardLocal(FunctionCall call) {

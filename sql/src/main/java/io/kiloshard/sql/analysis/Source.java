@@ -89,8 +89,17 @@ public final class Source {
     return columns.stream().filter(column -> column.isReferenced).toList();
   }
 
+  /** Returns the table's referenced columns, without the common types that have no equality. */
+  public List<SourceColumn> getGroupableColumns() {
+    List<Column> declared = requireNonNull(table).columns();
+    return getReferencedColumns().stream()
+        .filter(
+            column -> !declared.get(columns.indexOf(column)).typeName().matches("json|xml|point"))
+        .toList();
+  }
+
   /** Returns the primary key's columns, or an empty list. */
-  public List<SourceColumn> getPrimaryKey() {
+  List<SourceColumn> getPrimaryKey() {
     if (table == null) {
       return List.of();
     }

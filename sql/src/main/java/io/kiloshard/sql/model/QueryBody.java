@@ -30,7 +30,11 @@ public sealed interface QueryBody {
       @Nullable Expression having,
       Map<String, Window> windows,
       @Nullable Span windowsSpan)
-      implements QueryBody {}
+      implements QueryBody {
+    public boolean isTableCommand() {
+      return !items.isEmpty() && items.getFirst().span().start() == span.start();
+    }
+  }
 
   /**
    * A chain of UNION, INTERSECT and EXCEPT. Precedence is left to the text.

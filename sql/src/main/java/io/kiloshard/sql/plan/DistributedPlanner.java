@@ -77,10 +77,6 @@ public final class DistributedPlanner {
           "an unqualified column in a subquery over a function or system relation is not supported across shards",
           "Qualify the subquery's columns with their table's name.");
     }
-    if (analysis.hasFeature(Feature.LOCKS_SUBQUERY_ROWS)) {
-      throw SqlException.unsupported(
-          "FOR UPDATE or FOR SHARE in a subquery is not supported across shards", SINGLE_KEY_HINT);
-    }
   }
 
   private DistributedPlan planModification() {
@@ -96,6 +92,7 @@ public final class DistributedPlanner {
                 null,
                 BucketConstraint.HOME,
                 Access.WRITE);
+    planner.checkLocks();
     return builder.buildPlan(step, false);
   }
 
@@ -177,11 +174,7 @@ public final class DistributedPlanner {
 
   private DistributedPlan finishQuery(QueryPlanner planner, Step step, boolean readsPrefix) {
     DistributedPlan plan = planner.getBuilder().buildPlan(step, readsPrefix);
-    if (analysis.hasFeature(Feature.LOCKS_ROWS) && !plan.intermediates().isEmpty()) {
-      throw SqlException.unsupported(
-          "FOR UPDATE or FOR SHARE is not supported in a query that moves rows between shards",
-          "Select the keys first, then lock the rows by key.");
-    }
+    planner.checkLocks();
     List<Integer> actualTypes =
         planner.getBuilder().describeColumns(step).stream().map(ResultColumn::typeOid).toList();
     List<Integer> expectedTypes =

@@ -1,5 +1,6 @@
 package io.kiloshard.sql.plan;
 
+import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.shard.ShardStatement.Access;
 import io.kiloshard.sql.analysis.Analysis;
 import io.kiloshard.sql.analysis.Block;
@@ -7,7 +8,9 @@ import io.kiloshard.sql.analysis.BucketConstraint;
 import io.kiloshard.sql.analysis.Source;
 import io.kiloshard.sql.model.Span;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +24,7 @@ final class QueryPlanner {
   private final boolean broadcastsTables;
   private final TableFetcher fetcher = new TableFetcher(this);
   private final Map<Block, Step> plannedBlocks = new HashMap<>();
+  private final Set<Block> blocksLockedInPlace = new HashSet<>();
   private final Map<Block, Intermediate> materializedBlocks = new HashMap<>();
   private final Map<Span, Block> evaluatedCommonTables = new HashMap<>();
 
@@ -64,6 +68,15 @@ final class QueryPlanner {
       plannedBlocks.put(block, step);
     }
     return step;
+  }
+
+  /** A locking clause has no effect on an intermediate result, so it must be part of a scatter. */
+  void checkLocks() {
+    if (!blocksLockedInPlace.containsAll(analysis.lockingBlocks())) {
+      throw SqlException.unsupported(
+          "FOR UPDATE or FOR SHARE is not supported here across shards",
+          "Select the keys first, then lock the rows by key.");
+    }
   }
 
   Step planOnOneShard(Block block) {
@@ -126,7 +139,14 @@ final class QueryPlanner {
       return null;
     }
     if (anchor.groupsWithinBuckets(block)) {
-      return new ScatterPlanner(this, block, anchor).planScatter();
+      Step step = new ScatterPlanner(this, block, anchor).planScatter();
+      if (step != null
+          && step.isScatter()
+          && block.getSources().stream()
+              .allMatch(source -> source.getSubquery() == null && anchor.coversSource(source))) {
+        blocksLockedInPlace.add(block);
+      }
+      return step;
     }
     return SplitPlanner.planSplit(this, block, anchor);
   }

@@ -80,7 +80,7 @@ record ResultClauses(Block block, StepWriter writer, Function<Term, String> extr
   }
 
   private String formatTerm(Term term) {
-    int index = block.getOutputTerms().indexOf(term);
+    int index = block.findOutputIndex(term);
     return index < 0 ? extraTermFormatter.apply(term) : Integer.toString(index + 1);
   }
 

@@ -31,7 +31,7 @@ public record Route(BucketConstraint buckets, Access access) {
   }
 
   private static Access chooseAccess(Analysis analysis) {
-    if (analysis.hasFeature(Feature.LOCKS_ROWS) || analysis.hasFeature(Feature.WRITES_HOME)) {
+    if (!analysis.lockingBlocks().isEmpty() || analysis.hasFeature(Feature.WRITES_HOME)) {
       return Access.WRITE;
     }
     if (analysis.writes().isEmpty()) {

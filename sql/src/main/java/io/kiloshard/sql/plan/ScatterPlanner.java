@@ -133,8 +133,7 @@ final class ScatterPlanner {
               .formatted(writer.renderSpan(block, query.body().span()), String.join(", ", columns));
     } else {
       for (SelectItem item : select.items()) {
-        String text = writer.renderSpan(block, item.span());
-        items.add(text.isEmpty() ? "*" : text);
+        items.add(select.isTableCommand() ? "*" : writer.renderSpan(block, item.span()));
       }
       input =
           writer.renderSpan(

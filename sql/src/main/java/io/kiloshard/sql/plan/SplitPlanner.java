@@ -95,12 +95,13 @@ final class SplitPlanner {
   private void collectColumns() {
     for (Block.Grouping grouping : block.getGroupings()) {
       Term term = grouping.term();
-      // A constant left in GROUP BY would be read as an ordinal.
-      if (aggregatesOnShards
-          || term.column() != null
-          || term.expression() instanceof Expression.Literal) {
+      if (aggregatesOnShards || term.column() != null) {
         addValue(term);
-        groupedTerms.add(createSignature(term));
+        // A constant stays in the final query, since grouping sets treat it differently from a
+        // column.
+        if (term.column() != null || term.containsMatch(SplitPlanner::variesByRow)) {
+          groupedTerms.add(createSignature(term));
+        }
       }
     }
     block.getGroupings().forEach(grouping -> collectTerm(grouping.term()));
@@ -119,6 +120,12 @@ final class SplitPlanner {
               ? new ShardColumn(_ -> "count(*)", "sum")
               : new ShardColumn(_ -> "1", null));
     }
+  }
+
+  private static boolean variesByRow(Expression node) {
+    return node instanceof Expression.ColumnReference
+        || node instanceof Expression.Subquery
+        || node instanceof FunctionCall;
   }
 
   private void collectTerm(Term term) {
@@ -156,11 +163,7 @@ final class SplitPlanner {
   private int collectColumn(SourceColumn column, boolean isInAggregate) {
     int index = addValue(new Term(null, column));
     if (block.hasTrait(Trait.AGGREGATED) && !isInAggregate && !isGrouped(column)) {
-      List<SourceColumn> primaryKey =
-          column.getSource() == null ? List.of() : column.getSource().getPrimaryKey();
-      if (!primaryKey.isEmpty()
-          && primaryKey.stream().allMatch(this::isGrouped)
-          && !select.hasGroupingSets()) {
+      if (block.groupsByPrimaryKey(column.getSource())) {
         dependentIndexes.add(index);
       } else {
         hasUngroupedColumn = true;
@@ -173,7 +176,7 @@ final class SplitPlanner {
     String name = call.getName();
     if (!aggregatesOnShards || name.equals("grouping")) {
       call.getChildren().forEach(child -> collectExpression(child, !aggregatesOnShards));
-    } else if (call.isDistinct() && !countsDistinctKeys(call)) {
+    } else if (call.isDistinct() && !distinctCountsAddUp()) {
       call.getChildren().forEach(this::collectDistinctInput);
     } else if (name.equals("avg")) {
       // Multiplying by 1 turns real into double precision, in which avg accumulates.
@@ -193,7 +196,14 @@ final class SplitPlanner {
     }
   }
 
-  /** One key lies in one bucket, so the shards' distinct counts of keys add up. */
+  /** One key lies in one bucket, so counts of distinct keys add up if no shard divides a group. */
+  private boolean distinctCountsAddUp() {
+    return !select.hasGroupingSets()
+        && block.getAggregates().stream()
+            .filter(FunctionCall::isDistinct)
+            .allMatch(this::countsDistinctKeys);
+  }
+
   private boolean countsDistinctKeys(FunctionCall call) {
     return call.getName().equals("count")
         && block.createTerm(call.arguments().getFirst()).isKeyOf(anchor.tables().getFirst());
@@ -295,7 +305,11 @@ final class SplitPlanner {
     if (select.groupBySpan() != null) {
       var splicer = new Splicer(planner.getSql());
       for (Block.Grouping grouping : block.getGroupings()) {
-        splicer.replace(grouping.span(), termFormatter.apply(grouping.term()));
+        splicer.replace(
+            grouping.span(),
+            grouping.outputIndex() < 0
+                ? termFormatter.apply(grouping.term())
+                : Integer.toString(grouping.outputIndex() + 1));
       }
       sql.append(" GROUP BY ").append(splicer.render(select.groupBySpan()));
       dependentIndexes.forEach(index -> sql.append(", ").append(Intermediate.formatColumn(index)));

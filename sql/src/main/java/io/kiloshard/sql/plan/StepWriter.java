@@ -69,6 +69,12 @@ record StepWriter(QueryPlanner planner, Anchor anchor, int filterParameter) {
 
   private void addEdits(Splicer splicer, Block block, Predicate<Span> isRendered) {
     block.getStatement().with().forEach(entry -> splicer.replace(entry.span(), ""));
+    QueryBody.Select select = block.getSelect();
+    if (select != null && select.isTableCommand()) {
+      splicer.replace(
+          new Span(select.span().start(), select.from().getFirst().span().start()),
+          "SELECT * FROM ");
+    }
     for (Source source : block.getSources()) {
       if (isRendered.test(source.getItem().span())) {
         addSourceEdits(splicer, block, source);
@@ -90,6 +96,13 @@ record StepWriter(QueryPlanner planner, Anchor anchor, int filterParameter) {
       splicer.replace(span, renderCommonTable(source, subquery));
     } else if (!anchor.coversSource(source)) {
       splicer.replace(span, planner.getFetcher().renderFetchedTable(source, anchor));
+      if (block.groupsByPrimaryKey(source)) {
+        // An intermediate result has no primary key, so the dependent columns must be grouped too.
+        int groupByEnd = requireNonNull(requireNonNull(block.getSelect()).groupBySpan()).end();
+        source
+            .getGroupableColumns()
+            .forEach(column -> splicer.insert(groupByEnd, ", " + column.getSql()));
+      }
     } else if (filterParameter > 0 && anchor.tables().contains(source)) {
       addBucketFilter(splicer, block, source);
     }

@@ -30,7 +30,9 @@ public final class WriteGuard {
       Source target = write.getSources().getFirst();
       Table table = target.getTable();
       if (table == null) {
-        continue;
+        throw SqlException.unsupported(
+            "writing to system relation " + target.getQualifier() + " is not supported",
+            "Use SET or a DDL statement.");
       }
       if (write != analysis.root()) {
         checkWriteInWith(write.getStatement(), table);

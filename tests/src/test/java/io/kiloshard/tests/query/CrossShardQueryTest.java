@@ -7,7 +7,11 @@ import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
@@ -83,6 +87,35 @@ class CrossShardQueryTest {
         .isEqualTo(ROW_COUNT);
     assertThat(Sql.executeUpdate(connection, "UPDATE events SET id = ? WHERE id = ?", 1, 1L))
         .isEqualTo(1);
+  }
+
+  @Test
+  void concurrentWorkersClaimEachRowOnce() throws Exception {
+    Sql.executeSql(
+        connection,
+        "CREATE TABLE jobs (id int PRIMARY KEY, claims int) WITH (shard_key = 'id')",
+        "INSERT INTO jobs SELECT n, 0 FROM generate_series(1, 100) n");
+    String claim =
+        "UPDATE jobs SET claims = claims + 1 WHERE id IN"
+            + " (SELECT id FROM jobs WHERE claims = 0 ORDER BY id LIMIT 2 FOR UPDATE SKIP LOCKED)";
+    Callable<Integer> worker =
+        () -> {
+          try (Connection own = TestCluster.getShared().openConnection()) {
+            own.setSchema("cross_shard");
+            int claimedCount = 0;
+            while (Sql.queryLong(own, "SELECT count(*) FROM jobs WHERE claims = 0") > 0) {
+              claimedCount += Sql.executeUpdate(own, claim);
+            }
+            return claimedCount;
+          }
+        };
+    int totalCount = 0;
+    try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (Future<Integer> result : executor.invokeAll(Collections.nCopies(4, worker))) {
+        totalCount += result.get();
+      }
+    }
+    assertThat(totalCount).isEqualTo(100);
   }
 
   @Test

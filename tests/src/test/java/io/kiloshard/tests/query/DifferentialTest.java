@@ -25,7 +25,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Compares the cluster's answers with those of one PostgreSQL that holds all rows. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class DifferentialTest {
-  private static final int CLIENT_COUNT = 4;
+
   private static final int MAX_REPORTED_DIFFERENCES = 20;
   private static final long SEED = Long.getLong("differential.seed", 1);
 
@@ -55,26 +55,26 @@ class DifferentialTest {
 
   @Test
   void generatedStatementsMatchPostgresWhileBucketsMove() throws Exception {
-    compareWhileMoving(1_200);
+    compareWhileMoving(1_200, 4);
   }
 
   @Test
   @Tag("long")
   @Timeout(3_600)
   void hundredThousandStatementsMatchPostgresWhileBucketsMove() throws Exception {
-    compareWhileMoving(100_000);
+    compareWhileMoving(100_000, 10);
   }
 
-  private void compareWhileMoving(int statementCount) throws Exception {
+  private void compareWhileMoving(int statementCount, int clientCount) throws Exception {
     var differences = Collections.synchronizedList(new ArrayList<String>());
     var clients = new ArrayList<Future<Integer>>();
     int moveCount = 0;
-    try (var executor = Executors.newFixedThreadPool(CLIENT_COUNT)) {
-      for (int index = 0; index < CLIENT_COUNT; index++) {
-        QueryGenerator generator = fixture.createGenerator(SEED * CLIENT_COUNT + index);
+    try (var executor = Executors.newFixedThreadPool(clientCount)) {
+      for (int index = 0; index < clientCount; index++) {
+        QueryGenerator generator = fixture.createGenerator(SEED * clientCount + index);
         clients.add(
             executor.submit(
-                () -> compareStatements(generator, statementCount / CLIENT_COUNT, differences)));
+                () -> compareStatements(generator, statementCount / clientCount, differences)));
       }
       var random = new Random(SEED);
       for (; !clients.stream().allMatch(Future::isDone); moveCount++) {
@@ -99,8 +99,11 @@ class DifferentialTest {
     try (ConnectionPair pair = fixture.openConnections()) {
       for (int index = 0; index < count && differences.size() < MAX_REPORTED_DIFFERENCES; index++) {
         try {
-          Outcome outcome = pair.assertSameOutcome(generator.generateStatement(), index % 2 == 0);
-          nonEmptyCount += outcome.rows().isEmpty() ? 0 : 1;
+          String sql = generator.generateStatement();
+          // Concurrent writes could deadlock in either database.
+          synchronized (Outcome.isWrite(sql) ? fixture : pair) {
+            nonEmptyCount += pair.assertSameOutcome(sql, index % 2 == 0).rows().isEmpty() ? 0 : 1;
+          }
         } catch (AssertionError difference) {
           differences.add("\n" + difference.getMessage());
         }

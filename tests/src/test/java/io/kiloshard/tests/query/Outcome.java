@@ -29,7 +29,7 @@ record Outcome(String status, List<String> columns, List<String> rows) {
   /** Runs {@code template} with its marked literals bound or inlined. A write is rolled back. */
   static Outcome executeStatement(Connection connection, String template, boolean bindsLiterals)
       throws SQLException {
-    boolean isWrite = WRITE.matcher(template).find();
+    boolean isWrite = isWrite(template);
     connection.setAutoCommit(!isWrite);
     Matcher literals = MARKED_LITERAL.matcher(template);
     String sql = literals.replaceAll(bindsLiterals ? "?" : "$1");
@@ -47,6 +47,10 @@ record Outcome(String status, List<String> columns, List<String> rows) {
         connection.setAutoCommit(true);
       }
     }
+  }
+
+  static boolean isWrite(String sql) {
+    return WRITE.matcher(sql).find();
   }
 
   static Outcome ofError(SQLException error) {

@@ -21,6 +21,7 @@ final class QueryGenerator {
   private final List<String> orderIds;
   private final List<Relation> commonTables = new ArrayList<>();
   private int aliasCount;
+  private boolean hasExtremum;
 
   QueryGenerator(long seed, List<String> orderIds) {
     this.random = new Random(seed);
@@ -29,6 +30,7 @@ final class QueryGenerator {
 
   String generateStatement() {
     aliasCount = 0;
+    hasExtremum = false;
     commonTables.clear();
     var with = new StringJoiner(", ", "WITH ", " ").setEmptyValue("");
     while (drawChance(12)) {
@@ -141,14 +143,13 @@ final class QueryGenerator {
                 + chooseText("", "", " DESC")
                 + chooseText("", "", "", " NULLS FIRST", " NULLS LAST"));
     int limit = random.nextInt(25);
+    // PostgreSQL 15 fails with 21000 on WITH TIES over an indexed min or max.
+    String ties = leadingKeys.isEmpty() && hasExtremum ? " ROWS ONLY" : " ROWS WITH TIES";
     return " ORDER BY "
         + String.join(", ", keys)
         + (drawChance(30) ? " OFFSET «" + random.nextInt(drawChance(70) ? 5 : 90) + "»" : "")
         + chooseText(
-            "",
-            " LIMIT " + limit,
-            " LIMIT «" + limit + "»",
-            " FETCH FIRST " + limit + " ROWS WITH TIES")
+            "", " LIMIT " + limit, " LIMIT «" + limit + "»", " FETCH FIRST " + limit + ties)
         + " ";
   }
 
@@ -309,6 +310,7 @@ final class QueryGenerator {
       return "mode() WITHIN GROUP (ORDER BY " + argument + ")" + filter;
     }
     if (!domain.isNumber() || drawChance(30)) {
+      hasExtremum = true;
       return chooseText("min(", "max(") + argument + ")" + filter;
     }
     if (domain == Domain.MONEY
