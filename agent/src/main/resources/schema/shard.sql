@@ -11,6 +11,11 @@ REVOKE TEMPORARY ON DATABASE kiloshard FROM PUBLIC;
 REVOKE EXECUTE ON FUNCTION pg_cancel_backend(integer), pg_terminate_backend(integer, bigint)
   FROM PUBLIC;
 
+-- These would run SQL or change settings that no proxy has checked, also from a column default.
+REVOKE UPDATE ON pg_settings FROM PUBLIC;
+REVOKE EXECUTE ON FUNCTION query_to_xml, query_to_xmlschema, query_to_xml_and_xmlschema,
+  ts_stat(text), ts_stat(text, text), ts_rewrite(tsquery, text) FROM PUBLIC;
+
 -- One role for each access level. Migration users act as kiloshard, which owns all user objects.
 CREATE ROLE kiloshard_read_only;
 CREATE ROLE kiloshard_application IN ROLE kiloshard_read_only;

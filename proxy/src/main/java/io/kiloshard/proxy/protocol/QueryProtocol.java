@@ -174,7 +174,7 @@ final class QueryProtocol {
                   .execute(Long.MAX_VALUE, isLast)
                   .thenCompose(
                       result -> {
-                        if (statement.fixDescription().fields() != null) {
+                        if (statement.returnsRows()) {
                           writeRowDescription(statement, portal.getParameters());
                         }
                         return writeRows(result);
@@ -227,7 +227,9 @@ final class QueryProtocol {
 
   private CompletableFuture<Void> describePortal(String name, @Nullable ClientMessage next) {
     Portal portal = session.getPortals().getPortal(name);
-    if (next instanceof ClientMessage.Execute execute && execute.portalName().equals(name)) {
+    if (next instanceof ClientMessage.Execute execute
+        && execute.portalName().equals(name)
+        && portal.getStatement().returnsRows()) {
       // Only the execution reveals whether DDL on another proxy has changed the columns.
       isDescribeDeferred = true;
     } else {

@@ -27,8 +27,10 @@ import org.jspecify.annotations.Nullable;
 final class AdvisoryLocks {
   private static final int MAX_LOCK_COUNT = 8;
   private static final long CHECK_INTERVAL_MILLIS = 500;
+
+  /** Also drops the preceding SELECT's snapshot, which would block CREATE INDEX CONCURRENTLY. */
   private static final ShardCall CHECK_TRANSACTION =
-      ShardCall.ofText(ShardStatement.Access.WRITE, "SELECT 1");
+      ShardCall.ofText(ShardStatement.Access.WRITE, "SHOW transaction_isolation");
 
   /** A lock's identity: one bigint or two integers, in text format. */
   record LockKey(List<String> values, boolean isShared) {}
@@ -66,6 +68,9 @@ final class AdvisoryLocks {
     lock.gateway.begin(Isolation.READ_COMMITTED);
     return lock.gateway
         .execute(Buckets.HOME_BUCKET, createLockCall(key, waits))
+        .thenCompose(
+            result ->
+                lock.gateway.execute(Buckets.HOME_BUCKET, CHECK_TRANSACTION).thenApply(_ -> result))
         .handle(
             (result, failure) -> {
               acquiringGateway = null;

@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.session;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -12,6 +13,7 @@ import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.proxy.query.PreparedQuery;
 import io.kiloshard.sql.command.Command;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +23,7 @@ public final class ClientStatement {
   private final StatementText text;
   private final int[] declaredTypes;
   private @Nullable PreparedQuery plan;
+  private @Nullable List<String> parameterTypeNames;
   private @Nullable Catalog plannedCatalog;
   private List<String> plannedSearchPath = List.of();
 
@@ -47,6 +50,29 @@ public final class ClientStatement {
 
   public int[] getParameterTypes() {
     return requireNonNull(plan).getDescription().parameterTypes();
+  }
+
+  public boolean returnsRows() {
+    return requireNonNull(plan).getDescription().fields() != null;
+  }
+
+  /** Returns the SQL name of each parameter's type. */
+  CompletableFuture<List<String>> loadParameterTypeNames(Session session) {
+    if (parameterTypeNames != null) {
+      return completedFuture(parameterTypeNames);
+    }
+    List<String> expressions =
+        Arrays.stream(getParameterTypes())
+            .mapToObj(oid -> "pg_catalog.format_type(" + Integer.toUnsignedString(oid) + ", -1)")
+            .toList();
+    return ExpressionList.prepare(session, expressions, new int[0])
+        .thenCompose(list -> list.evaluate(Parameters.EMPTY))
+        .thenApply(
+            names -> {
+              parameterTypeNames =
+                  Arrays.stream(names).map(name -> new String(name, UTF_8)).toList();
+              return parameterTypeNames;
+            });
   }
 
   void checkParameters(Parameters parameters) {

@@ -10,6 +10,7 @@ import io.kiloshard.proxy.query.PreparedQuery;
 import io.kiloshard.sql.command.Command;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /** Runs PREPARE, EXECUTE and DEALLOCATE, on the same names as the protocol's Parse message. */
 final class StatementCommands {
@@ -63,7 +64,16 @@ final class StatementCommands {
           SqlState.SYNTAX_ERROR,
           "wrong number of parameters for prepared statement \"" + command.name() + '"');
     }
-    return ExpressionList.prepare(session, command.arguments(), NO_TYPES)
+    return statement
+        .loadParameterTypeNames(session)
+        .thenApply(
+            typeNames ->
+                IntStream.range(0, typeNames.size())
+                    .mapToObj(
+                        index ->
+                            "(" + command.arguments().get(index) + ")::" + typeNames.get(index))
+                    .toList())
+        .thenCompose(casts -> ExpressionList.prepare(session, casts, NO_TYPES))
         .thenApply(
             arguments ->
                 new LocalQuery(

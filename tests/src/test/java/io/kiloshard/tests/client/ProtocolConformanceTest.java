@@ -1,0 +1,96 @@
+package io.kiloshard.tests.client;
+
+import static io.kiloshard.tests.harness.Sql.executeSql;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kiloshard.core.testing.TestPostgres;
+import io.kiloshard.tests.harness.TestCluster;
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Named;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Sends the same messages to a proxy and to plain PostgreSQL, and expects the same replies. */
+class ProtocolConformanceTest {
+  private static final String CREATE_TABLE = "CREATE TABLE wire (id bigint PRIMARY KEY, note text)";
+  private static final String PROLOGUE =
+      """
+      TRUNCATE wire
+      INSERT INTO wire VALUES (1, 'a'), (2, 'b'), (3, NULL), (4, 'naïve 订单'), (5, 'e'), (6, 'f')
+      """;
+  private static final String EPILOGUE =
+      """
+
+      Sync
+      ROLLBACK
+      SELECT * FROM public.wire ORDER BY id
+      Terminate
+      """;
+
+  private static TestPostgres reference;
+
+  @BeforeAll
+  static void createTables() throws SQLException {
+    reference = TestPostgres.start();
+    try (Connection plain = reference.openConnection();
+        Connection sharded = TestCluster.getShared().openConnection()) {
+      executeSql(plain, CREATE_TABLE);
+      executeSql(sharded, CREATE_TABLE + " WITH (shard_key = 'id')");
+    }
+  }
+
+  @AfterAll
+  static void stopReference() {
+    reference.close();
+  }
+
+  static List<Named<String>> readScripts() throws IOException {
+    var scripts = new ArrayList<Named<String>>();
+    try (Stream<Path> files = Files.list(Path.of("src/test/resources/protocol"))) {
+      for (Path file : files.sorted().toList()) {
+        Pattern.compile("(?m)^# ")
+            .splitAsStream(Files.readString(file))
+            .skip(1)
+            .map(section -> section.split("\n", 2))
+            .forEach(parts -> scripts.add(Named.of(parts[0], parts[1])));
+      }
+    }
+    return scripts;
+  }
+
+  @ParameterizedTest
+  @MethodSource("readScripts")
+  void repliesAsPostgresDoes(String script) {
+    ByteBuf messages = MessageScript.encodeScript(PROLOGUE + script + EPILOGUE);
+    List<String> urls = TestCluster.getShared().getUrls();
+    List<String> expected =
+        exchangeMessages(reference.getUrl(), messages.slice(), Integer.MAX_VALUE);
+
+    assertThat(exchangeMessages(urls.get(0), messages.slice(), Integer.MAX_VALUE))
+        .as(script)
+        .containsExactlyElementsOf(expected);
+    assertThat(exchangeMessages(urls.get(1), messages.slice(), 3))
+        .as("in fragments: %s", script)
+        .containsExactlyElementsOf(expected);
+  }
+
+  private static List<String> exchangeMessages(String url, ByteBuf messages, int fragmentBytes) {
+    try (var client = new WireClient(url)) {
+      while (messages.isReadable()) {
+        client.sendBytes(messages.readSlice(Math.min(fragmentBytes, messages.readableBytes())));
+      }
+      return client.readTranscript();
+    }
+  }
+}
