@@ -19,9 +19,13 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The source's side of one attempt: copy, stream, cut over. It runs on its own thread. */
 final class Export {
+  private static final Logger LOG = LoggerFactory.getLogger(Export.class);
+
   /** The hold ends after this long even if this thread is blocked on the target. */
   private static final long HOLD_TIMEOUT_MILLIS = 900;
 
@@ -110,6 +114,7 @@ final class Export {
     private final ImportWriter writer;
     private BucketGate.@Nullable Hold hold;
     private @Nullable Future<?> holdTimeout;
+    private long holdStartNanos;
 
     CutoverSteps(ChangeStream changes, ImportWriter writer) {
       this.changes = changes;
@@ -126,6 +131,7 @@ final class Export {
     @Override
     public void holdWrites() {
       phase = Phase.CUTOVER;
+      holdStartNanos = System.nanoTime();
       BucketGate.Hold started =
           runtime.callOnLoop(() -> runtime.getGate().holdWrites(attempt.buckets()));
       hold = started;
@@ -186,6 +192,12 @@ final class Export {
       } finally {
         store.publishToGate();
       }
+      LOG.info(
+          "Released {} buckets of {} to shard {} after holding writes for {} ms",
+          attempt.buckets().size(),
+          runtime.getInfo().name(),
+          attempt.targetShardId(),
+          TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - holdStartNanos));
     }
 
     @Override

@@ -4,9 +4,12 @@ import io.kiloshard.core.json.Json;
 import io.kiloshard.core.routing.BucketOwner;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.RoutingTable;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -87,7 +90,7 @@ public record Ownership(
             releases);
   }
 
-  Ownership endImport(Attempt attempt) {
+  private Ownership endImport(Attempt attempt) {
     return new Ownership(
         formatVersion, shardId, claims, present, remove(imports, attempt), releases);
   }
@@ -114,9 +117,24 @@ public record Ownership(
     return withClaims(release, append(releases, release));
   }
 
-  Ownership confirmRelease(Release release) {
+  private Ownership confirmRelease(Release release) {
     return new Ownership(
         formatVersion, shardId, claims, present, imports, remove(releases, release));
+  }
+
+  /**
+   * Asks the peer of each unfinished attempt, and returns the transitions that the answers allow.
+   */
+  List<UnaryOperator<Ownership>> resolveAttempts(
+      Predicate<Release> tryActivate, Predicate<Attempt> isAbandoned) {
+    var transitions = new ArrayList<UnaryOperator<Ownership>>();
+    releases.stream()
+        .filter(tryActivate)
+        .forEach(release -> transitions.add(current -> current.confirmRelease(release)));
+    imports.stream()
+        .filter(isAbandoned)
+        .forEach(attempt -> transitions.add(current -> current.endImport(attempt)));
+    return transitions;
   }
 
   Ownership recordDeletion(BucketSet buckets) {

@@ -119,11 +119,7 @@ public final class ShardMoves {
     try {
       export.moveBuckets();
       lastError = null;
-      LOG.info(
-          "Released {} buckets of {} to shard {}",
-          attempt.buckets().size(),
-          runtime.getInfo().name(),
-          attempt.targetShardId());
+
     } catch (SQLException | InterruptedException | ExecutionException | RuntimeException e) {
       lastError = Objects.requireNonNullElse(e.getMessage(), e.toString());
       LOG.warn(
@@ -213,15 +209,9 @@ public final class ShardMoves {
     if (!exports.isEmpty()) {
       cleaner.postponeDeletion();
     }
-    for (Release release : store.getOwnership().releases()) {
-      if (peers.tryActivate(release)) {
-        store.applyTransition(ownership -> ownership.confirmRelease(release));
-      }
-    }
-    for (Attempt attempt : store.getOwnership().imports()) {
-      if (peers.isAbandoned(attempt)) {
-        store.applyTransition(ownership -> ownership.endImport(attempt));
-      }
-    }
+    store
+        .getOwnership()
+        .resolveAttempts(peers::tryActivate, peers::isAbandoned)
+        .forEach(store::applyTransition);
   }
 }

@@ -29,11 +29,6 @@ public enum Setting {
   /** Most bytes of intermediate results that one query across shards may hold in a proxy. */
   INTERMEDIATE_RESULT_BYTES(16 << 20, 1 << 10, 1 << 29),
 
-  // Bucket moves
-
-  /** Longest time that bucket moves may delay one write. */
-  MOVE_HOLD_BUDGET_MILLIS(1_500, 1, 60_000),
-
   // IDs, recovery and failover
 
   /**
