@@ -4,6 +4,7 @@ import io.kiloshard.agent.execution.CommitWitness;
 import io.kiloshard.agent.execution.ProxyConnection;
 import io.kiloshard.agent.execution.ShardExecutor;
 import io.kiloshard.agent.move.ShardMoves;
+import io.kiloshard.agent.page.PageService;
 import io.kiloshard.agent.recovery.Recovery;
 import io.kiloshard.agent.replication.ReplicatedPrimary;
 import io.kiloshard.agent.runtime.AgentContext;
@@ -11,6 +12,7 @@ import io.kiloshard.agent.runtime.ShardDatabase;
 import io.kiloshard.agent.schema.ShardSchema;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
+import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.metrics.MetricsServer;
@@ -39,11 +41,16 @@ public final class AgentServer implements AutoCloseable {
   private final Map<Integer, ShardSupervisor> supervisors = new HashMap<>();
   private final MetricsServer metrics;
   private final AgentContext context;
+  private final PageService pages;
   private final List<Runnable> closeActions = new ArrayList<>();
   private boolean closed;
 
   private AgentServer(ClusterConfig config, String nodeName) {
     metrics = MetricsServer.start(config, nodeName);
+    pages =
+        new PageService(
+            Runtime.getRuntime().maxMemory() / 100 * config.getInt(Setting.PAGE_CACHE_HEAP_PERCENT),
+            metrics.getRegistry());
     context =
         new AgentContext(
             config,
@@ -93,9 +100,10 @@ public final class AgentServer implements AutoCloseable {
         .register(AcceptDataLoss.METHOD, AcceptDataLoss.class, this::acceptDataLoss);
     CommitWitness witness = CommitWitness.start(context);
     closeActions.add(witness::close);
-    context.addActivationHook(runtime -> ShardExecutor.install(runtime, witness));
+    context.addActivationHook(runtime -> ShardExecutor.install(runtime, witness, pages.getCache()));
     ReplicatedPrimary.install(context);
     ShardMoves.install(context);
+
     closeActions.add(Recovery.install(context)::close);
   }
 
@@ -107,7 +115,7 @@ public final class AgentServer implements AutoCloseable {
             node.getListenAddress(node.rpcPort()),
             RpcSecurity.from(context.getConfig()),
             context.getControlMethods(),
-            peer -> new ProxyConnection(context, peer));
+            peer -> new ProxyConnection(context, pages, peer));
     closeActions.add(server::close);
     context.watchRoutingTable(this::assignShards);
     context.getMetadataStore().watchRoutingTable(context::updateRoutingTable);

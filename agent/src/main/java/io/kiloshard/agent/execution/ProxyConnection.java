@@ -1,10 +1,13 @@
 package io.kiloshard.agent.execution;
 
+import io.kiloshard.agent.page.PageService;
+import io.kiloshard.agent.page.PageSource;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.ReadLease;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.rpc.RpcHandler;
 import io.kiloshard.core.rpc.RpcPeer;
 import io.kiloshard.core.shard.ShardReply;
@@ -16,16 +19,19 @@ import io.kiloshard.core.shard.ShardRequest.Execute;
 import io.kiloshard.core.shard.ShardRequestCodec;
 import io.kiloshard.core.shard.ShardStatement.Access;
 import io.netty.buffer.ByteBuf;
+import java.util.function.Consumer;
 
 /** Passes the requests of one proxy connection to the executors of their shards. */
-public final class ProxyConnection implements RpcHandler {
+public final class ProxyConnection implements RpcHandler, PageSource {
   private static final ShardReply UNAVAILABLE = new NotExecuted(Reason.UNAVAILABLE);
 
   private final AgentContext agent;
+  private final PageService pages;
   private final RpcPeer peer;
   private final ShardRequestCodec codec = new ShardRequestCodec();
 
-  public ProxyConnection(AgentContext agent, RpcPeer peer) {
+  public ProxyConnection(AgentContext agent, PageService pages, RpcPeer peer) {
+    this.pages = pages;
     this.agent = agent;
     this.peer = peer;
   }
@@ -36,28 +42,48 @@ public final class ProxyConnection implements RpcHandler {
       throw new SqlException(SqlState.INTERNAL_ERROR, "unexpected RPC type " + type);
     }
     ShardRequest request = codec.decodeRequest(payload);
+    Consumer<ShardReply> replySink =
+        reply -> peer.reply(requestId, output -> ShardReplyCodec.encodeReply(output, reply));
+    if (request instanceof ShardRequest.ReadPage read) {
+      pages.readPage(this, read, replySink);
+    } else {
+      dispatchRequest(request, replySink);
+    }
+  }
+
+  @Override
+  public boolean canServeReads(
+      int shardId, BucketSet buckets, long catalogVersion, long commitCounter) {
+    ShardRuntime runtime = agent.findShard(shardId);
+    return runtime != null
+        && runtime
+            .getService(ShardExecutor.class)
+            .canServeReads(buckets, catalogVersion, commitCounter);
+  }
+
+  @Override
+  public void dispatchRequest(ShardRequest request, Consumer<ShardReply> replySink) {
     ShardRuntime runtime = agent.findShard(request.shardId());
     ShardExecutor executor = runtime == null ? null : runtime.getService(ShardExecutor.class);
     if (runtime == null || executor == null || !executor.admitsRequest(request)) {
-      sendReply(requestId, UNAVAILABLE);
+      replySink.accept(UNAVAILABLE);
     } else {
       executor.handleRequest(
-          this, request, reply -> sendUnderLease(runtime.getLease(), requestId, request, reply));
+          this, request, reply -> sendUnderLease(runtime.getLease(), replySink, request, reply));
     }
   }
 
   /** Holds {@code reply} while another node may have become the shard's primary. */
   private void sendUnderLease(
-      ReadLease lease, int requestId, ShardRequest request, ShardReply reply) {
+      ReadLease lease, Consumer<ShardReply> replySink, ShardRequest request, ShardReply reply) {
     if (lease.isValid() || reply instanceof NotExecuted) {
-      sendReply(requestId, reply);
+      replySink.accept(reply);
     } else {
       lease
           .awaitValidity()
           .whenComplete(
               (_, failure) ->
-                  sendReply(
-                      requestId,
+                  replySink.accept(
                       failure == null
                           ? reply
                           : createUnconfirmedReply(request, SqlException.from(failure))));
@@ -76,10 +102,6 @@ public final class ProxyConnection implements RpcHandler {
     return new ShardReply.Failed(
         cause.withField(
             'C', mayHaveCommitted ? SqlState.OUTCOME_UNKNOWN : SqlState.SERIALIZATION_FAILURE));
-  }
-
-  private void sendReply(int requestId, ShardReply reply) {
-    peer.reply(requestId, output -> ShardReplyCodec.encodeReply(output, reply));
   }
 
   @Override

@@ -3,6 +3,8 @@ package io.kiloshard.agent.execution;
 import io.kiloshard.agent.backend.BackendConnector;
 import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.backend.Command;
+import io.kiloshard.agent.page.PageCache;
+import io.kiloshard.agent.page.WriteObserver;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.ShardRuntime;
@@ -63,7 +65,8 @@ public final class ShardExecutor {
   }
 
   /** Loads the shard's state and registers its services. Blocks the caller. */
-  public static void install(ShardRuntime runtime, CommitWitness witness) throws SQLException {
+  public static void install(ShardRuntime runtime, CommitWitness witness, PageCache pageCache)
+      throws SQLException {
     var pool =
         new BackendPool(
             new BackendConnector(runtime)::connect,
@@ -87,7 +90,8 @@ public final class ShardExecutor {
             witness,
             new RequestRegistry(),
             new ShardMetrics(runtime),
-            new BatchPacer(runtime.getAgent().getConfig()));
+            new BatchPacer(runtime.getAgent().getConfig()),
+            new WriteObserver(pageCache, runtime.getShardId()));
     ShardExecutor executor =
         runtime.callOnLoop(() -> new ShardExecutor(resources).startServing(preparedNames));
     // The first backend stays open, so that the runtime closes as soon as the server stops.
@@ -101,7 +105,11 @@ public final class ShardExecutor {
   public void handleRequest(Object origin, ShardRequest request, Consumer<ShardReply> replySink) {
     RequestRegistry requests = shard.requests();
     switch (request) {
-      case Execute execute -> executeStatement(origin, execute, false, replySink);
+      case Execute execute ->
+          executeStatement(
+              origin, execute, false, shard.writes().observeStatement(execute, replySink));
+      case ShardRequest.ReadPage _ ->
+          throw new IllegalArgumentException("ReadPage is not a request for one shard");
       case Describe describe ->
           executeStatement(origin, convertDescribe(describe), true, replySink);
       case Fetch fetch ->
@@ -144,9 +152,23 @@ public final class ShardExecutor {
 
   /** Returns false for new work while the shard drains or may have been deposed. */
   boolean admitsRequest(ShardRequest request) {
-    return (!draining && shard.runtime().getLease().isValid())
+    return acceptsNewWork()
         || !(request instanceof Execute execute)
         || (execute.transaction() != null && transactions.contains(execute.transaction().id()));
+  }
+
+  private boolean acceptsNewWork() {
+    return !draining && shard.runtime().getLease().isValid();
+  }
+
+  /** Tests whether a read would be admitted at once, and its result would be valid. */
+  boolean canServeReads(BucketSet buckets, long catalogVersion, long commitCounter) {
+    return shard.runtime().isOpen()
+        && acceptsNewWork()
+        && shard.runtime().getGate().admitsReads(buckets)
+        && !shard.barrier().isRaised()
+        && shard.runtime().getCatalog().version() == catalogVersion
+        && shard.commitCounter().hasCommit(commitCounter);
   }
 
   /** Ends the statements and open transactions of a connection that has closed. */
@@ -160,6 +182,8 @@ public final class ShardExecutor {
   }
 
   private ShardExecutor startServing(List<String> preparedNames) {
+    shard.writes().invalidateShard();
+    shard.runtime().getGate().setActivationListener(shard.writes()::invalidateShard);
     preparedNames.forEach(
         name -> PreparedName.parse(name).ifPresent(transactions::inheritPrepared));
     shard.metrics().addGauge("backends", shard.pool()::getOpenCount);

@@ -1,6 +1,7 @@
 package io.kiloshard.agent.execution;
 
 import io.kiloshard.agent.backend.BackendPool;
+import io.kiloshard.agent.page.WriteObserver;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.error.SqlException;
 import java.util.concurrent.CompletableFuture;
@@ -14,7 +15,8 @@ record ShardResources(
     CommitWitness witness,
     RequestRegistry requests,
     ShardMetrics metrics,
-    BatchPacer pacer) {
+    BatchPacer pacer,
+    WriteObserver writes) {
 
   /** A failed step leaves requests and backends in an unknown state, which only a restart ends. */
   void restartOnFailure(CompletableFuture<?> step) {

@@ -86,6 +86,7 @@ final class Transaction {
 
   /** Adopts a transaction that an earlier epoch prepared. It may have changed anything. */
   void inheritPrepared(PreparedName name) {
+    shard.writes().inheritTransaction(id);
     changesCatalog = true;
     registerAtGate(false, BucketSet.ALL);
     markPrepared(name);
@@ -351,6 +352,7 @@ final class Transaction {
   private void markEnded() {
     if (state != State.ENDED) {
       state = State.ENDED;
+      shard.writes().endTransaction(id);
       endListener.accept(this);
       if (ticket != null) {
         ticket.release();

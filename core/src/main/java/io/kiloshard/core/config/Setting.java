@@ -28,6 +28,10 @@ public enum Setting {
   PLAN_CACHE_SIZE(10_000, 1, 10_000_000),
   /** Most bytes of intermediate results that one query across shards may hold in a proxy. */
   INTERMEDIATE_RESULT_BYTES(16 << 20, 1 << 10, 1 << 29),
+  /**
+   * Share of each agent's heap that holds the first rows of sorted listings. 0 turns the cache off.
+   */
+  PAGE_CACHE_HEAP_PERCENT(30, 0, 60),
 
   // IDs, recovery and failover
 

@@ -38,6 +38,14 @@ public sealed interface ShardReply {
     }
   }
 
+  /**
+   * The reply to {@link ShardRequest.ReadPage}. It has fewer rows than requested only if no more
+   * exist.
+   *
+   * @param fetchedRowCount the rows that PostgreSQL sent to the agent for it
+   */
+  record Page(RowBatch rows, int fetchedRowCount) implements ShardReply {}
+
   /** The reply to {@link ShardRequest.Describe}. */
   record Described(Description description) implements ShardReply {}
 
@@ -69,6 +77,8 @@ public sealed interface ShardReply {
      * The shard is down, not served here, not a member, or behind the request's catalog version.
      */
     UNAVAILABLE,
+    /** Some shard of a page request gave no rows to merge. Each shard must be asked by itself. */
+    NOT_MERGED,
     /** The result of a request without a transaction is too large for one reply. */
     NEEDS_PORTAL
   }

@@ -20,6 +20,7 @@ public final class ShardReplyCodec {
   private static final int TOPOLOGY = 2;
   private static final int FAILED = 3;
   private static final int NOT_EXECUTED = 4;
+  private static final int PAGE = 5;
 
   private ShardReplyCodec() {}
 
@@ -39,6 +40,10 @@ public final class ShardReplyCodec {
         if (fields != null) {
           WireValues.writeList(output, fields, ShardReplyCodec::writeField);
         }
+      }
+      case ShardReply.Page page -> {
+        writeRows(output.writeByte(PAGE), page.rows());
+        output.writeInt(page.fetchedRowCount());
       }
       case Topology topology ->
           WireValues.writeBytes(output.writeByte(TOPOLOGY), Json.encode(topology));
@@ -67,6 +72,7 @@ public final class ShardReplyCodec {
                   input.readBoolean()
                       ? WireValues.readList(input, ShardReplyCodec::readField)
                       : null));
+      case PAGE -> new ShardReply.Page(readRows(input), input.readInt());
       case TOPOLOGY -> Json.decode(WireValues.readBytes(input), Topology.class);
       case FAILED -> new Failed(ErrorCodec.readError(input));
       case NOT_EXECUTED ->

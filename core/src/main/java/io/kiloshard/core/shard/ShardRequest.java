@@ -41,6 +41,26 @@ public sealed interface ShardRequest {
       long commitCounter)
       implements ShardRequest {}
 
+  /**
+   * Asks an agent for the first {@code rowCount} rows of a sorted query over several of its shards,
+   * outside any transaction. The other components are those of {@link Execute}.
+   */
+  record ReadPage(
+      ShardGroup group,
+      PageCall call,
+      int rowCount,
+      SessionSettings settings,
+      long catalogVersion,
+      long queryId,
+      int holdBudgetMillis,
+      long[] commitCounters)
+      implements ShardRequest {
+    @Override
+    public int shardId() {
+      return group.getAssignments().getFirst().shardId();
+    }
+  }
+
   /** Parses and describes a statement, inside the transaction if one is given. */
   record Describe(
       int shardId,

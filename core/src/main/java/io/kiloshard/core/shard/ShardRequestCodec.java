@@ -27,6 +27,7 @@ public final class ShardRequestCodec {
   private static final int CANCEL = 4;
   private static final int GET_TOPOLOGY = 5;
   private static final int END = 6;
+  private static final int READ_PAGE = 7;
 
   private static final Isolation[] ISOLATIONS = Isolation.values();
   private static final Step[] STEPS = Step.values();
@@ -37,6 +38,8 @@ public final class ShardRequestCodec {
       new WireDictionary<>(ShardRequestCodec::writeStatement, ShardRequestCodec::readStatement);
   private final WireDictionary<SessionSettings> settings =
       new WireDictionary<>(ShardRequestCodec::writeSettings, ShardRequestCodec::readSettings);
+
+  private final PageRequestCodec pages = new PageRequestCodec(settings);
 
   public void encodeRequest(ByteBuf output, ShardRequest request) {
     output.writeInt(request.shardId());
@@ -49,6 +52,7 @@ public final class ShardRequestCodec {
         output.writeLong(execute.queryId()).writeInt(execute.holdBudgetMillis());
         output.writeLong(execute.commitCounter());
       }
+      case ShardRequest.ReadPage read -> pages.encodeRequest(output.writeByte(READ_PAGE), read);
       case Describe describe -> {
         statements.writeValue(output.writeByte(DESCRIBE), describe.statement());
         settings.writeValue(output, describe.settings());
@@ -88,6 +92,7 @@ public final class ShardRequestCodec {
               input.readLong(),
               input.readInt(),
               input.readLong());
+      case READ_PAGE -> pages.decodeRequest(input);
       case DESCRIBE ->
           new Describe(
               shardId,
@@ -121,33 +126,44 @@ public final class ShardRequestCodec {
 
   private ShardCall readCall(ByteBuf input) {
     ShardStatement statement = statements.readValue(input);
-    var parameters =
-        new Parameters(
-            WireValues.readShorts(input),
-            WireValues.readValues(input),
-            WireValues.readShorts(input));
+    Parameters parameters = WireValues.readParameters(input);
     return new ShardCall(
         statement, parameters, WireValues.readNullableBytes(input), input.readInt());
   }
 
-  private static void writeStatement(ByteBuf output, ShardStatement statement) {
+  static void writeStatement(ByteBuf output, ShardStatement statement) {
     WireValues.writeString(output, statement.sql());
-    String filteredSql = statement.filteredSql();
-    output.writeBoolean(filteredSql != null);
-    if (filteredSql != null) {
-      WireValues.writeString(output, filteredSql);
-    }
+    WireValues.writeOptional(output, statement.filteredSql(), WireValues::writeString);
     WireValues.writeInts(output, statement.parameterTypes());
     output.writeByte(statement.access().ordinal());
+    WireValues.writeOptional(output, statement.writeScope(), ShardRequestCodec::writeScope);
   }
 
-  private static ShardStatement readStatement(ByteBuf input) {
+  static ShardStatement readStatement(ByteBuf input) {
     return STATEMENT_INTERNER.intern(
         new ShardStatement(
             WireValues.readString(input),
-            input.readBoolean() ? WireValues.readString(input) : null,
+            WireValues.readOptional(input, WireValues::readString),
             WireValues.readInts(input),
-            ShardStatement.Access.values()[input.readByte()]));
+            ShardStatement.Access.values()[input.readByte()],
+            WireValues.readOptional(input, ShardRequestCodec::readScope)));
+  }
+
+  private static void writeScope(ByteBuf output, WriteScope scope) {
+    WireValues.writeList(output, scope.tables(), WireValues::writeTableName);
+    WireValues.writeList(
+        output,
+        scope.partitionColumns(),
+        (_, column) -> output.writeInt(column.seed()).writeInt(column.typeOid()));
+    output.writeBoolean(scope.returnsRows());
+  }
+
+  private static WriteScope readScope(ByteBuf input) {
+    return new WriteScope(
+        WireValues.readList(input, WireValues::readTableName),
+        WireValues.readList(
+            input, _ -> new WriteScope.PartitionColumn(input.readInt(), input.readInt())),
+        input.readBoolean());
   }
 
   private static void writeSettings(ByteBuf output, SessionSettings settings) {

@@ -13,9 +13,14 @@ import org.jspecify.annotations.Nullable;
  *     of the request's buckets. The agent runs it when the shard holds rows of any other bucket. It
  *     is null when the statement cannot touch rows outside the request's buckets
  * @param parameterTypes one OID for each parameter of {@code sql}; 0 lets the shard infer the type
+ * @param writeScope null if a write may change any row of any table
  */
 public record ShardStatement(
-    String sql, @Nullable String filteredSql, int[] parameterTypes, Access access) {
+    String sql,
+    @Nullable String filteredSql,
+    int[] parameterTypes,
+    Access access,
+    @Nullable WriteScope writeScope) {
 
   /** What the statement does, which decides how the agent runs it. */
   public enum Access {
@@ -48,6 +53,21 @@ public record ShardStatement(
     }
   }
 
+  public ShardStatement(
+      String sql, @Nullable String filteredSql, int[] parameterTypes, Access access) {
+    this(sql, filteredSql, parameterTypes, access, null);
+  }
+
+  /** Returns the statement with {@code suffix} at the end of both texts. */
+  public ShardStatement appendSql(String suffix) {
+    return new ShardStatement(
+        sql + suffix,
+        filteredSql == null ? null : filteredSql + suffix,
+        parameterTypes,
+        access,
+        writeScope);
+  }
+
   /** Creates a statement that needs no bucket filter. */
   public static ShardStatement of(Access access, String sql, int... parameterTypes) {
     return new ShardStatement(sql, null, parameterTypes, access);
@@ -59,6 +79,7 @@ public record ShardStatement(
         && access == statement.access
         && sql.equals(statement.sql)
         && Objects.equals(filteredSql, statement.filteredSql)
+        && Objects.equals(writeScope, statement.writeScope)
         && Arrays.equals(parameterTypes, statement.parameterTypes);
   }
 

@@ -1,5 +1,6 @@
 package io.kiloshard.core.shard;
 
+import io.kiloshard.core.catalog.TableName;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.nio.charset.StandardCharsets;
@@ -94,6 +95,30 @@ final class WireValues {
     int[] values = new int[input.readInt()];
     Arrays.setAll(values, index -> input.readInt());
     return values;
+  }
+
+  static Parameters readParameters(ByteBuf input) {
+    return new Parameters(readShorts(input), readValues(input), readShorts(input));
+  }
+
+  static void writeTableName(ByteBuf output, TableName table) {
+    writeString(output, table.schema());
+    writeString(output, table.name());
+  }
+
+  static TableName readTableName(ByteBuf input) {
+    return new TableName(readString(input), readString(input));
+  }
+
+  static <T> void writeOptional(ByteBuf output, @Nullable T value, BiConsumer<ByteBuf, T> writer) {
+    output.writeBoolean(value != null);
+    if (value != null) {
+      writer.accept(output, value);
+    }
+  }
+
+  static <T> @Nullable T readOptional(ByteBuf input, Function<ByteBuf, T> reader) {
+    return input.readBoolean() ? reader.apply(input) : null;
   }
 
   static <T> void writeList(ByteBuf output, Collection<T> values, BiConsumer<ByteBuf, T> writer) {

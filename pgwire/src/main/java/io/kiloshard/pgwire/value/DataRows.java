@@ -25,6 +25,10 @@ public final class DataRows {
     return rowOffset + 1 + getInt(data, rowOffset + 1);
   }
 
+  public static int getColumnCount(byte[] data, int rowOffset) {
+    return getShort(data, rowOffset + HEADER_BYTES - Short.BYTES);
+  }
+
   /** Returns the column's offset, or the row's end if {@code columnIndex} is the column count. */
   public static int findColumn(byte[] data, int rowOffset, int columnIndex) {
     int columnOffset = rowOffset + HEADER_BYTES;

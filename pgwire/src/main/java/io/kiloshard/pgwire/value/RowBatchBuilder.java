@@ -7,12 +7,25 @@ import java.util.Arrays;
 public final class RowBatchBuilder {
   private static final int INITIAL_BYTES = 4096;
 
-  private byte[] data = new byte[0];
+  private byte[] data;
   private int length;
   private int rowCount;
 
+  public RowBatchBuilder() {
+    this(0);
+  }
+
+  public RowBatchBuilder(int expectedBytes) {
+    data = new byte[expectedBytes];
+  }
+
   public int getLength() {
     return length;
+  }
+
+  public void appendRow(byte[] source, int rowOffset) {
+    appendBytes(source, rowOffset, DataRows.getRowEnd(source, rowOffset) - rowOffset);
+    rowCount++;
   }
 
   /** Appends the first {@code columnCount} columns of a row. */
@@ -30,6 +43,11 @@ public final class RowBatchBuilder {
 
   public RowBatch build() {
     return new RowBatch(data, 0, length, rowCount);
+  }
+
+  /** Returns a batch without spare capacity, for rows that are kept. */
+  public RowBatch buildCompact() {
+    return new RowBatch(Arrays.copyOf(data, length), 0, length, rowCount);
   }
 
   private void appendBytes(byte[] source, int offset, int byteCount) {

@@ -1,5 +1,7 @@
 package io.kiloshard.pgwire.value;
 
+import io.kiloshard.core.shard.RowBatch;
+import io.kiloshard.core.shard.SortKey;
 import java.util.List;
 import java.util.Objects;
 
@@ -8,7 +10,7 @@ public final class RowComparator {
   private final SortKey[] keys;
   private final ValueOrder[] orders;
 
-  /** Every key's type must satisfy {@link SortKey#isComparable}. */
+  /** Every key's type must satisfy {@link #isComparable}. */
   public RowComparator(List<SortKey> keys) {
     this.keys = keys.toArray(SortKey[]::new);
     this.orders =
@@ -17,7 +19,30 @@ public final class RowComparator {
             .toArray(ValueOrder[]::new);
   }
 
-  public int getKeyCount() {
+  /** Returns whether a comparator reproduces PostgreSQL's order for the type. */
+  public static boolean isComparable(int typeOid) {
+    return ValueOrder.findByType(typeOid) != null;
+  }
+
+  /** Counts the sorted {@code rows} that precede the only row of {@code bound}. */
+  public int countRowsBefore(RowBatch rows, RowBatch bound, boolean countsEqualRows) {
+    if (rows.rowCount() == 0) {
+      return 0;
+    }
+    var boundCursor = new RowCursor(this, 0, bound);
+    var cursor = new RowCursor(this, 0, rows);
+    int count = 0;
+    do {
+      int order = cursor.compareKeys(boundCursor);
+      if (order > 0 || order == 0 && !countsEqualRows) {
+        break;
+      }
+      count++;
+    } while (cursor.advanceRow());
+    return count;
+  }
+
+  int getKeyCount() {
     return keys.length;
   }
 

@@ -30,6 +30,10 @@ public final class RowCursor {
     return comparator.compare(data, keyOffsets, other.data, other.keyOffsets);
   }
 
+  public void copyRow(RowBatchBuilder output) {
+    output.appendRow(data, rowOffset);
+  }
+
   /** Appends the first {@code columnCount} columns of the current row. */
   public void copyRow(RowBatchBuilder output, int columnCount) {
     output.appendRow(data, rowOffset, columnCount);

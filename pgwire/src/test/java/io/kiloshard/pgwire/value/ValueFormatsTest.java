@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.shard.RowBatch;
+import io.kiloshard.core.shard.SortKey;
 import io.kiloshard.core.testing.TestPostgres;
 import java.sql.Connection;
 import java.sql.PreparedStatement;

@@ -8,9 +8,12 @@ import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.Isolation;
+import io.kiloshard.core.shard.PageCall;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.core.shard.ShardCall;
+import io.kiloshard.core.shard.ShardGroup;
+import io.kiloshard.core.shard.ShardGroup.Assignment;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardReply.NotExecuted;
 import io.kiloshard.core.shard.ShardReply.Reason;
@@ -106,6 +109,38 @@ final class Dispatcher {
                 });
   }
 
+  /** Any refusal is left to the requests for single shards, which handle redirects and outages. */
+  CompletableFuture<Optional<Result>> tryReadPage(ShardGroup group, PageCall call, int rowCount) {
+    List<Assignment> shards = group.getAssignments();
+    long[] commitCounters = new long[shards.size()];
+    for (int index = 0; index < commitCounters.length; index++) {
+      statement.contactedShardIds.set(shards.get(index).shardId());
+      commitCounters[index] = client.getCommitCounter(shards.get(index).shardId());
+    }
+    var request =
+        new ShardRequest.ReadPage(
+            group,
+            call,
+            rowCount,
+            settings,
+            statement.catalog.version(),
+            statement.queryId,
+            retryState.getHoldBudgetMillis(),
+            commitCounters);
+    return send(null, request.shardId(), false, _ -> request)
+        .thenApply(
+            reply -> {
+              if (reply instanceof ShardReply.Page page) {
+                statement.statistics.recordPage(group, page.fetchedRowCount());
+                return Optional.of(Result.ofRows(page.rows()));
+              }
+              if (reply instanceof ShardReply.Failed failed && !failed.isOutcomeUnknown()) {
+                throw statement.translateError(failed.error());
+              }
+              return Optional.empty();
+            });
+  }
+
   CompletableFuture<Optional<Description>> tryDescribe(int shardId, ShardStatement described) {
     // Only uncommitted DDL makes a description depend on the transaction.
     Transaction owner =
@@ -172,7 +207,7 @@ final class Dispatcher {
     ClusterView view = client.getView();
     view.updateOwners(owners);
     RoutingIndex routing = view.getRouting();
-    List<RoutingIndex.Assignment> assignments = routing.assignBuckets(buckets);
+    List<Assignment> assignments = routing.assignBuckets(buckets);
     boolean hasNewRoute =
         assignments.stream().anyMatch(assignment -> assignment.shardId() != shardId)
             && assignments.stream()

@@ -6,7 +6,9 @@ import io.kiloshard.core.error.StaleCatalogException;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.shard.Description;
+import io.kiloshard.core.shard.FetchSizes;
 import io.kiloshard.core.shard.Isolation;
+import io.kiloshard.core.shard.PageCall;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.core.shard.ShardCall;
@@ -121,6 +123,32 @@ abstract class RoutingGateway implements ShardGateway {
   public CompletableFuture<List<ShardResult>> scatter(
       BucketSet buckets, Function<BucketSet, ShardCall> callFactory) {
     return Scatter.run(getClient().getView(), createDispatcher(), buckets, callFactory);
+  }
+
+  @Override
+  public int countPageSources(BucketSet buckets) {
+    return readsInTransaction()
+        ? countShards(buckets)
+        : getRouting().assignToAgents(buckets).size();
+  }
+
+  @Override
+  public CompletableFuture<List<ShardResult>> scatterPage(
+      BucketSet buckets, PageCall call, int rowCount) {
+    Function<BucketSet, ShardCall> callFactory =
+        _ ->
+            new ShardCall(
+                call.query().statement().appendSql(" LIMIT " + FetchSizes.roundLimit(rowCount)),
+                call.parameters());
+    return readsInTransaction()
+        ? scatter(buckets, callFactory)
+        : Scatter.runByAgent(
+            getClient().getView(), createDispatcher(), buckets, callFactory, call, rowCount);
+  }
+
+  private boolean readsInTransaction() {
+    Transaction transaction = getTransaction();
+    return transaction != null && transaction.affectsAnyRead();
   }
 
   @Override

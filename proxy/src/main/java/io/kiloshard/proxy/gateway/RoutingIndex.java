@@ -4,6 +4,8 @@ import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.routing.RoutingTable;
 import io.kiloshard.core.routing.ShardInfo;
+import io.kiloshard.core.shard.ShardGroup;
+import io.kiloshard.core.shard.ShardGroup.Assignment;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -12,12 +14,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A routing table with the lookups that the request path needs, computed once. */
 final class RoutingIndex {
-  /** The buckets of a request that one shard owns. */
-  record Assignment(int shardId, BucketSet buckets) {}
 
   private final RoutingTable table;
   private final @Nullable ShardInfo[] shardsById;
   private final List<Assignment> allAssignments;
+  private final List<ShardGroup> allGroups;
 
   RoutingIndex(RoutingTable table) {
     this.table = table;
@@ -26,6 +27,7 @@ final class RoutingIndex {
       shardsById[shard.id()] = shard;
     }
     allAssignments = groupByOwner(table, BucketSet.ALL);
+    allGroups = groupByAgent(allAssignments);
   }
 
   RoutingTable getTable() {
@@ -43,6 +45,22 @@ final class RoutingIndex {
 
   List<Assignment> assignBuckets(BucketSet buckets) {
     return buckets.size() == Buckets.COUNT ? allAssignments : groupByOwner(table, buckets);
+  }
+
+  List<ShardGroup> assignToAgents(BucketSet buckets) {
+    return buckets.size() == Buckets.COUNT ? allGroups : groupByAgent(assignBuckets(buckets));
+  }
+
+  private List<ShardGroup> groupByAgent(List<Assignment> assignments) {
+    var groups = new TreeMap<String, List<Assignment>>();
+    for (Assignment assignment : assignments) {
+      ShardInfo shard = findShard(assignment.shardId());
+      groups
+          .computeIfAbsent(
+              shard == null ? "" : shard.getPrimaryNode().agentName(), _ -> new ArrayList<>())
+          .add(assignment);
+    }
+    return groups.values().stream().map(ShardGroup::new).toList();
   }
 
   private static List<Assignment> groupByOwner(RoutingTable table, BucketSet buckets) {

@@ -3,13 +3,18 @@ package io.kiloshard.proxy.gateway;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.StaleCatalogException;
 import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.shard.PageCall;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.ShardCall;
+import io.kiloshard.core.shard.ShardGroup;
+import io.kiloshard.core.shard.ShardGroup.Assignment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Collects results until they cover each requested bucket exactly once. */
@@ -40,25 +45,48 @@ final class Scatter {
     return scatter.completion;
   }
 
-  private void sendParts(BucketSet buckets) {
-    for (RoutingIndex.Assignment part : view.getRouting().assignBuckets(buckets)) {
-      pendingCount++;
-      Futures.callSafely(
-              () ->
-                  dispatcher.tryExecute(
-                      part.shardId(), part.buckets(), callFactory.apply(part.buckets())))
-          .whenComplete(
-              (result, failure) -> {
-                if (failure != null) {
-                  recordError(SqlException.from(failure));
-                } else if (result.isPresent()) {
-                  results.add(new ShardResult(part.shardId(), part.buckets(), result.get()));
-                } else if (error == null) {
-                  sendParts(part.buckets());
-                }
-                finishPart();
-              });
+  /** Sends one request to each agent. The buckets of an agent that declines go to their shards. */
+  static CompletableFuture<List<ShardResult>> runByAgent(
+      ClusterView view,
+      Dispatcher dispatcher,
+      BucketSet buckets,
+      Function<BucketSet, ShardCall> callFactory,
+      PageCall call,
+      int rowCount) {
+    var scatter = new Scatter(view, dispatcher, callFactory);
+    for (ShardGroup group : view.getRouting().assignToAgents(buckets)) {
+      scatter.sendPart(
+          new Assignment(group.getAssignments().getFirst().shardId(), group.getBuckets()),
+          () -> dispatcher.tryReadPage(group, call, rowCount));
     }
+    scatter.finishPart();
+    return scatter.completion;
+  }
+
+  private void sendParts(BucketSet buckets) {
+    for (Assignment part : view.getRouting().assignBuckets(buckets)) {
+      sendPart(
+          part,
+          () ->
+              dispatcher.tryExecute(
+                  part.shardId(), part.buckets(), callFactory.apply(part.buckets())));
+    }
+  }
+
+  private void sendPart(Assignment part, Supplier<CompletableFuture<Optional<Result>>> attempt) {
+    pendingCount++;
+    Futures.callSafely(attempt)
+        .whenComplete(
+            (result, failure) -> {
+              if (failure != null) {
+                recordError(SqlException.from(failure));
+              } else if (result.isPresent()) {
+                results.add(new ShardResult(part.shardId(), part.buckets(), result.get()));
+              } else if (error == null) {
+                sendParts(part.buckets());
+              }
+              finishPart();
+            });
   }
 
   private void recordError(SqlException partError) {

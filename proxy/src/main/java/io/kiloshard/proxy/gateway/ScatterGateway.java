@@ -1,6 +1,7 @@
 package io.kiloshard.proxy.gateway;
 
 import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.shard.PageCall;
 import io.kiloshard.core.shard.ShardCall;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -10,6 +11,15 @@ import java.util.function.Function;
 public interface ScatterGateway {
   /** Returns how many shards own the buckets, according to the current routing hint. */
   int countShards(BucketSet buckets);
+
+  /** Returns how many results {@link #scatterPage} is expected to have. */
+  int countPageSources(BucketSet buckets);
+
+  /**
+   * Like {@link #scatter}, but an agent may merge the rows of its shards into one result. Each
+   * result has its first {@code rowCount} rows or more, if so many exist.
+   */
+  CompletableFuture<List<ShardResult>> scatterPage(BucketSet buckets, PageCall call, int rowCount);
 
   /**
    * Runs a statement on each owner of the buckets. The results cover each bucket exactly once, and

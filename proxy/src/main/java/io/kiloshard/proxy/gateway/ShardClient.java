@@ -6,6 +6,7 @@ import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.RoutingTable;
 import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.core.rpc.RpcSecurity;
+import io.kiloshard.core.shard.ShardGroup.Assignment;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardRequest;
 import io.netty.channel.EventLoop;
@@ -92,7 +93,7 @@ public final class ShardClient implements ShardTransport {
 
   /** Chooses a random owner of buckets, and prefers one that is not known to be unavailable. */
   int chooseShard() {
-    List<RoutingIndex.Assignment> owners = view.getRouting().assignBuckets(BucketSet.ALL);
+    List<Assignment> owners = view.getRouting().assignBuckets(BucketSet.ALL);
     int startIndex = ThreadLocalRandom.current().nextInt(owners.size());
     for (int offset = 0; offset < owners.size(); offset++) {
       int shardId = owners.get((startIndex + offset) % owners.size()).shardId();

@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.gateway;
 
+import io.kiloshard.core.shard.ShardGroup;
 import java.util.BitSet;
 
 /** Counts the shard work of one client statement, for EXPLAIN ANALYZE and the slow-query log. */
@@ -11,6 +12,12 @@ public final class StatementStatistics {
   void recordReply(int shardId, int replyRowCount) {
     shardIds.set(shardId);
     rowCount += replyRowCount;
+    requestCount++;
+  }
+
+  void recordPage(ShardGroup group, int fetchedRowCount) {
+    group.getAssignments().forEach(assignment -> shardIds.set(assignment.shardId()));
+    rowCount += fetchedRowCount;
     requestCount++;
   }
 

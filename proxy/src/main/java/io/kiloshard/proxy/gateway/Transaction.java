@@ -81,6 +81,11 @@ final class Transaction {
     return hasSingleSnapshot() || participant != null && participant.written;
   }
 
+  boolean affectsAnyRead() {
+    return isolation != Isolation.READ_COMMITTED
+        || participants.values().stream().anyMatch(participant -> participant.written);
+  }
+
   /** Returns a shard that has the transaction's snapshot or writes, and so its reference rows. */
   Optional<Integer> findPinnedShard() {
     return participants.values().stream()

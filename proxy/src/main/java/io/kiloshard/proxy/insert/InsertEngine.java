@@ -50,7 +50,7 @@ public final class InsertEngine {
           "Use INSERT ... SELECT.");
     }
     return CompletableFuture.completedFuture(
-        new ValuesInsert(engine, analysis.sql(), insert, table, description, false));
+        new ValuesInsert(engine, analysis, table, description, false));
   }
 
   /** Returns the statement's WITH clause followed by a space, or nothing. */

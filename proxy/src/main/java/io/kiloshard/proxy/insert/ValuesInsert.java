@@ -20,11 +20,13 @@ import io.kiloshard.proxy.merge.Results;
 import io.kiloshard.proxy.query.PreparedQuery;
 import io.kiloshard.proxy.query.QueryContext;
 import io.kiloshard.proxy.query.QueryEngine;
+import io.kiloshard.sql.analysis.Analysis;
 import io.kiloshard.sql.insert.RenumberedSql;
 import io.kiloshard.sql.insert.SqlTemplate;
 import io.kiloshard.sql.insert.ValuesPlan;
 import io.kiloshard.sql.insert.ValuesPlanner;
 import io.kiloshard.sql.model.Insert;
+import io.kiloshard.sql.paging.Invalidation;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -38,7 +40,8 @@ final class ValuesInsert implements PreparedQuery {
   private static final SqlTemplate NO_SUFFIX = new SqlTemplate("");
 
   private final QueryEngine engine;
-  private final String sql;
+  private final Analysis analysis;
+  private final Invalidation invalidation;
   private final Insert insert;
   private final Table table;
   private final Description description;
@@ -52,19 +55,19 @@ final class ValuesInsert implements PreparedQuery {
 
   ValuesInsert(
       QueryEngine engine,
-      String sql,
-      Insert insert,
+      Analysis analysis,
       Table table,
       Description description,
       boolean evaluatesAllKeys) {
     this.engine = engine;
-    this.sql = sql;
-    this.insert = insert;
+    this.analysis = analysis;
+    insert = (Insert) analysis.root().getStatement();
+    invalidation = Invalidation.planInvalidation(analysis, description);
     this.table = table;
     this.description = description;
     plan =
         ValuesPlanner.planValues(
-            sql, insert, table, description.parameterTypes().length, evaluatesAllKeys);
+            analysis.sql(), insert, table, description.parameterTypes().length, evaluatesAllKeys);
     router = table.isDistributed() ? new RowRouter(table) : null;
   }
 
@@ -109,7 +112,7 @@ final class ValuesInsert implements PreparedQuery {
     }
     int endCell = Math.min(startCell + CELLS_PER_QUERY, cells.size());
     int firstIndex = arguments.types().length - cells.size() + startCell;
-    var prefix = new SqlTemplate(InsertEngine.getWithClause(sql, insert) + "SELECT ");
+    var prefix = new SqlTemplate(InsertEngine.getWithClause(analysis.sql(), insert) + "SELECT ");
     RenumberedSql select =
         SqlTemplate.renderList(prefix, cells.subList(startCell, endCell), NO_SUFFIX);
     Parameters parameters =
@@ -146,7 +149,7 @@ final class ValuesInsert implements PreparedQuery {
     for (int index = 0; index < buckets.length; index++) {
       buckets[index] = arguments.routeRow(plan.rows().get(index), router);
       if (buckets[index] == ShardKeys.UNKNOWN) {
-        return new ValuesInsert(engine, sql, insert, table, description, true)
+        return new ValuesInsert(engine, analysis, table, description, true)
             .execute(context, arguments.parameters());
       }
       hasOneBucket &= buckets[index] == buckets[0];
@@ -163,10 +166,13 @@ final class ValuesInsert implements PreparedQuery {
       Access access = table.hasDeferrableConstraints() ? Access.WRITE : Access.BATCHED_WRITE;
       whole =
           new WholeInsert(
-              text, ShardStatement.of(access, text.sql(), text.selectTypes(arguments.types())));
+              text,
+              invalidation.createStatement(
+                  access, text.sql(), text.selectTypes(arguments.types())));
       wholeInsert = whole;
     }
-    return new ShardCall(whole.statement(), whole.text().selectParameters(arguments.parameters()));
+    return invalidation.createCall(
+        whole.statement(), whole.text().selectParameters(arguments.parameters()));
   }
 
   private CompletableFuture<Result> scatterRows(
@@ -179,8 +185,9 @@ final class ValuesInsert implements PreparedQuery {
               RenumberedSql text =
                   plan.renderInsert(
                       Arrays.stream(rows.findRows(share)).mapToObj(plan.rows()::get).toList());
-              return new ShardCall(
-                  ShardStatement.of(Access.WRITE, text.sql(), text.selectTypes(arguments.types())),
+              return invalidation.createCall(
+                  invalidation.createStatement(
+                      Access.WRITE, text.sql(), text.selectTypes(arguments.types())),
                   text.selectParameters(arguments.parameters()));
             })
         .thenCompose(

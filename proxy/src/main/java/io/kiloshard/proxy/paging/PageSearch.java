@@ -4,6 +4,7 @@ import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.proxy.gateway.ScatterGateway;
+import io.kiloshard.proxy.gateway.ShardResult;
 import io.kiloshard.proxy.merge.RowRange;
 import io.kiloshard.proxy.paging.WindowMerge.Goal;
 import io.kiloshard.proxy.paging.WindowMerge.Outcome;
@@ -35,6 +36,7 @@ final class PageSearch {
   private final RowRange range;
   private final int outputColumnCount;
   private final List<Window> windows = new ArrayList<>();
+  private final boolean mergesInAgents;
   private int shardCount;
   private int stepCount;
 
@@ -51,7 +53,13 @@ final class PageSearch {
     this.statements = statements;
     this.parameters = parameters;
     this.range = range;
+    mergesInAgents = isShallow(range);
     this.outputColumnCount = outputColumnCount;
+  }
+
+  /** Tests whether the page is so near the start that agents can merge all rows up to its end. */
+  static boolean isShallow(RowRange range) {
+    return range.getEnd() <= MIN_SAMPLE_COUNT;
   }
 
   /** Returns the samples per step. Up to this many rows are skipped by fetching them instead. */
@@ -61,9 +69,11 @@ final class PageSearch {
 
   /** Returns the page, or nothing if its rows are too wide or too volatile and must be streamed. */
   CompletableFuture<Optional<RowBatch>> findPage(BucketSet buckets) {
-    shardCount = Math.max(gateway.countShards(buckets), 1);
+    shardCount =
+        Math.max(
+            mergesInAgents ? gateway.countPageSources(buckets) : gateway.countShards(buckets), 1);
     var window = new Window(buckets, 1.0 / shardCount);
-    window.position = shardCount == 1 ? range.offset() : 0;
+    window.position = shardCount == 1 && !mergesInAgents ? range.offset() : 0;
     windows.add(window);
     return runStep();
   }
@@ -89,12 +99,14 @@ final class PageSearch {
     int sampleCount = (int) ((distance - (shardCount - 1) * (stride - 1)) / stride);
     var merge =
         new WindowMerge(
-            gateway,
             windows,
             statements.createSampleComparator(),
             window ->
-                statements.createSampleCall(
-                    parameters, window.position, window.requestedCount, stride),
+                gateway.scatter(
+                    window.buckets,
+                    _ ->
+                        statements.createSampleCall(
+                            parameters, window.position, window.requestedCount, stride)),
             new Goal(sampleCount, sampleCount, 0));
     return merge
         .mergeWindows(stride)
@@ -130,10 +142,9 @@ final class PageSearch {
   private CompletableFuture<Optional<RowBatch>> fetchPage(int skipCount) {
     var merge =
         new WindowMerge(
-            gateway,
             windows,
             statements.getRowComparator(),
-            window -> statements.createRowCall(parameters, window.position, window.requestedCount),
+            this::readRows,
             new Goal(skipCount, skipCount + (int) range.limit(), outputColumnCount));
     return merge
         .mergeWindows(1)
@@ -142,6 +153,15 @@ final class PageSearch {
                 outcome == Outcome.PROVEN
                     ? CompletableFuture.completedFuture(Optional.of(merge.getOutput()))
                     : continueAfter(outcome));
+  }
+
+  private CompletableFuture<List<ShardResult>> readRows(Window window) {
+    return mergesInAgents
+        ? gateway.scatterPage(
+            window.buckets, statements.createPageCall(parameters), window.requestedCount)
+        : gateway.scatter(
+            window.buckets,
+            _ -> statements.createRowCall(parameters, window.position, window.requestedCount));
   }
 
   private CompletableFuture<Optional<RowBatch>> continueAfter(Outcome outcome) {

@@ -3,16 +3,19 @@ package io.kiloshard.proxy.paging;
 import static java.util.stream.Collectors.joining;
 
 import io.kiloshard.core.catalog.TypeOids;
+import io.kiloshard.core.shard.FetchSizes;
+import io.kiloshard.core.shard.PageCall;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.core.shard.SortKey;
 import io.kiloshard.pgwire.value.RowComparator;
-import io.kiloshard.pgwire.value.SortKey;
 import io.kiloshard.sql.lexer.Lexer;
 import io.kiloshard.sql.lexer.Token;
 import io.kiloshard.sql.lexer.TokenKind;
 import io.kiloshard.sql.model.Span;
 import io.kiloshard.sql.model.Splicer;
+import io.kiloshard.sql.paging.CacheablePage;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -29,6 +32,7 @@ final class PageStatements {
   private final List<SortKey> sortKeys;
   private final List<SortKey> sampleKeys = new ArrayList<>();
   private final RowComparator rowComparator;
+  private final PageCalls pageCalls;
   private final boolean withTies;
   private final String lockingClause;
 
@@ -39,7 +43,12 @@ final class PageStatements {
   private volatile @Nullable ShardStatement sampleStatement;
 
   PageStatements(
-      ShardStatement query, List<SortKey> sortKeys, boolean withTies, String lockingClause) {
+      ShardStatement query,
+      List<SortKey> sortKeys,
+      boolean withTies,
+      String lockingClause,
+      @Nullable CacheablePage cacheable) {
+    pageCalls = new PageCalls(query, sortKeys, cacheable);
     this.query = query;
     this.sortKeys = List.copyOf(sortKeys);
     this.withTies = withTies;
@@ -49,6 +58,10 @@ final class PageStatements {
       sampleKeys.add(
           new SortKey(sampleKeys.size(), key.typeOid(), key.descending(), key.nullsFirst()));
     }
+  }
+
+  PageCall createPageCall(Parameters parameters) {
+    return pageCalls.createCall(parameters);
   }
 
   RowComparator getRowComparator() {
@@ -66,7 +79,8 @@ final class PageStatements {
    */
   ShardStatement getLimitedStatement(long rowCount) {
     return lockingClause.isEmpty()
-        ? limitedStatements.computeIfAbsent(roundLimit(rowCount), this::createLimitedStatement)
+        ? limitedStatements.computeIfAbsent(
+            FetchSizes.roundLimit(rowCount), this::createLimitedStatement)
         : createLimitedStatement(rowCount);
   }
 
@@ -99,12 +113,6 @@ final class PageStatements {
     return statement;
   }
 
-  /** Rounds up to two significant bits, so that a backend prepares few variants of a query. */
-  private static long roundLimit(long rowCount) {
-    long step = Math.max(Long.highestOneBit(rowCount) / 2, 1);
-    return rowCount > Long.MAX_VALUE / 2 ? Long.MAX_VALUE : Math.ceilDiv(rowCount, step) * step;
-  }
-
   private ShardStatement createLimitedStatement(long rowCount) {
     var suffix = new StringBuilder(formatOrderBy(sortKeys));
     if (rowCount != Long.MAX_VALUE) {
@@ -114,7 +122,7 @@ final class PageStatements {
     if (!lockingClause.isEmpty()) {
       suffix.append(' ').append(lockingClause);
     }
-    return deriveStatement(0, sql -> sql + suffix);
+    return query.appendSql(suffix.toString());
   }
 
   /** PostgreSQL drops the subquery's unused columns, which allows an index-only scan. */
@@ -140,7 +148,7 @@ final class PageStatements {
     return " OFFSET $" + (parameterCount + 1) + " LIMIT $" + (parameterCount + 2);
   }
 
-  private static String formatOrderBy(List<SortKey> keys) {
+  static String formatOrderBy(List<SortKey> keys) {
     return keys.isEmpty()
         ? ""
         : keys.stream().map(PageStatements::formatSortKey).collect(joining(", ", " ORDER BY ", ""));
@@ -169,9 +177,7 @@ final class PageStatements {
   }
 
   private static String renumberParameter(String sql, int oldNumber, int newNumber) {
-    if (oldNumber == newNumber) {
-      return sql;
-    }
+
     var splicer = new Splicer(sql);
     for (Token token : Lexer.tokenize(sql)) {
       if (token.kind() == TokenKind.PARAMETER && Integer.parseInt(token.value()) == oldNumber) {

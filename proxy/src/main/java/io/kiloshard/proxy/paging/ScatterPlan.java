@@ -1,15 +1,18 @@
 package io.kiloshard.proxy.paging;
 
 import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.shard.FetchSizes;
+import io.kiloshard.core.shard.PageCall;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement;
-import io.kiloshard.pgwire.value.SortKey;
+import io.kiloshard.core.shard.SortKey;
 import io.kiloshard.proxy.gateway.ScatterGateway;
 import io.kiloshard.proxy.gateway.ShardResult;
 import io.kiloshard.proxy.merge.MergeStream;
 import io.kiloshard.proxy.merge.RowRange;
+import io.kiloshard.sql.paging.CacheablePage;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -46,9 +49,10 @@ public final class ScatterPlan {
       int visibleColumnCount,
       List<SortKey> sortKeys,
       boolean withTies,
-      @Nullable String lockingClause) {
-    String locking = lockingClause == null ? "" : lockingClause.strip();
-    this.statements = new PageStatements(query, sortKeys, withTies, locking);
+      String lockingClause,
+      @Nullable CacheablePage cacheable) {
+    String locking = lockingClause.strip();
+    this.statements = new PageStatements(query, sortKeys, withTies, locking, cacheable);
     this.visibleColumnCount = visibleColumnCount;
     this.withTies = withTies;
     columnCount =
@@ -77,12 +81,18 @@ public final class ScatterPlan {
   }
 
   /** Returns the lines that EXPLAIN prints for an execution on {@code shardCount} shards. */
-  public List<String> explain(int shardCount, long offset, long limit) {
+  public List<String> explain(int shardCount, Parameters parameters, long offset, long limit) {
     var range = new RowRange(offset, limit, withTies);
     if (!canSearchPage(range)) {
       return List.of(
           "Merge: " + (isSorted ? "sorted stream" : "concatenation"),
           "Shard Query: " + statements.getLimitedStatement(range.getEnd()).sql());
+    }
+    if (PageSearch.isShallow(range)) {
+      PageCall call = statements.createPageCall(parameters);
+      return List.of(
+          "Merge: sorted page, " + (call.lookup() == null ? "merged" : "cached") + " in agents",
+          "Shard Query: " + call.query().statement().sql());
     }
     if (offset > PageSearch.getSampleBudget(shardCount)) {
       return List.of(
@@ -92,7 +102,7 @@ public final class ScatterPlan {
               + statements.createRowCall(Parameters.EMPTY, offset, 0).statement().sql());
     }
     int fetchCount =
-        WindowMerge.estimateFetchCount((int) range.getEnd(), 1.0 / Math.max(shardCount, 1), 1);
+        FetchSizes.estimateFetchCount((int) range.getEnd(), 1.0 / Math.max(shardCount, 1), 1);
     return List.of(
         "Merge: sorted page with refill",
         "Shard Query: " + statements.getLimitedStatement(fetchCount).sql());

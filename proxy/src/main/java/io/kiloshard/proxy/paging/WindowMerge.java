@@ -2,14 +2,13 @@ package io.kiloshard.proxy.paging;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.kiloshard.core.shard.FetchSizes;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.RowBatch;
-import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.pgwire.value.MergeHeap;
 import io.kiloshard.pgwire.value.RowBatchBuilder;
 import io.kiloshard.pgwire.value.RowComparator;
 import io.kiloshard.pgwire.value.RowCursor;
-import io.kiloshard.proxy.gateway.ScatterGateway;
 import io.kiloshard.proxy.gateway.ShardResult;
 import io.kiloshard.proxy.merge.Results;
 import java.util.ArrayList;
@@ -42,14 +41,11 @@ final class WindowMerge {
   private static final Comparator<Window> BUCKET_ORDER =
       Comparator.comparingInt(window -> window.buckets.findNext(0));
 
-  private static final double STANDARD_DEVIATIONS = 3;
-  private static final double SHARE_MARGIN = 1.1;
   private static final double REFILL_MARGIN = 1.5;
 
-  private final ScatterGateway gateway;
   private final List<Window> windows;
   private final RowComparator comparator;
-  private final Function<Window, ShardCall> callFactory;
+  private final Function<Window, CompletableFuture<List<ShardResult>>> reader;
   private final Goal goal;
   private Outcome fetchOutcome = Outcome.PROVEN;
   private boolean isPositionProven;
@@ -59,32 +55,20 @@ final class WindowMerge {
    * The merge replaces an entry of {@code windows} by its parts if several shards answer for it.
    */
   WindowMerge(
-      ScatterGateway gateway,
       List<Window> windows,
       RowComparator comparator,
-      Function<Window, ShardCall> callFactory,
+      Function<Window, CompletableFuture<List<ShardResult>>> reader,
       Goal goal) {
-    this.gateway = gateway;
+
     this.windows = windows;
     this.comparator = comparator;
-    this.callFactory = callFactory;
+    this.reader = reader;
     this.goal = goal;
-  }
-
-  /**
-   * Returns how many entries to ask a shard for at first, when each entry stands for {@code stride}
-   * rows. Hash placement makes the shard's number of rows about Poisson-distributed. One more entry
-   * is needed to show that the window reaches past the goal.
-   */
-  static int estimateFetchCount(int totalCount, double share, long stride) {
-    double mean = totalCount * share;
-    double bound = mean * SHARE_MARGIN + STANDARD_DEVIATIONS * Math.sqrt(mean / stride);
-    return Math.min((int) Math.ceil(bound) + 1, totalCount);
   }
 
   CompletableFuture<Outcome> mergeWindows(long stride) {
     for (Window window : windows) {
-      window.requestedCount = estimateFetchCount(goal.rowCount(), window.share, stride);
+      window.requestedCount = FetchSizes.estimateFetchCount(goal.rowCount(), window.share, stride);
     }
     return fetchAndMerge(List.copyOf(windows));
   }
@@ -97,11 +81,8 @@ final class WindowMerge {
     var fetches = new CompletableFuture<?>[staleWindows.size()];
     for (int index = 0; index < fetches.length; index++) {
       Window window = staleWindows.get(index);
-      ShardCall call = callFactory.apply(window);
-      fetches[index] =
-          gateway
-              .scatter(window.buckets, _ -> call)
-              .thenCompose(replies -> replaceWindow(window, replies));
+
+      fetches[index] = reader.apply(window).thenCompose(replies -> replaceWindow(window, replies));
     }
     return CompletableFuture.allOf(fetches)
         .thenCompose(

@@ -153,18 +153,18 @@ public record BucketResolver(int[] parameterTypes, Parameters parameters) {
         : ShardKeys.getBucket(kind.getTypeOid(), valueType, isBinary, value);
   }
 
-  private byte @Nullable [] getBytes(KeyValue value) {
+  public byte @Nullable [] getBytes(KeyValue value) {
     return switch (value) {
       case KeyValue.Parameter(int index) -> requireNonNull(parameters.values())[index];
       case KeyValue.Constant(String text) -> text == null ? null : text.getBytes(UTF_8);
     };
   }
 
-  private int getType(KeyValue value) {
+  public int getType(KeyValue value) {
     return value instanceof KeyValue.Parameter(int index) ? parameterTypes[index] : TypeOids.TEXT;
   }
 
-  private boolean isBinary(KeyValue value) {
+  public boolean isBinary(KeyValue value) {
     return value instanceof KeyValue.Parameter(int index)
         && parameters.getFormat(index) == Parameters.BINARY_FORMAT;
   }

@@ -9,9 +9,10 @@ import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.ShardStatement;
-import io.kiloshard.pgwire.value.SortKey;
+import io.kiloshard.core.shard.SortKey;
 import io.kiloshard.proxy.gateway.ShardGateway;
 import io.kiloshard.proxy.paging.ScatterPlan;
+import io.kiloshard.sql.paging.CacheablePage;
 import io.kiloshard.sql.plan.DistributedPlan;
 import io.kiloshard.sql.plan.Intermediate;
 import io.kiloshard.sql.plan.Merge;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The equivalent plans of a statement that needs several buckets. Thread-safe. */
 final class DistributedQuery {
@@ -28,15 +30,16 @@ final class DistributedQuery {
   private final IntermediateMemory memory;
   private final IdentityHashMap<Step, ScatterPlan> scatterPlans = new IdentityHashMap<>();
 
-  DistributedQuery(List<DistributedPlan> plans, IntermediateMemory memory) {
+  DistributedQuery(
+      List<DistributedPlan> plans, IntermediateMemory memory, @Nullable CacheablePage cacheable) {
     this.plans = plans;
     this.memory = memory;
     locksInEarlierStep =
         plans.getFirst().intermediates().stream()
             .anyMatch(rows -> rows.step().statement().access() != ShardStatement.Access.READ);
     for (DistributedPlan plan : plans) {
-      plan.intermediates().forEach(intermediate -> addScatterPlan(intermediate.step()));
-      addScatterPlan(plan.lastStep());
+      plan.intermediates().forEach(intermediate -> addScatterPlan(intermediate.step(), null));
+      addScatterPlan(plan.lastStep(), plan.intermediates().isEmpty() ? cacheable : null);
     }
   }
 
@@ -92,6 +95,7 @@ final class DistributedQuery {
         getScatterPlan(step)
             .explain(
                 shardCount,
+                resolver.parameters(),
                 resolver.resolveOffset(merge.range()),
                 resolver.resolveLimit(merge.range()))
             .forEach(line -> lines.add("  " + line));
@@ -117,7 +121,7 @@ final class DistributedQuery {
                 : failedFuture(failure));
   }
 
-  private void addScatterPlan(Step step) {
+  private void addScatterPlan(Step step, @Nullable CacheablePage cacheable) {
     Merge merge = step.merge();
     if (merge == null) {
       return;
@@ -135,6 +139,7 @@ final class DistributedQuery {
             merge.visibleColumnCount(),
             sortKeys,
             merge.range().withTies(),
-            merge.locking()));
+            merge.locking(),
+            cacheable));
   }
 }

@@ -13,6 +13,8 @@ import io.kiloshard.proxy.gateway.ShardGateway;
 import io.kiloshard.proxy.merge.Results;
 import io.kiloshard.sql.analysis.Analysis;
 import io.kiloshard.sql.analysis.BucketConstraint;
+import io.kiloshard.sql.paging.CacheablePagePlanner;
+import io.kiloshard.sql.paging.Invalidation;
 import io.kiloshard.sql.plan.DistributedPlanner;
 import io.kiloshard.sql.plan.Route;
 import java.util.ArrayList;
@@ -29,6 +31,7 @@ final class RoutedQuery implements PreparedQuery {
   private final Description description;
   private final BucketConstraint buckets;
   private final ShardStatement statement;
+  private final Invalidation invalidation;
   private final IntermediateMemory memory;
   private volatile @Nullable DistributedQuery distributedQuery;
 
@@ -38,7 +41,13 @@ final class RoutedQuery implements PreparedQuery {
     this.memory = memory;
     Route route = Route.planRoute(analysis);
     buckets = route.buckets();
-    statement = ShardStatement.of(route.access(), analysis.sql(), description.parameterTypes());
+    invalidation = Invalidation.planInvalidation(analysis, description);
+    String sql = analysis.sql().substring(0, analysis.root().getStatement().span().end());
+    statement =
+        invalidation.createStatement(
+            route.access(),
+            analysis.writes().isEmpty() ? analysis.sql() : sql,
+            description.parameterTypes());
   }
 
   @Override
@@ -52,7 +61,7 @@ final class RoutedQuery implements PreparedQuery {
     int bucket = findBucket(parameters);
     return bucket == BucketResolver.MANY_BUCKETS
         ? planDistributed(context).thenCompose(query -> query.execute(gateway, parameters))
-        : executeOnBucket(gateway, bucket, new ShardCall(statement, parameters));
+        : executeOnBucket(gateway, bucket, invalidation.createCall(statement, parameters));
   }
 
   @Override
@@ -118,7 +127,9 @@ final class RoutedQuery implements PreparedQuery {
     return CompletableFuture.supplyAsync(
             () ->
                 new DistributedQuery(
-                    DistributedPlanner.planStatement(analysis, description, describer), memory),
+                    DistributedPlanner.planStatement(analysis, description, describer),
+                    memory,
+                    CacheablePagePlanner.planPage(analysis, description.parameterTypes())),
             Thread::startVirtualThread)
         .whenCompleteAsync(
             (query, _) -> distributedQuery = query, context.getGateway().getEventLoop());

@@ -10,7 +10,7 @@ import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement;
-import io.kiloshard.pgwire.value.SortKey;
+import io.kiloshard.pgwire.value.RowComparator;
 import io.kiloshard.proxy.gateway.ShardGateway;
 import io.kiloshard.sql.plan.ColumnDescriber;
 import io.kiloshard.sql.plan.ResultColumn;
@@ -98,7 +98,8 @@ final class ShardDescriber implements ColumnDescriber {
               field.typeOid(),
               typeName,
               collation.equals(DEFAULT_COLLATION) ? null : collation,
-              SortKey.isComparable(field.typeOid()) && BYTEWISE_COLLATIONS.contains(collation)));
+              RowComparator.isComparable(field.typeOid())
+                  && BYTEWISE_COLLATIONS.contains(collation)));
     }
     return columns;
   }

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;
+import io.kiloshard.core.shard.PageCall;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.core.shard.ShardCall;
@@ -65,6 +66,21 @@ final class FakeShards implements ScatterGateway {
   @Override
   public int countShards(BucketSet buckets) {
     return (int) buckets.stream().map(bucket -> owners[bucket]).distinct().count();
+  }
+
+  @Override
+  public int countPageSources(BucketSet buckets) {
+    return countShards(buckets);
+  }
+
+  @Override
+  public CompletableFuture<List<ShardResult>> scatterPage(
+      BucketSet buckets, PageCall call, int rowCount) {
+    return scatter(
+        buckets,
+        _ ->
+            new ShardCall(
+                call.query().statement().appendSql(" LIMIT " + rowCount), call.parameters()));
   }
 
   @Override

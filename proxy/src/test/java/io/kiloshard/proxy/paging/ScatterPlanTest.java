@@ -8,8 +8,8 @@ import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.core.shard.SortKey;
 import io.kiloshard.pgwire.value.DataRows;
-import io.kiloshard.pgwire.value.SortKey;
 import io.kiloshard.proxy.merge.Results;
 import java.util.List;
 import java.util.Random;
@@ -111,7 +111,7 @@ class ScatterPlanTest {
     var query = ShardStatement.of(ShardStatement.Access.READ, "SELECT k, k FROM t");
     var plan =
         new ScatterPlan(
-            query, 1, List.of(new SortKey(1, TypeOids.INT8, false, false)), withTies, "");
+            query, 1, List.of(new SortKey(1, TypeOids.INT8, false, false)), withTies, "", null);
     Result result =
         plan.execute(shards, BucketSet.ALL, Parameters.EMPTY, offset, limit)
             .thenCompose(first -> Results.collectRows(first, Integer.MAX_VALUE))

@@ -1,0 +1,126 @@
+package io.kiloshard.agent.page;
+
+import io.kiloshard.core.shard.FetchSizes;
+import io.kiloshard.core.shard.RowBatch;
+import io.kiloshard.pgwire.value.MergeHeap;
+import io.kiloshard.pgwire.value.RowBatchBuilder;
+import io.kiloshard.pgwire.value.RowComparator;
+import io.kiloshard.pgwire.value.RowCursor;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Reads the first rows of some shards of a group, and merges them with known rows of the others.
+ */
+final class GroupMerge {
+  /** Runs the query on one shard of the group. */
+  interface ShardReader {
+    CompletableFuture<RowBatch> readRows(int shardIndex, int limit);
+  }
+
+  private static final int REFILL_FACTOR = 4;
+
+  private final ShardReader reader;
+  private final RowComparator comparator;
+  private final int minRowCount;
+  private final int maxRowCount;
+  private final int[] limits;
+  private final RowBatch[] batches;
+  private SortedRows known = SortedRows.NONE;
+
+  /**
+   * Shards are read again until {@code minRowCount} rows are certain. More are kept if they are.
+   */
+  GroupMerge(
+      ShardReader reader,
+      RowComparator comparator,
+      int shardCount,
+      int minRowCount,
+      int maxRowCount) {
+    this.reader = reader;
+    this.comparator = comparator;
+    this.minRowCount = minRowCount;
+    this.maxRowCount = maxRowCount;
+    limits = new int[shardCount];
+    Arrays.fill(
+        limits,
+        (int)
+            FetchSizes.roundLimit(FetchSizes.estimateFetchCount(maxRowCount, 1.0 / shardCount, 1)));
+    batches = new RowBatch[shardCount];
+    Arrays.fill(batches, RowBatch.EMPTY);
+  }
+
+  CompletableFuture<SortedRows> readAllShards() {
+    var shardIndexes = new BitSet();
+    shardIndexes.set(0, limits.length);
+    return readAndMerge(shardIndexes);
+  }
+
+  /** Replaces the rows of some shards. The result ends no later than the rows that are kept. */
+  CompletableFuture<SortedRows> refreshShards(SortedRows rows, BitSet staleIndexes) {
+    if (staleIndexes.cardinality() < limits.length) {
+      known = rows.withoutShards(staleIndexes);
+    }
+    return readAndMerge(staleIndexes);
+  }
+
+  private CompletableFuture<SortedRows> readAndMerge(BitSet shardIndexes) {
+    var reads = new CompletableFuture<?>[shardIndexes.cardinality()];
+    int shardIndex = -1;
+    for (int index = 0; index < reads.length; index++) {
+      shardIndex = shardIndexes.nextSetBit(shardIndex + 1);
+      reads[index] = readShard(shardIndex);
+    }
+    return CompletableFuture.allOf(reads).thenCompose(_ -> mergeRows());
+  }
+
+  private CompletableFuture<Void> readShard(int shardIndex) {
+    return reader
+        .readRows(shardIndex, limits[shardIndex])
+        .thenAccept(rows -> batches[shardIndex] = rows);
+  }
+
+  private CompletableFuture<SortedRows> mergeRows() {
+    int knownSourceIndex = batches.length;
+    var heap = new MergeHeap(comparator, batches.length + 1);
+    heap.addBatch(knownSourceIndex, known.rows());
+    for (int index = 0; index < batches.length; index++) {
+      heap.addBatch(index, batches[index]);
+    }
+    var output = new RowBatchBuilder();
+    short[] shardIndexes = new short[maxRowCount];
+    int rowCount = 0;
+    int knownCount = 0;
+    while (rowCount < maxRowCount && !heap.isEmpty() && known.coversRows(knownCount + 1)) {
+      RowCursor row = heap.peekRow();
+      int sourceIndex = row.getSourceIndex();
+      row.copyRow(output);
+      shardIndexes[rowCount++] =
+          sourceIndex == knownSourceIndex
+              ? known.shardIndexes()[knownCount++]
+              : (short) sourceIndex;
+      if (!heap.removeRow()
+          && sourceIndex != knownSourceIndex
+          && batches[sourceIndex].rowCount() == limits[sourceIndex]) {
+        return rowCount < minRowCount
+            ? refillShard(sourceIndex)
+            : createResult(output, shardIndexes, false);
+      }
+    }
+    return createResult(output, shardIndexes, heap.isEmpty() && known.isComplete());
+  }
+
+  private CompletableFuture<SortedRows> refillShard(int shardIndex) {
+    limits[shardIndex] =
+        (int) FetchSizes.roundLimit(Math.min(limits[shardIndex] * REFILL_FACTOR, maxRowCount));
+    return readShard(shardIndex).thenCompose(_ -> mergeRows());
+  }
+
+  private static CompletableFuture<SortedRows> createResult(
+      RowBatchBuilder output, short[] shardIndexes, boolean isComplete) {
+    RowBatch rows = output.buildCompact();
+    return CompletableFuture.completedFuture(
+        new SortedRows(rows, Arrays.copyOf(shardIndexes, rows.rowCount()), isComplete));
+  }
+}

@@ -1,0 +1,57 @@
+package io.kiloshard.agent.page;
+
+import io.kiloshard.core.shard.PageCall;
+import io.kiloshard.core.shard.RowBatch;
+import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.core.shard.SortKey;
+import io.kiloshard.pgwire.value.RowComparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** What an agent derives once from a page query. Confined to the event loop. */
+final class PagePlan {
+  private record Variant(ShardStatement statement, int limit) {}
+
+  private final List<SortKey> sortKeys;
+
+  /** Indexed by the number of leading sort keys that are compared. */
+  private final List<RowComparator> comparators;
+
+  /** Bounded, because limits are rounded. */
+  private final Map<Variant, ShardStatement> limitedStatements = new HashMap<>();
+
+  PagePlan(List<SortKey> sortKeys) {
+    this.sortKeys = sortKeys;
+    comparators =
+        IntStream.rangeClosed(0, sortKeys.size())
+            .mapToObj(count -> new RowComparator(sortKeys.subList(0, count)))
+            .toList();
+  }
+
+  RowComparator getComparator() {
+    return comparators.getLast();
+  }
+
+  ShardStatement limitStatement(ShardStatement statement, int limit) {
+    return limitedStatements.computeIfAbsent(
+        new Variant(statement, limit), _ -> statement.appendSql(" LIMIT " + limit));
+  }
+
+  /** Returns the number of sorted {@code rows} that the keyset condition removes. */
+  int countRowsBeforePage(RowBatch rows, PageCall.Lookup lookup) {
+    byte[][] cursor = lookup.cursor();
+    if (cursor.length == 0) {
+      return 0;
+    }
+    byte[][] cursorRow = new byte[sortKeys.getLast().columnIndex() + 1][];
+    for (int index = 0; index < cursor.length; index++) {
+      cursorRow[sortKeys.get(index).columnIndex()] = cursor[index];
+    }
+    return comparators
+        .get(cursor.length)
+        .countRowsBefore(
+            rows, RowBatch.encodeRows(List.<byte[][]>of(cursorRow)), !lookup.includesCursor());
+  }
+}

@@ -1,0 +1,195 @@
+package io.kiloshard.agent.page;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.shard.PageCall;
+import io.kiloshard.core.shard.PageQuery;
+import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.core.shard.RowBatch;
+import io.kiloshard.core.shard.ShardCall;
+import io.kiloshard.core.shard.ShardGroup.Assignment;
+import io.kiloshard.core.shard.ShardReply;
+import io.kiloshard.core.shard.ShardRequest;
+import io.kiloshard.core.shard.ShardRequest.ReadPage;
+import io.kiloshard.core.shard.ShardStatement;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One page request. It queries only the shards whose cached rows are not current. */
+final class PageRead {
+  /** Pages that end after this many rows of the group are read from the shards. */
+  private static final int MAX_CACHED_ROWS = 256;
+
+  /** An entry holds this multiple of the rows that a page needs, for the pages that follow. */
+  private static final int READ_AHEAD_FACTOR = 3;
+
+  private static final int MAX_FETCHED_BYTES = 2 << 20;
+  private static final ShardReply NOT_MERGED =
+      new ShardReply.NotExecuted(ShardReply.Reason.NOT_MERGED);
+
+  private final PageCache cache;
+  private final PageSource source;
+  private final PagePlan plan;
+  private final ReadPage request;
+  private final List<Assignment> assignments;
+  private @Nullable ShardReply refusal;
+  private int queryCount;
+  private int fetchedRowCount;
+  private long fetchedBytes;
+
+  PageRead(PageCache cache, PageSource source, PagePlan plan, ReadPage request) {
+    this.cache = cache;
+    this.source = source;
+    this.plan = plan;
+    this.request = request;
+    assignments = request.group().getAssignments();
+  }
+
+  int getQueryCount() {
+    return queryCount;
+  }
+
+  /** The future never fails. */
+  CompletableFuture<ShardReply> readPage() {
+    PageQuery.Prefix prefix = request.call().query().prefix();
+    PageCall.Lookup lookup = request.call().lookup();
+    CompletableFuture<RowBatch> page =
+        prefix == null || lookup == null || !cache.isEnabled()
+            ? readFromShards()
+            : readThroughCache(prefix, lookup);
+    return page.handle(
+        (rows, failure) -> {
+          if (failure == null) {
+            return new ShardReply.Page(rows, fetchedRowCount);
+          }
+          return refusal != null ? refusal : new ShardReply.Failed(SqlException.from(failure));
+        });
+  }
+
+  private CompletableFuture<RowBatch> readFromShards() {
+    return createMerge(
+            request.call().query().statement(),
+            request.call().parameters(),
+            request.rowCount(),
+            request.rowCount())
+        .readAllShards()
+        .thenApply(SortedRows::rows);
+  }
+
+  private CompletableFuture<RowBatch> readThroughCache(
+      PageQuery.Prefix prefix, PageCall.Lookup lookup) {
+    var key =
+        new PageCache.Key(
+            prefix,
+            lookup.parameters(),
+            request.settings(),
+            request.group(),
+            request.catalogVersion());
+    PageCache.Entry found = cache.findEntry(lookup.partitionHash(), key);
+    PageCache.Snapshot snapshot = found == null ? null : found.getSnapshot();
+    int start = snapshot == null ? 0 : plan.countRowsBeforePage(snapshot.rows().rows(), lookup);
+    int end = start + request.rowCount();
+    boolean isCovered = snapshot != null && snapshot.rows().coversRows(end);
+    // A cursor beyond the known rows may be at any depth.
+    boolean isDepthKnown =
+        lookup.cursor().length == 0 || snapshot != null && snapshot.rows().coversRows(start + 1);
+    if (!isCovered && (!isDepthKnown || end > MAX_CACHED_ROWS)) {
+      return readFromShards();
+    }
+    PageCache.Entry entry = found != null ? found : cache.createEntry(lookup.partitionHash(), key);
+    long[] versions = cache.readVersions(entry);
+    CompletableFuture<SortedRows> current;
+    if (snapshot != null && isCovered) {
+      BitSet staleIndexes = findStaleShards(snapshot.versions(), versions);
+      if (staleIndexes.isEmpty()) {
+        return slicePage(snapshot.rows(), start);
+      }
+      current =
+          createMerge(prefix.statement(), lookup.parameters(), entry.maxRowCount, entry.maxRowCount)
+              .refreshShards(snapshot.rows(), staleIndexes);
+    } else {
+      entry.maxRowCount =
+          Math.clamp((long) end * READ_AHEAD_FACTOR, entry.maxRowCount, MAX_CACHED_ROWS);
+      current =
+          createMerge(prefix.statement(), lookup.parameters(), end, entry.maxRowCount)
+              .readAllShards();
+    }
+    return current.thenCompose(
+        rows -> {
+          cache.storeSnapshot(entry, new PageCache.Snapshot(rows, versions));
+          return slicePage(rows, plan.countRowsBeforePage(rows.rows(), lookup));
+        });
+  }
+
+  /** A shard that cannot serve reads counts as stale, so that its query reports the reason. */
+  private BitSet findStaleShards(long[] cachedVersions, long[] versions) {
+    var staleIndexes = new BitSet();
+    for (int index = 0; index < versions.length; index++) {
+      Assignment shard = assignments.get(index);
+      if (cachedVersions[index] != versions[index]
+          || !source.canServeReads(
+              shard.shardId(),
+              shard.buckets(),
+              request.catalogVersion(),
+              request.commitCounters()[index])) {
+        staleIndexes.set(index);
+      }
+    }
+    return staleIndexes;
+  }
+
+  /** Writes may have moved the page beyond the known rows. */
+  private CompletableFuture<RowBatch> slicePage(SortedRows known, int start) {
+    int end = start + request.rowCount();
+    return known.coversRows(end)
+        ? completedFuture(known.rows().sliceRows(start, Math.min(end, known.rows().rowCount())))
+        : readFromShards();
+  }
+
+  private GroupMerge createMerge(
+      ShardStatement statement, Parameters parameters, int minRowCount, int maxRowCount) {
+    return new GroupMerge(
+        (shardIndex, limit) ->
+            queryShard(
+                shardIndex, new ShardCall(plan.limitStatement(statement, limit), parameters)),
+        plan.getComparator(),
+        assignments.size(),
+        minRowCount,
+        maxRowCount);
+  }
+
+  private CompletableFuture<RowBatch> queryShard(int shardIndex, ShardCall call) {
+    Assignment shard = assignments.get(shardIndex);
+    var execute =
+        new ShardRequest.Execute(
+            shard.shardId(),
+            call,
+            request.settings(),
+            shard.buckets(),
+            request.catalogVersion(),
+            null,
+            request.queryId(),
+            request.holdBudgetMillis(),
+            request.commitCounters()[shardIndex]);
+    var rows = new CompletableFuture<RowBatch>();
+    queryCount++;
+    source.dispatchRequest(
+        execute,
+        reply -> {
+          if (reply instanceof ShardReply.Completed completed
+              && completed.notices().isEmpty()
+              && fetchedBytes < MAX_FETCHED_BYTES) {
+            fetchedRowCount += completed.rows().rowCount();
+            fetchedBytes += completed.rows().length();
+            rows.complete(completed.rows());
+          } else {
+            refusal = reply instanceof ShardReply.Failed ? reply : NOT_MERGED;
+            rows.cancel(false);
+          }
+        });
+    return rows;
+  }
+}

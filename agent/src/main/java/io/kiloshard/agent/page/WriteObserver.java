@@ -1,0 +1,128 @@
+package io.kiloshard.agent.page;
+
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.shard.RowBatch;
+import io.kiloshard.core.shard.ShardReply;
+import io.kiloshard.core.shard.ShardReply.Completed;
+import io.kiloshard.core.shard.ShardRequest.Execute;
+import io.kiloshard.core.shard.ShardStatement.Access;
+import io.kiloshard.core.shard.TransactionId;
+import io.kiloshard.core.shard.WriteScope;
+import io.kiloshard.pgwire.value.DataRows;
+import io.kiloshard.pgwire.value.PartitionHashes;
+import io.kiloshard.pgwire.value.RowBatchBuilder;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * Invalidates cached pages for the writes of one shard runtime, after each commit and before its
+ * acknowledgement. Confined to the event loop.
+ */
+public final class WriteObserver {
+  /** A transaction with more invalidations than this invalidates the whole shard. */
+  private static final int MAX_DEFERRED_COUNT = 1024;
+
+  private final PageCache cache;
+  private final int shardId;
+  private final Map<TransactionId, List<Runnable>> deferredInvalidations = new HashMap<>();
+
+  public WriteObserver(PageCache cache, int shardId) {
+    this.cache = cache;
+    this.shardId = shardId;
+  }
+
+  /** Returns the sink to which the statement's reply must go instead of {@code replySink}. */
+  public Consumer<ShardReply> observeStatement(Execute request, Consumer<ShardReply> replySink) {
+    Access access = request.call().statement().access();
+    return access == Access.READ || access == Access.TRANSACTION_CONTROL
+        ? replySink
+        : reply -> replySink.accept(observeReply(request, reply));
+  }
+
+  /** Registers a prepared transaction whose statements are unknown. */
+  public void inheritTransaction(TransactionId id) {
+    deferInvalidation(id, this::invalidateShard);
+  }
+
+  /** Must be called once the transaction is neither open nor prepared, before that is reported. */
+  public void endTransaction(TransactionId id) {
+    List<Runnable> invalidations = deferredInvalidations.remove(id);
+    if (invalidations != null) {
+      invalidations.forEach(Runnable::run);
+    }
+  }
+
+  /** Covers changes that no observed statement made, such as the arrival of a bucket. */
+  public void invalidateShard() {
+    cache.invalidateShard(shardId);
+  }
+
+  private ShardReply observeReply(Execute request, ShardReply reply) {
+    if (reply instanceof ShardReply.NotExecuted
+        || reply instanceof ShardReply.Failed failed && !failed.isOutcomeUnknown()) {
+      return reply;
+    }
+    var transaction = request.transaction();
+    Consumer<Runnable> atCommit =
+        transaction == null
+            ? Runnable::run
+            : invalidation -> deferInvalidation(transaction.id(), invalidation);
+    WriteScope scope = request.call().statement().writeScope();
+    if (scope == null || !(reply instanceof Completed completed)) {
+      atCommit.accept(this::invalidateShard);
+      return reply;
+    }
+    if (scope.partitionColumns().isEmpty()) {
+      scope.tables().forEach(table -> atCommit.accept(() -> cache.invalidateTable(shardId, table)));
+      return reply;
+    }
+    if (completed.portalId() != 0) {
+      // Later batches would keep the additional columns. An inexact comparison can cause this.
+      atCommit.accept(this::invalidateShard);
+      return new ShardReply.Failed(
+          new SqlException(
+              SqlState.PROGRAM_LIMIT_EXCEEDED,
+              "a write by unique key matched more than " + WriteScope.MAX_LISTED_ROWS + " rows"));
+    }
+    RowBatch visibleRows = extractPartitions(scope, completed.rows(), atCommit);
+    return new Completed(
+        visibleRows, completed.commandTag(), 0, completed.notices(), completed.commitCounter());
+  }
+
+  /** Invalidates each row's partitions, and returns the rows that the client asked for. */
+  private RowBatch extractPartitions(WriteScope scope, RowBatch rows, Consumer<Runnable> atCommit) {
+    var visibleRows = new RowBatchBuilder(rows.length());
+    byte[] data = rows.data();
+    for (int offset = rows.offset();
+        offset < rows.offset() + rows.length();
+        offset = rows.getRowEnd(offset)) {
+      int columnIndex = DataRows.getColumnCount(data, offset) - scope.partitionColumns().size();
+      if (scope.returnsRows()) {
+        visibleRows.appendRow(data, offset, columnIndex);
+      }
+      for (WriteScope.PartitionColumn column : scope.partitionColumns()) {
+        byte[] value = DataRows.copyValue(data, offset, columnIndex++);
+        // No equality selects a row by NULL.
+        if (value != null) {
+          long hash =
+              PartitionHashes.hashValue(column, column.typeOid(), true, value).orElseThrow();
+          atCommit.accept(() -> cache.invalidatePartition(shardId, hash));
+        }
+      }
+    }
+    return visibleRows.build();
+  }
+
+  private void deferInvalidation(TransactionId id, Runnable invalidation) {
+    List<Runnable> invalidations =
+        deferredInvalidations.computeIfAbsent(id, _ -> new ArrayList<>(2));
+    if (invalidations.size() <= MAX_DEFERRED_COUNT) {
+      invalidations.add(
+          invalidations.size() < MAX_DEFERRED_COUNT ? invalidation : this::invalidateShard);
+    }
+  }
+}

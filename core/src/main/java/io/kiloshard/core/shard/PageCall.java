@@ -1,0 +1,20 @@
+package io.kiloshard.core.shard;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@link PageQuery} with its arguments.
+ *
+ * @param lookup null if this execution cannot be answered from the agent's cache
+ */
+public record PageCall(PageQuery query, Parameters parameters, @Nullable Lookup lookup) {
+  /**
+   * Where the page lies in the rows of the query's prefix.
+   *
+   * @param parameters the arguments of the prefix statement
+   * @param cursor the binary values of the leading sort keys at which the page starts, if any
+   * @param includesCursor whether rows that equal the cursor belong to the page
+   */
+  public record Lookup(
+      Parameters parameters, long partitionHash, byte[][] cursor, boolean includesCursor) {}
+}

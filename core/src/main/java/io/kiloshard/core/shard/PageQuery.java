@@ -1,0 +1,20 @@
+package io.kiloshard.core.shard;
+
+import io.kiloshard.core.catalog.TableName;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A sorted query whose first rows an agent merges over several shards. The statements end with
+ * ORDER BY, and the agent appends LIMIT.
+ *
+ * @param prefix null if the query cannot be answered from the agent's cache
+ */
+public record PageQuery(ShardStatement statement, List<SortKey> sortKeys, @Nullable Prefix prefix) {
+  /**
+   * The query without its keyset condition, so that all pages of one listing share its first rows.
+   * Its result depends only on its parameters and on the rows of one partition of {@code table}. A
+   * partition is the set of rows with one value in one column, such as a merchant's orders.
+   */
+  public record Prefix(ShardStatement statement, TableName table) {}
+}

@@ -1,0 +1,29 @@
+package io.kiloshard.core.shard;
+
+import io.kiloshard.core.catalog.TableName;
+import java.util.List;
+
+/**
+ * The rows that a statement can change, which decides the cached pages that it invalidates.
+ *
+ * @param partitionColumns if not empty, the statement returns every row that it changes, with these
+ *     as additional last columns in binary format. The agent removes them from the reply
+ * @param returnsRows whether the client's own statement has RETURNING
+ */
+public record WriteScope(
+    List<TableName> tables, List<PartitionColumn> partitionColumns, boolean returnsRows) {
+  /** A statement that lists its partitions changes at most this many rows, so one reply has all. */
+  public static final int MAX_LISTED_ROWS = 64;
+
+  /**
+   * A column by whose values cached pages are invalidated.
+   *
+   * @param seed identifies the table and the column in a partition's hash
+   */
+  public record PartitionColumn(int seed, int typeOid) {}
+
+  /** Creates the scope of a statement that may change any row of {@code tables}. */
+  public static WriteScope ofTables(List<TableName> tables) {
+    return new WriteScope(tables, List.of(), true);
+  }
+}

@@ -1,0 +1,34 @@
+package io.kiloshard.sql.paging;
+
+import io.kiloshard.core.catalog.TableName;
+import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.core.shard.WriteScope.PartitionColumn;
+import io.kiloshard.sql.analysis.KeyValue;
+import io.kiloshard.sql.insert.RenumberedSql;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/**
+ * A sorted query that agents can answer from the cached first rows of one partition.
+ *
+ * @param prefixQuery the query without its keyset condition, ORDER BY and LIMIT, with the sort
+ *     columns after the visible ones
+ * @param prefixSql maps the client's parameters to those of {@code prefixQuery}
+ * @param cursor the values of the keyset condition, one for each leading sort column
+ */
+public record CacheablePage(
+    TableName table,
+    ShardStatement prefixQuery,
+    RenumberedSql prefixSql,
+    PartitionColumn partitionColumn,
+    KeyValue partitionValue,
+    List<KeyValue> cursor,
+    boolean includesCursor) {
+  private static final Pattern RELATIVE_TIME =
+      Pattern.compile("(?<![a-z])(now|today|tomorrow|yesterday)", Pattern.CASE_INSENSITIVE);
+
+  /** Tests whether the text, read as a date or time, could have another value later. */
+  public static boolean mayDependOnClock(String text) {
+    return RELATIVE_TIME.matcher(text).find();
+  }
+}

@@ -1,0 +1,207 @@
+package io.kiloshard.tests.paging;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kiloshard.tests.harness.MirroredSchema;
+import io.kiloshard.tests.harness.Sql;
+import io.kiloshard.tests.harness.TestCluster;
+import java.io.IOException;
+import java.io.StringReader;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.OffsetDateTime;
+import java.util.List;
+import java.util.Properties;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
+
+/** Reads pages through one proxy while they change through another, and while buckets move. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class PageCacheTest {
+  private static final String PAGE =
+      "SELECT * FROM pages.orders WHERE %s ORDER BY at DESC, id DESC LIMIT 20";
+  private static final String FIRST_PAGE = PAGE.formatted("merchant = 1");
+
+  private final TestCluster cluster =
+      TestCluster.builder().withShards(4).withAgents(2).withProxies(2).start();
+  private final MirroredSchema schema;
+  private final Connection reader;
+
+  PageCacheTest() throws SQLException {
+    schema = new MirroredSchema(cluster, "pages");
+    // Rows are cached per result format, and EXPLAIN ANALYZE asks for text.
+    var properties = new Properties();
+    properties.setProperty("binaryTransfer", "false");
+    reader = cluster.openConnection(1, properties);
+    schema.executeOnBoth(
+        "CREATE TABLE buyers (buyer int PRIMARY KEY) WITH (shard_key = 'buyer')",
+        "CREATE TABLE accounts (id int PRIMARY KEY) WITH (shard_key = 'id')",
+        """
+        CREATE TABLE orders (buyer int REFERENCES buyers ON DELETE CASCADE, id bigint, merchant int,
+          at timestamptz NOT NULL DEFAULT '2030-01-01Z', note text, PRIMARY KEY (buyer, id)) WITH (shard_key = 'buyer')""",
+        "CREATE INDEX ON orders (merchant, at, id)",
+        "INSERT INTO buyers SELECT generate_series(0, 200)",
+        "INSERT INTO orders SELECT n % 199, n, n % 2, timestamptz '2026-01-01Z' - n / 6 * interval '1 s' FROM generate_series(1, 6000) n");
+  }
+
+  @AfterAll
+  void stopCluster() throws SQLException {
+    try (cluster;
+        schema) {
+      reader.close();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO orders VALUES (1, -1, 1)",
+        "INSERT INTO orders VALUES (2, -2, 1), (3, -3, 0), (4, -4, NULL) RETURNING id",
+        "INSERT INTO orders SELECT n, -100 - n, n FROM generate_series(0, 150) n",
+        "INSERT INTO orders VALUES (3, 3, 7) ON CONFLICT (buyer, id) DO UPDATE SET note = 'conflict'",
+        "UPDATE orders SET note = 'one' WHERE buyer = 1 AND id = 1",
+        "UPDATE orders SET at = '2029-01-01Z' WHERE buyer = 181 AND id = 181",
+        "UPDATE orders SET merchant = 0 WHERE buyer = 5 AND id = 5",
+        "UPDATE orders SET note = 'buyer' WHERE buyer = 2",
+        "UPDATE orders SET note = 'scatter' WHERE id IN (6, 7)",
+        "WITH changed AS (UPDATE orders SET note = 'with' WHERE buyer = 8 AND id = 8) SELECT 1",
+        "DELETE FROM orders WHERE buyer = 9 AND id = 9",
+        "DELETE FROM buyers WHERE buyer = 10; INSERT INTO buyers VALUES (10)",
+        "BEGIN; DELETE FROM orders WHERE buyer = 11 AND id = 11; DELETE FROM orders WHERE buyer = 12 AND id = 12; DELETE FROM orders WHERE buyer = 13 AND id = 13; COMMIT",
+        "ALTER TABLE orders ALTER note TYPE text USING 'rewritten'"
+      })
+  void writeInvalidatesCachedPages(String write) throws SQLException {
+    warmCache();
+
+    schema.executeOnBoth(write);
+
+    assertPagesAreCurrent();
+  }
+
+  @Test
+  void copyInvalidatesCachedPages() throws SQLException, IOException {
+    warmCache();
+
+    schema.assertSameOutcome(
+        "COPY",
+        database ->
+            database
+                .unwrap(PGConnection.class)
+                .getCopyAPI()
+                .copyIn(
+                    "COPY orders (buyer, id, merchant) FROM STDIN",
+                    new StringReader("1\t-10\t1\n")));
+
+    assertPagesAreCurrent();
+  }
+
+  @Test
+  void transactionSeesItsOwnWriteAndOthersSeeItAfterCommit() throws SQLException {
+    schema.executeOnBoth("BEGIN", "INSERT INTO orders VALUES (1, -20, 1)");
+    assertThat(schema.assertSameRows(FIRST_PAGE)).anyMatch(row -> row.contains("-20"));
+    assertThat(Sql.queryRows(reader, FIRST_PAGE)).noneMatch(row -> row.contains("-20"));
+
+    schema.executeOnBoth("COMMIT");
+
+    assertPagesAreCurrent();
+  }
+
+  @Test
+  void followingPagesStayCachedAcrossUnrelatedWrites() throws SQLException {
+    warmCache();
+    schema.executeOnBoth(
+        "INSERT INTO orders VALUES (1, -30, 2)",
+        "INSERT INTO accounts VALUES (1)",
+        "SELECT FROM orders WHERE buyer = 1 FOR UPDATE");
+    var at = OffsetDateTime.parse("2026-01-01T05:29:57+05:30");
+
+    for (String condition :
+        List.of(
+            "true",
+            "(at, id) < (%s, 21)",
+            "(at, id) <= (%s, 21)",
+            "at < %s",
+            "(at < %1$s OR at = %1$s AND id < 21)")) {
+      String page =
+          PAGE.formatted("merchant = 1 AND " + condition.formatted("'" + at + "'"))
+              .replace(" AND true", "");
+      assertSameRows(page);
+      assertThat(countRowsFromShards(page)).as(page).isZero();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "at < clock_timestamp()",
+        "at < now()",
+        "at < 'now'",
+        "random() < 2",
+        "buyer IN (SELECT buyer FROM pages.buyers)"
+      })
+  void doesNotCacheAConditionThatDependsOnMoreThanTheRow(String condition) throws SQLException {
+    String page = PAGE.formatted("merchant = 1 AND " + condition);
+    countRowsFromShards(page);
+
+    assertThat(countRowsFromShards(page)).isPositive();
+  }
+
+  @Test
+  void bucketThatReturnsBringsTheWritesOfItsAbsence() throws SQLException {
+    int bucket = (int) Sql.queryLong(reader, "SELECT kiloshard.get_bucket(1)");
+    warmCache();
+
+    moveBucket(bucket, (bucket + 1) % 4);
+    schema.executeOnBoth("INSERT INTO orders VALUES (1, -40, 1)");
+    moveBucket(bucket, bucket % 4);
+
+    assertPagesAreCurrent();
+    assertPagesAreCurrent();
+  }
+
+  @Test
+  void pagesStayExactWhileBucketsMove() throws SQLException {
+    int bucket = (int) Sql.queryLong(reader, "SELECT kiloshard.get_bucket(3)");
+    var moves =
+        CompletableFuture.runAsync(
+            () -> {
+              moveBucket(bucket, (bucket + 2) % 4);
+              moveBucket(bucket, bucket % 4);
+            });
+    do {
+      assertPagesAreCurrent();
+      assertSameRows(FIRST_PAGE + " OFFSET 2500");
+    } while (!moves.isDone());
+    moves.join();
+  }
+
+  private void moveBucket(int bucket, int shardIndex) {
+    cluster.runCommand("bucket", "move", Integer.toString(bucket), "--to", "shard-" + shardIndex);
+  }
+
+  private void warmCache() throws SQLException {
+    assertPagesAreCurrent();
+    assertThat(countRowsFromShards(FIRST_PAGE)).isZero();
+  }
+
+  private void assertPagesAreCurrent() throws SQLException {
+    assertSameRows(PAGE.formatted("merchant = 0"));
+    assertSameRows(FIRST_PAGE);
+  }
+
+  private void assertSameRows(String query) throws SQLException {
+    assertThat(Sql.queryRows(reader, query))
+        .as(query)
+        .hasSize(20)
+        .isEqualTo(Sql.queryRows(schema.getOracleConnection(), query));
+  }
+
+  private int countRowsFromShards(String query) throws SQLException {
+    return Sql.countRowsFromShards(reader, query);
+  }
+}
