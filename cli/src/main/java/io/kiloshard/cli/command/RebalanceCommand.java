@@ -29,7 +29,7 @@ final class RebalanceCommand implements Callable<Integer> {
             .getOutput()
             .printf("bucket %d: %s -> %s%n", move.bucket(), move.source(), move.target());
       }
-      options.getOutput().printf("%d buckets %s%n", moves.length, dryRun ? "would move" : "moved");
+      options.getOutput().printf("Buckets %s: %d%n", dryRun ? "to move" : "moved", moves.length);
     }
     return ExitCode.OK;
   }

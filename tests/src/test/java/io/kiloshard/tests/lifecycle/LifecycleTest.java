@@ -17,6 +17,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -165,6 +166,33 @@ class LifecycleTest {
       assertThat(hasAllRows()).isTrue();
       cluster.runCommand("shard", "remove", "external");
     }
+    assertThat(hasAllRows()).isTrue();
+  }
+
+  @Test
+  void cancelsPausedRemovalAndResumesMoves() throws SQLException {
+    cluster.runCommand("moves", "pause");
+    var removal =
+        CompletableFuture.supplyAsync(() -> cluster.tryCommand("shard", "remove", "shard-1"));
+    waitUntil(
+        "the drain is planned",
+        () -> cluster.getStatus().at("/plan/targets_by_bucket").size() == 512);
+
+    cluster.runCommand("moves", "cancel");
+
+    assertThat(removal.join().errorOutput()).contains("cancelled");
+    assertThat(cluster.getStatus().at("/shards/1/state").asText()).isEqualTo("active");
+    assertThat(cluster.getStatus().at("/shards/1/buckets")).hasSize(512);
+
+    cluster.runCommand("moves", "resume");
+    cluster.runCommand(
+        "bucket", "move", cluster.getStatus().at("/shards/1/buckets/0").asText(), "--to=shard-0");
+
+    assertThat(cluster.runCommand("rebalance", "--dry-run"))
+        .endsWith("shard-0 -> shard-1\nBuckets to move: 1\n");
+    assertThat(cluster.getStatus().at("/shards/1/buckets")).hasSize(511);
+    cluster.runCommand("rebalance");
+    assertThat(cluster.getStatus().at("/shards/1/buckets")).hasSize(512);
     assertThat(hasAllRows()).isTrue();
   }
 
