@@ -7,6 +7,7 @@ import io.kiloshard.bench.verify.VerificationRound;
 import io.kiloshard.cli.fault.FaultInjector;
 import io.kiloshard.cli.fault.FaultKind;
 import io.kiloshard.core.json.Json;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
@@ -109,7 +110,7 @@ final class VerifyCommand implements Callable<Integer> {
     return report.isSuccessful() ? ExitCode.OK : ExitCode.SOFTWARE;
   }
 
-  private FaultSource createFaultSource(SplittableRandom random) {
+  private FaultSource createFaultSource(SplittableRandom random) throws IOException {
     if (faultKinds.isEmpty()) {
       return FaultSource.NONE;
     }

@@ -26,6 +26,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /**
  * Injects seeded random faults into a local cluster, two at a time, while its topology changes. The
@@ -37,6 +38,10 @@ public final class FaultInjector implements FaultSource {
   private static final Duration COMPLETION_TIMEOUT = Duration.ofMinutes(4);
   private static final List<Role> STATEFUL_ROLES =
       List.of(Role.SHARD, Role.ID_SERVER, Role.METADATA);
+
+  /** Agents and shards, which hold the state of requests, are drawn more often. */
+  private static final List<Role> WEIGHTED_ROLES =
+      Stream.concat(Stream.of(Role.values()), Stream.of(Role.AGENT, Role.SHARD)).toList();
 
   private final Path configFile;
   private final Set<FaultKind> kinds;
@@ -63,7 +68,11 @@ public final class FaultInjector implements FaultSource {
       Set<FaultKind> kinds,
       SplittableRandom seedRandom,
       Predicate<List<String>> commandRunner,
-      Consumer<String> log) {
+      Consumer<String> log)
+      throws IOException {
+    if (kinds.contains(FaultKind.PARTITION)) {
+      NetworkPartition.checkPrivateNamespace();
+    }
     this.configFile = configFile;
     this.kinds = kinds;
     this.seedRandom = seedRandom;
@@ -121,8 +130,7 @@ public final class FaultInjector implements FaultSource {
           repeatUntilDeadline(
               () -> {
                 Thread.sleep(random.nextInt(500, 5000));
-                return injectFault(
-                    new NodeFaults(cluster), drawElement(nodeKinds, random), nodes, random, report);
+                return injectFault(cluster, drawElement(nodeKinds, random), nodes, random, report);
               }));
     }
     return tasks;
@@ -140,17 +148,18 @@ public final class FaultInjector implements FaultSource {
 
   /** Returns false if the drawn fault conflicts with one that is in progress. */
   private boolean injectFault(
-      NodeFaults faults,
+      LocalCluster cluster,
       FaultKind kind,
       List<NodeConfig> nodes,
       RandomGenerator random,
       VerificationReport report)
       throws IOException, InterruptedException {
-    Role role = drawElement(kind.losesDisk() ? STATEFUL_ROLES : List.of(Role.values()), random);
+    Role role = drawElement(kind.losesDisk() ? STATEFUL_ROLES : WEIGHTED_ROLES, random);
     NodeConfig node =
         drawElement(nodes.stream().filter(candidate -> candidate.role() == role).toList(), random);
     // Log-uniform from 0.2 s to 15 s, so that faults end both before and after each timeout.
     Duration duration = Duration.ofMillis((long) (200 * Math.pow(75, random.nextDouble())));
+    var direction = drawElement(List.of(NetworkPartition.Direction.values()), random);
     if (!faultyNodes.add(node)) {
       return false;
     }
@@ -158,12 +167,18 @@ public final class FaultInjector implements FaultSource {
     int permitCount = isClusterWide ? CONCURRENT_FAULT_COUNT : 1;
     faultPermits.acquire(permitCount);
     try {
-      String description = isClusterWide ? kind.toString() : kind + " " + node.name();
+      var faults = new NodeFaults(cluster);
+      String description =
+          kind
+              + (isClusterWide ? "" : " " + node.name())
+              + (kind == FaultKind.PARTITION ? " " + direction : "");
       log.accept(description + " for " + duration.toMillis() + " ms");
       switch (kind) {
         case KILL -> faults.killNodes(List.of(node), duration);
         case STOP -> faults.stopNode(node, duration);
         case PAUSE -> faults.pauseNode(node, duration);
+        case PARTITION -> NetworkPartition.isolateNode(cluster, node, direction, duration);
+        case FULL_DISK -> faults.failFileWrites(node, duration);
         case OLD_DISK, EMPTY_DISK -> replaceDisk(faults, node, kind, duration);
         case CLUSTER_RESTART -> faults.killNodes(nodes, duration);
         case MOVE, RESIZE -> throw new IllegalArgumentException(kind + " is not a node fault");

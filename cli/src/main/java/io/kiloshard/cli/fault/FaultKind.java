@@ -10,6 +10,10 @@ public enum FaultKind {
   STOP,
   /** SIGSTOP to a node's processes, then SIGCONT. */
   PAUSE,
+  /** TCP packets to a node, from it, or both are dropped. Requires a private network namespace. */
+  PARTITION,
+  /** Every write of a node to a file fails. */
+  FULL_DISK,
   /** A node restarts from a copy of its directory that is several seconds old. */
   OLD_DISK,
   /** A node restarts without its directory. */

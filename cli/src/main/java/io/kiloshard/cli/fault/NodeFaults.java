@@ -21,6 +21,11 @@ final class NodeFaults {
   /** The minimum age of an old disk. */
   private static final Duration COPY_AGE = Duration.ofSeconds(2);
 
+  /** Runs as the owner of process $0, since PostgreSQL has its own account under root. */
+  private static final String SET_FILE_SIZE_LIMIT =
+      "exec setpriv $(stat -c '--reuid=%u --regid=%g' /proc/$0) --keep-groups"
+          + " prlimit --pid=$0 --fsize=$1:";
+
   private final LocalCluster cluster;
 
   NodeFaults(LocalCluster cluster) {
@@ -81,6 +86,25 @@ final class NodeFaults {
     DurableFiles.deleteTree(original);
   }
 
+  /** Sets the file size limit to 0. Writes then fail with EFBIG, overwrites too, unlike ENOSPC. */
+  void failFileWrites(NodeConfig node, Duration duration) throws IOException, InterruptedException {
+    setFileSizeLimit(node, "0");
+    try {
+      Thread.sleep(duration);
+    } finally {
+      setFileSizeLimit(node, "unlimited");
+    }
+  }
+
+  /** Returns the pid of the node's process, followed by those of its descendants. */
+  static List<Long> listPids(LocalCluster cluster, NodeConfig node) {
+    return cluster
+        .getRunDirectory()
+        .findProcess(node.name())
+        .map(process -> Signals.listProcessTree(process.pid()))
+        .orElse(List.of());
+  }
+
   void waitUntilReady(List<NodeConfig> nodes) throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     List<NodeConfig> unreadyNodes = nodes;
@@ -117,10 +141,20 @@ final class NodeFaults {
     } while (nodes.stream().anyMatch(cluster::isRunning));
   }
 
+  private void setFileSizeLimit(NodeConfig node, String softLimit) throws IOException {
+    for (long pid : listPids(cluster, node)) {
+      try {
+        PostgresInstallation.runToCompletion(
+            new ProcessBuilder("sh", "-c", SET_FILE_SIZE_LIMIT, Long.toString(pid), softLimit), "");
+      } catch (IOException e) {
+        if (ProcessHandle.of(pid).isPresent()) {
+          throw e;
+        }
+      }
+    }
+  }
+
   private void signalNode(String signal, NodeConfig node) {
-    cluster
-        .getRunDirectory()
-        .findProcess(node.name())
-        .ifPresent(process -> Signals.signalProcessTree(signal, process.pid()));
+    Signals.sendSignal(signal, listPids(cluster, node));
   }
 }

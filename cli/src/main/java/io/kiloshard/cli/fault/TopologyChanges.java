@@ -47,8 +47,10 @@ final class TopologyChanges {
             ? Buckets.HOME_BUCKET
             : Buckets.hashInteger(
                 VerificationRound.drawSkewedKey(random, VerificationRound.KEY_COUNT));
-    return needsMove(config, bucket, target)
-        && runCommand(report, "bucket", "move", Integer.toString(bucket), "--to", target);
+    if (!needsMove(config, bucket, target)) {
+      return false;
+    }
+    return runCommand(report, "bucket", "move", Integer.toString(bucket), "--to", target);
   }
 
   /** Returns false if {@code target} owns {@code bucket}, or if no controller answers. */

@@ -26,10 +26,15 @@ public final class Signals {
 
   /** Sends {@code signal} to process {@code pid} and then to its descendants. */
   public static void signalProcessTree(String signal, long pid) {
+    sendSignal(signal, listProcessTree(pid));
+  }
+
+  /** Returns {@code pid}, followed by the pids of its descendants. */
+  public static List<Long> listProcessTree(long pid) {
     List<Long> pids = new ArrayList<>(List.of(pid));
     ProcessHandle.of(pid).stream()
         .flatMap(ProcessHandle::descendants)
         .forEach(descendant -> pids.add(descendant.pid()));
-    sendSignal(signal, pids);
+    return pids;
   }
 }
