@@ -32,6 +32,7 @@ final class RoutedQuery implements PreparedQuery {
   private final BucketConstraint buckets;
   private final ShardStatement statement;
   private final Invalidation invalidation;
+  private final boolean readsNoState;
   private final IntermediateMemory memory;
   private volatile @Nullable DistributedQuery distributedQuery;
 
@@ -48,6 +49,7 @@ final class RoutedQuery implements PreparedQuery {
             route.access(),
             analysis.writes().isEmpty() ? analysis.sql() : sql,
             description.parameterTypes());
+    readsNoState = analysis.readsNoState();
   }
 
   @Override
@@ -61,7 +63,10 @@ final class RoutedQuery implements PreparedQuery {
     int bucket = findBucket(parameters);
     return bucket == BucketResolver.MANY_BUCKETS
         ? planDistributed(context).thenCompose(query -> query.execute(gateway, parameters))
-        : executeOnBucket(gateway, bucket, invalidation.createCall(statement, parameters));
+        : executeOnBucket(
+            readsNoState ? detachGateway(gateway) : gateway,
+            bucket,
+            invalidation.createCall(statement, parameters));
   }
 
   @Override
@@ -105,6 +110,15 @@ final class RoutedQuery implements PreparedQuery {
         : gateway.execute(Buckets.HOME_BUCKET, call);
   }
 
+  /**
+   * Returns a gateway for a statement that reads no row. It must not become the one shard of a
+   * REPEATABLE READ transaction, but it must see the transaction's own DDL.
+   */
+  static ShardGateway detachGateway(ShardGateway gateway) {
+    ShardGateway detached = gateway.withoutTransaction();
+    return detached.getCatalog().version() == gateway.getCatalog().version() ? detached : gateway;
+  }
+
   static String formatRoute(int bucket) {
     return bucket == BucketResolver.NO_BUCKET
         ? "Any Shard"
@@ -123,7 +137,7 @@ final class RoutedQuery implements PreparedQuery {
     if (planned != null) {
       return completedFuture(planned);
     }
-    var describer = new ShardDescriber(context.getGateway(), context.getGateway().getEventLoop());
+    var describer = new ShardDescriber(detachGateway(context.getGateway()));
     return CompletableFuture.supplyAsync(
             () ->
                 new DistributedQuery(

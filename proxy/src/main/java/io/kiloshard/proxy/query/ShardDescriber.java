@@ -31,9 +31,9 @@ final class ShardDescriber implements ColumnDescriber {
   private final ShardGateway gateway;
   private final Executor eventLoop;
 
-  ShardDescriber(ShardGateway gateway, Executor eventLoop) {
+  ShardDescriber(ShardGateway gateway) {
     this.gateway = gateway;
-    this.eventLoop = eventLoop;
+    this.eventLoop = gateway.getEventLoop();
   }
 
   @Override

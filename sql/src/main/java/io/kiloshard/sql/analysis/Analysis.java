@@ -34,6 +34,13 @@ public record Analysis(
     return new Analysis(sql, root, binder.writes, binder.lockingBlocks, binder.features);
   }
 
+  /** Tests whether the result depends on no table and on no state of the transaction. */
+  public boolean readsNoState() {
+    return features.isEmpty()
+        && lockingBlocks.isEmpty()
+        && root.subtreeSources.stream().noneMatch(source -> source.table != null || source.isHome);
+  }
+
   public boolean hasFeature(Feature feature) {
     return features.contains(feature);
   }

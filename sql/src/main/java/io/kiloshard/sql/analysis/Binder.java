@@ -17,6 +17,7 @@ import io.kiloshard.sql.model.SortItem;
 import io.kiloshard.sql.model.Span;
 import io.kiloshard.sql.model.Statement;
 import io.kiloshard.sql.model.Window;
+import io.kiloshard.sql.parser.Parser;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -43,6 +44,7 @@ final class Binder {
   final ExpressionBinder expressions = new ExpressionBinder(this);
   private final FromBinder fromItems = new FromBinder(this);
   private int relationCount;
+  private int depth;
 
   Binder(String sql, Catalog catalog, List<String> searchPath) {
     this.sql = sql;
@@ -52,6 +54,7 @@ final class Binder {
 
   void bindBlock(Block block, @Nullable Scope outer) {
     countRelation();
+    increaseDepth();
     List<CommonTable> with = block.statement.with();
     var scope = new Scope(outer, block, Namespace.EMPTY, with);
     for (int index = 0; index < with.size(); index++) {
@@ -65,6 +68,19 @@ final class Binder {
       case Modification modification -> bindModification(modification, scope);
       case Insert insert -> bindInsert(insert, scope);
     }
+    decreaseDepth();
+  }
+
+  /**
+   * The parser bounds the depth of the text, but each reference to a WITH entry adds the entry's.
+   */
+  void increaseDepth() {
+    depth++;
+    Parser.checkDepth(depth);
+  }
+
+  void decreaseDepth() {
+    depth--;
   }
 
   void bindNested(Span span, Statement statement, Scope scope) {

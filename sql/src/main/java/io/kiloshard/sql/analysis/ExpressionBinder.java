@@ -25,9 +25,11 @@ final class ExpressionBinder {
   }
 
   void bindExpressions(List<Expression> expressions, Scope scope) {
+    binder.increaseDepth();
     for (Expression expression : expressions) {
       bindExpression(expression, scope);
     }
+    binder.decreaseDepth();
   }
 
   void bindExpression(@Nullable Expression expression, Scope scope) {

@@ -93,9 +93,9 @@ final class FromBinder {
     if (!(entry.body() instanceof Query)) {
       return createNamespace(source, entry.name(), entry.columnNames(), true);
     }
-    int depth = 0;
+
     for (Block enclosing = source.block; enclosing != null; enclosing = enclosing.parent) {
-      Parser.checkDepth(depth++);
+
       if (enclosing.commonTable != null && enclosing.commonTable.span().equals(entry.span())) {
         return bindRecursiveReference(source, entry, enclosing);
       }
@@ -163,9 +163,11 @@ final class FromBinder {
   }
 
   private Namespace bindJoin(Join join, Scope scope) {
+    binder.increaseDepth();
     Namespace left = bindItem(join.left(), scope);
     Namespace right =
         bindItem(join.right(), scope.withNamespace(scope.namespace().appendNamespace(left)));
+    binder.decreaseDepth();
     Namespace both = left.appendNamespace(right);
     var restricted = new ArrayList<Source>();
     restricted.addAll(join.type().preservesLeft() ? List.of() : left.sources());

@@ -35,7 +35,7 @@ public final class Functions {
   /** These read object identifiers or server state, which differ between shards. */
   private static final Pattern HOME_READERS =
       Pattern.compile(
-          "pg_(?!sleep)\\w+|to_reg\\w+|has_\\w+_privilege|format_type|\\w+_description");
+          "pg_(?!sleep)\\w+|to_reg\\w+|has_\\w+_privilege|current_setting|format_type|\\w+_description");
 
   private static final Pattern SHARD_LOCAL =
       Pattern.compile("statement_timestamp|pg_backend_pid|txid_\\w+|pg_current_\\w+");

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.Table;
+import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.sql.model.Expression;
 import io.kiloshard.sql.model.FromItem;
 import java.util.ArrayDeque;
@@ -21,6 +22,19 @@ import org.jspecify.annotations.Nullable;
 public final class Source {
   /** Only the rows whose {@code column} equals some value of {@code partner} matter. */
   public record Lookup(SourceColumn column, SourceColumn partner) {}
+
+  /** Equal values of these types cannot be told apart, unlike the numerics 1.0 and 1.00. */
+  private static final Set<Integer> EXACT_EQUALITY_TYPES =
+      Set.of(
+          TypeOids.BOOL,
+          TypeOids.INT2,
+          TypeOids.INT4,
+          TypeOids.INT8,
+          TypeOids.TEXT,
+          TypeOids.VARCHAR,
+          TypeOids.UUID,
+          TypeOids.DATE,
+          TypeOids.TIMESTAMPTZ);
 
   final Block block;
   final FromItem item;
@@ -96,6 +110,19 @@ public final class Source {
         .filter(
             column -> !declared.get(columns.indexOf(column)).typeName().matches("json|xml|point"))
         .toList();
+  }
+
+  /** Tests whether one row can stand for all rows of this table with equal referenced columns. */
+  public boolean ignoresDuplicates() {
+    List<Column> declared = requireNonNull(table).columns();
+    return block.hasTrait(Block.Trait.TESTED_FOR_EXISTENCE)
+        && !block.hasTrait(Block.Trait.AGGREGATED)
+        && !block.hasTrait(Block.Trait.NONDETERMINISTIC)
+        && getReferencedColumns().stream()
+            .map(column -> declared.get(columns.indexOf(column)))
+            .allMatch(
+                column ->
+                    EXACT_EQUALITY_TYPES.contains(column.typeOid()) && column.collation() == null);
   }
 
   /** Returns the primary key's columns, or an empty list. */

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * needs no temporary table.
  *
  * @param firstParameterIndex the zero-based index of the first column's parameter
- * @param combiner a query over this result that merges partial aggregates of equal groups
+ * @param combiner a query over this result that shrinks it by merging the rows of equal groups
  */
 public record Intermediate(
     Step step, List<ResultColumn> columns, int firstParameterIndex, @Nullable Step combiner) {

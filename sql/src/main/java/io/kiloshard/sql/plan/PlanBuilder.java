@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.ShardStatement.Access;
 import io.kiloshard.sql.analysis.BucketConstraint;
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Creates the steps of one plan and numbers the parameters that carry results between them. */
 final class PlanBuilder {
+  /** The protocol allows 65,535, of which the bucket filter and paging take a few. */
+  private static final int MAX_PARAMETER_COUNT = 65_500;
+
   private final ColumnDescriber describer;
   private final List<Intermediate> intermediates = new ArrayList<>();
   private int[] parameterTypes;
@@ -78,6 +82,13 @@ final class PlanBuilder {
           "an anonymous row value cannot be passed between shards",
           "Select, group and sort by the row's fields as separate columns.");
     }
+    if (parameterTypes.length + columns.size() > MAX_PARAMETER_COUNT) {
+      throw new SqlException(
+          SqlState.STATEMENT_TOO_COMPLEX,
+          "statement needs more than "
+              + MAX_PARAMETER_COUNT
+              + " parameters and intermediate columns");
+    }
     var intermediate = new Intermediate(step, columns, parameterTypes.length, null);
     intermediates.add(intermediate);
     parameterTypes =
@@ -93,6 +104,11 @@ final class PlanBuilder {
     Step combiner = createStep(sql, null, BucketConstraint.NONE, Access.READ);
     intermediates.add(
         new Intermediate(last.step(), last.columns(), last.firstParameterIndex(), combiner));
+  }
+
+  /** Lets the intermediate result that was added last drop duplicates from different shards. */
+  void setDistinctCombiner() {
+    setCombiner("SELECT DISTINCT * FROM " + intermediates.getLast().formatRelation());
   }
 
   DistributedPlan buildPlan(Step lastStep, boolean readsPrefix) {

@@ -100,6 +100,9 @@ final class QueryPlanner {
     Intermediate rows = materializedBlocks.get(block);
     if (rows == null) {
       rows = builder.addIntermediate(planQuery(block));
+      if (block.hasTrait(Block.Trait.IGNORES_DUPLICATES)) {
+        builder.setDistinctCombiner();
+      }
       materializedBlocks.put(block, rows);
     }
     materializedBlocks.put(reference, rows);

@@ -1,5 +1,7 @@
 package io.kiloshard.sql.plan;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kiloshard.core.shard.ShardStatement.Access;
 import io.kiloshard.sql.analysis.Block;
 import io.kiloshard.sql.analysis.Block.Trait;
@@ -92,6 +94,10 @@ final class ScatterPlanner {
             .toList();
     Step scatter = planner.createScatter(anchor, writer -> renderTopRows(writer, hidden));
     Intermediate rows = builder.addIntermediate(builder.concatenateRows(scatter));
+    if (!block.getDistinctTerms().isEmpty()
+        && requireNonNull(block.getSelect()).distinctOn().isEmpty()) {
+      builder.setDistinctCombiner();
+    }
     List<String> names = rows.getColumnNames().subList(0, outputs.size());
     return planner.createFinalStep(
         block,

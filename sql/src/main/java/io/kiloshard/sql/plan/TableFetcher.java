@@ -145,6 +145,9 @@ final class TableFetcher {
                     new Anchor(List.of(table)),
                     writer -> formatFetch(table, List.of(), writer.filterParameter())));
     fetchedTables.put(table, builder.addIntermediate(step));
+    if (table.ignoresDuplicates()) {
+      builder.setDistinctCombiner();
+    }
   }
 
   /** Reads a partner first if the step needs it as an intermediate result anyway. */
@@ -200,6 +203,10 @@ final class TableFetcher {
     if (filterParameter > 0) {
       where.add(table.formatBucketFilter(filterParameter));
     }
-    return "SELECT " + items + " FROM " + table.getItem().span().getText(sql) + where;
+    return (table.ignoresDuplicates() ? "SELECT DISTINCT " : "SELECT ")
+        + items
+        + " FROM "
+        + table.getItem().span().getText(sql)
+        + where;
   }
 }

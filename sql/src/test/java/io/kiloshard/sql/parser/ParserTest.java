@@ -18,6 +18,7 @@ import net.jqwik.api.Arbitrary;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.Provide;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -70,6 +71,21 @@ class ParserTest {
   void acceptsLongChains(String suffix) {
     String sql = "SELECT 1" + suffix.repeat(20_000);
     assertThat(Parser.parseStatement(sql).span().end()).isEqualTo(sql.length());
+  }
+
+  @Test
+  void refusesDepthThatWithEntriesAddUp() {
+    var sql = new StringBuilder("WITH t0 AS (SELECT 1)");
+    for (int index = 0; index < 90; index++) {
+      sql.append(", t%d AS (SELECT %s(TABLE t%d))".formatted(index + 1, "NOT ".repeat(150), index));
+    }
+    String text = sql + " TABLE t90";
+    Statement statement = Parser.parseStatement(text);
+    assertThatThrownBy(
+            () ->
+                Analysis.analyzeStatement(
+                    text, statement, Catalog.createInitial(List.of(0)), List.of()))
+        .hasMessageContaining("nested more than");
   }
 
   @Provide

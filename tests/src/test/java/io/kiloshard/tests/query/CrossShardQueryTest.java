@@ -57,6 +57,20 @@ class CrossShardQueryTest {
   }
 
   @Test
+  void removesDuplicatesThatExceedTheSizeLimit() throws SQLException {
+    assertThat(
+            Sql.queryLong(
+                connection,
+                "SELECT count(*) FROM (SELECT DISTINCT repeat(payload, 10) FROM events) d"))
+        .isEqualTo(1_000);
+    assertThat(
+            Sql.queryLong(
+                connection,
+                "SELECT count(*) FROM events a WHERE EXISTS (SELECT FROM events b WHERE b.payload = a.payload)"))
+        .isEqualTo(ROW_COUNT);
+  }
+
+  @Test
   void refusesIntermediateResultAboveTheSizeLimit() {
     assertFailure(
         "SELECT count(*) FROM (SELECT payload, rank() OVER (ORDER BY id) FROM events) e", "54000");
@@ -116,6 +130,19 @@ class CrossShardQueryTest {
       }
     }
     assertThat(totalCount).isEqualTo(100);
+  }
+
+  @Test
+  void queryWithoutTablesDoesNotChooseTheShardOfARepeatableRead() throws SQLException {
+    for (int id = 1; id <= 8; id++) {
+      Sql.executeSql(connection, "BEGIN ISOLATION LEVEL REPEATABLE READ", "SELECT 1");
+      try {
+        assertThat(Sql.queryLong(connection, "SELECT kind FROM events WHERE id = ?", id))
+            .isEqualTo(id);
+      } finally {
+        Sql.executeSql(connection, "ROLLBACK");
+      }
+    }
   }
 
   @Test
