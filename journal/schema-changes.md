@@ -1,0 +1,36 @@
+# Schema changes
+
+## Problem
+
+DDL must be atomic over all shards, must work inside a migration tool's transaction, and must never
+leave a constraint that is enforced per shard only. The options below were compared by reasoning.
+
+## Who coordinates
+
+The initial design gave DDL to the controller. Flyway and Django send DDL, catalog reads and inserts
+in one transaction, which lives in the proxy, so a second coordinator would have had to join it.
+The proxy therefore runs DDL as an ordinary two-phase commit. A row lock on the first member's
+catalog serializes changes.
+
+The member list is part of the catalog. A proxy that does not know a new shard thus has a stale
+catalog, and cannot miss that shard in DDL or in a reference-table write.
+
+## How statements are validated
+
+| Option | Verdict |
+|---|---|
+| Parse every DDL form and predict its effect | A unique constraint has many spellings (column, table, index, `LIKE`, `USING INDEX`); each one missed is a wrong answer |
+| **Run it, read `pg_catalog` on one shard, and roll back if a rule is broken** | Chosen. One query covers all spellings, and OIDs follow renames. A refused index has been built before it is refused, and each statement reads the whole schema twice |
+
+## How a new shard gets the schema
+
+`pg_dump` needs PostgreSQL's programs of the right version beside the agent. A log of the
+statements needs nothing, and a statement that succeeded with rows succeeds on empty tables. The log
+grows by one row for each change. Replaying it in one transaction was the first plan, but
+PostgreSQL 15 rejects the use of an enum value that the same transaction added, so each entry
+commits by itself.
+
+## DDL and moves
+
+Locking one out for the other would block a migration for the length of a move. Instead a move notes
+the catalog version, and restarts if it has changed at the cutover. The price is a repeated copy.
