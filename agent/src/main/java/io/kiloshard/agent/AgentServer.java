@@ -4,6 +4,7 @@ import io.kiloshard.agent.execution.CommitWitness;
 import io.kiloshard.agent.execution.ProxyConnection;
 import io.kiloshard.agent.execution.ShardExecutor;
 import io.kiloshard.agent.move.ShardMoves;
+import io.kiloshard.agent.pacing.BatchPacer;
 import io.kiloshard.agent.page.PageService;
 import io.kiloshard.agent.recovery.Recovery;
 import io.kiloshard.agent.replication.ReplicatedPrimary;
@@ -100,7 +101,13 @@ public final class AgentServer implements AutoCloseable {
         .register(AcceptDataLoss.METHOD, AcceptDataLoss.class, this::acceptDataLoss);
     CommitWitness witness = CommitWitness.start(context);
     closeActions.add(witness::close);
-    context.addActivationHook(runtime -> ShardExecutor.install(runtime, witness, pages.getCache()));
+    BatchPacer pacer =
+        BatchPacer.start(
+            context.getConfig(),
+            context.getEventLoop(),
+            () -> ShardExecutor.countPendingRequests(context));
+    context.addActivationHook(
+        runtime -> ShardExecutor.install(runtime, witness, pacer, pages.getCache()));
     ReplicatedPrimary.install(context);
     ShardMoves.install(context);
 

@@ -3,6 +3,7 @@ package io.kiloshard.agent.execution;
 import io.kiloshard.agent.backend.BackendConnector;
 import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.backend.Command;
+import io.kiloshard.agent.pacing.BatchPacer;
 import io.kiloshard.agent.page.PageCache;
 import io.kiloshard.agent.page.WriteObserver;
 import io.kiloshard.agent.runtime.AgentContext;
@@ -51,7 +52,11 @@ public final class ShardExecutor {
   /** Reads do not join the batches of a queue whose commits take longer than this. */
   private static final long MIXED_BATCH_LIMIT_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
 
+  /** Below this batch interval, waiting for a commit would dominate the latency of a read. */
+  private static final long MIXED_BATCH_MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
   private final ShardResources shard;
+  private final boolean mixesReadsAndWrites;
   private final TransactionTable transactions;
   private final Map<ShardStatement, StatementProfile> profiles = new HashMap<>();
   private final Map<SessionSettings, StatementBatcher> readBatchers = new HashMap<>();
@@ -61,11 +66,14 @@ public final class ShardExecutor {
 
   private ShardExecutor(ShardResources shard) {
     this.shard = shard;
+    mixesReadsAndWrites =
+        shard.runtime().getAgent().getConfig().getBoolean(Setting.BATCH_READS_WITH_WRITES);
     transactions = new TransactionTable(shard);
   }
 
   /** Loads the shard's state and registers its services. Blocks the caller. */
-  public static void install(ShardRuntime runtime, CommitWitness witness, PageCache pageCache)
+  public static void install(
+      ShardRuntime runtime, CommitWitness witness, BatchPacer pacer, PageCache pageCache)
       throws SQLException {
     var pool =
         new BackendPool(
@@ -90,7 +98,7 @@ public final class ShardExecutor {
             witness,
             new RequestRegistry(),
             new ShardMetrics(runtime),
-            new BatchPacer(runtime.getAgent().getConfig()),
+            pacer,
             new WriteObserver(pageCache, runtime.getShardId()));
     ShardExecutor executor =
         runtime.callOnLoop(() -> new ShardExecutor(resources).startServing(preparedNames));
@@ -169,6 +177,14 @@ public final class ShardExecutor {
         && !shard.barrier().isRaised()
         && shard.runtime().getCatalog().version() == catalogVersion
         && shard.commitCounter().hasCommit(commitCounter);
+  }
+
+  /** Returns the number of requests without a reply, on all shards of {@code agent}. */
+  public static int countPendingRequests(AgentContext agent) {
+    return agent.listShards().stream()
+        .mapToInt(
+            runtime -> runtime.getService(ShardExecutor.class).shard.requests().getRequestCount())
+        .sum();
   }
 
   /** Ends the statements and open transactions of a connection that has closed. */
@@ -282,7 +298,9 @@ public final class ShardExecutor {
       return getBatcher(writeBatchers, settings);
     }
     StatementBatcher writeBatcher =
-        shard.pacer().mixesReadsAndWrites() ? writeBatchers.get(settings) : null;
+        mixesReadsAndWrites && shard.pacer().getIntervalNanos() >= MIXED_BATCH_MIN_INTERVAL_NANOS
+            ? writeBatchers.get(settings)
+            : null;
     return writeBatcher != null
             && writeBatcher.isFasterThan(MIXED_BATCH_LIMIT_NANOS, statement.receivedNanos)
         ? writeBatcher

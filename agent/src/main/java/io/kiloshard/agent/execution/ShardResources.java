@@ -1,6 +1,7 @@
 package io.kiloshard.agent.execution;
 
 import io.kiloshard.agent.backend.BackendPool;
+import io.kiloshard.agent.pacing.BatchPacer;
 import io.kiloshard.agent.page.WriteObserver;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.error.SqlException;

@@ -46,10 +46,12 @@ public enum Setting {
   SHARD_MAX_CONNECTIONS(100, 20, 10_000),
   /** Whether batched statements are planned with the page costs of cached data. */
   BATCH_CACHED_PAGE_COSTS(true),
-  /** Shortest time between two batches of one shard. */
-  BATCH_INTERVAL_MICROS(0, 0, 100_000),
+  /** Longest time that an agent on a busy host lets statements accumulate into one batch. */
+  BATCH_MAX_INTERVAL_MICROS(4_000, 0, 100_000),
+  /** CPU utilization above which an agent lengthens the batch interval. */
+  BATCH_TARGET_CPU_PERCENT(70, 0, 100),
   /** Whether reads share the round trips of writes. */
-  BATCH_READS_WITH_WRITES(false),
+  BATCH_READS_WITH_WRITES(true),
 
   // Controller
 

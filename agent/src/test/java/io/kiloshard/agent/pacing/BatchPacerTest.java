@@ -1,0 +1,45 @@
+package io.kiloshard.agent.pacing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class BatchPacerTest {
+  private static final long MAX_INTERVAL_NANOS = 4_000_000;
+
+  private final BatchPacer pacer = new BatchPacer(MAX_INTERVAL_NANOS, 0.7);
+
+  @Test
+  void intervalFollowsCpuUtilization() {
+    assertThat(recordSamples(0.5, 1000)).isZero();
+    assertThat(recordSamples(0.9, 1000)).isEqualTo(MAX_INTERVAL_NANOS);
+    assertThat(recordSamples(0.3, 1000)).isZero();
+  }
+
+  @Test
+  void singleClientIsNotDelayedOnABusyHost() {
+    assertThat(recordSamples(1, 1)).isZero();
+  }
+
+  @Test
+  void hostTimeCountsOnlyTheAllowedCpus() {
+    String statistics =
+        """
+        cpu  900 0 0 900 0 0 0 0 0 0
+        cpu0 500 0 0 500 0 0 0 0 0 0
+        cpu1 10 1 2 70 7 3 4 3 0 0
+        cpu32 30 0 0 70 0 0 0 0 0 0
+        """;
+    var allowedCpus = CpuSampler.parseAllowedCpus("Cpus_allowed:\t1,00000002\n");
+
+    assertThat(CpuSampler.parseHostTime(statistics, allowedCpus))
+        .isEqualTo(new CpuSampler.CpuTime(53, 200));
+  }
+
+  private long recordSamples(double utilization, int pendingCount) {
+    for (int index = 0; index < 20; index++) {
+      pacer.recordSample(utilization, pendingCount);
+    }
+    return pacer.getIntervalNanos();
+  }
+}
