@@ -15,7 +15,7 @@ import java.util.TreeMap;
  * the low 32 bits count transaction IDs from the start of that epoch. A disk lacks the commit if it
  * does not know the epoch, or began the next epoch at a lower transaction ID.
  */
-final class CommitCounter {
+public final class CommitCounter {
   private static final int EPOCH_SHIFT = 32;
   private static final long OFFSET_MASK = (1L << EPOCH_SHIFT) - 1;
   private static final ShardStatement SELECT_XID =
@@ -57,10 +57,12 @@ final class CommitCounter {
   /** Returns the counter after the transaction of {@code xidCommand} has become durable. */
   long recordCommit(Command xidCommand) {
     String xid = xidCommand.getFirstValue();
-    long counter =
-        xid == null
-            ? 0
-            : epoch << EPOCH_SHIFT | Math.min(Long.parseLong(xid) - firstXid, OFFSET_MASK);
+    return xid == null ? value : recordCommit(Long.parseLong(xid));
+  }
+
+  /** Returns the counter after transaction {@code xid} has become durable. Needs the event loop. */
+  public long recordCommit(long xid) {
+    long counter = epoch << EPOCH_SHIFT | Math.min(xid - firstXid, OFFSET_MASK);
     if (counter > value) {
       value = counter;
     }

@@ -107,6 +107,7 @@ public final class ShardExecutor {
         () -> pool.runReserved(BackendPool.SUPERUSER_SETTINGS, Command.ofUnprepared("SELECT")));
     runtime.putService(TransactionControl.class, executor.transactions);
     runtime.putService(ShardExecutor.class, executor);
+    runtime.putService(CommitCounter.class, commitCounter);
   }
 
   /** Passes exactly one reply to {@code replySink}. {@code origin} identifies the connection. */
