@@ -16,6 +16,7 @@ BENCHMARKS_DIRECTORY = Path(__file__).resolve().parent
 KILOSHARD = BENCHMARKS_DIRECTORY.parent / "bin" / "kiloshard"
 HOST = "127.0.0.1"
 START_TIMEOUT_SECONDS = 180
+CORE_COUNT = len(os.sched_getaffinity(0))
 # PostgreSQL refuses to run as root.
 POSTGRES_USER = "postgres" if os.geteuid() == 0 else None
 
@@ -27,6 +28,9 @@ class System:
     urls: list[str]
     pids_by_role: dict[str, list[int]]
     load_arguments: list[str]
+    # The counts that gave the system its best throughput (journal/benchmark-method.md).
+    connection_count: int = 64
+    thread_count: int = CORE_COUNT
 
 
 def format_url_arguments(urls):
@@ -50,10 +54,6 @@ def select_toolchain():
         echo "$JAVA_HOME"; echo "$JAVA_HOME/bin:$PATH" """
     output = run_command("bash", "-c", script, cwd=BENCHMARKS_DIRECTORY.parent)
     os.environ["JAVA_HOME"], os.environ["PATH"] = output.splitlines()
-
-
-def count_cores():
-    return len(os.sched_getaffinity(0))
 
 
 @contextlib.contextmanager
@@ -94,7 +94,8 @@ def start_kiloshard(directory, options, launcher=KILOSHARD):
         for node in status["nodes"]:
             role = node["role"] if node["role"] in ("proxy", "agent", "shard") else "other"
             pids_by_role.setdefault(role, []).append(node["pid"])
-        yield System(status["urls"], pids_by_role, format_url_arguments(status["urls"]))
+        yield System(status["urls"], pids_by_role, format_url_arguments(status["urls"]),
+                     connection_count=512, thread_count=max(1, CORE_COUNT // 4))
     finally:
         subprocess.run([launcher, "down", data_argument], check=False)
 
@@ -163,7 +164,7 @@ def create_shardingsphere_server_config(password):
         "props": {
             "proxy-frontend-database-protocol-type": "PostgreSQL",
             "max-connections-size-per-query": 1,
-            "kernel-executor-size": count_cores(),
+            "kernel-executor-size": CORE_COUNT,
             "proxy-backend-query-fetch-size": 1000,
             "check-table-metadata-enabled": False,
         },
@@ -223,7 +224,8 @@ def start_shardingsphere(directory, options):
         with start_process(command, log_file, signal.SIGKILL) as proxy:
             wait_until_ready(proxy, log_file, lambda: is_listening(options.port))
             yield System([f"postgresql://bench:{password}@{HOST}:{options.port}/bench"],
-                         {"proxy": [proxy.pid], **shards.pids_by_role}, load_arguments)
+                         {"proxy": [proxy.pid], **shards.pids_by_role}, load_arguments,
+                         connection_count=2 * CORE_COUNT)
 
 
 @contextlib.contextmanager
