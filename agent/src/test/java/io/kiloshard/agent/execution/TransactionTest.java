@@ -134,7 +134,8 @@ class TransactionTest extends AgentFixture {
             List.of(),
             List.of(),
             false,
-            false);
+            false,
+            List.of());
     Catalog next = catalog.createNextVersion(catalog.shardIds(), List.of(table));
     Participation change = createTransaction();
     proxy.sendStatement(change, Access.DDL, "SELECT pg_advisory_xact_lock(1)");

@@ -27,7 +27,22 @@ public record Table(
     List<Column> columns,
     List<Index> indexes,
     boolean hasDeferrableConstraints,
-    boolean hasCascades) {
+    boolean hasCascades,
+    List<GlobalIndex> globalIndexes) {
+
+  public Table withGlobalIndexes(List<GlobalIndex> newIndexes) {
+    return new Table(
+        name,
+        kind,
+        shardKey,
+        routingId,
+        parent,
+        columns,
+        indexes,
+        hasDeferrableConstraints,
+        hasCascades,
+        newIndexes);
+  }
 
   /** Where the rows are. */
   public enum Kind {

@@ -86,7 +86,8 @@ class BucketsTest {
             List.of(column),
             List.of(),
             false,
-            false);
+            false,
+            List.of());
     BucketSet selected = BucketSet.matching(_ -> random.nextBoolean());
     String sql =
         "SELECT %s, %s FROM unnest(?) t(key)"

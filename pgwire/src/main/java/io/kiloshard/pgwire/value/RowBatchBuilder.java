@@ -19,6 +19,17 @@ public final class RowBatchBuilder {
     data = new byte[expectedBytes];
   }
 
+  /** Returns the first {@code columnCount} columns of each row. */
+  public static RowBatch keepColumns(RowBatch rows, int columnCount) {
+    var output = new RowBatchBuilder(rows.length());
+    for (int offset = rows.offset();
+        offset < rows.offset() + rows.length();
+        offset = rows.getRowEnd(offset)) {
+      output.appendRow(rows.data(), offset, columnCount);
+    }
+    return output.build();
+  }
+
   public int getLength() {
     return length;
   }

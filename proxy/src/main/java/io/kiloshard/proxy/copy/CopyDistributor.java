@@ -3,6 +3,7 @@ package io.kiloshard.proxy.copy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.kiloshard.core.catalog.Column;
+import io.kiloshard.core.catalog.GlobalIndex;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.error.SqlException;
@@ -14,7 +15,9 @@ import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.pgwire.value.ShardKeys;
 import io.kiloshard.proxy.copy.CopyReader.Batch;
+import io.kiloshard.proxy.gateway.Futures;
 import io.kiloshard.proxy.gateway.ShardGateway;
+import io.kiloshard.proxy.index.EntryStore;
 import io.kiloshard.proxy.insert.RowRouter;
 import io.kiloshard.proxy.insert.RowsByBucket;
 import io.kiloshard.proxy.query.QueryContext;
@@ -25,6 +28,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
@@ -98,13 +102,45 @@ final class CopyDistributor {
     }
     int[] buckets = routeRows(batch, values);
     var rows = new RowsByBucket(buckets);
-    return gateway
-        .scatter(
-            rows.getBuckets(),
-            share -> createCall(batch, values, rows.findRows(share), rowIndex -> buckets[rowIndex]))
+    return Futures.mapConcurrently(
+            table.globalIndexes(), index -> insertEntries(index, batch, values, buckets))
+        .thenCompose(
+            _ ->
+                gateway.scatter(
+                    rows.getBuckets(),
+                    share ->
+                        createCall(
+                            batch, values, rows.findRows(share), rowIndex -> buckets[rowIndex])))
         .thenApply(
             replies ->
                 replies.stream().mapToLong(reply -> reply.result().getAffectedRowCount()).sum());
+  }
+
+  private CompletableFuture<Void> insertEntries(
+      GlobalIndex index, Batch batch, SuppliedColumns.Values values, int[] buckets) {
+    var store = new EntryStore(context.getGateway().getCatalog(), table, index);
+    List<byte[][]> rows = Arrays.stream(buckets).mapToObj(store::createEntry).toList();
+    for (int key = 0; key < index.columns().size(); key++) {
+      int fieldIndex = plan.columns().indexOf(index.columns().get(key));
+      int suppliedIndex = supplied.getNames().indexOf(index.columns().get(key));
+      for (int rowIndex = 0; rowIndex < buckets.length; rowIndex++) {
+        rows.get(rowIndex)[key] =
+            fieldIndex < 0
+                ? values.encodeRow(rowIndex, buckets[rowIndex])[suppliedIndex]
+                : readField(batch, rowIndex, fieldIndex);
+      }
+    }
+    EntryStore.Entries entries =
+        store.describeEntries(
+            options.isBinary() ? Parameters.BINARY_FORMAT : Parameters.TEXT_FORMAT, rows);
+    if (!store.canInsertEntries(entries)) {
+      throw new SqlException(
+          SqlState.INVALID_TEXT_REPRESENTATION,
+          "COPY data for the columns "
+              + index.columns()
+              + " of a global index is NULL, malformed or a relative time");
+    }
+    return store.insertEntries(context.getGateway(), entries);
   }
 
   private int[] routeRows(Batch batch, SuppliedColumns.Values values) {

@@ -16,6 +16,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -74,7 +75,18 @@ final class CatalogBuilder {
           ? createTable(relation, Kind.UNSHARDED, null, null, null)
           : placeTable(relation, placement);
     }
-    Table table = updateTable(previousTable, previous, relation);
+    Set<String> convertedColumns =
+        relation.oid() == after.targetOid() ? change.convertedColumns() : Set.of();
+    Table table =
+        updateTable(previousTable, previous, relation)
+            .withGlobalIndexes(
+                previousTable.globalIndexes().stream()
+                    .flatMap(
+                        index ->
+                            GlobalIndexRules.followIndex(
+                                index, previous, relation, after, convertedColumns)
+                                .stream())
+                    .toList());
     if (placement == null || !placement.replacesExisting()) {
       return table;
     }
@@ -213,7 +225,8 @@ final class CatalogBuilder {
         columns,
         relation.indexes(),
         relation.hasDeferrableConstraints(),
-        relation.hasCascades());
+        relation.hasCascades(),
+        List.of());
   }
 
   private static @Nullable String chooseRoutingId(

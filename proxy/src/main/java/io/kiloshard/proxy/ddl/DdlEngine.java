@@ -10,9 +10,11 @@ import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.core.shard.ShardCall;
+import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.ShardStatement.Access;
 import io.kiloshard.proxy.gateway.Futures;
 import io.kiloshard.proxy.gateway.ShardGateway;
+import io.kiloshard.proxy.insert.AtomicContext;
 import io.kiloshard.proxy.query.PreparedQuery;
 import io.kiloshard.proxy.query.QueryContext;
 import io.kiloshard.sql.ddl.DdlParser;
@@ -53,18 +55,39 @@ public final class DdlEngine {
     };
   }
 
-  private CompletableFuture<Result> executeStatement(QueryContext context, DdlStatement statement) {
+  CompletableFuture<Result> executeStatement(QueryContext context, DdlStatement statement) {
     return switch (statement) {
       case DdlStatement.SchemaChange change -> changeSchema(context, change, List.of(change.sql()));
       case DdlStatement.Truncate(String sql) ->
           changeSchema(context, new DdlStatement.SchemaChange(sql), List.of());
       case DdlStatement.Lock(String sql) -> lockTables(context, sql);
       case DdlStatement.Maintenance maintenance -> runMaintenance(context, maintenance);
+      case DdlStatement.GlobalIndex index -> createGlobalIndex(context, index);
+      case DdlStatement.Reindex(String sql, List<String> indexName) ->
+          runMaintenance(context, new DdlStatement.Maintenance(sql, "REINDEX"))
+              .thenCompose(
+                  result -> new GlobalIndexBuilder(this, context).rebuildIndex(indexName, result));
       case DdlStatement.ConcurrentIndex index -> {
         requireAutocommit(context, "CREATE INDEX CONCURRENTLY");
         yield new IndexBuilder(this, context, index).createIndex();
       }
     };
+  }
+
+  /** The description reveals a stale catalog, in which older indexes would look new. */
+  private CompletableFuture<Result> createGlobalIndex(
+      QueryContext context, DdlStatement.GlobalIndex index) {
+    return context
+        .getGateway()
+        .describe(ShardStatement.of(Access.READ, "SELECT"))
+        .thenCompose(
+            _ ->
+                index.localIndex() instanceof DdlStatement.ConcurrentIndex
+                    ? new GlobalIndexBuilder(this, context).createIndex(index)
+                    : AtomicContext.runAtomically(
+                        context,
+                        transaction ->
+                            new GlobalIndexBuilder(this, transaction).createIndex(index)));
   }
 
   CompletableFuture<Result> changeSchema(

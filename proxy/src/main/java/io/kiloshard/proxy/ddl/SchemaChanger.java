@@ -1,6 +1,8 @@
 package io.kiloshard.proxy.ddl;
 
 import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.catalog.GlobalIndex;
+import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.proxy.gateway.Futures;
@@ -39,7 +41,31 @@ final class SchemaChanger {
             after ->
                 storeNextCatalog(
                     new CatalogBuilder(catalog, before.join(), after, change), replayStatements))
+        .thenCompose(_ -> dropUnusedEntryTables())
         .thenApply(_ -> results.join().getFirst());
+  }
+
+  private CompletableFuture<?> dropUnusedEntryTables() {
+    Catalog next = access.gateway().getCatalog();
+    List<String> names =
+        listEntryTables(catalog)
+            .filter(
+                name ->
+                    next.findTable(name).isPresent()
+                        && listEntryTables(next).noneMatch(name::equals))
+            .map(TableName::toSql)
+            .toList();
+    String sql = "DROP TABLE " + String.join(", ", names);
+    return names.isEmpty()
+        ? CompletableFuture.allOf()
+        : new SchemaChanger(access, settings, next)
+            .applyChange(new DdlStatement.SchemaChange(sql), List.of(sql));
+  }
+
+  private static Stream<TableName> listEntryTables(Catalog catalog) {
+    return catalog.tables().stream()
+        .flatMap(table -> table.globalIndexes().stream())
+        .map(GlobalIndex::entries);
   }
 
   private CompletableFuture<Void> storeNextCatalog(

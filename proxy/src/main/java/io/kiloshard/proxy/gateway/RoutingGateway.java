@@ -12,6 +12,7 @@ import io.kiloshard.core.shard.PageCall;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.core.shard.ShardCall;
+import io.kiloshard.core.shard.ShardGroup.Assignment;
 import io.kiloshard.core.shard.ShardStatement;
 import java.util.List;
 import java.util.Map;
@@ -53,6 +54,16 @@ abstract class RoutingGateway implements ShardGateway {
   @Override
   public StatementStatistics getStatistics() {
     return getSession().getStatement().statistics;
+  }
+
+  @Override
+  public void adoptNewestCatalog() {
+    getSession().getStatement().catalog = getClient().getView().getCatalog();
+  }
+
+  @Override
+  public List<BucketSet> splitByShard(BucketSet buckets) {
+    return getRouting().assignBuckets(buckets).stream().map(Assignment::buckets).toList();
   }
 
   @Override

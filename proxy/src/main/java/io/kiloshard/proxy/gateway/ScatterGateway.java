@@ -12,6 +12,9 @@ public interface ScatterGateway {
   /** Returns how many shards own the buckets, according to the current routing hint. */
   int countShards(BucketSet buckets);
 
+  /** Returns each owner's part of the buckets, according to the current routing hint. */
+  List<BucketSet> splitByShard(BucketSet buckets);
+
   /** Returns how many results {@link #scatterPage} is expected to have. */
   int countPageSources(BucketSet buckets);
 

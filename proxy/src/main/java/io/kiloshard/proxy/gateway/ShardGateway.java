@@ -25,6 +25,9 @@ public interface ShardGateway extends ScatterGateway {
    */
   Catalog getCatalog();
 
+  /** Lets a statement that commits several schema changes continue under the newest one. */
+  void adoptNewestCatalog();
+
   /** Returns the session's event loop, to which work on another thread must return. */
   Executor getEventLoop();
 

@@ -13,7 +13,7 @@ final class StatementState {
   final long queryId;
 
   /** The committed catalog at the start, whose version every request carries. */
-  final Catalog catalog;
+  Catalog catalog;
 
   final StatementStatistics statistics = new StatementStatistics();
   final BitSet contactedShardIds = new BitSet();

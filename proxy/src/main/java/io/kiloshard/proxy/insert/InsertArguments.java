@@ -16,7 +16,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The parameters of one execution of a {@link ValuesPlan}, which are filled in step by step. */
-record InsertArguments(int[] types, Parameters parameters) {
+public record InsertArguments(int[] types, Parameters parameters) {
   /** Copies the client's parameters. All others are binary, and bigint until they are set. */
   static InsertArguments extendParameters(int[] clientTypes, Parameters client, int addedCount) {
     int count = clientTypes.length + addedCount;

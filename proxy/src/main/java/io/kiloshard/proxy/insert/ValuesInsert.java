@@ -33,7 +33,12 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Runs INSERT ... VALUES: generates IDs, and sends each row to its bucket's owner. Thread-safe. */
-final class ValuesInsert implements PreparedQuery {
+public final class ValuesInsert implements PreparedQuery {
+  /** Sends an INSERT whose rows are all in one bucket. */
+  public interface Sender {
+    CompletableFuture<Result> sendRows(InsertArguments arguments, int bucket, ShardCall call);
+  }
+
   /** Below PostgreSQL's limit of 1,664 entries in a select list. */
   private static final int CELLS_PER_QUERY = 1_000;
 
@@ -78,19 +83,25 @@ final class ValuesInsert implements PreparedQuery {
 
   @Override
   public CompletableFuture<Result> execute(QueryContext context, Parameters parameters) {
+    return execute(
+        context, parameters, (_, bucket, call) -> context.getGateway().execute(bucket, call));
+  }
+
+  public CompletableFuture<Result> execute(
+      QueryContext context, Parameters parameters, Sender sender) {
     int[] types = description.parameterTypes();
     var arguments =
         InsertArguments.extendParameters(
             types, parameters, plan.generatedIdCount() + plan.evaluatedCells().size());
     if (plan.generatedIdCount() == 0) {
-      return evaluateAndInsert(context, arguments, 0);
+      return evaluateAndInsert(context, arguments, sender, 0);
     }
     return context
         .allocateIds(plan.generatedIdCount())
         .thenCompose(
             ids -> {
               arguments.setIds(types.length, ids);
-              return evaluateAndInsert(context, arguments, 0);
+              return evaluateAndInsert(context, arguments, sender, 0);
             });
   }
 
@@ -104,11 +115,24 @@ final class ValuesInsert implements PreparedQuery {
             "  Shard Query: " + plan.renderInsert(plan.rows().subList(0, 1)).sql()));
   }
 
+  /**
+   * Returns the parameter that is the only value that the statement can store in a column, or -1.
+   */
+  public int findOnlyParameter(String columnName) {
+    int cellIndex = insert.columns().indexOf(columnName);
+    boolean isAssigned =
+        insert.getAssignments().stream()
+            .anyMatch(assignment -> assignment.columns().contains(columnName));
+    return plan.rows().size() > 1 || cellIndex < 0 || isAssigned
+        ? -1
+        : plan.rows().getFirst().cellParameterIndexes()[cellIndex];
+  }
+
   private CompletableFuture<Result> evaluateAndInsert(
-      QueryContext context, InsertArguments arguments, int startCell) {
+      QueryContext context, InsertArguments arguments, Sender sender, int startCell) {
     List<SqlTemplate> cells = plan.evaluatedCells();
     if (startCell == cells.size()) {
-      return insertRows(context, arguments);
+      return insertRows(context, arguments, sender);
     }
     int endCell = Math.min(startCell + CELLS_PER_QUERY, cells.size());
     int firstIndex = arguments.types().length - cells.size() + startCell;
@@ -139,23 +163,24 @@ final class ValuesInsert implements PreparedQuery {
                             arguments.setValue(
                                 firstIndex + index, fields.get(index).typeOid(), values[index]);
                           }
-                          return evaluateAndInsert(context, arguments, endCell);
+                          return evaluateAndInsert(context, arguments, sender, endCell);
                         }));
   }
 
-  private CompletableFuture<Result> insertRows(QueryContext context, InsertArguments arguments) {
+  private CompletableFuture<Result> insertRows(
+      QueryContext context, InsertArguments arguments, Sender sender) {
     int[] buckets = new int[plan.rows().size()];
     boolean hasOneBucket = true;
     for (int index = 0; index < buckets.length; index++) {
       buckets[index] = arguments.routeRow(plan.rows().get(index), router);
       if (buckets[index] == ShardKeys.UNKNOWN) {
         return new ValuesInsert(engine, analysis, table, description, true)
-            .execute(context, arguments.parameters());
+            .execute(context, arguments.parameters(), sender);
       }
       hasOneBucket &= buckets[index] == buckets[0];
     }
     return hasOneBucket
-        ? context.getGateway().execute(buckets[0], createWholeCall(arguments))
+        ? sender.sendRows(arguments, buckets[0], createWholeCall(arguments))
         : context.getGateway().runAtomically(gateway -> scatterRows(gateway, arguments, buckets));
   }
 

@@ -11,6 +11,7 @@ import io.kiloshard.core.shard.SortKey;
 import io.kiloshard.pgwire.value.BinaryValues;
 import io.kiloshard.pgwire.value.PartitionHashes;
 import io.kiloshard.pgwire.value.ValueDecoder;
+import io.kiloshard.proxy.index.EntryLookup;
 import io.kiloshard.proxy.query.BucketResolver;
 import io.kiloshard.sql.analysis.KeyValue;
 import io.kiloshard.sql.paging.CacheablePage;
@@ -21,16 +22,19 @@ import org.jspecify.annotations.Nullable;
 /** Creates the calls with which agents merge, and if possible cache, a sorted query. Immutable. */
 final class PageCalls {
   private final PageQuery query;
+  private final @Nullable EntryLookup entryLookup;
   private final @Nullable CacheablePage cacheable;
 
   PageCalls(
       ShardStatement unsortedQuery, List<SortKey> sortKeys, @Nullable CacheablePage cacheable) {
     this.cacheable = cacheable;
+    entryLookup = cacheable == null ? null : EntryLookup.planLookup(cacheable, sortKeys);
     String orderBy = PageStatements.formatOrderBy(sortKeys);
     var prefix =
         cacheable == null
             ? null
-            : new PageQuery.Prefix(cacheable.prefixQuery().appendSql(orderBy), cacheable.table());
+            : new PageQuery.Prefix(
+                cacheable.prefixQuery().appendSql(orderBy), cacheable.table().name());
     query = new PageQuery(unsortedQuery.appendSql(orderBy), List.copyOf(sortKeys), prefix);
   }
 
@@ -39,19 +43,41 @@ final class PageCalls {
         query, parameters, cacheable == null ? null : createLookup(cacheable, parameters));
   }
 
+  /** Returns null unless a global index can serve this execution. */
+  IndexedPageSearch.@Nullable EntryQuery createEntryQuery(Parameters parameters) {
+    if (cacheable == null || entryLookup == null) {
+      return null;
+    }
+    PageCall.Lookup lookup = createLookup(cacheable, parameters);
+    byte[] value =
+        convertValue(
+            new BucketResolver(query.statement().parameterTypes(), parameters),
+            cacheable.partitionValue(),
+            cacheable.partitionColumn().typeOid());
+    return lookup == null || value == null
+        ? null
+        : new IndexedPageSearch.EntryQuery(
+            entryLookup.getIndexName(),
+            entryLookup.getBucket(value),
+            limit -> entryLookup.createCall(value, lookup.cursor(), limit));
+  }
+
+  private static byte @Nullable [] convertValue(
+      BucketResolver values, KeyValue key, int columnTypeOid) {
+    byte[] value = values.getBytes(key);
+    int valueTypeOid = key instanceof KeyValue.Constant ? TypeOids.UNKNOWN : values.getType(key);
+    return value == null
+        ? null
+        : BinaryValues.convertValue(columnTypeOid, valueTypeOid, values.isBinary(key), value);
+  }
+
   /** Returns null if only a shard can interpret some value. */
   private PageCall.@Nullable Lookup createLookup(CacheablePage page, Parameters parameters) {
     var values = new BucketResolver(query.statement().parameterTypes(), parameters);
     byte[][] cursor = new byte[page.cursor().size()][];
     for (int index = 0; index < cursor.length; index++) {
-      KeyValue key = page.cursor().get(index);
-      byte[] value = values.getBytes(key);
-      int valueTypeOid = key instanceof KeyValue.Constant ? TypeOids.UNKNOWN : values.getType(key);
       byte[] converted =
-          value == null
-              ? null
-              : BinaryValues.convertValue(
-                  query.sortKeys().get(index).typeOid(), valueTypeOid, values.isBinary(key), value);
+          convertValue(values, page.cursor().get(index), query.sortKeys().get(index).typeOid());
       if (converted == null) {
         return null;
       }

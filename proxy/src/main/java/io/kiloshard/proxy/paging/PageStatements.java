@@ -64,6 +64,10 @@ final class PageStatements {
     return pageCalls.createCall(parameters);
   }
 
+  IndexedPageSearch.@Nullable EntryQuery createEntryQuery(Parameters parameters) {
+    return pageCalls.createEntryQuery(parameters);
+  }
+
   RowComparator getRowComparator() {
     return rowComparator;
   }

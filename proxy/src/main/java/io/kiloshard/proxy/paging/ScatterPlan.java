@@ -5,6 +5,7 @@ import io.kiloshard.core.shard.FetchSizes;
 import io.kiloshard.core.shard.PageCall;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
+import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.SortKey;
@@ -14,6 +15,7 @@ import io.kiloshard.proxy.merge.MergeStream;
 import io.kiloshard.proxy.merge.RowRange;
 import io.kiloshard.sql.paging.CacheablePage;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -71,8 +73,7 @@ public final class ScatterPlan {
     if (!canSearchPage(range)) {
       return streamRows(gateway, buckets, arguments, range);
     }
-    return new PageSearch(gateway, statements, arguments, range, visibleColumnCount)
-        .findPage(buckets)
+    return findPage(gateway, buckets, arguments, range)
         .thenCompose(
             page ->
                 page.isPresent()
@@ -90,8 +91,11 @@ public final class ScatterPlan {
     }
     if (PageSearch.isShallow(range)) {
       PageCall call = statements.createPageCall(parameters);
+      IndexedPageSearch.EntryQuery entries = statements.createEntryQuery(parameters);
+      String agentMethod = call.lookup() == null ? "merged in agents" : "cached in agents";
       return List.of(
-          "Merge: sorted page, " + (call.lookup() == null ? "merged" : "cached") + " in agents",
+          "Merge: sorted page, "
+              + (entries == null ? agentMethod : "using global index " + entries.indexName()),
           "Shard Query: " + call.query().statement().sql());
     }
     if (offset > PageSearch.getSampleBudget(shardCount)) {
@@ -106,6 +110,22 @@ public final class ScatterPlan {
     return List.of(
         "Merge: sorted page with refill",
         "Shard Query: " + statements.getLimitedStatement(fetchCount).sql());
+  }
+
+  private CompletableFuture<Optional<RowBatch>> findPage(
+      ScatterGateway gateway, BucketSet buckets, Parameters parameters, RowRange range) {
+    var search = new PageSearch(gateway, statements, parameters, range, visibleColumnCount);
+    IndexedPageSearch.EntryQuery entries =
+        PageSearch.isShallow(range) ? statements.createEntryQuery(parameters) : null;
+    return entries == null
+        ? search.findPage(buckets)
+        : new IndexedPageSearch(gateway, statements, parameters, range, visibleColumnCount)
+            .findPage(buckets, entries)
+            .thenCompose(
+                page ->
+                    page.isPresent()
+                        ? CompletableFuture.completedFuture(page)
+                        : search.findPage(buckets));
   }
 
   private boolean canSearchPage(RowRange range) {

@@ -70,6 +70,11 @@ final class WindowMerge {
     for (Window window : windows) {
       window.requestedCount = FetchSizes.estimateFetchCount(goal.rowCount(), window.share, stride);
     }
+    return mergeRequestedRows();
+  }
+
+  /** Starts with the row counts that the caller has set in the windows. */
+  CompletableFuture<Outcome> mergeRequestedRows() {
     return fetchAndMerge(List.copyOf(windows));
   }
 

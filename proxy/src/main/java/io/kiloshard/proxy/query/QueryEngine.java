@@ -13,6 +13,7 @@ import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.proxy.copy.CopyEngine;
+import io.kiloshard.proxy.index.IndexedWrite;
 import io.kiloshard.proxy.insert.InsertEngine;
 import io.kiloshard.proxy.merge.Results;
 import io.kiloshard.proxy.paging.KeysetQuery;
@@ -140,6 +141,21 @@ public final class QueryEngine {
                 sql, Parser.parseStatement(sql), key.catalog(), key.searchPath());
 
     return describeStatement(context, sql, key.parameterTypes())
+        .thenCompose(description -> createQuery(context, analysis, target, description))
+        .thenCompose(query -> IndexedWrite.addMaintenance(this, context, analysis, query));
+  }
+
+  /** Plans a write that is derived from one to which all rewrites have been applied. */
+  public CompletableFuture<PreparedQuery> prepareWithoutRewrites(
+      QueryContext context, String sql, int[] parameterTypes) {
+    Analysis analysis =
+        Analysis.analyzeStatement(
+            sql,
+            Parser.parseStatement(sql),
+            context.getGateway().getCatalog(),
+            context.getSearchPath());
+    Table target = analysis.root().getSources().getFirst().getTable();
+    return describeStatement(context, sql, parameterTypes)
         .thenCompose(description -> createQuery(context, analysis, target, description));
   }
 

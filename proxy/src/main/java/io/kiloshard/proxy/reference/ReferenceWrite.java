@@ -13,6 +13,7 @@ import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.ShardStatement.Access;
+import io.kiloshard.pgwire.value.RowBatchBuilder;
 import io.kiloshard.proxy.gateway.ShardGateway;
 import io.kiloshard.proxy.gateway.ShardResult;
 import io.kiloshard.proxy.merge.Results;
@@ -92,10 +93,7 @@ public final class ReferenceWrite implements PreparedQuery {
               RowBatch visibleRows =
                   description.fields() == null
                       ? RowBatch.EMPTY
-                      : RowBatch.encodeRows(
-                          rows.stream()
-                              .map(row -> Arrays.copyOf(row, visibleColumnCount))
-                              .toList());
+                      : RowBatchBuilder.keepColumns(result.rows(), visibleColumnCount);
               return applyRows(gateway, otherShardIds, rows)
                   .thenApply(_ -> new Result(visibleRows, result.commandTag(), null));
             });

@@ -69,6 +69,17 @@ final class FakeShards implements ScatterGateway {
   }
 
   @Override
+  public List<BucketSet> splitByShard(BucketSet buckets) {
+    return buckets.stream()
+        .map(bucket -> owners[bucket])
+        .distinct()
+        .mapToObj(
+            shardId ->
+                BucketSet.matching(bucket -> owners[bucket] == shardId && buckets.contains(bucket)))
+        .toList();
+  }
+
+  @Override
   public int countPageSources(BucketSet buckets) {
     return countShards(buckets);
   }
@@ -88,13 +99,13 @@ final class FakeShards implements ScatterGateway {
       BucketSet buckets, Function<BucketSet, ShardCall> callFactory) {
     beforeStatement.run();
     var results = new ArrayList<ShardResult>();
-    for (int shardId : buckets.stream().map(bucket -> owners[bucket]).distinct().toArray()) {
-      BucketSet share =
-          BucketSet.matching(bucket -> owners[bucket] == shardId && buckets.contains(bucket));
+    for (BucketSet share : splitByShard(buckets)) {
       statementCount++;
       results.add(
           new ShardResult(
-              shardId, share, createResult(selectKeys(share, callFactory.apply(share)))));
+              owners[share.findNext(0)],
+              share,
+              createResult(selectKeys(share, callFactory.apply(share)))));
     }
     return completedFuture(results);
   }

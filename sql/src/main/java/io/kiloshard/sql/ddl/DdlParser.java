@@ -1,8 +1,10 @@
 package io.kiloshard.sql.ddl;
 
+import io.kiloshard.core.catalog.GlobalIndex;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.sql.ddl.DdlStatement.SchemaChange;
+import io.kiloshard.sql.lexer.Lexer;
 import io.kiloshard.sql.lexer.Token;
 import io.kiloshard.sql.lexer.TokenCursor;
 import io.kiloshard.sql.lexer.TokenKind;
@@ -12,6 +14,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Classifies schema statements and removes Kiloshard's options from them. */
 public final class DdlParser {
@@ -51,13 +54,26 @@ public final class DdlParser {
 
   private DdlStatement parseStatement() {
     String command = cursor.next().value().toUpperCase(Locale.ROOT);
+    if (!command.matches("DROP|VACUUM|ANALY[SZ]E")
+        && Lexer.tokenize(sql).stream()
+            .anyMatch(
+                token ->
+                    token.isIdentifier()
+                        && token.value().startsWith(GlobalIndex.ENTRY_TABLE_PREFIX))) {
+      throw SqlException.unsupported(
+          "names that start with "
+              + GlobalIndex.ENTRY_TABLE_PREFIX
+              + " are reserved for global indexes",
+          "Use CREATE INDEX, REINDEX INDEX or DROP INDEX.");
+    }
     return switch (command) {
       case "CREATE" -> parseCreate();
       case "ALTER" -> cursor.accept("table") ? parseAlterTable() : parseOtherObject(command);
       case "DROP" -> parseDrop();
       case "TRUNCATE" -> new DdlStatement.Truncate(sql);
       case "LOCK" -> new DdlStatement.Lock(sql);
-      case "VACUUM", "REINDEX" -> new DdlStatement.Maintenance(sql, command);
+      case "REINDEX" -> parseReindex();
+      case "VACUUM" -> new DdlStatement.Maintenance(sql, command);
       case "ANALYZE", "ANALYSE" -> new DdlStatement.Maintenance(sql, "ANALYZE");
       default -> new SchemaChange(sql);
     };
@@ -68,9 +84,50 @@ public final class DdlParser {
       return parseCreateTable();
     }
     boolean unique = cursor.accept("unique");
+    DdlStatement globalIndex = cursor.isAt("index") ? parseGlobalIndex(new TokenCursor(sql)) : null;
+    if (globalIndex != null) {
+      return globalIndex;
+    }
     return cursor.accept("index", "concurrently")
         ? parseConcurrentIndex(unique)
         : parseOtherObject("CREATE");
+  }
+
+  /** Returns null for a CREATE INDEX without the option {@code global}. */
+  private @Nullable DdlStatement parseGlobalIndex(TokenCursor scan) {
+    boolean ifNotExists = false;
+    List<String> table = List.of();
+    while (!scan.isAtEnd() && !scan.isAt("with", "(")) {
+      ifNotExists |= scan.accept("if", "not", "exists");
+      if (scan.accept("on", "only") || scan.accept("on")) {
+        table = scan.expectQualifiedName();
+      } else {
+        scan.skipBalanced();
+      }
+    }
+    int clauseStart = scan.peek().start();
+    StorageOptions options =
+        scan.accept("with") ? StorageOptions.parse(scan, Set.of("global")) : null;
+    if (options == null || options.extracted().isEmpty()) {
+      return null;
+    }
+    DdlStatement localIndex =
+        parse(
+            sql.substring(0, clauseStart)
+                + options.formatRemainingClause()
+                + sql.substring(scan.getPreviousEnd()));
+    return options.getBoolean("global")
+        ? new DdlStatement.GlobalIndex(localIndex, table, ifNotExists)
+        : localIndex;
+  }
+
+  private DdlStatement parseReindex() {
+    if (cursor.isAt("(")) {
+      cursor.skipBalanced();
+    }
+    return cursor.accept("index", "concurrently") || cursor.accept("index")
+        ? new DdlStatement.Reindex(sql, cursor.expectQualifiedName())
+        : new DdlStatement.Maintenance(sql, "REINDEX");
   }
 
   private DdlStatement parseDrop() {
@@ -108,12 +165,11 @@ public final class DdlParser {
       int clauseStart = cursor.peek().start();
       if (cursor.accept("with")) {
         StorageOptions options = StorageOptions.parse(cursor, TABLE_OPTIONS);
-        String clause =
-            options.remaining().isEmpty()
-                ? ""
-                : "WITH (" + String.join(", ", options.remaining()) + ")";
+
         String shardSql =
-            sql.substring(0, clauseStart) + clause + sql.substring(cursor.getPreviousEnd());
+            sql.substring(0, clauseStart)
+                + options.formatRemainingClause()
+                + sql.substring(cursor.getPreviousEnd());
         change = new SchemaChange(shardSql, table, createPlacement(options, false), Set.of());
       } else {
         cursor.skipBalanced();

@@ -32,6 +32,13 @@ public sealed interface DdlStatement {
    */
   record Truncate(String sql) implements DdlStatement {}
 
+  /** {@code CREATE INDEX ... WITH (global = true)}, where {@code localIndex} lacks that option. */
+  record GlobalIndex(DdlStatement localIndex, List<String> table, boolean ifNotExists)
+      implements DdlStatement {}
+
+  /** {@code REINDEX INDEX}, which also cleans a global index. */
+  record Reindex(String sql, List<String> indexName) implements DdlStatement {}
+
   /** Takes table locks on every shard. */
   record Lock(String sql) implements DdlStatement {}
 

@@ -41,6 +41,10 @@ record StorageOptions(Map<String, String> extracted, List<String> remaining) {
     return options;
   }
 
+  String formatRemainingClause() {
+    return remaining.isEmpty() ? "" : "WITH (" + String.join(", ", remaining) + ")";
+  }
+
   boolean getBoolean(String name) {
     String value = extracted.getOrDefault(name, "false");
     return switch (value.toLowerCase(Locale.ROOT)) {

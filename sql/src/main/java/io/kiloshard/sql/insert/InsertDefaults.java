@@ -24,14 +24,17 @@ public final class InsertDefaults {
 
   /**
    * Tests whether an omitted column's value must be known before the row is sent. That holds for
-   * shard keys, global IDs, sequence values and the transaction's time, and for every default of a
-   * reference table, whose copies must be identical.
+   * shard keys, keys of global indexes, global IDs, sequence values and the transaction's time, and
+   * for every default of a reference table, whose copies must be identical.
    */
   public static boolean isSuppliedByProxy(Table table, Column column) {
     if (column.generation() == Column.Generation.COMPUTED) {
       return false;
     }
-    if (column.isIdentity() || column.name().equals(table.shardKey())) {
+    if (column.isIdentity()
+        || column.name().equals(table.shardKey())
+        || table.globalIndexes().stream()
+            .anyMatch(index -> index.columns().contains(column.name()))) {
       return table.kind() != Table.Kind.UNSHARDED;
     }
     String expression = column.defaultExpression();

@@ -75,6 +75,7 @@ public final class ValuesPlanner {
   private ValuesPlan.Row planRow(ValuesRow row) {
     var text = new StringJoiner(", ", "(", ")");
     var idIndexes = IntStream.builder();
+    int[] cellParameterIndexes = new int[row.cells().size()];
     KeyValue key = null;
     KeyValue explicitId = null;
     for (int index = 0; index < row.cells().size(); index++) {
@@ -84,7 +85,10 @@ public final class ValuesPlanner {
       KeyKind kind = KeyKind.findForColumn(table, columnName);
       KeyValue value = kind == null || evaluatesAllKeys ? null : KeyValue.extractValue(cell, kind);
       String cellSql = cell.span().getText(sql);
+      cellParameterIndexes[index] =
+          cell instanceof Expression.Parameter parameter ? parameter.number() - 1 : -1;
       if (isGeneratedId(row, index)) {
+        cellParameterIndexes[index] = nextIdIndex;
         if (!isKey) {
           idIndexes.add(nextIdIndex);
         }
@@ -103,7 +107,11 @@ public final class ValuesPlanner {
       }
     }
     return new ValuesPlan.Row(
-        new SqlTemplate(text.toString()), key, explicitId, idIndexes.build().toArray());
+        new SqlTemplate(text.toString()),
+        key,
+        explicitId,
+        idIndexes.build().toArray(),
+        cellParameterIndexes);
   }
 
   private boolean isGeneratedId(ValuesRow row, int index) {

@@ -1,6 +1,6 @@
 package io.kiloshard.sql.paging;
 
-import io.kiloshard.core.catalog.TableName;
+import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.WriteScope.PartitionColumn;
 import io.kiloshard.sql.analysis.KeyValue;
@@ -9,7 +9,8 @@ import java.util.List;
 import java.util.regex.Pattern;
 
 /**
- * A sorted query that agents can answer from the cached first rows of one partition.
+ * A sorted query that agents can answer from the cached first rows of one partition, and that a
+ * global index can restrict to a few shards.
  *
  * @param prefixQuery the query without its keyset condition, ORDER BY and LIMIT, with the sort
  *     columns after the visible ones
@@ -17,9 +18,11 @@ import java.util.regex.Pattern;
  * @param cursor the values of the keyset condition, one for each leading sort column
  */
 public record CacheablePage(
-    TableName table,
+    Table table,
     ShardStatement prefixQuery,
     RenumberedSql prefixSql,
+    List<String> sortColumns,
+    String partitionColumnName,
     PartitionColumn partitionColumn,
     KeyValue partitionValue,
     List<KeyValue> cursor,

@@ -116,9 +116,11 @@ public final class CacheablePagePlanner {
     String filteredSql =
         prefix.sql() + " AND " + table.formatBucketFilter(source.getQualifier(), types.length + 1);
     return new CacheablePage(
-        table.name(),
+        table,
         new ShardStatement(prefix.sql(), filteredSql, types, ShardStatement.Access.READ),
         prefix,
+        columns.stream().skip(block.getOutputs().size()).map(Column::name).toList(),
+        partitionColumn.name(),
         Invalidation.describeColumn(table, partitionColumn),
         partitionValue,
         cursor,

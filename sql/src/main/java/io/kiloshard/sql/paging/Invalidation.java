@@ -95,7 +95,7 @@ public record Invalidation(
   }
 
   /** Returns the first columns of composite indexes, by which pages are selected across shards. */
-  static List<Column> listPartitionColumns(Table table) {
+  public static List<Column> listPartitionColumns(Table table) {
     return table.indexes().stream()
         .filter(index -> table.isDistributed() && index.keys().size() > 1)
         .map(index -> index.keys().getFirst().column())

@@ -42,7 +42,8 @@ public final class MirroredSchema implements AutoCloseable {
   public void executeOnBoth(String... statements) throws SQLException {
     for (String sql : statements) {
       Sql.executeSql(clusterConnection, sql);
-      Sql.executeSql(oracleConnection, sql.replaceAll("WITH \\((shard_key|reference).*\\)", ""));
+      Sql.executeSql(
+          oracleConnection, sql.replaceAll("WITH \\((shard_key|reference|global).*\\)", ""));
     }
   }
 

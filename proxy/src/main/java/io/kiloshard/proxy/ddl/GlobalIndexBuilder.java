@@ -1,0 +1,205 @@
+package io.kiloshard.proxy.ddl;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.catalog.GlobalIndex;
+import io.kiloshard.core.catalog.Index;
+import io.kiloshard.core.catalog.Table;
+import io.kiloshard.core.catalog.TableName;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.shard.Result;
+import io.kiloshard.proxy.gateway.Futures;
+import io.kiloshard.proxy.gateway.ShardGateway;
+import io.kiloshard.proxy.index.EntryStore;
+import io.kiloshard.proxy.index.EntryTable;
+import io.kiloshard.proxy.insert.AtomicContext;
+import io.kiloshard.proxy.query.QueryContext;
+import io.kiloshard.sql.ddl.DdlStatement;
+import io.kiloshard.sql.ddl.Placement;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/**
+ * Builds and cleans global indexes. Inside a transaction the table stays locked throughout. Outside
+ * one, each step commits by itself, and writes wait only while the catalog changes.
+ */
+record GlobalIndexBuilder(DdlEngine engine, QueryContext context) {
+  private static final Result DONE = Result.ofCommand("");
+
+  /**
+   * Creates the local index, makes writers maintain the entries, and then adds the missing ones.
+   */
+  CompletableFuture<Result> createIndex(DdlStatement.GlobalIndex statement) {
+    Catalog before = getGateway().getCatalog();
+    return engine
+        .executeStatement(context, statement.localIndex())
+        .thenCompose(
+            result -> {
+              Table table = resolveTable(statement.table());
+              List<Index> oldIndexes =
+                  before.findTable(table.name()).map(Table::indexes).orElse(List.of());
+              List<Index> newIndexes =
+                  table.indexes().stream().filter(index -> !oldIndexes.contains(index)).toList();
+              if (newIndexes.isEmpty() && statement.ifNotExists()) {
+                return completedFuture(result);
+              }
+              if (newIndexes.size() != 1) {
+                throw GlobalIndexRules.createDefinitionError();
+              }
+              GlobalIndex index =
+                  GlobalIndexRules.defineIndex(
+                      table, newIndexes.getFirst(), getGateway().getCatalog().version());
+              return finishStatement(
+                  registerIndex(table, index).thenCompose(_ -> completeIndex(index.entries())),
+                  result);
+            });
+  }
+
+  /** For a global index, completes an interrupted build and removes the entries without a row. */
+  CompletableFuture<Result> rebuildIndex(List<String> indexName, Result result) {
+    List<String> schemas =
+        indexName.size() > 1
+            ? List.of(indexName.get(indexName.size() - 2))
+            : context.getSearchPath();
+    Optional<TableName> found =
+        schemas.stream()
+            .flatMap(
+                schema ->
+                    getGateway().getCatalog().tables().stream()
+                        .filter(table -> table.name().schema().equals(schema)))
+            .flatMap(table -> table.globalIndexes().stream())
+            .filter(index -> index.name().equals(indexName.getLast()))
+            .map(GlobalIndex::entries)
+            .findFirst();
+    if (found.isEmpty()) {
+      return completedFuture(result);
+    }
+    TableName entries = found.get();
+    return finishStatement(
+        completeIndex(entries).thenCompose(_ -> openStore(entries).removeOrphans(getGateway())),
+        result);
+  }
+
+  /** Earlier steps have committed, so a stale catalog must not make the statement start again. */
+  private static CompletableFuture<Result> finishStatement(
+      CompletableFuture<?> steps, Result result) {
+    return steps.handle(
+        (_, failure) -> {
+          if (failure != null) {
+            throw new SqlException(SqlException.from(failure).getFields());
+          }
+          return result;
+        });
+  }
+
+  private CompletableFuture<Result> registerIndex(Table table, GlobalIndex index) {
+    String sql = new EntryTable(table, index).formatCreateTable();
+    var creation =
+        new DdlStatement.SchemaChange(
+            sql,
+            index.entries().toSql(),
+            new Placement(EntryTable.SHARD_KEY, null, false, false),
+            Set.of());
+    return AtomicContext.runAtomically(
+        context,
+        transaction ->
+            engine
+                .changeCatalog(
+                    transaction.getGateway(),
+                    context.getSettings(),
+                    (access, catalog) -> storeIndex(access, catalog, table, index))
+                .thenCompose(_ -> engine.executeStatement(transaction, creation)));
+  }
+
+  private CompletableFuture<Result> completeIndex(TableName entries) {
+    boolean isReady = findIndex(getGateway().getCatalog(), entries).index().isReady();
+    CompletableFuture<?> indexed =
+        isReady ? completedFuture(DONE) : openStore(entries).indexExistingRows(getGateway());
+    return indexed.thenCompose(
+        _ ->
+            engine.changeCatalog(
+                getGateway(),
+                context.getSettings(),
+                (access, catalog) -> {
+                  EntryTable current = findIndex(catalog, entries);
+                  GlobalIndex index = current.index();
+                  return storeIndex(
+                      access,
+                      catalog,
+                      current.table(),
+                      new GlobalIndex(
+                          index.name(), entries, index.columns(), true, index.epoch() + 1));
+                }));
+  }
+
+  /**
+   * The table lock waits for the transactions that have written under the old definition, and
+   * agents refuse any later statement that was planned for it.
+   */
+  private static CompletableFuture<Result> storeIndex(
+      CatalogAccess access, Catalog catalog, Table table, GlobalIndex index) {
+    if (!catalog.tables().contains(table)) {
+      throw createConcurrentChangeError();
+    }
+    Table changed =
+        table.withGlobalIndexes(
+            Stream.concat(
+                    table.globalIndexes().stream()
+                        .filter(other -> !other.entries().equals(index.entries())),
+                    Stream.of(index))
+                .toList());
+    Catalog next =
+        catalog.createNextVersion(
+            catalog.shardIds(),
+            catalog.tables().stream().map(other -> other.equals(table) ? changed : other).toList());
+    return Futures.mapConcurrently(
+            catalog.shardIds(),
+            shardId ->
+                access.execute(shardId, "LOCK TABLE " + table.name().toSql() + " IN SHARE MODE"))
+        .thenCompose(_ -> access.storeCatalog(next.shardIds(), next))
+        .thenApply(_ -> DONE);
+  }
+
+  private EntryStore openStore(TableName entries) {
+    Catalog catalog = getGateway().getCatalog();
+    EntryTable current = findIndex(catalog, entries);
+    return new EntryStore(catalog, current.table(), current.index());
+  }
+
+  private static EntryTable findIndex(Catalog catalog, TableName entries) {
+    return catalog.tables().stream()
+        .flatMap(
+            table ->
+                table.globalIndexes().stream()
+                    .filter(index -> index.entries().equals(entries))
+                    .map(index -> new EntryTable(table, index)))
+        .findAny()
+        .orElseThrow(GlobalIndexBuilder::createConcurrentChangeError);
+  }
+
+  private Table resolveTable(List<String> name) {
+    return getGateway()
+        .getCatalog()
+        .resolveTable(
+            name.size() > 1 ? name.get(name.size() - 2) : null,
+            name.getLast(),
+            context.getSearchPath())
+        .orElseThrow(GlobalIndexBuilder::createConcurrentChangeError);
+  }
+
+  /** Each step must see the catalog that the previous one has committed. */
+  private ShardGateway getGateway() {
+    context.getGateway().adoptNewestCatalog();
+    return context.getGateway();
+  }
+
+  private static SqlException createConcurrentChangeError() {
+    return new SqlException(
+        SqlState.SERIALIZATION_FAILURE, "the table changed while its global index was being built");
+  }
+}

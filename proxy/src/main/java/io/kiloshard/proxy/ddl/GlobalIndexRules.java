@@ -1,0 +1,110 @@
+package io.kiloshard.proxy.ddl;
+
+import io.kiloshard.core.catalog.Column;
+import io.kiloshard.core.catalog.GlobalIndex;
+import io.kiloshard.core.catalog.Index;
+import io.kiloshard.core.catalog.Table;
+import io.kiloshard.core.catalog.TableName;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.sql.paging.Invalidation;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Decides which indexes can be global, and keeps schema changes from invalidating their entries.
+ */
+final class GlobalIndexRules {
+  private GlobalIndexRules() {}
+
+  /**
+   * Derives the global form of {@code index}. {@code number} makes its entry table's name unique.
+   */
+  static GlobalIndex defineIndex(Table table, Index index, long number) {
+    List<String> primaryKey = table.findPrimaryKey().map(Index::getColumnNames).orElse(List.of());
+    List<String> columns =
+        Stream.concat(index.getColumnNames().stream(), primaryKey.stream()).distinct().toList();
+    if (primaryKey.isEmpty()
+        || Invalidation.listPartitionColumns(table).stream()
+            .noneMatch(column -> column.name().equals(columns.getFirst()))
+        || !columns.stream().allMatch(name -> isIndexable(table.findColumn(name).orElseThrow()))) {
+      throw createDefinitionError();
+    }
+    return new GlobalIndex(
+        index.name(),
+        new TableName(table.name().schema(), GlobalIndex.ENTRY_TABLE_PREFIX + number),
+        columns,
+        false,
+        0);
+  }
+
+  static SqlException createDefinitionError() {
+    return SqlException.unsupported(
+        "this index cannot be global",
+        "The table must be sharded and have a primary key. The index needs two or more stored NOT NULL columns with the default collation, "
+            + "and no predicate. Its first column must be an integer, text or uuid other than the shard key.");
+  }
+
+  /** Returns the index after a schema change, or nothing if it or its entry table was dropped. */
+  static Optional<GlobalIndex> followIndex(
+      GlobalIndex index,
+      Relation previous,
+      Relation relation,
+      ShardSchema after,
+      Set<String> convertedColumns) {
+    Optional<String> name = followName(index.name(), previous, relation);
+    if (name.isEmpty() || after.findRelation(index.entries()).isEmpty()) {
+      return Optional.empty();
+    }
+    var columns = new ArrayList<String>();
+    for (String columnName : index.columns()) {
+      Relation.Attribute old = previous.findAttribute(columnName).orElseThrow();
+      relation
+          .findAttribute(old.number())
+          .map(Relation.Attribute::column)
+          .filter(
+              column ->
+                  isIndexable(column)
+                      && column.typeName().equals(old.column().typeName())
+                      && !convertedColumns.contains(columnName))
+          .ifPresent(column -> columns.add(column.name()));
+    }
+    if (columns.size() < index.columns().size()
+        || relation.indexes().stream()
+            .noneMatch(key -> key.primary() && columns.containsAll(key.getColumnNames()))
+        || relation.foreignKeys().stream()
+            .anyMatch(
+                key ->
+                    (key.assignsColumns() || key.cascadesUpdates())
+                        && !Collections.disjoint(key.columns(), columns))) {
+      throw SqlException.unsupported(
+          "the columns of global index \""
+              + index.name()
+              + "\" cannot be changed by ALTER TABLE or by a foreign key action",
+          "Drop the index first.");
+    }
+    return Optional.of(
+        new GlobalIndex(name.get(), index.entries(), columns, index.isReady(), index.epoch()));
+  }
+
+  private static boolean isIndexable(Column column) { return column.notNull() && column.collation() == null && column.generation() != Column.Generation.COMPUTED; }
+
+/** An index was renamed if a name that did not exist before now has its keys. */
+  private static Optional<String> followName(String name, Relation previous, Relation relation) {
+    return relation.indexes().stream()
+        .filter(
+            index ->
+                index.name().equals(name)
+                    || relation.indexes().stream().noneMatch(other -> other.name().equals(name))
+                        && !previous.indexes().contains(index)
+                        && previous
+                            .indexes()
+                            .contains(
+                                new Index(name, index.keys(), index.unique(), index.primary())))
+        .map(Index::name)
+        .findAny();
+  }
+}

@@ -1,0 +1,130 @@
+package io.kiloshard.proxy.index;
+
+import static java.util.stream.Collectors.joining;
+
+import io.kiloshard.core.catalog.Column;
+import io.kiloshard.core.catalog.GlobalIndex;
+import io.kiloshard.core.catalog.SqlText;
+import io.kiloshard.core.catalog.Table;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+
+/**
+ * The SQL of a global index. Entry columns are named by position, so they survive a rename. An
+ * entry travels as its keys followed by its row's bucket.
+ */
+public record EntryTable(Table table, GlobalIndex index) {
+  public static final String SHARD_KEY = "key_0";
+
+  public String formatCreateTable() {
+    return "CREATE TABLE %s (%s, bucket int4 NOT NULL, epoch int8 NOT NULL, PRIMARY KEY (%s) INCLUDE (bucket))"
+        .formatted(
+            getName(),
+            formatList(getKeyCount(), key -> "key_" + key + " " + getColumn(key).typeName()),
+            formatKeys(getKeyCount(), ""));
+  }
+
+  int getKeyCount() {
+    return index.columns().size();
+  }
+
+  Column getColumn(int keyIndex) {
+    return table.findColumn(index.columns().get(keyIndex)).orElseThrow();
+  }
+
+  /** Returns the expressions that give the entry of a row of the indexed table. */
+  String formatRowEntry(String qualifier) {
+    return formatRowKeys(qualifier) + ", " + table.formatBucketExpression(qualifier);
+  }
+
+  String formatOldEntries() {
+    return "SELECT %s, bucket FROM %s t WHERE epoch < %s"
+        .formatted(formatKeys(getKeyCount(), ""), getName(), index.epoch());
+  }
+
+  /** Raising the epoch of an existing entry keeps a concurrent cleanup from deleting it. */
+  String formatInsert(int entryCount) {
+    return "INSERT INTO %s AS t SELECT %s*, %s FROM %s ON CONFLICT (%s) DO UPDATE SET epoch = excluded.epoch WHERE t.epoch < excluded.epoch"
+        .formatted(
+            getName(),
+            entryCount > 1 ? "DISTINCT " : "",
+            index.epoch(),
+            formatValues(entryCount),
+            formatKeys(getKeyCount(), ""));
+  }
+
+  String formatFindOrphans(int entryCount) {
+    return "SELECT * FROM %s WHERE NOT EXISTS (SELECT FROM %s t WHERE (%s) = (%s))"
+        .formatted(
+            formatValues(entryCount),
+            table.name().toSql(),
+            formatRowKeys("t"),
+            formatKeys(getKeyCount(), "entry."));
+  }
+
+  String formatDelete(int entryCount) {
+    return "DELETE FROM %s t USING %s WHERE (%s) = (%s) AND t.epoch < %s"
+        .formatted(
+            getName(),
+            formatValues(entryCount),
+            formatKeys(getKeyCount(), "t."),
+            formatKeys(getKeyCount(), "entry."),
+            index.epoch());
+  }
+
+  /**
+   * Selects the sort keys and buckets of the entries with first key $1, from a cursor $2, $3, ….
+   */
+  String formatPage(int sortKeyCount, boolean descending, int cursorCount, boolean includesCursor) {
+    String cursor =
+        cursorCount == 0
+            ? ""
+            : " AND (%s) %s%s (%s)"
+                .formatted(
+                    formatList(cursorCount, key -> "key_" + (key + 1)),
+                    descending ? "<" : ">",
+                    includesCursor ? "=" : "",
+                    formatList(cursorCount, key -> "$" + (key + 2)));
+    return "SELECT %s, bucket FROM %s WHERE key_0 = $1%s ORDER BY %s"
+        .formatted(
+            formatList(sortKeyCount, key -> "key_" + (key + 1)),
+            getName(),
+            cursor,
+            formatList(sortKeyCount, key -> (key + 1) + (descending ? " DESC" : "")));
+  }
+
+  private String getName() {
+    return index.entries().toSql();
+  }
+
+  private String formatRowKeys(String qualifier) {
+    return formatList(
+        getKeyCount(), key -> qualifier + '.' + SqlText.quoteIdentifier(index.columns().get(key)));
+  }
+
+  private String formatValues(int entryCount) {
+    int width = getKeyCount() + 1;
+    List<String> types =
+        IntStream.range(0, width)
+            .mapToObj(key -> key < getKeyCount() ? getColumn(key).typeName() : "int4")
+            .toList();
+    String rows =
+        formatList(
+            entryCount,
+            row ->
+                '('
+                    + formatList(
+                        width, key -> "$" + (row * width + key + 1) + "::" + types.get(key))
+                    + ')');
+    return "(VALUES %s) entry (%s, bucket)".formatted(rows, formatKeys(getKeyCount(), ""));
+  }
+
+  private static String formatKeys(int count, String prefix) {
+    return formatList(count, key -> prefix + "key_" + key);
+  }
+
+  private static String formatList(int count, IntFunction<String> formatter) {
+    return IntStream.range(0, count).mapToObj(formatter).collect(joining(", "));
+  }
+}

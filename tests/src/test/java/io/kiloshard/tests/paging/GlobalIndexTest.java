@@ -1,0 +1,187 @@
+package io.kiloshard.tests.paging;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kiloshard.tests.harness.MirroredSchema;
+import io.kiloshard.tests.harness.Sql;
+import io.kiloshard.tests.harness.TestCluster;
+import java.io.IOException;
+import java.io.StringReader;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
+
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class GlobalIndexTest {
+  private static final String PAGE =
+      "SELECT * FROM orders WHERE %s ORDER BY at DESC, id DESC LIMIT %d";
+
+  private final TestCluster cluster = TestCluster.builder().withShards(3).withProxies(2).start();
+  private final MirroredSchema schema;
+  private final Connection connection;
+
+  GlobalIndexTest() throws SQLException {
+    schema = new MirroredSchema(cluster, "indexed");
+    connection = schema.getClusterConnection();
+    schema.executeOnBoth(
+        "BEGIN",
+        "CREATE TABLE orders (id int PRIMARY KEY, merchant int NOT NULL, at timestamptz NOT NULL DEFAULT '2030-01-01Z', note text) WITH (shard_key = 'id')",
+        "INSERT INTO orders SELECT n, n % 20, timestamptz '2026-01-01Z' - n / 60 * interval '1 s' FROM generate_series(1, 3000) n",
+        "CREATE INDEX by_merchant ON orders (merchant, at) WITH (global = true)",
+        "INSERT INTO orders VALUES (0, 0)",
+        "COMMIT");
+  }
+
+  @AfterAll
+  void stopCluster() throws SQLException {
+    try (cluster) {
+      schema.close();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO orders VALUES (-1, 21, '2031-01-01Z')",
+        "INSERT INTO orders VALUES (-2, 22), (-3, 20 + 3), (-4, 1) RETURNING note",
+        "INSERT INTO orders SELECT -100 - n, 24 + n FROM generate_series(0, 1) n",
+        "INSERT INTO orders VALUES (3, 26, '2031-01-01Z') ON CONFLICT (id) DO UPDATE SET merchant = 27",
+        "UPDATE orders SET merchant = 28 WHERE id = 5",
+        "UPDATE orders SET at = '2029-01-01Z' WHERE id BETWEEN 2901 AND 2904",
+        "DELETE FROM orders WHERE merchant = 6 AND id < 2500",
+        "BEGIN; INSERT INTO orders VALUES (-5, 7, '2031-01-01Z'); ROLLBACK"
+      })
+  void pagesEqualThoseOfPostgresAfterAWrite(String write) throws SQLException {
+    schema.executeOnBoth(write);
+
+    assertPagesAreExact();
+  }
+
+  @Test
+  void copyAddsEntries() throws SQLException, IOException {
+    schema.assertSameOutcome(
+        "COPY",
+        database ->
+            database
+                .unwrap(PGConnection.class)
+                .getCopyAPI()
+                .copyIn(
+                    "COPY orders (merchant, id) FROM STDIN",
+                    new StringReader("29\t-10\n8\t-11\n")));
+
+    assertPagesAreExact();
+  }
+
+  @Test
+  void entriesMoveToAnAddedShard() throws SQLException {
+    cluster.runCommand("shard", "add");
+
+    assertPagesAreExact();
+    // One entry, then its row and the next one of the same shard.
+    assertThat(Sql.countRowsFromShards(connection, PAGE.formatted("merchant = 19", 1)))
+        .isEqualTo(3);
+  }
+
+  @Test
+  void everyRowHasAnEntryAfterABuildAndCleanupsUnderWrites() throws Exception {
+    Sql.executeSql(
+        connection,
+        "CREATE SCHEMA online",
+        "CREATE TABLE online.events (id bigserial PRIMARY KEY, buyer int, kind text NOT NULL) WITH (shard_key = 'buyer')",
+        "INSERT INTO online.events (buyer, kind) SELECT n, n % 7 FROM generate_series(1, 3000) n");
+    var isWriting = new AtomicBoolean(true);
+    try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      List<Future<Integer>> writers =
+          Stream.of("(?, 'one')", "(?, 'a'), (1, 'b')")
+              .map(rows -> executor.submit(() -> insertEvents(rows, isWriting)))
+              .toList();
+      try {
+        Sql.executeSql(
+            connection,
+            "CREATE INDEX CONCURRENTLY by_kind ON online.events (kind, id) WITH (global = true)",
+            "DELETE FROM online.events WHERE buyer % 3 = 0",
+            "REINDEX INDEX CONCURRENTLY online.by_kind",
+            "REINDEX INDEX CONCURRENTLY online.by_kind");
+      } finally {
+        isWriting.set(false);
+      }
+      for (Future<Integer> writer : writers) {
+        assertThat(writer.get()).isPositive();
+      }
+    }
+    Sql.executeSql(
+        connection,
+        "ALTER INDEX online.by_kind RENAME TO renamed",
+        "ALTER TABLE online.events RENAME kind TO type",
+        "REINDEX INDEX online.renamed");
+
+    String listEntryTables =
+        "SELECT tablename FROM pg_tables WHERE schemaname = 'online' AND tablename <> 'events'";
+    assertThat(
+            Sql.queryRows(
+                connection,
+                "SELECT key_0, key_1 FROM online."
+                    + Sql.queryString(connection, listEntryTables)
+                    + " ORDER BY 2"))
+        .isEqualTo(Sql.queryRows(connection, "SELECT type, id FROM online.events ORDER BY 2"));
+    Sql.executeSql(connection, "DROP INDEX online.renamed");
+    assertThat(Sql.queryRows(connection, listEntryTables)).isEmpty();
+  }
+
+  @Test
+  void refusesWhatWouldLeaveARowWithoutAnEntry() throws SQLException {
+    String entries =
+        Sql.queryString(
+            connection,
+            "SELECT tablename FROM pg_tables WHERE schemaname = 'indexed' AND tablename <> 'orders'");
+    for (String sql :
+        List.of(
+            "DELETE FROM " + entries,
+            "TRUNCATE " + entries,
+            "ALTER TABLE orders ALTER merchant TYPE int USING merchant + 1",
+            "ALTER TABLE orders ALTER at DROP NOT NULL",
+            "ALTER TABLE orders DROP CONSTRAINT orders_pkey",
+            "WITH changed AS (UPDATE orders SET merchant = 2 WHERE id = 1) SELECT 1",
+            "CREATE INDEX ON orders (note, id) WITH (global = true)")) {
+      Sql.assertSqlState("0A000", connection, sql);
+    }
+  }
+
+  private int insertEvents(String rows, AtomicBoolean isWriting) throws SQLException {
+    int rowCount = 0;
+    try (Connection writer = cluster.openConnection(1)) {
+      while (isWriting.get() || rowCount == 0) {
+        try {
+          rowCount +=
+              Sql.executeUpdate(
+                  writer, "INSERT INTO online.events (buyer, kind) VALUES " + rows, rowCount);
+        } catch (SQLException error) {
+          // A write to several shards can lose against the table locks of a schema change.
+          assertThat(error.getSQLState()).as(error.getMessage()).startsWith("40");
+        }
+      }
+    }
+    return rowCount;
+  }
+
+  private void assertPagesAreExact() throws SQLException {
+    for (int merchant = 0; merchant < 30; merchant++) {
+      schema.assertSameRows(PAGE.formatted("merchant = ?", 1), merchant);
+      schema.assertSameRows(
+          PAGE.formatted("merchant = ? AND (at, id) < ('2026-01-01 00:00:00Z', 30)", 2)
+              + " OFFSET 1",
+          merchant);
+      schema.assertSameRows(PAGE.formatted("merchant = ? AND id % 7 = 0", 2), merchant);
+    }
+  }
+}
