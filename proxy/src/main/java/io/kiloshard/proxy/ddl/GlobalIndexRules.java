@@ -90,9 +90,13 @@ final class GlobalIndexRules {
         new GlobalIndex(name.get(), index.entries(), columns, index.isReady(), index.epoch()));
   }
 
-  private static boolean isIndexable(Column column) { return column.notNull() && column.collation() == null && column.generation() != Column.Generation.COMPUTED; }
+  private static boolean isIndexable(Column column) {
+    return column.notNull()
+        && column.collation() == null
+        && column.generation() != Column.Generation.COMPUTED;
+  }
 
-/** An index was renamed if a name that did not exist before now has its keys. */
+  /** An index was renamed if a name that did not exist before now has its keys. */
   private static Optional<String> followName(String name, Relation previous, Relation relation) {
     return relation.indexes().stream()
         .filter(
