@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
@@ -48,7 +50,7 @@ public final class FaultInjector implements FaultSource {
   private final SplittableRandom seedRandom;
   private final Consumer<String> log;
   private final TopologyChanges topologyChanges;
-  private final Set<NodeConfig> faultyNodes = ConcurrentHashMap.newKeySet();
+  private final Map<NodeConfig, FaultKind> faultyNodes = new ConcurrentHashMap<>();
 
   /** A restart of the whole cluster takes every permit, and any other fault takes one. */
   private final Semaphore faultPermits = new Semaphore(CONCURRENT_FAULT_COUNT, true);
@@ -160,7 +162,7 @@ public final class FaultInjector implements FaultSource {
     // Log-uniform from 0.2 s to 15 s, so that faults end both before and after each timeout.
     Duration duration = Duration.ofMillis((long) (200 * Math.pow(75, random.nextDouble())));
     var direction = drawElement(List.of(NetworkPartition.Direction.values()), random);
-    if (!faultyNodes.add(node)) {
+    if (!reserveNode(node, kind)) {
       return false;
     }
     boolean isClusterWide = kind == FaultKind.CLUSTER_RESTART;
@@ -191,6 +193,21 @@ public final class FaultInjector implements FaultSource {
       faultPermits.release(permitCount);
       faultyNodes.remove(node);
     }
+  }
+
+  /** A lost disk of a shard node overlaps with no other fault of the same shard. */
+  private synchronized boolean reserveNode(NodeConfig node, FaultKind kind) {
+    boolean conflicts =
+        faultyNodes.entrySet().stream()
+            .anyMatch(
+                other ->
+                    getShardName(other.getKey()).equals(getShardName(node))
+                        && (kind.losesDisk() || other.getValue().losesDisk()));
+    return !conflicts && faultyNodes.putIfAbsent(node, kind) == null;
+  }
+
+  private static String getShardName(NodeConfig node) {
+    return Objects.requireNonNullElse(node.standbyOf(), node.name());
   }
 
   private void replaceDisk(NodeFaults faults, NodeConfig node, FaultKind kind, Duration duration)

@@ -3,6 +3,8 @@ package io.kiloshard.cli.fault;
 import io.kiloshard.cli.local.LocalCluster;
 import io.kiloshard.cli.local.NodeProbe;
 import io.kiloshard.cli.node.Signals;
+import io.kiloshard.controller.ControllerClient;
+import io.kiloshard.controller.status.ClusterStatus;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Role;
 import io.kiloshard.core.file.DurableFiles;
@@ -12,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 
 /** Faults of local nodes. A method that injects a fault also ends it. */
 final class NodeFaults {
@@ -25,6 +28,9 @@ final class NodeFaults {
   private static final String SET_FILE_SIZE_LIMIT =
       "exec setpriv $(stat -c '--reuid=%u --regid=%g' /proc/$0) --keep-groups"
           + " prlimit --pid=$0 --fsize=$1:";
+
+  /** Lets the controller notice the previous fault. */
+  private static final Duration STATUS_DELAY = Duration.ofSeconds(1);
 
   private final LocalCluster cluster;
 
@@ -67,6 +73,7 @@ final class NodeFaults {
       copyDirectory(node, directory, oldCopy);
       Thread.sleep(COPY_AGE);
     }
+    waitUntilReplicated(node);
     crashNodes(List.of(node));
     Files.move(directory, original);
     if (useOldCopy) {
@@ -74,15 +81,14 @@ final class NodeFaults {
     }
     cluster.startNodes(List.of(node));
     Thread.sleep(duration);
-    if (node.role() == Role.SHARD
-        && node.standbyOf() == null
-        && cluster.getConfig().getShardNodes(node.name()).size() == 1) {
+    if (node.role() == Role.SHARD && !cluster.getConfig().isReplicated(node)) {
       crashNodes(List.of(node));
       DurableFiles.deleteTree(directory);
       Files.move(original, directory);
       cluster.startNodes(List.of(node));
     }
     waitUntilReady(List.of(node));
+    waitUntilReplicated(node);
     DurableFiles.deleteTree(original);
   }
 
@@ -116,6 +122,21 @@ final class NodeFaults {
       }
       Thread.sleep(POLL_INTERVAL);
       unreadyNodes = NodeProbe.findUnreadyNodes(cluster.getConfig(), unreadyNodes);
+    }
+  }
+
+  /** While a shard is degraded, the disk of {@code node} may be its only complete copy. */
+  private void waitUntilReplicated(NodeConfig node) throws InterruptedException {
+    if (!cluster.getConfig().isReplicated(node)) {
+      return;
+    }
+    String shardName = Objects.requireNonNullElse(node.standbyOf(), node.name());
+    try (var controller = new ControllerClient(cluster.getConfig(), READINESS_TIMEOUT)) {
+      ClusterStatus.Shard shard;
+      do {
+        Thread.sleep(STATUS_DELAY);
+        shard = controller.getStatus().getShard(shardName);
+      } while (shard.degraded() || !shard.serving());
     }
   }
 

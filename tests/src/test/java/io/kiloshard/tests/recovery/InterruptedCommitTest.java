@@ -1,0 +1,169 @@
+package io.kiloshard.tests.recovery;
+
+import static io.kiloshard.core.testing.Polling.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.net.Transport;
+import io.kiloshard.core.routing.RoutingTable;
+import io.kiloshard.core.rpc.RpcSecurity;
+import io.kiloshard.core.shard.Isolation;
+import io.kiloshard.core.shard.SessionSettings;
+import io.kiloshard.core.shard.ShardCall;
+import io.kiloshard.core.shard.ShardReply;
+import io.kiloshard.core.shard.ShardRequest;
+import io.kiloshard.core.shard.ShardRequest.Step;
+import io.kiloshard.core.shard.ShardStatement.Access;
+import io.kiloshard.core.shard.TransactionId;
+import io.kiloshard.metadata.MetadataStore;
+import io.kiloshard.proxy.gateway.ClusterView;
+import io.kiloshard.proxy.gateway.CommitCoordinator;
+import io.kiloshard.proxy.gateway.ShardClient;
+import io.kiloshard.proxy.gateway.ShardTransport;
+import io.kiloshard.tests.harness.Sql;
+import io.kiloshard.tests.harness.TestCluster;
+import io.netty.channel.EventLoopGroup;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Runs the proxy's commit coordinator against real agents, and stops it before a chosen step. */
+class InterruptedCommitTest {
+  private static final int ROW_COUNT = 40;
+
+  private final TestCluster cluster = TestCluster.getShared();
+  private final EventLoopGroup group = Transport.createEventLoopGroup("coordinator", 1);
+  private final CompletableFuture<Void> paused = new CompletableFuture<>();
+  private final CompletableFuture<Void> resumed = new CompletableFuture<>();
+  private Connection connection;
+  private ShardClient client;
+
+  @BeforeEach
+  void createTable() throws SQLException {
+    connection = cluster.openConnection();
+    Sql.executeSql(
+        connection,
+        "CREATE TABLE interrupted (id int PRIMARY KEY, held boolean) WITH (shard_key = 'id')",
+        "INSERT INTO interrupted SELECT id, false FROM generate_series(1, "
+            + ROW_COUNT
+            + ") AS id");
+    try (var store = MetadataStore.connect(cluster.getConfig())) {
+      waitUntil("ZooKeeper is connected", store::isConnected);
+      client =
+          new ShardClient(
+              group.next(),
+              new ClusterView(store.readRoutingTable().orElseThrow()),
+              RpcSecurity.from(cluster.getConfig()));
+    }
+    client.loadCatalog().join();
+  }
+
+  @AfterEach
+  void dropTable() throws SQLException {
+    Transport.stopEventLoopGroup(group);
+    Sql.executeSql(connection, "DROP TABLE interrupted");
+    connection.close();
+  }
+
+  @Test
+  void reportsRollbackWhenRecoveryOvertakesPausedCoordinator() throws SQLException {
+    CompletableFuture<Void> commit = commitUntil(Step.COMMIT_WITH_DECISION);
+    assertThat(countHeldRowsAfterRecovery()).isZero();
+    resumed.complete(null);
+    assertThat(commit.handle((_, failure) -> SqlException.from(failure).getSqlState()).join())
+        .isEqualTo(SqlState.SERIALIZATION_FAILURE);
+    assertThat(countHeldRowsAfterRecovery()).isZero();
+  }
+
+  @Test
+  void acknowledgesOnlyAfterEveryPartIsVisible() throws SQLException {
+    CompletableFuture<Void> commit = commitUntil(Step.COMMIT_PREPARED);
+    assertThat(countHeldRows()).as("rows of the decision shard").isPositive();
+    assertThat(commit).isNotDone();
+    resumed.complete(null);
+    commit.join();
+    assertThat(countHeldRows()).isEqualTo(ROW_COUNT);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"PREPARE, 0", "COMMIT_WITH_DECISION, 0", "COMMIT_PREPARED, " + ROW_COUNT})
+  void finishesTransactionOfDeadCoordinator(Step firstOmittedStep, long expectedCount)
+      throws SQLException {
+    var _ = commitUntil(firstOmittedStep);
+    Transport.stopEventLoopGroup(group);
+    assertThat(countHeldRowsAfterRecovery()).isEqualTo(expectedCount);
+  }
+
+  /** Updates every shard and starts the commit. Returns when it is about to send {@code step}. */
+  private CompletableFuture<Void> commitUntil(Step step) {
+    var id = new TransactionId(System.currentTimeMillis(), System.nanoTime());
+    RoutingTable routing = client.getView().getRoutingTable();
+    List<Integer> shardIds = client.getView().getCatalog().shardIds();
+    for (int shardId : shardIds) {
+      var update =
+          new ShardRequest.Execute(
+              shardId,
+              ShardCall.ofText(Access.BATCHED_WRITE, "UPDATE interrupted SET held = true"),
+              new SessionSettings(cluster.getUser().name(), Map.of()),
+              routing.getBuckets(shardId),
+              client.getView().getCatalog().version(),
+              new ShardRequest.Participation(id, Isolation.READ_COMMITTED, true),
+              0,
+              1000,
+              0);
+      waitUntil(
+          "the shard runs the update",
+          () -> runOnLoop(() -> client.send(update)).join() instanceof ShardReply.Completed);
+    }
+    var commit = runOnLoop(new CommitCoordinator(new PausingTransport(step), id, shardIds)::commit);
+    CompletableFuture.anyOf(paused, commit).join();
+    return commit;
+  }
+
+  /** The update waits for the row locks of every unfinished part. */
+  private long countHeldRowsAfterRecovery() throws SQLException {
+    waitUntil(
+        "all locks are released",
+        () -> Sql.executeUpdate(connection, "UPDATE interrupted SET held = held") == ROW_COUNT);
+    return countHeldRows();
+  }
+
+  private long countHeldRows() throws SQLException {
+    return Sql.queryLong(connection, "SELECT count(*) FROM interrupted WHERE held");
+  }
+
+  private <T> CompletableFuture<T> runOnLoop(Supplier<CompletableFuture<T>> task) {
+    return CompletableFuture.supplyAsync(task, group).thenCompose(future -> future);
+  }
+
+  private final class PausingTransport implements ShardTransport {
+    private final Step step;
+
+    PausingTransport(Step step) {
+      this.step = step;
+    }
+
+    @Override
+    public CompletableFuture<ShardReply> send(ShardRequest request) {
+      if (((ShardRequest.End) request).step() != step) {
+        return client.send(request);
+      }
+      paused.complete(null);
+      return resumed.thenComposeAsync(_ -> client.send(request), group);
+    }
+
+    @Override
+    public CompletableFuture<Void> scheduleDelay(long delayMillis) {
+      return client.scheduleDelay(delayMillis);
+    }
+  }
+}
