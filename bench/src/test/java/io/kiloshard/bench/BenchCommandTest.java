@@ -2,15 +2,18 @@ package io.kiloshard.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kiloshard.bench.data.Dataset;
 import io.kiloshard.core.testing.TestPostgres;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -123,6 +126,24 @@ class BenchCommandTest {
 
     assertThat(runCommand("merge", first, second).text).contains(" 0 wrong answers");
     assertThat(runCommand("merge", first).text).contains("audit: count(*) of orders");
+  }
+
+  @Test
+  void loadsEachModuloShardWithItsKeys() throws SQLException {
+    executeSql("CREATE DATABASE kiloshard_even");
+    expectSuccess("load --replace --modulo-shards --url=" + postgres.getUrl() + "_even");
+    long oddCount =
+        IntStream.range(0, 2000)
+            .map(new Dataset(1, 2000)::computeBuyerId)
+            .filter(id -> id % 2 == 1)
+            .count();
+    try (Connection connection = postgres.openConnection();
+        Statement statement = connection.createStatement()) {
+      ResultSet rows = statement.executeQuery("SELECT count(*), min(buyer_id % 2) FROM orders");
+      rows.next();
+      assertThat(rows.getLong(1)).isEqualTo(oddCount);
+      assertThat(rows.getLong(2)).isOne();
+    }
   }
 
   @Test
