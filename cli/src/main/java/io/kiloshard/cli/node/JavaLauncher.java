@@ -16,6 +16,7 @@ public final class JavaLauncher {
           "--enable-native-access=ALL-UNNAMED",
           "--sun-misc-unsafe-memory-access=allow",
           "-XX:+ExitOnOutOfMemoryError",
+          "-Dio.netty.leakDetection.level=disabled",
           // Writes to the memory-mapped statistics file can block a safepoint on a busy disk.
           "-XX:+PerfDisableSharedMem");
   private static final List<String> CONTROL_PATH_OPTIONS =
@@ -54,8 +55,15 @@ public final class JavaLauncher {
         HostResources.detectResources().memoryMegabytes() / 8 / config.countColocatedNodes(node);
     return switch (node.role()) {
       case PROXY ->
+          // See journal/proxy-footprint.md. bin/kiloshard gives "run proxy" the same options.
           List.of(
-              "-XX:+UseSerialGC", "-Xms48m", "-Xmx" + Math.clamp(heapMegabytes, 96, 2048) + "m");
+              "-XX:+UseSerialGC",
+              "-XX:CICompilerCount=2",
+              "-XX:TrimNativeHeapInterval=10000",
+              "-XX:MetaspaceSize=64m",
+              "-Dio.netty.allocator.maxOrder=7",
+              "-Xms48m",
+              "-Xmx" + Math.clamp(heapMegabytes, 96, 2048) + "m");
       case AGENT ->
           List.of("-XX:+UseG1GC", "-Xms256m", "-Xmx" + Math.clamp(heapMegabytes, 512, 4096) + "m");
       case ID_SERVER -> List.of("-XX:+UseSerialGC", "-Xms64m", "-Xmx256m");

@@ -53,7 +53,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
     this.channel = channel;
     this.context = context;
     this.services = services;
-    input = new MessageInput(channel, context.maxMessageBytes());
+    input = new MessageInput(channel, context.messageBudget());
     output = new MessageOutput(channel);
     copyStream = new CopyStream(input, output);
     login = new Login(channel, input, output, context);
@@ -65,6 +65,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
 
   @Override
   public void channelRead(ChannelHandlerContext handlerContext, Object bytes) {
+    if (!channel.isActive()) {
+      ((ByteBuf) bytes).release();
+      return;
+    }
     input.appendBytes((ByteBuf) bytes);
     processInput();
   }
@@ -94,6 +98,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
     output.checkWritable();
     output.flush();
     input.releaseBuffer();
+    input.releaseBudget();
   }
 
   @Override
@@ -222,7 +227,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
               }
               loginTimeout.cancel(false);
               var activity = new ActivityTracker(this, session, context.metrics());
-              var protocol = new QueryProtocol(session, output, copyStream, activity);
+              var protocol = new QueryProtocol(session, input, output, copyStream, activity);
               established = new Established(session, protocol, activity);
               protocol.reportSettings();
               BackendMessages.writeBackendKeyData(
@@ -269,9 +274,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
   /** Reports an immediate error here, so that a pipeline of failing messages does not recurse. */
   private CompletableFuture<Void> dispatchMessage(QueryProtocol protocol, ClientMessage message) {
     try {
-      CompletableFuture<Void> handled =
-          protocol.handleMessage(
-              message, QueryProtocol.needsLookAhead(message) ? input.peekMessage() : null);
+      CompletableFuture<Void> handled = protocol.handleMessage(message);
       return handled.isCompletedExceptionally()
           ? reportError(protocol, message, handled.exceptionNow())
           : handled;

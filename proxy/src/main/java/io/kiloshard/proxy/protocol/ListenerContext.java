@@ -10,4 +10,4 @@ record ListenerContext(
     ConnectionRegistry connections,
     CancelRouter cancelRouter,
     StatementMetrics metrics,
-    int maxMessageBytes) {}
+    MessageBudget messageBudget) {}

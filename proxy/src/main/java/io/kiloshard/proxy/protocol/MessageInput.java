@@ -18,14 +18,20 @@ final class MessageInput {
   private static final int MAX_READ_AHEAD_BYTES = 256 * 1024;
 
   private final Channel channel;
-  private final int maxMessageBytes;
+  private final MessageBudget budget;
   private ByteBuf buffer = Unpooled.EMPTY_BUFFER;
   private @Nullable ClientMessage peekedMessage;
   private boolean isPaused;
 
-  MessageInput(Channel channel, int maxMessageBytes) {
+  /** The budget held for the largest message since ReadyForQuery. */
+  private long reservedBytes;
+
+  /** The unread remainder of a refused message. */
+  private int bytesToDiscard;
+
+  MessageInput(Channel channel, MessageBudget budget) {
     this.channel = channel;
-    this.maxMessageBytes = maxMessageBytes;
+    this.budget = budget;
   }
 
   void appendBytes(ByteBuf bytes) {
@@ -61,10 +67,7 @@ final class MessageInput {
 
   @Nullable ClientMessage peekMessage() {
     if (peekedMessage == null) {
-      int typeIndex = buffer.readerIndex();
-      ByteBuf body = readFrame(1, maxMessageBytes);
-      peekedMessage =
-          body == null ? null : MessageDecoder.decodeMessage(buffer.getByte(typeIndex), body);
+      peekedMessage = decodeNextMessage();
       if (!buffer.isReadable()) {
         releaseBuffer();
       }
@@ -77,17 +80,55 @@ final class MessageInput {
     buffer = Unpooled.EMPTY_BUFFER;
   }
 
+  void releaseBudget() {
+    if (reservedBytes > 0) {
+      budget.releaseBytes(reservedBytes);
+      reservedBytes = 0;
+    }
+  }
+
+  private @Nullable ClientMessage decodeNextMessage() {
+    int discardedBytes = Math.min(bytesToDiscard, buffer.readableBytes());
+    bytesToDiscard -= discardedBytes;
+    if (buffer.skipBytes(discardedBytes).readableBytes() <= Integer.BYTES) {
+      setPaused(false);
+      return null;
+    }
+    int type = buffer.getByte(buffer.readerIndex());
+    int length = peekLength(1, budget.getMaxMessageBytes());
+    long additionalBytes = budget.estimateBytes(type, length) - reservedBytes;
+    if (additionalBytes > 0) {
+      if (!budget.tryReserve(additionalBytes)) {
+        bytesToDiscard = 1 + length;
+        return new ClientMessage.Invalid(
+            new SqlException(
+                    SqlState.OVERLOADED,
+                    "the proxy has no free memory for a message of " + length + " bytes")
+                .withHint("Retry the statement."),
+            type == 'Q');
+      }
+      reservedBytes += additionalBytes;
+    }
+    ByteBuf body = readFrame(1, length);
+    return body == null ? null : MessageDecoder.decodeMessage(type, body);
+  }
+
+  private int peekLength(int typeBytes, int maxLength) {
+    int length = buffer.getInt(buffer.readerIndex() + typeBytes);
+    if (length < Integer.BYTES) {
+      throw MessageDecoder.createViolation("invalid message length " + length);
+    }
+    if (length > maxLength) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "message length " + length + " exceeds the limit of " + maxLength + " bytes");
+    }
+    return length;
+  }
+
   private @Nullable ByteBuf readFrame(int typeBytes, int maxLength) {
     if (buffer.readableBytes() >= typeBytes + Integer.BYTES) {
-      int length = buffer.getInt(buffer.readerIndex() + typeBytes);
-      if (length < Integer.BYTES) {
-        throw MessageDecoder.createViolation("invalid message length " + length);
-      }
-      if (length > maxLength) {
-        throw new SqlException(
-            SqlState.PROGRAM_LIMIT_EXCEEDED,
-            "message length " + length + " exceeds the limit of " + maxLength + " bytes");
-      }
+      int length = peekLength(typeBytes, maxLength);
       if (buffer.readableBytes() - typeBytes >= length) {
         return buffer.skipBytes(typeBytes + Integer.BYTES).readSlice(length - Integer.BYTES);
       }

@@ -29,6 +29,7 @@ final class QueryProtocol {
   private static final int[] NO_TYPES = {};
 
   private final Session session;
+  private final MessageInput input;
   private final MessageOutput output;
   private final CopyStream copyStream;
   private final ActivityTracker activity;
@@ -41,8 +42,13 @@ final class QueryProtocol {
   private boolean isReady;
 
   QueryProtocol(
-      Session session, MessageOutput output, CopyStream copyStream, ActivityTracker activity) {
+      Session session,
+      MessageInput input,
+      MessageOutput output,
+      CopyStream copyStream,
+      ActivityTracker activity) {
     this.session = session;
+    this.input = input;
     this.output = output;
     this.copyStream = copyStream;
     this.activity = activity;
@@ -62,7 +68,7 @@ final class QueryProtocol {
   }
 
   /** Throws, or fails the future, with the error that {@link #handleError} must then report. */
-  CompletableFuture<Void> handleMessage(ClientMessage message, @Nullable ClientMessage next) {
+  CompletableFuture<Void> handleMessage(ClientMessage message) {
     if (isSkippingUntilSync && message != ClientMessage.Signal.SYNC || isCopyRemainder(message)) {
       return DONE;
     }
@@ -73,7 +79,7 @@ final class QueryProtocol {
     return switch (message) {
       case ClientMessage.Bind bind -> bindPortal(bind);
       case ClientMessage.Execute execute ->
-          executePortal(execute, next == ClientMessage.Signal.SYNC);
+          executePortal(execute, input.peekMessage() == ClientMessage.Signal.SYNC);
       case ClientMessage.Signal.SYNC -> {
         isSkippingUntilSync = false;
         yield session.getTransaction().commitImplicit().thenRun(this::writeReadyForQuery);
@@ -81,7 +87,7 @@ final class QueryProtocol {
       case ClientMessage.Query(String sql) -> executeQuery(sql).thenRun(this::writeReadyForQuery);
       case ClientMessage.Parse parse -> parseStatement(parse);
       case ClientMessage.Describe(boolean isPortal, String name) ->
-          isPortal ? describePortal(name, next) : describeStatement(name);
+          isPortal ? describePortal(name) : describeStatement(name);
       case ClientMessage.Close close -> closeObject(close);
       case ClientMessage.Invalid invalid -> throw invalid.error();
       default -> {
@@ -122,6 +128,7 @@ final class QueryProtocol {
     BackendMessages.writeReadyForQuery(
         output.getBuffer(), transaction.hasFailed() ? 'E' : transaction.isOpen() ? 'T' : 'I');
     isReady = true;
+    input.releaseBudget();
     output.flush();
   }
 
@@ -225,9 +232,9 @@ final class QueryProtocol {
     return DONE;
   }
 
-  private CompletableFuture<Void> describePortal(String name, @Nullable ClientMessage next) {
+  private CompletableFuture<Void> describePortal(String name) {
     Portal portal = session.getPortals().getPortal(name);
-    if (next instanceof ClientMessage.Execute execute
+    if (input.peekMessage() instanceof ClientMessage.Execute execute
         && execute.portalName().equals(name)
         && portal.getStatement().returnsRows()) {
       // Only the execution reveals whether DDL on another proxy has changed the columns.

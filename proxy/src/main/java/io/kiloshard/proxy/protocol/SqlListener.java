@@ -46,7 +46,8 @@ public final class SqlListener {
             connections,
             new CancelRouter(config, connections, controlClient, methods),
             new StatementMetrics(registry, config.getLong(Setting.SLOW_QUERY_MILLIS)),
-            config.getInt(Setting.MAX_MESSAGE_BYTES));
+            new MessageBudget(
+                config.getInt(Setting.MAX_MESSAGE_BYTES), Runtime.getRuntime().maxMemory()));
     Gauge.builder("kiloshard.proxy.connections", connections::getConnectionCount)
         .register(registry);
     methods.register(SessionActivity.LIST_METHOD, Empty.class, _ -> connections.listSessions());

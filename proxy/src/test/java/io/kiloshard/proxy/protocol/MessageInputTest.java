@@ -19,6 +19,7 @@ class MessageInputTest {
   private static final int MAX_MESSAGE_BYTES = 1 << 20;
 
   private final EmbeddedChannel channel = new EmbeddedChannel();
+  private final MessageBudget budget = new MessageBudget(MAX_MESSAGE_BYTES, 64 << 20);
   private final Random random = new Random(1);
 
   @Test
@@ -56,7 +57,7 @@ class MessageInputTest {
 
   @Test
   void readingPausesWhileTheClientIsFarAhead() {
-    var input = new MessageInput(channel, MAX_MESSAGE_BYTES);
+    var input = new MessageInput(channel, budget);
     ByteBuf stream = Unpooled.buffer();
     while (stream.readableBytes() < MAX_MESSAGE_BYTES) {
       FrontendMessages.writeSync(stream);
@@ -68,8 +69,26 @@ class MessageInputTest {
     assertThat(channel.config().isAutoRead()).isTrue();
   }
 
+  @Test
+  void largeMessageIsRefusedOnlyWhileAnotherHoldsTheBudget() {
+    ByteBuf query = Unpooled.buffer();
+    FrontendMessages.writeQuery(query, " ".repeat(400_000));
+    var first = new MessageInput(channel, budget);
+    var second = new MessageInput(channel, budget);
+    first.appendBytes(query.copy());
+    second.appendBytes(Unpooled.copiedBuffer(query, query));
+
+    assertThat(first.readMessage()).isInstanceOf(ClientMessage.Query.class);
+    assertThat(second.readMessage())
+        .isInstanceOfSatisfying(
+            ClientMessage.Invalid.class,
+            invalid -> assertThat(invalid.error().getSqlState()).isEqualTo("53300"));
+    first.releaseBudget();
+    assertThat(second.readMessage()).isInstanceOf(ClientMessage.Query.class);
+  }
+
   private List<ClientMessage> decodeStream(byte[] stream, int maxFragmentBytes) {
-    var input = new MessageInput(channel, MAX_MESSAGE_BYTES);
+    var input = new MessageInput(channel, budget);
     var messages = new ArrayList<ClientMessage>();
     int offset = 0;
     try {
@@ -83,6 +102,7 @@ class MessageInputTest {
       }
     } finally {
       input.releaseBuffer();
+      input.releaseBudget();
     }
     return messages;
   }

@@ -17,6 +17,11 @@ import java.util.List;
 public final class Lexer {
   private static final int MAX_IDENTIFIER_BYTES = 63;
   private static final int MAX_PARAMETER_NUMBER = 65_535;
+
+  /** Bounds the time for which a query occupies an event loop, and the memory of its plan. */
+  private static final long MAX_TOKEN_COUNT =
+      Math.min(1_000_000, Runtime.getRuntime().maxMemory() / 512);
+
   private static final String OPERATOR_CHARACTERS = "+-*/<>=~!@#%^&|`?";
   private static final String NON_STANDARD_OPERATOR_CHARACTERS = "~!@#%^&|`?";
 
@@ -317,6 +322,12 @@ public final class Lexer {
   }
 
   private void addToken(TokenKind kind, String value, int start) {
+    if (tokens.size() == MAX_TOKEN_COUNT) {
+      throw new SqlException(
+              SqlState.STATEMENT_TOO_COMPLEX,
+              "the query has more than " + MAX_TOKEN_COUNT + " tokens")
+          .withHint("Use COPY, an array parameter, or several statements.");
+    }
     tokens.add(new Token(kind, value, start, offset));
   }
 
