@@ -35,5 +35,6 @@ transaction ID. Later writes cannot hide the loss, because that boundary never m
 
 The witnesses are the agent's memory, its file, its ZooKeeper record (each at most about a second
 behind) and every proxy that saw the reply. A loss goes unnoticed if all witnesses of it are lost,
-if every lost commit belongs to a transaction that had already written when the copy was taken, or
+if every lost commit belongs to a transaction that had already written when the copy was taken and
+the shard failed before the next marker (see [history-checker.md](history-checker.md)), or
 if automatic `ANALYZE` uses as many transaction IDs as were lost before the agent connects.

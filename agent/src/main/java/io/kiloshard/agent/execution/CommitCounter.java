@@ -9,6 +9,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Names a durable commit so that its loss can be detected. The high 32 bits are the agent epoch and
@@ -25,6 +26,7 @@ public final class CommitCounter {
   private final long firstXid;
   private final long acceptedEpoch;
   private final NavigableMap<Long, Long> firstXidByEpoch;
+  private final AtomicLong clientCommitCount = new AtomicLong();
   private volatile long value;
 
   CommitCounter(NavigableMap<Long, Long> firstXidByEpoch, long acceptedEpoch) {
@@ -57,7 +59,11 @@ public final class CommitCounter {
   /** Returns the counter after the transaction of {@code xidCommand} has become durable. */
   long recordCommit(Command xidCommand) {
     String xid = xidCommand.getFirstValue();
-    return xid == null ? value : recordCommit(Long.parseLong(xid));
+    if (xid == null) {
+      return value;
+    }
+    countClientCommit();
+    return recordCommit(Long.parseLong(xid));
   }
 
   /** Returns the counter after transaction {@code xid} has become durable. Needs the event loop. */
@@ -69,7 +75,16 @@ public final class CommitCounter {
     return value;
   }
 
-  long getValue() {
+  /** Tells {@link CommitMarker} that a write of a client has become durable. */
+  void countClientCommit() {
+    clientCommitCount.incrementAndGet();
+  }
+
+  long getClientCommitCount() {
+    return clientCommitCount.get();
+  }
+
+  public long getValue() {
     return value;
   }
 

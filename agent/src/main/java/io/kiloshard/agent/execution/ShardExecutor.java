@@ -108,6 +108,7 @@ public final class ShardExecutor {
     runtime.putService(TransactionControl.class, executor.transactions);
     runtime.putService(ShardExecutor.class, executor);
     runtime.putService(CommitCounter.class, commitCounter);
+    CommitMarker.start(runtime, commitCounter);
   }
 
   /** Passes exactly one reply to {@code replySink}. {@code origin} identifies the connection. */

@@ -221,6 +221,7 @@ final class Transaction {
                       .runReserved(finishSettings, command)
                       .exceptionallyCompose(
                           _ -> shard.pool().runReserved(BackendPool.SUPERUSER_SETTINGS, command))
+                      .thenRun(shard.commitCounter()::countClientCommit)
                       .thenApply(_ -> reply);
           endWithReply(request, commit ? runCommit(finish) : finish.get());
         });

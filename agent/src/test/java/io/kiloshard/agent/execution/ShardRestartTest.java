@@ -60,20 +60,29 @@ class ShardRestartTest extends AgentFixture {
 
   @Test
   void diskThatLacksOneCommitServesOnlyAfterTheLossIsAccepted() throws Exception {
-    TestPostgres postgres = agent.getPostgres();
-    Path directory = postgres.getDirectory();
-    Path copy = directory.resolveSibling(directory.getFileName() + "-copy");
     proxy.runWrite("INSERT INTO items VALUES (1)");
-    runProgram("cp", "-a", directory.toString(), copy.toString());
-    proxy.runWrite("INSERT INTO items VALUES (2)");
-
-    postgres.stopServer();
-    runProgram("rm", "-r", directory.toString(), copy + "/postmaster.pid");
-    Files.move(copy, directory);
-    postgres.startServer();
+    undoWithOldDisk(() -> proxy.runWrite("INSERT INTO items VALUES (2)"));
 
     acceptDataLossOnceStale();
     assertThat(proxy.runRead("SELECT id FROM items")).isEqualTo("1");
+  }
+
+  @Test
+  void diskCopiedDuringTheLastTransactionIsStale() throws Exception {
+    Participation transaction = createTransaction();
+    proxy.runWrite(transaction, "INSERT INTO items VALUES (1)");
+    // The copy then contains a higher transaction ID than that of the lost commit.
+    var insert = proxy.sendStatement(null, Access.BATCHED_WRITE, "INSERT INTO items VALUES (2)");
+    long counterAtCopy = waitForCounterAbove(((Completed) insert.join()).commitCounter());
+
+    undoWithOldDisk(
+        () -> {
+          assertThat(proxy.runStep(transaction, Step.COMMIT)).isEqualTo("COMMIT");
+          waitForCounterAbove(counterAtCopy);
+        });
+
+    acceptDataLossOnceStale();
+    assertThat(proxy.runRead("SELECT id FROM items")).isEqualTo("2");
   }
 
   @Test
@@ -88,6 +97,27 @@ class ShardRestartTest extends AgentFixture {
     assertThat(proxy.runRead("SELECT 1")).isEqualTo("UNAVAILABLE");
     acceptDataLossOnceStale();
     assertThat(proxy.runRead("SELECT 1")).isEqualTo("1");
+  }
+
+  /** Waits for the marker that follows the last write, and returns its commit counter. */
+  private long waitForCounterAbove(long value) {
+    CommitCounter counter = agent.getRuntime().getService(CommitCounter.class);
+    Polling.waitUntil("the commit counter exceeds " + value, () -> counter.getValue() > value);
+    return counter.getValue();
+  }
+
+  /** Copies the data directory, runs {@code writes}, and restarts the server from the copy. */
+  private void undoWithOldDisk(Runnable writes) throws Exception {
+    TestPostgres postgres = agent.getPostgres();
+    Path directory = postgres.getDirectory();
+    Path copy = directory.resolveSibling(directory.getFileName() + "-copy");
+    runProgram("cp", "-a", directory.toString(), copy.toString());
+    writes.run();
+
+    postgres.stopServer();
+    runProgram("rm", "-r", directory.toString(), copy + "/postmaster.pid");
+    Files.move(copy, directory);
+    postgres.startServer();
   }
 
   private void acceptDataLossOnceStale() throws SQLException {

@@ -63,7 +63,11 @@ public final class VerificationRound {
       for (int index = 0; index < clientsPerWorkload * workloads.size(); index++) {
         Workload workload = workloads.get(index % workloads.size());
         SplittableRandom clientRandom = random.split();
-        clientResults.add(executor.submit(() -> runClient(workload, clientRandom)));
+        // Clients that use every proxy all block on a paused one, so the others use only one.
+        List<Endpoint> clientEndpoints =
+            index % 2 == 0 ? endpoints : List.of(endpoints.get(random.nextInt(endpoints.size())));
+        clientResults.add(
+            executor.submit(() -> runClient(workload, clientEndpoints, clientRandom)));
       }
       try {
         faults.injectFaults(duration, report);
@@ -86,9 +90,10 @@ public final class VerificationRound {
     history.writeFile(file);
   }
 
-  private @Nullable Void runClient(Workload workload, RandomGenerator clientRandom)
+  private @Nullable Void runClient(
+      Workload workload, List<Endpoint> clientEndpoints, RandomGenerator clientRandom)
       throws InterruptedException, SQLException {
-    try (var client = new RecordingClient(endpoints, history, clientRandom)) {
+    try (var client = new RecordingClient(clientEndpoints, history, clientRandom)) {
       while (!stopped && !history.isFull()) {
         workload.runOperation(client, clientRandom);
       }

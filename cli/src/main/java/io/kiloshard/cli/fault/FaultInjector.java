@@ -52,7 +52,10 @@ public final class FaultInjector implements FaultSource {
   private final TopologyChanges topologyChanges;
   private final Map<NodeConfig, FaultKind> faultyNodes = new ConcurrentHashMap<>();
 
-  /** A restart of the whole cluster takes every permit, and any other fault takes one. */
+  /**
+   * A restart of the whole cluster takes every permit. So does the disk loss of a replicated shard,
+   * since a second fault could leave that disk as the only current copy.
+   */
   private final Semaphore faultPermits = new Semaphore(CONCURRENT_FAULT_COUNT, true);
 
   /** The promises assume that the other copies of a lost disk's data survive. */
@@ -124,6 +127,21 @@ public final class FaultInjector implements FaultSource {
                   topologyChanges.moveBusyBucket(
                       cluster.getConfig(), drawShardName(nodes, random), random, report)));
     }
+    if (kinds.contains(FaultKind.SWITCHOVER)) {
+      SplittableRandom random = seedRandom.split();
+      tasks.add(
+          repeatUntilDeadline(
+              () -> {
+                Thread.sleep(random.nextInt(5000, 15_000));
+                diskLossLock.lockInterruptibly();
+                try {
+                  return topologyChanges.switchPrimary(
+                      cluster.getConfig(), drawShardName(nodes, random), report);
+                } finally {
+                  diskLossLock.unlock();
+                }
+              }));
+    }
     List<FaultKind> nodeKinds =
         kinds.stream().filter(kind -> !kind.isTopologyChange()).sorted().toList();
     for (int index = 0; index < CONCURRENT_FAULT_COUNT && !nodeKinds.isEmpty(); index++) {
@@ -166,10 +184,13 @@ public final class FaultInjector implements FaultSource {
       return false;
     }
     boolean isClusterWide = kind == FaultKind.CLUSTER_RESTART;
-    int permitCount = isClusterWide ? CONCURRENT_FAULT_COUNT : 1;
+    var faults = new NodeFaults(cluster);
+    int permitCount =
+        isClusterWide || kind.losesDisk() && cluster.getConfig().isReplicated(node)
+            ? CONCURRENT_FAULT_COUNT
+            : 1;
     faultPermits.acquire(permitCount);
     try {
-      var faults = new NodeFaults(cluster);
       String description =
           kind
               + (isClusterWide ? "" : " " + node.name())
@@ -183,7 +204,7 @@ public final class FaultInjector implements FaultSource {
         case FULL_DISK -> faults.failFileWrites(node, duration);
         case OLD_DISK, EMPTY_DISK -> replaceDisk(faults, node, kind, duration);
         case CLUSTER_RESTART -> faults.killNodes(nodes, duration);
-        case MOVE, RESIZE -> throw new IllegalArgumentException(kind + " is not a node fault");
+        case MOVE, RESIZE, SWITCHOVER -> throw new IllegalArgumentException(kind + " is not a node fault");
       }
       faults.waitUntilReady(isClusterWide ? nodes : List.of(node));
       log.accept("recovered from " + description);

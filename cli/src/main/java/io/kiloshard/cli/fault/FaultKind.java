@@ -23,10 +23,12 @@ public enum FaultKind {
   /** Busy buckets move to random shards for the whole round. */
   MOVE,
   /** A shard is added in one round, and a random shard is removed in the next. */
-  RESIZE;
+  RESIZE,
+  /** Random shards with a standby change their primary. */
+  SWITCHOVER;
 
   boolean isTopologyChange() {
-    return this == MOVE || this == RESIZE;
+    return this == MOVE || this == RESIZE || this == SWITCHOVER;
   }
 
   boolean losesDisk() {

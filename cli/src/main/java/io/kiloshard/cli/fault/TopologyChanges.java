@@ -39,6 +39,12 @@ final class TopologyChanges {
     return true;
   }
 
+  boolean switchPrimary(ClusterConfig config, String shardName, VerificationReport report)
+      throws InterruptedException {
+    return config.getShardNodes(shardName).size() > 1
+        && runCommand(report, "shard", "switchover", shardName);
+  }
+
   boolean moveBusyBucket(
       ClusterConfig config, String target, RandomGenerator random, VerificationReport report)
       throws InterruptedException {
