@@ -204,7 +204,8 @@ public final class FaultInjector implements FaultSource {
         case FULL_DISK -> faults.failFileWrites(node, duration);
         case OLD_DISK, EMPTY_DISK -> replaceDisk(faults, node, kind, duration);
         case CLUSTER_RESTART -> faults.killNodes(nodes, duration);
-        case MOVE, RESIZE, SWITCHOVER -> throw new IllegalArgumentException(kind + " is not a node fault");
+        case MOVE, RESIZE, SWITCHOVER ->
+            throw new IllegalArgumentException(kind + " is not a node fault");
       }
       faults.waitUntilReady(isClusterWide ? nodes : List.of(node));
       log.accept("recovered from " + description);

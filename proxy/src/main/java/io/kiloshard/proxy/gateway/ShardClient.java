@@ -151,6 +151,10 @@ public final class ShardClient implements ShardTransport {
     private final AtomicLong commitCounter;
     private ShardInfo shard;
     private int agentIndex;
+
+    /** The agent that last completed a request. It has the shard's open transactions. */
+    private int servingAgentIndex;
+
     private boolean unavailable;
     private long outageStartNanos;
     private long lastFailureNanos;
@@ -159,11 +163,19 @@ public final class ShardClient implements ShardTransport {
       this.shard = shard;
       agents = shard.nodes().stream().map(node -> getConnection(node.agentAddress())).toList();
       agentIndex = shard.nodes().indexOf(shard.getPrimaryNode());
+      servingAgentIndex = agentIndex;
       commitCounter = view.getCommitCounter(shard.id());
     }
 
     CompletableFuture<ShardReply> send(ShardRequest request) {
-      int usedIndex = agentIndex;
+      int usedIndex = continuesOpenTransaction(request) ? servingAgentIndex : agentIndex;
+      if (agents.size() > 1 && abortsWork(request)) {
+        // These are never retried, and the work to abort may be in flight to any of the agents.
+        AgentConnection usedAgent = agents.get(usedIndex);
+        agents.stream()
+            .filter(agent -> !agent.equals(usedAgent))
+            .forEach(agent -> agent.send(request));
+      }
       CompletableFuture<ShardReply> reply = agents.get(usedIndex).send(request);
       // An agent answers these two even while its shard is down.
       return request instanceof ShardRequest.GetTopology || request instanceof ShardRequest.Cancel
@@ -180,6 +192,7 @@ public final class ShardClient implements ShardTransport {
     private ShardReply recordReply(int usedIndex, ShardReply reply) {
       if (reply instanceof ShardReply.Completed completed) {
         unavailable = false;
+        servingAgentIndex = usedIndex;
         if (completed.commitCounter() != 0) {
           commitCounter.accumulateAndGet(completed.commitCounter(), Math::max);
         }
@@ -193,6 +206,26 @@ public final class ShardClient implements ShardTransport {
       }
       return reply;
     }
+  }
+
+  private static boolean continuesOpenTransaction(ShardRequest request) {
+    return switch (request) {
+      case ShardRequest.Execute execute ->
+          execute.transaction() != null && !execute.transaction().mayBegin();
+      case ShardRequest.Fetch _, ShardRequest.ClosePortal _ -> true;
+      case ShardRequest.End end ->
+          switch (end.step()) {
+            case COMMIT, COMMIT_WITH_DECISION, PREPARE, ROLLBACK -> true;
+            // Prepared transactions and decisions survive a change of primary.
+            case COMMIT_PREPARED, ROLLBACK_PREPARED, RESOLVE -> false;
+          };
+      default -> false;
+    };
+  }
+
+  private static boolean abortsWork(ShardRequest request) {
+    return request instanceof ShardRequest.Cancel
+        || request instanceof ShardRequest.End end && end.step() == ShardRequest.Step.ROLLBACK;
   }
 
   private AgentConnection getConnection(Address address) {
