@@ -6,25 +6,33 @@ import io.kiloshard.pgwire.value.MergeHeap;
 import io.kiloshard.pgwire.value.RowBatchBuilder;
 import io.kiloshard.pgwire.value.RowComparator;
 import io.kiloshard.pgwire.value.RowCursor;
-import java.util.ArrayDeque;
+import io.kiloshard.proxy.gateway.Futures;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Merges sorted results of any size while holding one batch of each. */
+/** Merges sorted results of any size while holding at most two batches of each. */
 public final class MergeStream implements Result.Continuation {
   private static final int OUTPUT_BATCH_BYTES = 120 * 1024;
   private static final Result ENDED = Result.ofRows(RowBatch.EMPTY);
 
+  /** The latest reply of each source, whose continuation is unused. */
   private final List<Result> sources;
+
+  /** The sources whose latest batch waits for their batch in the heap to end. */
+  private final BitSet waitingIndexes = new BitSet();
+
+  private final boolean isSorted;
   private final MergeHeap heap;
   private final int outputColumnCount;
   private final RowRange range;
 
-  /** The sources whose next row is unknown. No row can be emitted until there is none. */
-  private final ArrayDeque<Integer> drainedSourceIndexes = new ArrayDeque<>();
+  /** The sources whose next row is unknown. A sorted merge stops while there is one. */
+  private final BitSet drainedIndexes = new BitSet();
 
   private long mergedCount;
 
@@ -36,6 +44,7 @@ public final class MergeStream implements Result.Continuation {
     this.sources = new ArrayList<>(sources);
     this.outputColumnCount = outputColumnCount;
     this.range = range;
+    isSorted = comparator.getKeyCount() > 0;
     heap = new MergeHeap(comparator, sources.size());
   }
 
@@ -47,25 +56,25 @@ public final class MergeStream implements Result.Continuation {
       List<Result> sources, RowComparator comparator, int outputColumnCount, RowRange range) {
     var stream = new MergeStream(sources, comparator, outputColumnCount, range);
     for (int index = 0; index < sources.size(); index++) {
-      stream.acceptBatch(index, sources.get(index));
+      stream.addLatestBatch(index);
     }
     return stream.fetchNext();
   }
 
   @Override
   public CompletableFuture<Result> fetchNext() {
-    Integer sourceIndex = drainedSourceIndexes.poll();
-    if (sourceIndex == null) {
+    if (!needsRows()) {
       return mergeBatch();
     }
-    Result.Continuation continuation =
-        Objects.requireNonNull(sources.set(sourceIndex, ENDED).continuation());
-    return Results.cleanUpOnFailure(continuation.fetchNext(), this::close)
-        .thenCompose(
-            next -> {
-              acceptBatch(sourceIndex, next);
-              return fetchNext();
-            });
+    // All shards that have room work in parallel, but no fetch outlasts this call.
+    List<Integer> indexes =
+        IntStream.range(0, sources.size())
+            .filter(
+                index -> !waitingIndexes.get(index) && sources.get(index).continuation() != null)
+            .boxed()
+            .toList();
+    return Results.cleanUpOnFailure(Futures.mapConcurrently(indexes, this::fetchBatch), this::close)
+        .thenCompose(_ -> fetchNext());
   }
 
   @Override
@@ -73,17 +82,39 @@ public final class MergeStream implements Result.Continuation {
     return Results.closeAll(sources);
   }
 
-  private void acceptBatch(int sourceIndex, Result result) {
-    sources.set(sourceIndex, result);
-    heap.addBatch(sourceIndex, result.rows());
-    if (result.rows().rowCount() == 0) {
+  private boolean needsRows() {
+    return !drainedIndexes.isEmpty() && (isSorted || heap.isEmpty());
+  }
+
+  private CompletableFuture<Void> fetchBatch(int sourceIndex) {
+    return Objects.requireNonNull(sources.set(sourceIndex, ENDED).continuation())
+        .fetchNext()
+        .thenAccept(
+            next -> {
+              sources.set(sourceIndex, next);
+              if (drainedIndexes.get(sourceIndex)) {
+                addLatestBatch(sourceIndex);
+              } else {
+                waitingIndexes.set(sourceIndex);
+              }
+            });
+  }
+
+  private void addLatestBatch(int sourceIndex) {
+    drainedIndexes.clear(sourceIndex);
+    waitingIndexes.clear(sourceIndex);
+    RowBatch rows = sources.get(sourceIndex).rows();
+    heap.addBatch(sourceIndex, rows);
+    if (rows.rowCount() == 0) {
       markDrained(sourceIndex);
     }
   }
 
   private void markDrained(int sourceIndex) {
-    if (sources.get(sourceIndex).continuation() != null) {
-      drainedSourceIndexes.add(sourceIndex);
+    if (waitingIndexes.get(sourceIndex)) {
+      addLatestBatch(sourceIndex);
+    } else if (sources.get(sourceIndex).continuation() != null) {
+      drainedIndexes.set(sourceIndex);
     }
   }
 
@@ -91,7 +122,7 @@ public final class MergeStream implements Result.Continuation {
     var output = new RowBatchBuilder();
     long end = range.getEnd();
     while (mergedCount < end || lastRow != null) {
-      if (!drainedSourceIndexes.isEmpty() || output.getLength() >= OUTPUT_BATCH_BYTES) {
+      if (needsRows() || output.getLength() >= OUTPUT_BATCH_BYTES) {
         return CompletableFuture.completedFuture(new Result(output.build(), "", this));
       }
       if (heap.isEmpty() || lastRow != null && lastRow.compareKeys(heap.peekRow()) != 0) {
