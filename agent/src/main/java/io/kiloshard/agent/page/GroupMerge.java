@@ -21,6 +21,9 @@ final class GroupMerge {
 
   private static final int REFILL_FACTOR = 4;
 
+  /** Room for new rows, and for one that shows where the shard's part ends. */
+  private static final int REFRESH_MARGIN_ROWS = 3;
+
   private final ShardReader reader;
   private final RowComparator comparator;
   private final int minRowCount;
@@ -61,6 +64,11 @@ final class GroupMerge {
   CompletableFuture<SortedRows> refreshShards(SortedRows rows, BitSet staleIndexes) {
     if (staleIndexes.cardinality() < limits.length) {
       known = rows.withoutShards(staleIndexes);
+      for (int index = staleIndexes.nextSetBit(0);
+          index >= 0;
+          index = staleIndexes.nextSetBit(index + 1)) {
+        limits[index] = (int) FetchSizes.roundLimit(rows.countRows(index) + REFRESH_MARGIN_ROWS);
+      }
     }
     return readAndMerge(staleIndexes);
   }

@@ -3,6 +3,7 @@ package io.kiloshard.agent.page;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.shard.PageQuery;
 import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.core.shard.ShardGroup;
 import io.netty.util.collection.IntObjectHashMap;
@@ -10,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +42,9 @@ public final class PageCache {
   /** Rows, and for each shard of the group the version at or after which it was read. */
   record Snapshot(SortedRows rows, long[] versions) {}
 
+  /** A query that concurrent readers of the same version share. */
+  record PendingQuery(long version, int limit, CompletableFuture<RowBatch> rows) {}
+
   /** One query's cached rows. It receives no invalidations after its eviction. */
   static final class Entry {
     private final Key key;
@@ -51,9 +56,13 @@ public final class PageCache {
     /** How many rows readers have needed, with a margin. */
     int maxRowCount;
 
+    /** The newest query of each shard, while it is in flight. */
+    final @Nullable PendingQuery[] pendingQueries;
+
     private Entry(Key key) {
       this.key = key;
       writeCounts = new long[key.group().getAssignments().size()];
+      pendingQueries = new PendingQuery[writeCounts.length];
     }
 
     @Nullable Snapshot getSnapshot() {

@@ -71,8 +71,7 @@ final class PageRead {
 
   private CompletableFuture<RowBatch> readFromShards() {
     return createMerge(
-            request.call().query().statement(),
-            request.call().parameters(),
+            createReader(request.call().query().statement(), request.call().parameters()),
             request.rowCount(),
             request.rowCount())
         .readAllShards()
@@ -101,21 +100,24 @@ final class PageRead {
     }
     PageCache.Entry entry = found != null ? found : cache.createEntry(lookup.partitionHash(), key);
     long[] versions = cache.readVersions(entry);
+    GroupMerge.ShardReader reader =
+        shareQueries(createReader(prefix.statement(), lookup.parameters()), entry, versions);
     CompletableFuture<SortedRows> current;
     if (snapshot != null && isCovered) {
       BitSet staleIndexes = findStaleShards(snapshot.versions(), versions);
       if (staleIndexes.isEmpty()) {
         return slicePage(snapshot.rows(), start);
       }
+      // Each refresh costs in proportion to the depth, which therefore decays after a deep read.
+      int neededCount = Math.min(start + request.rowCount() * READ_AHEAD_FACTOR, MAX_CACHED_ROWS);
+      entry.maxRowCount = Math.max(neededCount, entry.maxRowCount * 7 / 8);
       current =
-          createMerge(prefix.statement(), lookup.parameters(), entry.maxRowCount, entry.maxRowCount)
+          createMerge(reader, entry.maxRowCount, entry.maxRowCount)
               .refreshShards(snapshot.rows(), staleIndexes);
     } else {
       entry.maxRowCount =
           Math.clamp((long) end * READ_AHEAD_FACTOR, entry.maxRowCount, MAX_CACHED_ROWS);
-      current =
-          createMerge(prefix.statement(), lookup.parameters(), end, entry.maxRowCount)
-              .readAllShards();
+      current = createMerge(reader, end, entry.maxRowCount).readAllShards();
     }
     return current.thenCompose(
         rows -> {
@@ -128,13 +130,8 @@ final class PageRead {
   private BitSet findStaleShards(long[] cachedVersions, long[] versions) {
     var staleIndexes = new BitSet();
     for (int index = 0; index < versions.length; index++) {
-      Assignment shard = assignments.get(index);
-      if (cachedVersions[index] != versions[index]
-          || !source.canServeReads(
-              shard.shardId(),
-              shard.buckets(),
-              request.catalogVersion(),
-              request.commitCounters()[index])) {
+
+      if (cachedVersions[index] != versions[index] || !canServeReads(index)) {
         staleIndexes.set(index);
       }
     }
@@ -149,16 +146,54 @@ final class PageRead {
         : readFromShards();
   }
 
-  private GroupMerge createMerge(
-      ShardStatement statement, Parameters parameters, int minRowCount, int maxRowCount) {
+  private GroupMerge createMerge(GroupMerge.ShardReader reader, int minRowCount, int maxRowCount) {
     return new GroupMerge(
-        (shardIndex, limit) ->
-            queryShard(
-                shardIndex, new ShardCall(plan.limitStatement(statement, limit), parameters)),
-        plan.getComparator(),
-        assignments.size(),
-        minRowCount,
-        maxRowCount);
+        reader, plan.getComparator(), assignments.size(), minRowCount, maxRowCount);
+  }
+
+  private GroupMerge.ShardReader createReader(ShardStatement statement, Parameters parameters) {
+    return (shardIndex, limit) ->
+        queryShard(shardIndex, new ShardCall(plan.limitStatement(statement, limit), parameters));
+  }
+
+  /**
+   * Without sharing, every reader of a busy partition would repeat the query for the same write.
+   */
+  private GroupMerge.ShardReader shareQueries(
+      GroupMerge.ShardReader reader, PageCache.Entry entry, long[] versions) {
+    return (shardIndex, limit) -> {
+      PageCache.PendingQuery pending = entry.pendingQueries[shardIndex];
+      if (pending != null
+          && pending.version() >= versions[shardIndex]
+          && pending.limit() >= limit
+          && canServeReads(shardIndex)) {
+        return pending
+            .rows()
+            .thenApply(rows -> rows.sliceRows(0, Math.min(limit, rows.rowCount())))
+            .exceptionallyCompose(_ -> reader.readRows(shardIndex, limit));
+      }
+      var started =
+          new PageCache.PendingQuery(
+              versions[shardIndex], limit, reader.readRows(shardIndex, limit));
+      entry.pendingQueries[shardIndex] = started;
+      return started
+          .rows()
+          .whenComplete(
+              (_, _) -> {
+                if (started.equals(entry.pendingQueries[shardIndex])) {
+                  entry.pendingQueries[shardIndex] = null;
+                }
+              });
+    };
+  }
+
+  private boolean canServeReads(int shardIndex) {
+    Assignment shard = assignments.get(shardIndex);
+    return source.canServeReads(
+        shard.shardId(),
+        shard.buckets(),
+        request.catalogVersion(),
+        request.commitCounters()[shardIndex]);
   }
 
   private CompletableFuture<RowBatch> queryShard(int shardIndex, ShardCall call) {

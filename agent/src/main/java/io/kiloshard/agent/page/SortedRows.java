@@ -20,6 +20,14 @@ record SortedRows(RowBatch rows, short[] shardIndexes, boolean isComplete) {
     return isComplete || rowCount <= rows.rowCount();
   }
 
+  int countRows(int shardIndex) {
+    int count = 0;
+    for (short index : shardIndexes) {
+      count += index == shardIndex ? 1 : 0;
+    }
+    return count;
+  }
+
   /** Returns the first rows of the query over the remaining shards. */
   SortedRows withoutShards(BitSet removedIndexes) {
     var kept = new RowBatchBuilder(rows.length());

@@ -42,7 +42,7 @@ public final class RowComparator {
     return count;
   }
 
-  int getKeyCount() {
+  public int getKeyCount() {
     return keys.length;
   }
 
