@@ -21,7 +21,9 @@ import java.util.stream.Stream;
 final class DifferentialFixture implements AutoCloseable {
   /** A connection to each of the two databases. */
   record ConnectionPair(Connection cluster, Connection oracle) implements AutoCloseable {
-    /** Returns the outcome, after asserting that both databases give it. */
+    /**
+     * Returns the cluster's outcome, which must be the oracle's unless it exceeds the size limit.
+     */
     Outcome assertSameOutcome(String template, boolean bindsLiterals) {
       var messages = new ArrayList<String>();
       var outcomes = new ArrayList<Outcome>();
@@ -32,6 +34,9 @@ final class DifferentialFixture implements AutoCloseable {
           outcomes.add(Outcome.ofError(error));
           messages.add(error.getMessage());
         }
+      }
+      if (outcomes.getFirst().exceedsSizeLimit()) {
+        return outcomes.getFirst();
       }
       assertThat(outcomes.getFirst())
           .as("%s (bindsLiterals=%s) %s", template, bindsLiterals, messages)
@@ -49,6 +54,7 @@ final class DifferentialFixture implements AutoCloseable {
 
   private final TestCluster cluster;
   private final String schema;
+  private final int oracleVersion;
   private final TestPostgres oracle = TestPostgres.start("jit = off");
   private final Random random = new Random(1);
   private final List<String> orderIds = new ArrayList<>();
@@ -57,6 +63,7 @@ final class DifferentialFixture implements AutoCloseable {
     this.cluster = cluster;
     this.schema = schema;
     try (ConnectionPair pair = openConnections()) {
+      oracleVersion = pair.oracle.getMetaData().getDatabaseMajorVersion();
       String ddl = "CREATE SCHEMA " + schema + ";" + readResource("schema.sql");
       Sql.executeSql(pair.cluster, ddl);
       Sql.executeSql(pair.oracle, ddl.replaceAll("WITH \\(.*\\)", ""));
@@ -74,7 +81,7 @@ final class DifferentialFixture implements AutoCloseable {
   }
 
   QueryGenerator createGenerator(long seed) {
-    return new QueryGenerator(seed, orderIds);
+    return new QueryGenerator(seed, orderIds, oracleVersion >= 18);
   }
 
   ConnectionPair openConnections() throws SQLException {

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -49,7 +50,7 @@ class DifferentialTest {
   @MethodSource("readStatements")
   void listedStatementMatchesPostgres(String sql) throws SQLException {
     try (ConnectionPair pair = fixture.openConnections()) {
-      pair.assertSameOutcome(sql, false);
+      assertThat(pair.assertSameOutcome(sql, false).exceedsSizeLimit()).isFalse();
     }
   }
 
@@ -65,51 +66,62 @@ class DifferentialTest {
     compareWhileMoving(100_000, 10);
   }
 
+  /** What the clients of one run have seen. */
+  private record Findings(
+      List<String> differences, AtomicInteger nonEmptyCount, AtomicInteger oversizedCount) {}
+
   private void compareWhileMoving(int statementCount, int clientCount) throws Exception {
-    var differences = Collections.synchronizedList(new ArrayList<String>());
-    var clients = new ArrayList<Future<Integer>>();
+    var findings =
+        new Findings(
+            Collections.synchronizedList(new ArrayList<>()),
+            new AtomicInteger(),
+            new AtomicInteger());
+    var clients = new ArrayList<Future<?>>();
     int moveCount = 0;
     try (var executor = Executors.newFixedThreadPool(clientCount)) {
       for (int index = 0; index < clientCount; index++) {
         QueryGenerator generator = fixture.createGenerator(SEED * clientCount + index);
         clients.add(
             executor.submit(
-                () -> compareStatements(generator, statementCount / clientCount, differences)));
+                () -> {
+                  compareStatements(generator, statementCount / clientCount, findings);
+                  return null;
+                }));
       }
       var random = new Random(SEED);
       for (; !clients.stream().allMatch(Future::isDone); moveCount++) {
         moveOccupiedBucket(random);
       }
     }
-    int nonEmptyCount = 0;
-    for (Future<Integer> client : clients) {
-      nonEmptyCount += client.get();
+    for (Future<?> client : clients) {
+      client.get();
     }
-    System.out.printf(
-        "%d statements, %d with rows, %d move commands%n",
-        statementCount, nonEmptyCount, moveCount);
-    assertThat(differences).isEmpty();
-    assertThat(nonEmptyCount).as("statements that return rows").isGreaterThan(statementCount / 2);
+    assertThat(findings.differences).isEmpty();
+    assertThat(findings.nonEmptyCount).hasValueGreaterThan(statementCount / 2);
+    // A rare self-join of a query with a constant column has a million rows.
+    assertThat(findings.oversizedCount).hasValueLessThanOrEqualTo(statementCount / 10_000);
+    System.out.printf("%d statements, %d move commands: %s%n", statementCount, moveCount, findings);
   }
 
-  /** Returns the number of statements that gave rows. */
-  private int compareStatements(QueryGenerator generator, int count, List<String> differences)
+  private void compareStatements(QueryGenerator generator, int count, Findings findings)
       throws SQLException {
-    int nonEmptyCount = 0;
     try (ConnectionPair pair = fixture.openConnections()) {
-      for (int index = 0; index < count && differences.size() < MAX_REPORTED_DIFFERENCES; index++) {
-        try {
-          String sql = generator.generateStatement();
-          // Concurrent writes could deadlock in either database.
-          synchronized (Outcome.isWrite(sql) ? fixture : pair) {
-            nonEmptyCount += pair.assertSameOutcome(sql, index % 2 == 0).rows().isEmpty() ? 0 : 1;
+      for (int index = 0;
+          index < count && findings.differences.size() < MAX_REPORTED_DIFFERENCES;
+          index++) {
+        String sql = generator.generateStatement();
+        // Concurrent writes could deadlock in either database.
+        synchronized (Outcome.isWrite(sql) ? fixture : pair) {
+          try {
+            Outcome outcome = pair.assertSameOutcome(sql, index % 2 == 0);
+            findings.nonEmptyCount.addAndGet(outcome.rows().isEmpty() ? 0 : 1);
+            findings.oversizedCount.addAndGet(outcome.exceedsSizeLimit() ? 1 : 0);
+          } catch (AssertionError difference) {
+            findings.differences.add("\n" + difference.getMessage());
           }
-        } catch (AssertionError difference) {
-          differences.add("\n" + difference.getMessage());
         }
       }
     }
-    return nonEmptyCount;
   }
 
   private void moveOccupiedBucket(Random random) {

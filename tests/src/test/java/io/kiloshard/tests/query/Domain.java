@@ -16,7 +16,7 @@ enum Domain {
   LABEL("text"),
   NOTE("text"),
   REGION("varchar"),
-  CODE("bpchar"),
+  CODE("char(4)"),
   TIME("timestamptz"),
   PRIORITY("priority"),
   TAGS("integer[]"),

@@ -1,5 +1,6 @@
 package io.kiloshard.tests.query;
 
+import io.kiloshard.core.error.SqlState;
 import io.kiloshard.sql.lexer.TokenCursor;
 import java.math.BigDecimal;
 import java.sql.Connection;
@@ -51,6 +52,10 @@ record Outcome(String status, List<String> columns, List<String> rows) {
 
   static boolean isWrite(String sql) {
     return WRITE.matcher(sql).find();
+  }
+
+  boolean exceedsSizeLimit() {
+    return status.equals(SqlState.PROGRAM_LIMIT_EXCEEDED);
   }
 
   static Outcome ofError(SQLException error) {

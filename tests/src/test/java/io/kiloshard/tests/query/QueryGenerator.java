@@ -19,11 +19,20 @@ final class QueryGenerator {
 
   private final Random random;
   private final List<String> orderIds;
+  private final boolean composesRollups;
   private final List<Relation> commonTables = new ArrayList<>();
   private int aliasCount;
   private boolean hasExtremum;
 
-  QueryGenerator(long seed, List<String> orderIds) {
+  /**
+   * Creates a generator.
+   *
+   * @param composesRollups whether a ROLLUP may be sorted, deduplicated or nested. Before version
+   *     18, PostgreSQL's own answer then depends on its plan, which ignores that grouping sets
+   *     produce NULLs
+   */
+  QueryGenerator(long seed, List<String> orderIds, boolean composesRollups) {
+    this.composesRollups = composesRollups;
     this.random = new Random(seed);
     this.orderIds = orderIds;
   }
@@ -65,19 +74,19 @@ final class QueryGenerator {
     Relation query = generateSelect(depth, outer, domains);
     var sql = new StringBuilder(query.sql());
     List<Domain> outputDomains = query.columns().stream().map(Value::domain).toList();
-    boolean isOrdered = query.sql().endsWith(" ");
-    while (!isOrdered && drawChance(10)) {
+    boolean isComplete = query.sql().endsWith(" ");
+    while (!isComplete && drawChance(10)) {
       sql.append(
           chooseText(" UNION ALL ", " UNION ALL ", " UNION ", " EXCEPT ", " INTERSECT ALL "));
       sql.append('(').append(generateSelect(depth + 1, outer, outputDomains).sql()).append(')');
     }
-    if (!isOrdered && drawChance(depth == 0 ? 40 : 15)) {
+    if (!isComplete && drawChance(depth == 0 ? 40 : 15)) {
       sql.append(generateOrder(List.of(), outputDomains.size()));
     }
     return new Relation(sql.toString(), query.columns());
   }
 
-  /** The text ends with a space if it has an ORDER BY. */
+  /** The text ends with a space if no set operation or ORDER BY may follow. */
   private Relation generateSelect(int depth, List<Value> outer, List<Domain> requiredDomains) {
     var scope = new ArrayList<Value>();
     String input = generateFrom(depth, scope) + generateWhere(depth, scope, outer);
@@ -114,7 +123,15 @@ final class QueryGenerator {
       outputs.add(new Value(name, Domain.NOTE));
     }
     String distinct = drawChance(10) ? "DISTINCT " : "";
-    String tail = isGrouped ? generateGrouping(groupKeys) : "";
+    boolean isRollup =
+        isGrouped
+            && !groupKeys.isEmpty()
+            && drawChance(8)
+            && (composesRollups || (depth == 0 && distinct.isEmpty()));
+    String tail = isGrouped ? generateGrouping(groupKeys, isRollup) : "";
+    if (isRollup && !composesRollups) {
+      tail += " ";
+    }
     if (!isGrouped && distinct.isEmpty() && drawChance(depth == 0 ? 35 : 10)) {
       String key = chooseColumn(scope).sql();
       distinct = drawChance(20) ? "DISTINCT ON (" + key + ") " : "";
@@ -123,10 +140,10 @@ final class QueryGenerator {
     return new Relation("SELECT " + distinct + items + " FROM " + input + tail, outputs);
   }
 
-  private String generateGrouping(List<String> keys) {
+  private String generateGrouping(List<String> keys, boolean isRollup) {
     String list = String.join(", ", keys);
     String groupBy =
-        keys.isEmpty() ? "" : " GROUP BY " + (drawChance(8) ? "ROLLUP (" + list + ")" : list);
+        keys.isEmpty() ? "" : " GROUP BY " + (isRollup ? "ROLLUP (" + list + ")" : list);
     return groupBy + (drawChance(25) ? " HAVING count(*) " + chooseText("> 1", "< 4", "> 6") : "");
   }
 
