@@ -221,7 +221,7 @@ final class QueryProtocol {
         bind.portalName(),
         session.getStatements().getStatement(bind.statementName()),
         bind.parameters());
-    BackendMessages.writeBindComplete(output.getBuffer());
+    output.writeBindComplete();
     return DONE;
   }
 

@@ -17,6 +17,7 @@ import org.slf4j.LoggerFactory;
 final class StatementMetrics {
   private static final Logger SLOW_QUERY_LOG = LoggerFactory.getLogger("slow-query");
   private static final int MAX_LOGGED_CHARACTERS = 2048;
+  private static final int MAX_MASKED_CHARACTERS = 64 * 1024;
   private static final long LOG_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private final MeterRegistry registry;
@@ -58,7 +59,10 @@ final class StatementMetrics {
   }
 
   /** Returns one line without the literals and comments of {@code sql}, which may hold secrets. */
-  static String maskLiterals(String sql) {
+  private static String maskLiterals(String sql) {
+    if (sql.length() > MAX_MASKED_CHARACTERS) {
+      return "(" + sql.length() + " characters)";
+    }
     var masked = new StringBuilder();
     int previousEnd = 0;
     try {

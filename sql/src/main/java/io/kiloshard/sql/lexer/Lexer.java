@@ -20,7 +20,7 @@ public final class Lexer {
 
   /** Bounds the time for which a query occupies an event loop, and the memory of its plan. */
   private static final long MAX_TOKEN_COUNT =
-      Math.min(1_000_000, Runtime.getRuntime().maxMemory() / 512);
+      Math.min(500_000, Runtime.getRuntime().maxMemory() / 512);
 
   private static final String OPERATOR_CHARACTERS = "+-*/<>=~!@#%^&|`?";
   private static final String NON_STANDARD_OPERATOR_CHARACTERS = "~!@#%^&|`?";
