@@ -114,7 +114,7 @@ final class ResponseDecoder extends ByteToMessageDecoder {
 
   private void handleNotice(SqlException notice) {
     if ("SyncRepWaitForLSN".equals(notice.getFields().get('R'))) {
-      // A timeout that fires just before a commit ends its wait for the standbys, with no error.
+      // Cancelling a commit, as an operator could, ends its wait for the standbys with no error.
       backend.reportLoss("a commit was not replicated: " + notice.getMessage());
     } else if (commandIndex < commands.size()) {
       commands.get(commandIndex).addNotice(notice, MAX_NOTICE_COUNT);

@@ -123,6 +123,8 @@ public final class PostgresInstallation {
     command.addAll(List.of(arguments));
     ProcessBuilder builder = new ProcessBuilder(command).directory(new File("/"));
     builder.environment().keySet().removeIf(name -> name.startsWith("PG"));
+    // libpq fails if it cannot search $HOME for a client certificate.
+    builder.environment().put("HOME", "/");
     builder.environment().put("PGDATA", getProcessPath(dataDirectory));
     return builder;
   }

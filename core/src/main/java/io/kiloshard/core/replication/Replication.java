@@ -30,6 +30,9 @@ public final class Replication {
   /** In the data directory. PostgreSQL would log a password that is part of primary_conninfo. */
   public static final String PASSWORD_FILE = "replication.pgpass";
 
+  /** In the data directory. PostgreSQL's account may be unable to read the configured file. */
+  public static final String CA_FILE = "replication-ca.crt";
+
   private Replication() {}
 
   public static String getSlotName(String standbyName) {
@@ -43,16 +46,18 @@ public final class Replication {
       ClusterConfig config, String standbyName, Address primary) {
     return Map.of(
         "primary_conninfo",
-        "%s application_name=%s passfile=%s"
-            .formatted(formatConnectionString(config, primary), standbyName, PASSWORD_FILE),
+        "%s application_name=%s passfile=%s sslrootcert=%s"
+            .formatted(
+                formatConnectionString(config, primary), standbyName, PASSWORD_FILE, CA_FILE),
         "primary_slot_name",
         getSlotName(standbyName));
   }
 
-  /** Returns a libpq connection string for the superuser, without the password. */
+  /** Returns a libpq connection string for the superuser, without the password and the CA file. */
   public static String formatConnectionString(ClusterConfig config, Address server) {
     Properties properties = config.createSuperuserProperties();
     properties.remove("password");
+    properties.remove("sslrootcert");
     properties.setProperty("host", server.host());
     properties.setProperty("port", String.valueOf(server.port()));
     properties.setProperty("dbname", ClusterConfig.DATABASE_NAME);

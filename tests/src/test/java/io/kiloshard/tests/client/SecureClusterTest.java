@@ -13,6 +13,7 @@ import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Role;
 import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.config.TlsConfig;
+import io.kiloshard.core.file.DurableFiles;
 import io.kiloshard.core.postgres.PostgresInstallation;
 import io.kiloshard.core.rpc.ControlClient;
 import io.kiloshard.core.rpc.Empty;
@@ -60,6 +61,7 @@ class SecureClusterTest {
         TestCluster.builder()
             .withShards(2)
             .withAgents(1)
+            .withStandbys(1)
             .withTls(
                 new TlsConfig(
                     true,
@@ -81,6 +83,19 @@ class SecureClusterTest {
   @AfterAll
   static void stopCluster() {
     cluster.close();
+  }
+
+  @Test
+  void rebuildsAndStreamsToStandbyOverTls() throws Exception {
+    String standby = "shard-0-standby-0";
+    cluster.crashNode(standby);
+    DurableFiles.deleteTree(cluster.getConfig().getNodeDirectory(standby));
+    Polling.waitUntil(
+        "the shard is degraded", () -> cluster.getStatus().at("/shards/0/degraded").asBoolean());
+    cluster.startNode(standby);
+    Polling.waitUntil(
+        "the standby is promotable",
+        () -> cluster.getStatus().at("/shards/0/promotable_standbys").size() == 1);
   }
 
   @Test
