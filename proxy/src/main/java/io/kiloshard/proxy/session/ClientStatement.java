@@ -11,6 +11,8 @@ import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
+import io.kiloshard.core.shard.RowBatch;
+import io.kiloshard.pgwire.value.DataRows;
 import io.kiloshard.proxy.query.PreparedQuery;
 import io.kiloshard.sql.command.Command;
 import java.util.Arrays;
@@ -111,6 +113,25 @@ public final class ClientStatement {
                     .thenCompose(newPlan -> newPlan.execute(session, parameters)));
   }
 
+  /** Rejects rows that do not match the description, as after DDL that bypassed the proxies. */
+  void checkRows(Result result) {
+    List<Description.Field> fields = requireNonNull(plan).getDescription().fields();
+    RowBatch rows = result.rows();
+    if (fields != null
+        && rows.rowCount() > 0
+        && DataRows.getShort(rows.data(), rows.offset() + DataRows.HEADER_BYTES - Short.BYTES)
+            != fields.size()) {
+      // A write may already have committed.
+      String sqlState =
+          result.commandTag().startsWith("SELECT")
+              ? SqlState.FEATURE_NOT_SUPPORTED
+              : SqlState.OUTCOME_UNKNOWN;
+      throw new SqlException(sqlState, "a shard's columns differ from the catalog")
+          .withHint(
+              "Run any DDL statement through a proxy, which reloads the catalog from the shards.");
+    }
+  }
+
   CompletableFuture<PreparedQuery> refreshPlan(Session session) {
     Catalog catalog = session.getGateway().getCatalog();
     // Bound values are encoded for the first plan's parameter types.
@@ -131,6 +152,7 @@ public final class ClientStatement {
   private boolean isPlanCurrent(Session session) {
     return plannedCatalog == session.getGateway().getCatalog()
         && plannedSearchPath.equals(session.getSearchPath())
+        && text.settingReferences().isEmpty()
         && !isLateBound();
   }
 
@@ -148,7 +170,9 @@ public final class ClientStatement {
     SessionServices services = session.getServices();
     return text.isDdl()
         ? completedFuture(services.ddlEngine().prepare(text.sql()))
-        : services.queryEngine().prepare(session, text.sql(), parameterTypes);
+        : services
+            .queryEngine()
+            .prepare(session, SettingReference.substituteValues(session, text), parameterTypes);
   }
 
   private void checkResultType(Description description) {

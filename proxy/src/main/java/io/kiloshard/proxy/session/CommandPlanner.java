@@ -2,6 +2,10 @@ package io.kiloshard.proxy.session;
 
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.shard.ShardCall;
+import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.proxy.gateway.Futures;
+import io.kiloshard.proxy.gateway.ShardGateway;
 import io.kiloshard.proxy.query.PreparedQuery;
 import io.kiloshard.sql.command.Command;
 import java.util.concurrent.CompletableFuture;
@@ -15,6 +19,9 @@ final class CommandPlanner {
     return switch (command) {
       case Command.NoOperation(String commandTag) -> LocalQuery.planAction(commandTag, () -> {});
       case Command.DiscardAll _ -> LocalQuery.planAction(() -> discardAll(session));
+      case Command.SetConstraints(String sql) ->
+          LocalQuery.planAction(
+              () -> setConstraints(session, sql).thenApply(_ -> "SET CONSTRAINTS"));
       case Command.TransactionCommand control ->
           LocalQuery.planAction(() -> session.getTransaction().executeCommand(control));
       case Command.SettingCommand setting -> SettingCommands.planCommand(session, setting);
@@ -22,6 +29,21 @@ final class CommandPlanner {
       case Command.CursorCommand cursor ->
           CursorCommands.planCommand(session, cursor, parameterTypes);
     };
+  }
+
+  /** Runs on every shard, because any of them may join the transaction later. */
+  private static CompletableFuture<?> setConstraints(Session session, String sql) {
+    if (!session.isInTransactionBlock()) {
+      session
+          .getClient()
+          .sendWarning(
+              SqlState.NO_ACTIVE_TRANSACTION,
+              "SET CONSTRAINTS can only be used in transaction blocks");
+    }
+    ShardGateway gateway = session.getGateway();
+    ShardCall call = ShardCall.ofText(ShardStatement.Access.WRITE, sql);
+    return Futures.mapConcurrently(
+        gateway.getCatalog().shardIds(), shardId -> gateway.executeOnShard(shardId, call));
   }
 
   private static CompletableFuture<String> discardAll(Session session) {

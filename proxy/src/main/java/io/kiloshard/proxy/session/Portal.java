@@ -164,6 +164,7 @@ public final class Portal {
               throw createClosedError();
             }
             state = State.READY;
+            statement.checkRows(result);
             return takeBatch();
           });
     }

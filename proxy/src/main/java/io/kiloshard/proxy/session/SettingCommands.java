@@ -97,7 +97,13 @@ final class SettingCommands {
         : SettingResolver.readValue(session.getGateway().withoutTransaction(), name);
   }
 
-  private static @Nullable String findLocalValue(Session session, String name) {
+  static boolean isUnknownToShards(String name) {
+    return SettingPolicy.isHeldByProxy(name)
+        || name.equals(TRANSACTION_ISOLATION)
+        || name.equals(TRANSACTION_READ_ONLY);
+  }
+
+  static @Nullable String findLocalValue(Session session, String name) {
     return switch (name) {
       case TRANSACTION_ISOLATION -> session.getTransaction().getIsolationLevel();
       case TRANSACTION_READ_ONLY ->

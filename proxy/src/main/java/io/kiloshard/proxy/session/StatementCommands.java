@@ -58,6 +58,10 @@ final class StatementCommands {
   private static CompletableFuture<PreparedQuery> planExecute(
       Session session, Command.Execute command) {
     ClientStatement statement = session.getStatements().getStatement(command.name());
+    if (statement.getText().command() instanceof Command.Execute) {
+      throw SqlException.unsupported(
+          "EXECUTE of a prepared EXECUTE is not supported", "Execute the inner statement.");
+    }
     Description description = statement.fixDescription();
     if (command.arguments().size() != description.parameterTypes().length) {
       throw new SqlException(

@@ -19,7 +19,11 @@ import org.jspecify.annotations.Nullable;
  * @param sessionCalls empty unless the statement is a SELECT of session functions
  */
 public record StatementText(
-    String sql, @Nullable Command command, List<SessionCall> sessionCalls, boolean isDdl) {
+    String sql,
+    @Nullable Command command,
+    List<SessionCall> sessionCalls,
+    List<SettingReference> settingReferences,
+    boolean isDdl) {
   private static final List<StatementText> EMPTY_QUERY = List.of(classifyStatement("", List.of()));
 
   /** Splits a query into statements. An empty query yields one statement that does nothing. */
@@ -53,8 +57,12 @@ public record StatementText(
   private static StatementText classifyStatement(String sql, List<Token> tokens) {
     Command command = CommandParser.parse(sql, tokens);
     return command != null
-        ? new StatementText(sql, command, List.of(), false)
+        ? new StatementText(sql, command, List.of(), List.of(), false)
         : new StatementText(
-            sql, null, SessionCallParser.parse(sql, tokens), DdlEngine.isDdl(tokens));
+            sql,
+            null,
+            SessionCallParser.parse(sql, tokens),
+            SettingReference.findReferences(tokens),
+            DdlEngine.isDdl(tokens));
   }
 }

@@ -18,7 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Asks a shard for parameter defaults and for the canonical form of values. The answers are cached
@@ -66,7 +66,7 @@ public final class SettingResolver {
               (key, value) -> key.name().length() + key.value().length() + value.length())
           .build();
   private final Map<String, String> proxyDefaults = new HashMap<>(SettingPolicy.PROXY_DEFAULTS);
-  private volatile @Nullable Map<String, String> defaults;
+  private final Map<String, SettingValues> defaultsByUser = new ConcurrentHashMap<>();
 
   public SettingResolver(ClusterConfig config) {
     proxyDefaults.putAll(SettingPolicy.FIXED_VALUES);
@@ -80,10 +80,9 @@ public final class SettingResolver {
 
   /** Returns the values with which a session of {@code user} starts. */
   public CompletableFuture<SettingValues> loadDefaults(ShardGateway gateway, String user) {
-    Map<String, String> loaded = defaults;
+    SettingValues loaded = defaultsByUser.get(user);
     if (loaded != null) {
-      return completedFuture(
-          new SettingValues(user, loaded, Map.of("session_authorization", user)));
+      return completedFuture(loaded);
     }
     return gateway
         .executeOnAnyShard(READ_DEFAULTS)
@@ -93,7 +92,8 @@ public final class SettingResolver {
               for (byte[][] row : result.rows().decodeRows()) {
                 values.putIfAbsent(new String(row[0], UTF_8), new String(row[1], UTF_8));
               }
-              defaults = values;
+              values.put("session_authorization", user);
+              defaultsByUser.put(user, new SettingValues(user, values, Map.of()));
               return loadDefaults(gateway, user);
             });
   }

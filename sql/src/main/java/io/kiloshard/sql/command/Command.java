@@ -10,6 +10,8 @@ public sealed interface Command {
 
   record DiscardAll() implements Command {}
 
+  record SetConstraints(String sql) implements Command {}
+
   /** Transaction control. */
   sealed interface TransactionCommand extends Command {}
 

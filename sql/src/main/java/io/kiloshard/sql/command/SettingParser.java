@@ -30,10 +30,14 @@ final class SettingParser {
     if (cursor.accept("transaction")) {
       return new Command.SetTransaction(TransactionModes.parse(cursor));
     }
-    if (cursor.isAt("constraints")) {
-      throw SqlException.unsupported(
-          "SET CONSTRAINTS is not supported",
-          "Declare the constraint INITIALLY DEFERRED or INITIALLY IMMEDIATE.");
+    if (cursor.accept("constraints")) {
+      do {
+        cursor.expectQualifiedName();
+      } while (cursor.accept(","));
+      if (!cursor.accept("deferred")) {
+        cursor.expect("immediate");
+      }
+      return new Command.SetConstraints(cursor.getSql());
     }
     String name = parseKeywordName(cursor);
     if (name == null) {

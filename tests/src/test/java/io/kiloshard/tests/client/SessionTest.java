@@ -7,6 +7,8 @@ import static io.kiloshard.tests.harness.Sql.queryRows;
 import static io.kiloshard.tests.harness.Sql.queryString;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kiloshard.core.config.NodeConfig;
+import io.kiloshard.core.config.Role;
 import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.testing.Polling;
 import io.kiloshard.pgwire.client.ClientConnector;
@@ -186,6 +188,28 @@ class SessionTest {
     assertThat(queryRows(second, "SELECT * FROM growing WHERE id = ?", 1))
         .containsExactly(List.of("1", "2"));
     assertSqlState("0A000", second, "EXECUTE old");
+  }
+
+  @Test
+  void ddlThatBypassesTheProxyYieldsNoMisdescribedRows() throws SQLException {
+    String select = "SELECT * FROM bypassed WHERE id = 1";
+    executeSql(
+        first,
+        "CREATE TABLE bypassed (id int) WITH (shard_key = 'id')",
+        "INSERT INTO bypassed VALUES (1)",
+        "PREPARE old AS " + select,
+        "EXECUTE old");
+    for (NodeConfig shard : CLUSTER.getConfig().getNodes(Role.SHARD)) {
+      try (Connection direct = CLUSTER.openShardConnection(shard.name())) {
+        executeSql(direct, "ALTER TABLE bypassed ADD COLUMN size int DEFAULT 2");
+      }
+    }
+    assertSqlState("0A000", first, "EXECUTE old");
+    // A transaction runs on another backend, which has not prepared the statement.
+    assertSqlState("0A000", first, "BEGIN; UPDATE bypassed SET id = id; EXECUTE old");
+    executeSql(first, "ROLLBACK", "COMMENT ON TABLE bypassed IS NULL");
+    assertThat(queryRows(first, select)).containsExactly(List.of("1", "2"));
+    executeSql(first, "DROP TABLE bypassed");
   }
 
   @Test
