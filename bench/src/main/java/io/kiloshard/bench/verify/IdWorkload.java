@@ -7,19 +7,30 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
-/** P1: no ID is issued twice, and the IDs of one server increase. NEXT_IDS[count] returns (id). */
+/**
+ * P1: no ID is issued twice, and the IDs of one server increase. NEXT_IDS[count] returns (id).
+ * INSERT_SERIAL fails with a permanent error if the sequence of an unsharded table repeats a value.
+ */
 final class IdWorkload implements Workload {
   /** The 3 server bits lie above 9 sequence bits and 10 bucket bits. */
   private static final long SERVER_MASK = 7L << 19;
 
   @Override
   public List<String> listSetupStatements() {
-    return List.of();
+    return List.of(
+        "DROP TABLE IF EXISTS verify_serials",
+        "CREATE TABLE verify_serials (item bigserial PRIMARY KEY)");
   }
 
   @Override
   public void runOperation(RecordingClient client, RandomGenerator random)
       throws InterruptedException {
+    if (random.nextInt(20) == 0) {
+      client.recordOperation(
+          OperationType.INSERT_SERIAL,
+          new long[0],
+          () -> client.executeStatement("INSERT INTO verify_serials DEFAULT VALUES"));
+    }
     fetchIds(client, random.nextBoolean() ? 1 : random.nextInt(2, 20));
   }
 

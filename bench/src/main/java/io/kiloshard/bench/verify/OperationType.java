@@ -3,6 +3,7 @@ package io.kiloshard.bench.verify;
 /** The operation types. Each workload documents their arguments and rows. */
 enum OperationType {
   NEXT_IDS,
+  INSERT_SERIAL,
   INCREMENT,
   READ_COUNTERS,
   TRANSFER,
@@ -12,6 +13,8 @@ enum OperationType {
   READ_ROW,
   SCAN_ROWS,
   STATIC_QUERY,
+  SET_DEFAULT,
+  INSERT_DEFAULTS,
   READ_FINAL_ENTRIES,
   READ_FINAL_BALANCES
 }

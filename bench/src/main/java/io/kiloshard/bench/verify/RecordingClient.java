@@ -1,6 +1,7 @@
 package io.kiloshard.bench.verify;
 
 import io.kiloshard.bench.data.Endpoint;
+import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -12,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyIn;
 
 /** A pgjdbc client that sends each request to a random endpoint and records it. Not thread-safe. */
 final class RecordingClient implements AutoCloseable {
@@ -96,6 +99,22 @@ final class RecordingClient implements AutoCloseable {
       mayCommit = connection.getAutoCommit();
       return statement.execute() ? readRows(statement.getResultSet()) : List.of();
     }
+  }
+
+  List<long[]> copyIn(String sql, String data) throws SQLException {
+    Connection connection = getConnection();
+    try {
+      CopyIn copy = connection.unwrap(PGConnection.class).getCopyAPI().copyIn(sql);
+      byte[] bytes = data.getBytes(StandardCharsets.UTF_8);
+      copy.writeToCopy(bytes, 0, bytes.length);
+      mayCommit = connection.getAutoCommit();
+      copy.endCopy();
+    } catch (SQLException e) {
+      // After an I/O error, pgjdbc can leave the connection open and in COPY mode.
+      connection.close();
+      throw e;
+    }
+    return List.of();
   }
 
   /** Commits the statements of {@code body}, or rolls them back if it throws. */

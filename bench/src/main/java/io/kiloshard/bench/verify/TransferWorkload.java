@@ -61,9 +61,14 @@ final class TransferWorkload implements Workload {
     client.recordOperation(
         OperationType.TRANSFER,
         arguments,
-        random.nextInt(4) == 0
-            ? () -> insertInOneStatement(client, transferId, accounts)
-            : () -> client.runTransaction(() -> writeTransfer(client, transferId, accounts)));
+        () ->
+            switch (random.nextInt(8)) {
+              case 0 -> insertInOneStatement(client, transferId, accounts);
+              case 1 -> copyEntries(client, transferId, accounts);
+              case 2 ->
+                  client.runTransaction(() -> writeAfterRollback(client, transferId, accounts));
+              default -> client.runTransaction(() -> writeTransfer(client, transferId, accounts));
+            });
     for (long id : new long[] {transferId, lastTransferId.get()}) {
       client.recordOperation(
           OperationType.READ_TRANSFER,
@@ -173,6 +178,23 @@ final class TransferWorkload implements Workload {
       client.executeStatement(INSERT_ENTRIES + "(?, ?, ?)", transferId, accounts[index], amount);
     }
     return List.of();
+  }
+
+  private static List<long[]> writeAfterRollback(
+      RecordingClient client, long transferId, long[] accounts) throws SQLException {
+    client.executeStatement("SAVEPOINT discarded");
+    insertInOneStatement(client, transferId, accounts);
+    client.executeStatement("ROLLBACK TO discarded");
+    return writeTransfer(client, transferId, accounts);
+  }
+
+  private static List<long[]> copyEntries(RecordingClient client, long transferId, long[] accounts)
+      throws SQLException {
+    return client.copyIn(
+        "COPY verify_entries FROM STDIN",
+        Arrays.stream(accounts)
+            .mapToObj(account -> transferId + "\t" + account + "\t0\n")
+            .collect(Collectors.joining()));
   }
 
   private static List<long[]> insertInOneStatement(

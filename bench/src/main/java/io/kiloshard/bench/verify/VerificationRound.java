@@ -45,6 +45,7 @@ public final class VerificationRound {
             List.of(
                 new IdWorkload(),
                 new TransferWorkload(),
+                new SchemaWorkload(),
                 new PagingWorkload(),
                 new StaticQueryWorkload()));
     for (var table : CounterWorkload.CounterTable.values()) {
@@ -65,7 +66,9 @@ public final class VerificationRound {
         SplittableRandom clientRandom = random.split();
         // Clients that use every proxy all block on a paused one, so the others use only one.
         List<Endpoint> clientEndpoints =
-            index % 2 == 0 ? endpoints : List.of(endpoints.get(random.nextInt(endpoints.size())));
+            index / workloads.size() % 2 == 0
+                ? endpoints
+                : List.of(endpoints.get(random.nextInt(endpoints.size())));
         clientResults.add(
             executor.submit(() -> runClient(workload, clientEndpoints, clientRandom)));
       }

@@ -59,7 +59,7 @@ final class VerifyCommand implements Callable<Integer> {
   @Option(
       names = "--clients",
       defaultValue = "4",
-      description = "Clients for each of the 7 workloads (default ${DEFAULT-VALUE}).")
+      description = "Clients for each workload (default ${DEFAULT-VALUE}).")
   int clientsPerWorkload;
 
   @Option(names = "--seed", description = "Seed of the traffic and the faults. Default: random.")

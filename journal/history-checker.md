@@ -1,0 +1,56 @@
+# The history checker
+
+## Problem
+
+Each protocol has a simulation, but a simulation shares its author's idea of what can go wrong. The
+promises needed a check that sees only what clients see, on real processes. Its workloads and rules
+were written from the promises, not from the protocols.
+
+## Design
+
+These options were reasoned about; only the last was built.
+
+| Option | Why not |
+|---|---|
+| Audit only the final state | It misses stale reads, and a lost write hides behind a write with an unknown outcome |
+| Search for a linearization of plain reads and writes | The search grows exponentially with unknown outcomes, and a run has hundreds |
+| Make the data name its writers | Chosen: each check is a sort and a few hash maps |
+
+A counter row holds its value and the unique tokens of its last two increments. A lost write is
+then one value with two tokens, and a repeated write is one token with two values. The entries of a
+transfer have no unique constraint, which would turn a repeated insert into a harmless error. All
+writes go to 64 shard keys, and moves draw their buckets from those keys: a move of a random bucket
+would nearly always move an idle one.
+
+## Does it catch anything?
+
+`HistoryCheckTest` has a scripted history for each kind of violation. In addition, one rule at a time
+was removed in a build that was not committed, and `bin/verify` ran on it with 4 shards.
+
+| Removed | Faults | Result |
+|---|---|---|
+| The ownership check | `move`, 10 s | 187 violations of P2 and 122 of P4 |
+| The hold during a cutover | `move`, 10 s | 248 of P2 |
+| The filter for foreign buckets | `move`, 10 s | 2,647, of P2 to P5 |
+| The ID ceiling, with clocks that start further back at each restart | `cluster_restart`, 10 s | 12 of P1 (the printed ones are decreasing IDs) |
+| Nothing, with the same clocks | `cluster_restart`, 10 s | None |
+| The commit counter check | `old_disk`, 40 s | 16,506, of P2 to P4 |
+| Recovery of orphaned transactions | `cluster_restart`, 20 s | P6: no recovery within 90 s |
+| Recovery's reading of the decision, so that it always rolls back | `cluster_restart,kill`, 60 s | **Missed** in 6 faults |
+
+## What it found
+
+| Defect | Found by | Fix |
+|---|---|---|
+| A source restored from a copy older than its release served the bucket again. A proxy with stale routing read an old value and lost an acknowledged write | A directed run. Random faults had missed it, because under load some client write always follows the copy | Ownership changes raise the commit counter |
+| A disk copied during a shard's last transaction already knew that transaction's ID. It passed the commit counter check and served without the acknowledged write | A directed test, from the limits in [stale-disk-detection.md](stale-disk-detection.md) | `CommitMarker` commits one more transaction when writes stop. A busy shard pays nothing |
+| With standbys, one refusal during a drain made the proxy try the standby's agent for all requests. The PREPARE and ROLLBACK of an open transaction went there, and its locks stayed forever | The first random round with standbys: no recovery within 90 s | Open transactions stay on the serving agent, and rollbacks go to every agent of the shard |
+
+## Wrong guesses
+
+- **More load finds more.** Both old-disk defects need a shard that is idle.
+- **Every client should use every proxy.** That checks reads after writes across proxies, but one
+  paused proxy then blocks all clients within milliseconds, and nothing runs during the fault. Half
+  of the clients now use one proxy.
+- **Counting `bucket move` commands.** In the first runs, the random target could already own the
+  bucket. Those are now skipped and not counted.
