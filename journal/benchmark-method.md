@@ -1,0 +1,54 @@
+# Benchmark method
+
+## Problem
+
+The target is a ratio to other systems, so a badly configured peer or a slow generator fakes a gain. And
+a cache that serves stale pages is fast, so a benchmark that only counts rows rewards wrong answers.
+
+## Checking answers
+
+pgbench cannot check a page. Reading every answer from a second database would double the load on the
+shared cores. So the data is a function of the seed, and the generator keeps two sorted `int` arrays
+(80 MB for 10 million orders) from which it knows each page, plus a ledger of acknowledged writes.
+`BenchCommandTest` corrupts rows, and loses or doubles writes with triggers, to show that each check fails.
+
+The first audit failed on ShardingSphere: `sum(status)` rose by 484 after 2,127 acknowledged updates on
+4 shards. No write was lost. The query had two columns named `sum`, and the second one was about one
+shard's share. With aliases the totals are right.
+
+## Tuning the peers
+
+Single closed-loop runs of 5 s on 16 cores of an otherwise idle AMD EPYC virtual machine. They chose
+settings; they are too short to quote as results.
+
+| System | Orders | Connections | Generator threads | ops/s | CPU µs/op |
+|---|--:|--:|--:|--:|--:|
+| One PostgreSQL, default `random_page_cost` | 10 million | 32 | 4 | 54,894 | 205 |
+| | | 64 | 4 | 62,367 | 206 |
+| | | 128 | 4 | 62,219 | 220 |
+| One PostgreSQL, `random_page_cost = 1.1` | 4 million | 64 | 4 | 77,594 | 153 |
+| | | 64 | 8 | 79,271 | 163 |
+| | | 64 | 16 | 97,097 | 143 |
+| ShardingSphere, 64 shards | 10 million | 32 | 4 | 7,327 | 1,844 |
+| | | 64 | 4 | 6,652 | 1,889 |
+| | | 128 | 4 | 6,516 | 1,558 |
+| Kiloshard before tuning, 64 shards | 10 million | 512 | 2 | 21,729 | 559 |
+| | | 512 | 4 | 20,767 | 582 |
+| | | 512 | 8 | 21,127 | 554 |
+
+- **A wrong guess:** one generator thread per four cores is enough for every system. With `get_order` alone
+  on one PostgreSQL, four threads used 3.1 cores and the whole run only 10.9 of 16. With one thread per
+  core, that server's mix ran 25% faster. The peers therefore get one thread per core.
+- ShardingSphere gets two connections per core. It needs about 30 s of load to warm up: its first three
+  10-second runs at 64 connections gave 3,896, 6,035 and 6,464 ops/s.
+- ShardingSphere's XA transactions stop near 1,000 a second with most cores idle (918 transfers, and 1,013
+  reads inside BEGIN). LOCAL transactions would avoid the transaction manager, but are not atomic
+  across shards. The main job needs only about 120 a second at its rate, so XA stays.
+- ShardingSphere has no COPY, so `bench load --modulo-shards` fills its shards directly. Its load time is
+  not comparable.
+
+## Measuring CPU
+
+The generator reads `/proc/PID/stat` of all processes when the measurement starts and ends, and attributes
+each to its nearest listed ancestor. It includes the time of exited children, since otherwise an
+autovacuum worker or a closed backend takes its time out of the sum.
