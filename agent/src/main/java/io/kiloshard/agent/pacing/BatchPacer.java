@@ -13,7 +13,7 @@ import java.util.function.IntSupplier;
  * Confined to the event loop.
  */
 public final class BatchPacer {
-  private static final long SAMPLE_INTERVAL_MILLIS = 100;
+  static final long SAMPLE_INTERVAL_MILLIS = 100;
 
   // Changes of the interval, as fractions of its maximum, per unit of utilization and sample.
   private static final double RISE_GAIN = 3;

@@ -14,6 +14,7 @@ import java.util.regex.Pattern;
 final class CpuSampler {
   private static final Path HOST_STATISTICS = Path.of("/proc/stat");
   private static final Path PROCESS_STATUS = Path.of("/proc/self/status");
+  private static final Path THREAD_STATISTICS = Path.of("/proc/thread-self/schedstat");
   private static final Pattern ALLOWED_CPUS = Pattern.compile("Cpus_allowed:\\s*(\\S+)");
 
   /** The CPU's number, then its user, nice, system, idle, iowait, irq, softirq and steal ticks. */
@@ -39,9 +40,7 @@ final class CpuSampler {
   /** Returns the higher of the two utilizations since the previous call, from 0 to 1. */
   double sampleUtilization() {
     CpuTime hostTime = parseHostTime(readFile(HOST_STATISTICS), allowedCpus);
-    var threadTime =
-        new CpuTime(
-            ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime(), System.nanoTime());
+    var threadTime = new CpuTime(readRunnableNanos(), System.nanoTime());
     double utilization =
         Math.max(
             hostTime.computeUtilizationSince(lastHostTime),
@@ -71,6 +70,17 @@ final class CpuSampler {
       }
     }
     return new CpuTime(total - idle, total);
+  }
+
+  /**
+   * Counts the wait for a CPU too: a thread that is often preempted is saturated at low CPU use.
+   */
+  private static long readRunnableNanos() {
+    if (!Files.isReadable(THREAD_STATISTICS)) {
+      return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    }
+    String[] fields = readFile(THREAD_STATISTICS).split(" ", 3);
+    return Long.parseLong(fields[0]) + Long.parseLong(fields[1]);
   }
 
   private static String readFile(Path file) {
