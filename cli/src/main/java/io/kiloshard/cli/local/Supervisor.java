@@ -2,14 +2,17 @@ package io.kiloshard.cli.local;
 
 import io.kiloshard.cli.node.JavaLauncher;
 import io.kiloshard.cli.node.ShardLauncher;
+import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Role;
+import io.kiloshard.core.config.Setting;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.slf4j.Logger;
@@ -103,8 +106,22 @@ public final class Supervisor {
   private static ProcessBuilder prepareProcess(LocalCluster cluster, String name)
       throws IOException {
     NodeConfig node = cluster.getConfig().getNode(name);
-    return node.role() == Role.SHARD
-        ? new ShardLauncher(cluster.getConfig()).prepareProcess(node)
-        : JavaLauncher.prepareNodeProcess(cluster.getConfigFile(), cluster.getConfig(), node);
+    ProcessBuilder process =
+        node.role() == Role.SHARD
+            ? new ShardLauncher(cluster.getConfig()).prepareProcess(node)
+            : JavaLauncher.prepareNodeProcess(cluster.getConfigFile(), cluster.getConfig(), node);
+    process.command().addAll(0, getSchedulingPrefix(cluster.getConfig(), node));
+    return process;
+  }
+
+  /** Returns a command prefix that keeps backends from starving the event loops. */
+  private static List<String> getSchedulingPrefix(ClusterConfig config, NodeConfig node) {
+    if (node.role() != Role.SHARD) {
+      // Linux divides the CPUs equally among sessions, and each backend is a session of its own.
+      return List.of("setsid");
+    }
+    return config.getBoolean(Setting.SHARD_BATCH_SCHEDULING)
+        ? List.of("sh", "-c", "chrt --batch --pid 0 $$; exec \"$@\"", "sh")
+        : List.of();
   }
 }

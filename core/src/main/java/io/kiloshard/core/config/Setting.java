@@ -44,6 +44,10 @@ public enum Setting {
 
   /** PostgreSQL's {@code max_connections} and {@code max_prepared_transactions} on each shard. */
   SHARD_MAX_CONNECTIONS(100, 20, 10_000),
+  /**
+   * Whether local shards run as SCHED_BATCH, so that a woken backend does not preempt its agent.
+   */
+  SHARD_BATCH_SCHEDULING(true),
   /** Whether batched statements are planned with the page costs of cached data. */
   BATCH_CACHED_PAGE_COSTS(true),
   /** Longest time that an agent on a busy host lets statements accumulate into one batch. */
