@@ -59,7 +59,9 @@ def select_toolchain():
 @contextlib.contextmanager
 def start_process(command, log_file, stop_signal, **options):
     with open(log_file, "w") as log:
-        process = subprocess.Popen(command, stdout=log, stderr=log, cwd=log_file.parent, **options)
+        # Linux divides CPU time among sessions, so a server must not share the generator's.
+        process = subprocess.Popen(command, stdout=log, stderr=log, cwd=log_file.parent,
+                                   start_new_session=True, **options)
     try:
         yield process
     finally:
