@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import io.kiloshard.tests.query.Relation.Value;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.StringJoiner;
@@ -99,6 +100,7 @@ final class QueryGenerator {
     boolean isGrouped = drawChance(30);
     var items = new StringJoiner(", ");
     var groupKeys = new ArrayList<String>();
+    var groupedItems = new HashSet<String>();
     var outputs = new ArrayList<Value>();
     for (Domain domain : domains) {
       String name = "x" + (outputs.size() + 1);
@@ -107,6 +109,7 @@ final class QueryGenerator {
         item = generateAggregate(depth, scope, domain);
       } else if (isGrouped) {
         item = generateScalar(MAX_DEPTH, scope, domain).sql().replaceAll("[«»]", "");
+        groupedItems.add(item);
         groupKeys.add(chooseText(item, name, Integer.toString(outputs.size() + 1)));
       } else {
         item =
@@ -123,8 +126,9 @@ final class QueryGenerator {
       outputs.add(new Value(name, Domain.NOTE));
     }
     String distinct = drawChance(10) ? "DISTINCT " : "";
+    // PostgreSQL sorts two equal items as one, although a ROLLUP gives them different values.
     boolean isRollup =
-        isGrouped
+        groupedItems.size() == groupKeys.size()
             && !groupKeys.isEmpty()
             && drawChance(8)
             && (composesRollups || (depth == 0 && distinct.isEmpty()));
