@@ -37,6 +37,12 @@ was removed in a build that was not committed, and `bin/verify` ran on it with 4
 | The commit counter check | `old_disk`, 40 s | 16,506, of P2 to P4 |
 | Recovery of orphaned transactions | `cluster_restart`, 20 s | P6: no recovery within 90 s |
 | Recovery's reading of the decision, so that it always rolls back | `cluster_restart,kill`, 60 s | **Missed** in 6 faults |
+| The same | `kill`, 180 s | 1 partial transaction, after 32 faults |
+
+The last two rows show the weak point. The time between the decision and COMMIT PREPARED is short,
+and most transfers were waiting for an account lock instead. Since then, half of the transfers take
+no lock, and `--roles` can direct all faults at the request path. A 20 s run cannot be expected to
+find such a defect; `CommitSimulationTest` covers it in every build.
 
 ## What it found
 

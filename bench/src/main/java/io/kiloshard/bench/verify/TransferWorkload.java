@@ -63,9 +63,10 @@ final class TransferWorkload implements Workload {
         arguments,
         () ->
             switch (random.nextInt(8)) {
-              case 0 -> insertInOneStatement(client, transferId, accounts);
-              case 1 -> copyEntries(client, transferId, accounts);
-              case 2 ->
+              // These wait for no lock, so a fault is likely to interrupt their commit.
+              case 0, 1, 2 -> insertInOneStatement(client, transferId, accounts);
+              case 3 -> copyEntries(client, transferId, accounts);
+              case 4 ->
                   client.runTransaction(() -> writeAfterRollback(client, transferId, accounts));
               default -> client.runTransaction(() -> writeTransfer(client, transferId, accounts));
             });

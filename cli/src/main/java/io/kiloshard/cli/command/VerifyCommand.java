@@ -6,6 +6,7 @@ import io.kiloshard.bench.verify.VerificationReport;
 import io.kiloshard.bench.verify.VerificationRound;
 import io.kiloshard.cli.fault.FaultInjector;
 import io.kiloshard.cli.fault.FaultKind;
+import io.kiloshard.core.config.Role;
 import io.kiloshard.core.json.Json;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -49,6 +50,14 @@ final class VerifyCommand implements Callable<Integer> {
       description =
           "Faults to inject into a local test cluster, which can destroy its data: ${COMPLETION-CANDIDATES}. Default: none.")
   Set<FaultKind> faultKinds = EnumSet.noneOf(FaultKind.class);
+
+  @Option(
+      names = "--roles",
+      split = ",",
+      paramLabel = "ROLE",
+      defaultValue = "proxy,agent,agent,shard,shard,id-server,controller,metadata",
+      description = "Roles that fail, repeated for more weight (default ${DEFAULT-VALUE}).")
+  List<Role> roles;
 
   @Option(
       names = "--duration",
@@ -118,7 +127,7 @@ final class VerifyCommand implements Callable<Integer> {
       throw new IllegalArgumentException("--faults requires an explicit --data-dir and no --url");
     }
     return new FaultInjector(
-        options.getConfigFile(), faultKinds, random, this::runCommand, this::printProgress);
+        options.getConfigFile(), faultKinds, roles, random, this::runCommand, this::printProgress);
   }
 
   private boolean runCommand(List<String> arguments) {

@@ -28,7 +28,6 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
 
 /**
  * Injects seeded random faults into a local cluster, two at a time, while its topology changes. The
@@ -41,12 +40,9 @@ public final class FaultInjector implements FaultSource {
   private static final List<Role> STATEFUL_ROLES =
       List.of(Role.SHARD, Role.ID_SERVER, Role.METADATA);
 
-  /** Agents and shards, which hold the state of requests, are drawn more often. */
-  private static final List<Role> WEIGHTED_ROLES =
-      Stream.concat(Stream.of(Role.values()), Stream.of(Role.AGENT, Role.SHARD)).toList();
-
   private final Path configFile;
   private final Set<FaultKind> kinds;
+  private final List<Role> roles;
   private final SplittableRandom seedRandom;
   private final Consumer<String> log;
   private final TopologyChanges topologyChanges;
@@ -66,11 +62,13 @@ public final class FaultInjector implements FaultSource {
   /**
    * Creates an injector.
    *
+   * @param roles the roles of the nodes that fail; a repeated role is drawn more often
    * @param commandRunner runs a command on the cluster, and returns whether it succeeded
    */
   public FaultInjector(
       Path configFile,
       Set<FaultKind> kinds,
+      List<Role> roles,
       SplittableRandom seedRandom,
       Predicate<List<String>> commandRunner,
       Consumer<String> log)
@@ -80,6 +78,7 @@ public final class FaultInjector implements FaultSource {
     }
     this.configFile = configFile;
     this.kinds = kinds;
+    this.roles = roles;
     this.seedRandom = seedRandom;
     this.log = log;
     topologyChanges = new TopologyChanges(commandRunner);
@@ -166,7 +165,7 @@ public final class FaultInjector implements FaultSource {
     };
   }
 
-  /** Returns false if the drawn fault conflicts with one that is in progress. */
+  /** Returns false if the drawn fault applies to no role, or its node already has a fault. */
   private boolean injectFault(
       LocalCluster cluster,
       FaultKind kind,
@@ -174,7 +173,12 @@ public final class FaultInjector implements FaultSource {
       RandomGenerator random,
       VerificationReport report)
       throws IOException, InterruptedException {
-    Role role = drawElement(kind.losesDisk() ? STATEFUL_ROLES : WEIGHTED_ROLES, random);
+    List<Role> eligibleRoles =
+        roles.stream().filter(role -> !kind.losesDisk() || STATEFUL_ROLES.contains(role)).toList();
+    if (eligibleRoles.isEmpty()) {
+      return false;
+    }
+    Role role = drawElement(eligibleRoles, random);
     NodeConfig node =
         drawElement(nodes.stream().filter(candidate -> candidate.role() == role).toList(), random);
     // Log-uniform from 0.2 s to 15 s, so that faults end both before and after each timeout.
