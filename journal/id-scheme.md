@@ -35,6 +35,18 @@ All servers are active, so there is no failover to get wrong.
 number, then wrote the local high-water mark, then published the segment. If the write threw, the next
 renewal "extended" an empty segment that began at 0. The holder is now recorded last.
 
+## A replaced server that resumes
+
+The first design let a resumed server issue until its next renewal showed it the successor, on the
+guess that no client would reach it in those few milliseconds. On an overloaded host
+`IdServiceFaultTest` did: a new client got IDs 8 s below the successor's. They were unique, but out of
+order.
+
+A lease that expires would close the gap, but would also stop every server seconds after ZooKeeper
+does. `SuccessionFence` instead detects the pause itself, and makes a successor at another address
+wait out a pause that is too short to detect. A restart at the same address does not wait, because
+owning the port proves that the old process is gone. The runs below predate this change.
+
 ## Latency through faults
 
 `IdServiceFaultTest` with `-Dids.rate=200000 -Dids.phase.millis=5000`: three ID servers and three

@@ -31,6 +31,7 @@ public final class IdServer implements AutoCloseable {
 
   private final int serverNumber;
   private final IdAllocator allocator;
+  private final SuccessionFence fence = new SuccessionFence(IdServer::getMonotonicMillis);
   private final MetricsServer metrics;
   private final Counter issuedIds;
   private final MetadataStore metadata;
@@ -50,14 +51,20 @@ public final class IdServer implements AutoCloseable {
     controlClient = new ControlClient(security);
     var store =
         new DurableCeilingStore(metadata, serverNumber, config.getNodeDirectory(node.name()));
-    var leaser = new SegmentLeaser(store, clock, allocator, new SecureRandom().nextLong());
+    var leaser =
+        new SegmentLeaser(
+            store,
+            clock,
+            allocator,
+            new SecureRandom().nextLong(),
+            node.getRpcAddress().toString());
     var peers =
         getAddresses(config).stream().filter(peer -> !peer.equals(node.getRpcAddress())).toList();
     leaseThread =
         Thread.ofPlatform()
             .name("id-lease")
             .daemon()
-            .unstarted(new LeaseLoop(leaser, clock, metadata, controlClient, peers));
+            .unstarted(new LeaseLoop(leaser, fence, clock, metadata, controlClient, peers));
   }
 
   public static IdServer start(ClusterConfig config, String nodeName) {
@@ -67,7 +74,7 @@ public final class IdServer implements AutoCloseable {
   static IdServer start(ClusterConfig config, String nodeName, LongSupplier wallMillis) {
     NodeConfig node = config.getNode(nodeName);
     var security = RpcSecurity.from(config);
-    var clock = new IdClock(wallMillis, () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
+    var clock = new IdClock(wallMillis, IdServer::getMonotonicMillis);
     var server = new IdServer(config, node, security, clock);
     try {
       // Binding first keeps a duplicate process on this host from superseding the running one.
@@ -82,8 +89,11 @@ public final class IdServer implements AutoCloseable {
       server.close();
       throw e;
     }
+    server.group.scheduleWithFixedDelay(
+        server.fence::permitsIssuing, 0, SuccessionFence.PAUSE_MILLIS / 10, TimeUnit.MILLISECONDS);
     server.leaseThread.start();
-    server.metrics.setReadinessCheck(() -> server.allocator.getRemainingMillis() > 0);
+    server.metrics.setReadinessCheck(
+        () -> server.fence.isOpen() && server.allocator.getRemainingMillis() > 0);
     return server;
   }
 
@@ -100,6 +110,10 @@ public final class IdServer implements AutoCloseable {
     metrics.close();
   }
 
+  private static long getMonotonicMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+  }
+
   private void allocateRange(RpcPeer peer, int requestId, ByteBuf payload) {
     Ids.Kind kind = payload.readByte() == Ids.Kind.ROW.ordinal() ? Ids.Kind.ROW : Ids.Kind.PLAIN;
     int count = payload.readInt();
@@ -108,7 +122,8 @@ public final class IdServer implements AutoCloseable {
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "ID count " + count + " is not between 1 and " + kind.maxCount);
     }
-    long position = allocator.allocateRange(kind, count);
+    long position =
+        fence.permitsIssuing() ? allocator.allocateRange(kind, count) : IdAllocator.EXHAUSTED;
     if (allocator.getRemainingMillis() < SegmentLeaser.MIN_STEP_MILLIS / 2) {
       LockSupport.unpark(leaseThread);
     }

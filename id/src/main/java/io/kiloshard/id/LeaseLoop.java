@@ -24,6 +24,7 @@ final class LeaseLoop implements Runnable {
   private static final Duration PEER_TIMEOUT = Duration.ofSeconds(2);
 
   private final SegmentLeaser leaser;
+  private final SuccessionFence fence;
   private final IdClock clock;
   private final MetadataStore metadata;
   private final ControlClient controlClient;
@@ -32,11 +33,13 @@ final class LeaseLoop implements Runnable {
 
   LeaseLoop(
       SegmentLeaser leaser,
+      SuccessionFence fence,
       IdClock clock,
       MetadataStore metadata,
       ControlClient controlClient,
       List<InetSocketAddress> peers) {
     this.leaser = leaser;
+    this.fence = fence;
     this.clock = clock;
     this.metadata = metadata;
     this.controlClient = controlClient;
@@ -52,7 +55,7 @@ final class LeaseLoop implements Runnable {
           Thread.sleep(RETRY_DELAY);
         }
         adjustClock();
-        leaser.renewLease();
+        fence.renewLease(leaser);
         if (leaser.isSuperseded()) {
           LOG.error("Another process took this server number over; this one issues no more IDs");
           return;

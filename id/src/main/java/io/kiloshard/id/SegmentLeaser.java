@@ -17,48 +17,61 @@ final class SegmentLeaser {
   /** When demand outruns the clock, the lease covers this many times the recent consumption. */
   private static final int DEMAND_FACTOR = 4;
 
+  /** The result of one attempt. */
+  enum Renewal {
+    REFUSED,
+    GRANTED,
+    /** Granted, but the previous holder may still run, since this process does not own its port. */
+    TAKEN_FROM_OTHER_ADDRESS
+  }
+
   private final CeilingStore store;
   private final IdClock clock;
   private final IdAllocator allocator;
   private final long holderToken;
+  private final String holderAddress;
   private long generation;
   private long previousPositionMillis;
+  private boolean sawOtherAddress;
   private boolean superseded;
 
-  SegmentLeaser(CeilingStore store, IdClock clock, IdAllocator allocator, long holderToken) {
+  SegmentLeaser(
+      CeilingStore store,
+      IdClock clock,
+      IdAllocator allocator,
+      long holderToken,
+      String holderAddress) {
     this.store = store;
     this.clock = clock;
     this.allocator = allocator;
     this.holderToken = holderToken;
+    this.holderAddress = holderAddress;
   }
 
   /** Makes one attempt to take the server number over or to extend the segment. */
-  void renewLease() {
+  Renewal renewLease() {
     if (superseded) {
-      return;
+      return Renewal.REFUSED;
     }
     Versioned<Ceiling> stored = store.readCeiling();
     Ceiling ceiling = stored.value();
     if (generation == 0) {
+      sawOtherAddress |= ceiling.generation() > 0 && !holderAddress.equals(ceiling.holderAddress());
       long startMillis = Math.max(ceiling.ceilingMillis(), store.readHighWaterMark());
       previousPositionMillis = Math.max(startMillis, clock.readMillis() - Ids.EPOCH_MILLIS);
-      raiseCeiling(
-          new Segment(startMillis, computeCeiling(startMillis)),
-          ceiling.generation() + 1,
-          stored.version());
-    } else if (ceiling.generation() >= generation && ceiling.holderToken() != holderToken) {
+      return raiseCeiling(
+          new Segment(startMillis, computeCeiling(startMillis)), ceiling.generation() + 1, stored);
+    }
+    if (ceiling.generation() >= generation && ceiling.holderToken() != holderToken) {
       // The rest of this segment is below the successor's IDs, so issuing it would break the order.
       superseded = true;
       allocator.setSegment(Segment.EMPTY);
-    } else {
-      Segment current = allocator.getSegment();
-      long ceilingMillis =
-          Math.max(current.ceilingMillis(), computeCeiling(allocator.getPositionMillis()));
-      if (ceilingMillis > ceiling.ceilingMillis()) {
-        raiseCeiling(
-            new Segment(current.startMillis(), ceilingMillis), generation, stored.version());
-      }
+      return Renewal.REFUSED;
     }
+    Segment current = allocator.getSegment();
+    long highestMillis = Math.max(current.ceilingMillis(), ceiling.ceilingMillis());
+    long ceilingMillis = Math.max(highestMillis, computeCeiling(allocator.getPositionMillis()));
+    return raiseCeiling(new Segment(current.startMillis(), ceilingMillis), generation, stored);
   }
 
   /** Returns true once another process has taken the server number over. This is permanent. */
@@ -78,14 +91,22 @@ final class SegmentLeaser {
         Ids.MAX_MILLIS, Math.max(nowMillis + LEASE_AHEAD_MILLIS, positionMillis + stepMillis));
   }
 
-  private void raiseCeiling(Segment segment, long newGeneration, int expectedVersion) {
+  private Renewal raiseCeiling(Segment segment, long newGeneration, Versioned<Ceiling> stored) {
     var ceiling =
-        new Ceiling(Ceiling.FORMAT_VERSION, segment.ceilingMillis(), newGeneration, holderToken);
-    if (store.replaceCeiling(ceiling, expectedVersion)) {
-
-      store.writeHighWaterMark(segment.ceilingMillis());
-      allocator.setSegment(segment);
-      generation = newGeneration;
+        new Ceiling(
+            Ceiling.FORMAT_VERSION,
+            segment.ceilingMillis(),
+            newGeneration,
+            holderToken,
+            holderAddress);
+    if (!store.replaceCeiling(ceiling, stored.version())) {
+      return Renewal.REFUSED;
     }
+    store.writeHighWaterMark(segment.ceilingMillis());
+    allocator.setSegment(segment);
+    generation = newGeneration;
+    Renewal renewal = sawOtherAddress ? Renewal.TAKEN_FROM_OTHER_ADDRESS : Renewal.GRANTED;
+    sawOtherAddress = false;
+    return renewal;
   }
 }

@@ -38,16 +38,18 @@ final class SimulatedIdService {
     final IdClock clock =
         new IdClock(() -> getTrueMillis() + wallClockErrorMillis, () -> elapsedMillis);
     final IdAllocator allocator = new IdAllocator(clock);
+    final SuccessionFence fence = new SuccessionFence(() -> elapsedMillis);
     final SegmentLeaser leaser;
 
     ServerProcess(long holderToken) {
-      leaser = new SegmentLeaser(new Storage(), clock, allocator, holderToken);
+      leaser =
+          new SegmentLeaser(new Storage(), clock, allocator, holderToken, "host-" + holderToken);
     }
 
     void renewLease() {
       clock.observeWitness(getTrueMillis());
       clock.slewTowardWallClock();
-      leaser.renewLease();
+      fence.renewLease(leaser);
     }
 
     long allocateRowId() {

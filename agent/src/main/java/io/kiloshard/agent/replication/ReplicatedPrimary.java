@@ -4,7 +4,6 @@ import io.kiloshard.agent.execution.ShardExecutor;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.ShardRuntime;
-import io.kiloshard.agent.runtime.TransactionControl;
 import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
@@ -19,7 +18,9 @@ import java.util.concurrent.TimeUnit;
 public final class ReplicatedPrimary {
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(200);
 
-  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(2);
+  /** Longer than the recovery of an orphaned transaction. */
+  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(4);
+
   private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(10);
 
   /** A drained shard admits work again if the controller has not stopped it within this time. */
@@ -101,7 +102,7 @@ public final class ReplicatedPrimary {
 
   private static Empty drainShard(ShardRuntime shard) throws InterruptedException {
     ShardExecutor executor = shard.getService(ShardExecutor.class);
-    TransactionControl transactions = shard.getService(TransactionControl.class);
+
     shard.getEventLoop().execute(() -> executor.setDraining(true));
     long deadlineNanos = System.nanoTime() + DRAIN_TIMEOUT.toNanos();
     while (!shard.callOnLoop(executor::isIdle)) {
@@ -109,11 +110,8 @@ public final class ReplicatedPrimary {
         shard.getEventLoop().execute(() -> executor.setDraining(false));
         throw new SqlException(
             SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-            "%s still has %d open transactions after %d ms"
-                .formatted(
-                    shard.getInfo().name(),
-                    transactions.listBackends().size(),
-                    DRAIN_TIMEOUT.toMillis()));
+            "%s still has running statements or open transactions after %d ms"
+                .formatted(shard.getInfo().name(), DRAIN_TIMEOUT.toMillis()));
       }
       Thread.sleep(DRAIN_POLL_INTERVAL);
     }

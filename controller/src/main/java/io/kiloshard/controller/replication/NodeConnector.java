@@ -2,6 +2,8 @@ package io.kiloshard.controller.replication;
 
 import io.kiloshard.core.concurrent.PeriodicTask;
 import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.postgres.SuperuserConnections;
 import io.kiloshard.core.routing.Address;
 import io.kiloshard.core.routing.ShardNode;
@@ -58,6 +60,9 @@ final class NodeConnector implements AutoCloseable {
                           config, address, CHECKPOINT_TIMEOUT_SECONDS);
                   var statement = connection.createStatement()) {
                 return statement.execute("CHECKPOINT");
+              } catch (SQLException e) {
+                throw new SqlException(
+                    SqlState.UNAVAILABLE, "cannot checkpoint " + address + ": " + e.getMessage());
               }
             });
     Thread.startVirtualThread(task);

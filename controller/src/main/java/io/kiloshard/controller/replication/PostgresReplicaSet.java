@@ -52,6 +52,7 @@ final class PostgresReplicaSet implements ReplicaSet, AutoCloseable {
     this.agents = agents;
     this.timeoutMillis = config.getInt(Setting.FAILOVER_TIMEOUT_MILLIS);
     this.shard = shard;
+    updateShard(shard);
   }
 
   /** Adopts the shard's current entry of the routing table, and connects to its new nodes. */
