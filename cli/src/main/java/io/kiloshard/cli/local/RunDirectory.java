@@ -27,6 +27,7 @@ public final class RunDirectory {
   /** A JVM can hold a file lock only once, so its threads take this monitor first. */
   private static final Object LAUNCH_MONITOR = new Object();
 
+  private static final long MAX_LOG_BYTES = 64 << 20;
   private static final int LOG_TAIL_BYTES = 4096;
 
   private final Path stateDirectory;
@@ -127,6 +128,21 @@ public final class RunDirectory {
       return new String(input.readNBytes(LOG_TAIL_BYTES), UTF_8).stripTrailing();
     } catch (NoSuchFileException e) {
       return "";
+    }
+  }
+
+  /** Copies each oversized log to NAME.log.1 and truncates it, since its writer keeps it open. */
+  void rotateLogs() throws IOException {
+    try (var logFiles = Files.newDirectoryStream(logDirectory, "*.log")) {
+      for (Path logFile : logFiles) {
+        if (Files.size(logFile) > MAX_LOG_BYTES) {
+          Files.copy(
+              logFile,
+              logFile.resolveSibling(logFile.getFileName() + ".1"),
+              StandardCopyOption.REPLACE_EXISTING);
+          Files.writeString(logFile, "");
+        }
+      }
     }
   }
 

@@ -2,6 +2,7 @@ package io.kiloshard.cli.local;
 
 import io.kiloshard.cli.node.JavaLauncher;
 import io.kiloshard.cli.node.ShardLauncher;
+import io.kiloshard.core.concurrent.PeriodicTask;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Role;
@@ -28,6 +29,7 @@ public final class Supervisor {
 
   private static final Logger LOG = LoggerFactory.getLogger(Supervisor.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+  private static final Duration LOG_ROTATION_INTERVAL = Duration.ofSeconds(10);
   private static final Duration STABLE_UPTIME = Duration.ofSeconds(30);
   private static final int MAX_BACKOFF_INTERVALS = 20;
 
@@ -43,6 +45,7 @@ public final class Supervisor {
 
   /** Runs until the process is terminated or the data directory is deleted. */
   public void superviseNodes() throws InterruptedException {
+    new PeriodicTask(LOG_ROTATION_INTERVAL, runDirectory::rotateLogs).startThread("log-rotation");
     while (Files.exists(Path.of(cluster.getConfig().dataDirectory()))) {
       reloadConfig();
       nodeThreads.values().removeIf(thread -> !thread.isAlive());
