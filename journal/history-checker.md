@@ -51,6 +51,7 @@ find such a defect; `CommitSimulationTest` covers it in every build.
 | A source restored from a copy older than its release served the bucket again. A proxy with stale routing read an old value and lost an acknowledged write | A directed run. Random faults had missed it, because under load some client write always follows the copy | Ownership changes raise the commit counter |
 | A disk copied during a shard's last transaction already knew that transaction's ID. It passed the commit counter check and served without the acknowledged write | A directed test, from the limits in [stale-disk-detection.md](stale-disk-detection.md) | `CommitMarker` commits one more transaction when writes stop. A busy shard pays nothing |
 | With standbys, one refusal during a drain made the proxy try the standby's agent for all requests. The PREPARE and ROLLBACK of an open transaction went there, and its locks stayed forever | The first random round with standbys: no recovery within 90 s | Open transactions stay on the serving agent, and rollbacks go to every agent of the shard |
+| After the last founding shard was removed, no proxy or agent could start: routing version 0 was built from no shards | The ninth round with `resize`, at a `cluster_restart` | Version 0 then lists the added shards |
 
 ## Wrong guesses
 

@@ -224,18 +224,22 @@ public record ClusterConfig(
     return ("kiloshard:" + deriveSecret("metadata")).getBytes(UTF_8);
   }
 
-  /** Returns routing version 0, with the founding shards in state CREATING. */
+  /**
+   * Returns routing version 0, with the founding shards in state CREATING. Once all of them have
+   * been removed it lists the added shards, so that it still leads to the agents.
+   */
   public RoutingTable createInitialRoutingTable() {
     List<ShardInfo> shards = new ArrayList<>();
+    boolean allAdded = getNodes(Role.SHARD).stream().allMatch(NodeConfig::added);
     for (NodeConfig node : getNodes(Role.SHARD)) {
-      if (node.standbyOf() == null && !node.added()) {
+      if (node.standbyOf() == null && (allAdded || !node.added())) {
         String name = node.name();
         // With the ID in the identity, no shard serves under another ID after the file is edited.
         String identity =
             deriveSecret("shard-identity:" + shards.size() + ":" + name).substring(0, 32);
         List<ShardNode> shardNodes =
             getShardNodes(name).stream()
-                .filter(member -> !member.added())
+                .filter(member -> allAdded || !member.added())
                 .map(this::createShardNode)
                 .toList();
         shards.add(

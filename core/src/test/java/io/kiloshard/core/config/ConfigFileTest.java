@@ -48,6 +48,13 @@ class ConfigFileTest {
   }
 
   @Test
+  void routesToAddedShardsWhenNoFoundingShardRemains() throws IOException {
+    ClusterConfig config = parseConfig(VALID_TEXT + "    added: true\n");
+
+    assertThat(config.createInitialRoutingTable().findShard("shard-0")).isPresent();
+  }
+
+  @Test
   void acceptsByteOrderMarkAndCrlf() throws IOException {
     assertThat(parseConfig("\uFEFF" + VALID_TEXT.replace("\n", "\r\n\r\n")))
         .isEqualTo(parseConfig(VALID_TEXT));
