@@ -47,6 +47,17 @@ settings; they are too short to quote as results.
 - ShardingSphere has no COPY, so `bench load --modulo-shards` fills its shards directly. Its load time is
   not comparable.
 
+- These runs started all JVMs of a system in one session. Linux autogroup scheduling gives each session one
+  CPU share, and every PostgreSQL backend is a session of its own, so the JVMs were at a disadvantage.
+  That probably explains part of the gain from more generator threads. Each server now gets its own
+  session, ShardingSphere-Proxy included.
+
+## Searching for the score
+
+The first search bisected between 0 and the closed-loop rate. On the baseline it saw p99 of 26.7 ms at 5,151
+ops/s and then, after one stall, 455 ms at 3,908, so it settled on 3,243. A stall in the first trial would
+have halved a score. The search now steps down from 95% of the closed-loop rate, where a stall costs one step.
+
 ## Measuring CPU
 
 The generator reads `/proc/PID/stat` of all processes when the measurement starts and ends, and attributes

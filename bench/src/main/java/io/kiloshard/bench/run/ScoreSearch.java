@@ -7,8 +7,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the score: the highest open-loop rate that meets the objective. Short trials bisect the
- * rate, and only a full-length trial can establish it.
+ * Finds the score: the highest open-loop rate that meets the objective. Short trials rule out
+ * rates, and only a full-length trial can establish one.
  */
 public final class ScoreSearch {
   private static final double MAX_P99_MILLIS = 25;
@@ -17,9 +17,10 @@ public final class ScoreSearch {
   /** Arrivals that were never sent have no latency, so they get half of the 1% above p99. */
   private static final double MAX_UNSENT_SHARE = 0.005;
 
-  private static final int BISECTION_COUNT = 5;
-  private static final int MAX_CONFIRMATION_COUNT = 3;
-  private static final double BACKOFF_FACTOR = 0.9;
+  /** Shares of the closed-loop rate. Unlike in a bisection, one stall costs only one step. */
+  private static final double[] RATE_SHARES = {
+    0.95, 0.9, 0.85, 0.8, 0.7, 0.6, 0.5, 0.4, 0.3, 0.2, 0.1
+  };
 
   /** Runs the workload at {@code rate}, or in a closed loop if it is 0. */
   public interface TrialRunner {
@@ -49,22 +50,14 @@ public final class ScoreSearch {
   public Outcome findScore(Duration stepDuration, Duration fullDuration)
       throws InterruptedException {
     RunReport closedLoop = runTrial(0, stepDuration.multipliedBy(2)).report;
-    double passingRate = 0;
-    double failingRate = closedLoop.operationsPerSecond();
-    for (int step = 0; step < BISECTION_COUNT && failingRate > 0; step++) {
-      double rate = (passingRate + failingRate) / 2;
-      if (runTrial(rate, stepDuration).meetsObjective) {
-        passingRate = rate;
-      } else {
-        failingRate = rate;
+    for (double share : RATE_SHARES) {
+      double rate = share * closedLoop.operationsPerSecond();
+      if (rate > 0 && runTrial(rate, stepDuration).meetsObjective) {
+        Trial trial = runTrial(rate, fullDuration);
+        if (trial.meetsObjective) {
+          return new Outcome(trial.report, closedLoop, trials);
+        }
       }
-    }
-    for (int attempt = 0; attempt < MAX_CONFIRMATION_COUNT && passingRate > 0; attempt++) {
-      Trial trial = runTrial(passingRate, fullDuration);
-      if (trial.meetsObjective) {
-        return new Outcome(trial.report, closedLoop, trials);
-      }
-      passingRate *= BACKOFF_FACTOR;
     }
     return new Outcome(null, closedLoop, trials);
   }

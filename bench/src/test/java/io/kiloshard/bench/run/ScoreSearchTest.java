@@ -17,8 +17,8 @@ class ScoreSearchTest {
 
   @Test
   void limitsScoreBySlowestClass() throws InterruptedException {
-    var outcome = findScore((recorder, rate, _) -> recordTransfer(recorder, rate > 700));
-    assertThat(outcome.score().operationsPerSecond()).isBetween(665.0, 700.0);
+    var outcome = findScore((recorder, rate, _) -> recordTransfer(recorder, rate > 750));
+    assertThat(outcome.score().operationsPerSecond()).isBetween(700.0, 750.0);
   }
 
   @Test
@@ -26,8 +26,8 @@ class ScoreSearchTest {
     var outcome =
         findScore(
             (recorder, rate, duration) ->
-                recordTransfer(recorder, duration.equals(FULL_DURATION) && rate > 900));
-    assertThat(outcome.score().operationsPerSecond()).isBetween(810.0, 900.0);
+                recordTransfer(recorder, duration.equals(FULL_DURATION) && rate > 880));
+    assertThat(outcome.score().operationsPerSecond()).isBetween(850.0, 880.0);
   }
 
   @Test

@@ -1,0 +1,37 @@
+# Baseline
+
+The tag `baseline` is commit `73cb904`, the first on which `bin/kiloshard demo` ran the main job through an
+added shard without an error or a wrong answer, at 4 and at 64 shards. It has the final architecture (event
+loops, agents, pipelined reads, shared commits) and no page cache or PostgreSQL tuning.
+
+## Figures
+
+```sh
+git worktree add ../baseline baseline
+taskset -c 0-15 benchmarks/compare baseline=../baseline --rounds 1 --warm-up 20 --duration 20
+```
+
+One run on 16 cores of an otherwise idle AMD EPYC virtual machine with PostgreSQL 15: 64 shards, 10 million
+orders, 512 connections. No error and no wrong answer.
+
+| Measure | Result |
+|---|---|
+| Closed loop | 20,619 ops/s; p99 of the slowest class 169 ms |
+| CPU µs per operation, closed loop | 581: shards 418, proxies 65, agents 55, generator 38, others 6 |
+| Score | 3,243 ops/s, with p99 10.9 ms |
+| Page 5,000 | 34.7 ms by OFFSET, with 4,070 rows from the shards; 4.6 ms by keyset |
+| Load, with indexes and vacuum | 20.3 s |
+
+| Open-loop rate, 5 s each | 2,584 | 3,200 | 3,908 | 5,151 | 10,376 |
+|---|--:|--:|--:|--:|--:|
+| p99 of the slowest class, ms | 10.4 | 14.6 | 455.2 | 26.7 | 36.7 |
+
+The score comes from the earlier bisecting search, which the stall at 3,908 ops/s misled
+([benchmark method](benchmark-method.md)). Without it the score would probably be near 5,000, so compare
+later versions by the closed-loop rate too.
+
+## What it showed
+
+The closed-loop rate was 2.8 times ShardingSphere-Proxy's 7,327 ops/s. PostgreSQL took 72% of the CPU, nearly
+four times the 110 µs per operation that had been estimated for fully batched statements. So the first
+work had to be on what the shards execute, not on the Java tiers.
