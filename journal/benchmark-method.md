@@ -63,3 +63,10 @@ have halved a score. The search now steps down from 95% of the closed-loop rate,
 The generator reads `/proc/PID/stat` of all processes when the measurement starts and ends, and attributes
 each to its nearest listed ancestor. It includes the time of exited children, since otherwise an
 autovacuum worker or a closed backend takes its time out of the sum.
+
+## The generator's own cost
+
+It takes 35 to 40 µs per operation of the main job, on the same cores as the system. One `perf` profile against
+one PostgreSQL (a busy host, 43 µs per operation) put 74% in the kernel's socket and wake-up paths and 24% in
+Java code. The largest Java parts were the freshness check (5%) and row parsing (4%). Dropping checks would gain
+a few microseconds, so they all stay on in timed runs.
