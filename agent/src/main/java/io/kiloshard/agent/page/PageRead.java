@@ -96,6 +96,10 @@ final class PageRead {
     boolean isDepthKnown =
         lookup.cursor().length == 0 || snapshot != null && snapshot.rows().coversRows(start + 1);
     if (!isCovered && (!isDepthKnown || end > MAX_CACHED_ROWS)) {
+      if (found != null) {
+        // Inserts push a busy partition's cursors deeper, so the rows that they displace are kept.
+        found.maxRowCount = Math.min(found.maxRowCount * 2, MAX_CACHED_ROWS);
+      }
       return readFromShards();
     }
     PageCache.Entry entry = found != null ? found : cache.createEntry(lookup.partitionHash(), key);
@@ -110,7 +114,7 @@ final class PageRead {
       }
       // Each refresh costs in proportion to the depth, which therefore decays after a deep read.
       int neededCount = Math.min(start + request.rowCount() * READ_AHEAD_FACTOR, MAX_CACHED_ROWS);
-      entry.maxRowCount = Math.max(neededCount, entry.maxRowCount * 7 / 8);
+      entry.maxRowCount = Math.max(neededCount, entry.maxRowCount - 1);
       current =
           createMerge(reader, entry.maxRowCount, entry.maxRowCount)
               .refreshShards(snapshot.rows(), staleIndexes);
