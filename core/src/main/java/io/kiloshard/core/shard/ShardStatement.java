@@ -1,7 +1,9 @@
 package io.kiloshard.core.shard;
 
+import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TypeOids;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +58,12 @@ public record ShardStatement(
   public ShardStatement(
       String sql, @Nullable String filteredSql, int[] parameterTypes, Access access) {
     this(sql, filteredSql, parameterTypes, access, null);
+  }
+
+  /** Creates a statement that needs no bucket filter, and writes or locks rows of one table. */
+  public static ShardStatement ofTableWrite(Table table, String sql, int... parameterTypes) {
+    return new ShardStatement(
+        sql, null, parameterTypes, Access.WRITE, WriteScope.ofTables(List.of(table)));
   }
 
   /** Returns the statement with {@code suffix} at the end of both texts. */

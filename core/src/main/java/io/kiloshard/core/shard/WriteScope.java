@@ -1,7 +1,9 @@
 package io.kiloshard.core.shard;
 
+import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TableName;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rows that a statement can change, which decides the cached pages that it invalidates.
@@ -22,8 +24,13 @@ public record WriteScope(
    */
   public record PartitionColumn(int seed, int typeOid) {}
 
-  /** Creates the scope of a statement that may change any row of {@code tables}. */
-  public static WriteScope ofTables(List<TableName> tables) {
-    return new WriteScope(tables, List.of(), true);
+  /**
+   * Creates the scope of a statement that may change any row of {@code tables}. Returns null if a
+   * foreign key action can reach other tables.
+   */
+  public static @Nullable WriteScope ofTables(List<Table> tables) {
+    return tables.stream().anyMatch(Table::hasCascades)
+        ? null
+        : new WriteScope(tables.stream().map(Table::name).toList(), List.of(), true);
   }
 }

@@ -138,6 +138,42 @@ class ValueFormatsTest {
         .isEqualTo(Buckets.hashUuid(UUID.fromString("a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11")));
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "int2,int2send,-32768",
+    "int4,int4send,70000",
+    "int8,int8send,-1",
+    "timestamp,timestamp_send,1500-02-28 23:59:59.5",
+    "timestamptz,timestamptz_send,2026-01-01T05:29:57+05:30",
+    "timestamptz,timestamptz_send,1999-12-31 23:59:59.000001-08",
+    "timestamptz,timestamptz_send,9999-12-31 00:00:00Z"
+  })
+  void convertsCursorValuesAsPostgresDoes(String type, String sendFunction, String text)
+      throws SQLException {
+    ServerValue expected = queryValues(type, sendFunction, text, "").getFirst();
+
+    assertThat(
+            BinaryValues.convertValue(
+                expected.typeOid(), TypeOids.UNKNOWN, false, text.getBytes(UTF_8)))
+        .isEqualTo(expected.binary());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "2026-01-01 00:00:00",
+        "2026-01-01 00:00:00.1234567Z",
+        "2026-02-30 00:00:00Z",
+        "2026-01-01 24:00:00Z",
+        "now"
+      })
+  void leavesOtherTimestampsToTheShard(String text) {
+    assertThat(
+            BinaryValues.convertValue(
+                TypeOids.TIMESTAMPTZ, TypeOids.UNKNOWN, false, text.getBytes(UTF_8)))
+        .isNull();
+  }
+
   @Test
   void splitsTextArrays() {
     assertThat(

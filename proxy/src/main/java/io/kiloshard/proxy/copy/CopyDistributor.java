@@ -63,8 +63,8 @@ final class CopyDistributor {
     idFieldIndex = table.routingId() == null ? -1 : plan.columns().indexOf(table.routingId());
     columns.addAll(plan.columns());
     statement =
-        ShardStatement.of(
-            ShardStatement.Access.WRITE,
+        ShardStatement.ofTableWrite(
+            table,
             "COPY %s (%s) FROM STDIN %s"
                 .formatted(
                     table.name().toSql(),

@@ -32,6 +32,7 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Adds and removes the entries of one global index. Immutable. */
 public final class EntryStore {
@@ -48,7 +49,7 @@ public final class EntryStore {
   private final EntryTable sql;
   private final Table entryTable;
   private final RowRouter router;
-  private final WriteScope scope;
+  private final @Nullable WriteScope scope;
   private final int[] columnTypes;
   private final String singleInsertSql;
 
@@ -56,7 +57,7 @@ public final class EntryStore {
     sql = new EntryTable(table, index);
     entryTable = catalog.findTable(index.entries()).orElseThrow();
     router = new RowRouter(entryTable);
-    scope = WriteScope.ofTables(List.of(index.entries()));
+    scope = WriteScope.ofTables(List.of(entryTable));
     columnTypes =
         IntStream.range(0, sql.getKeyCount()).map(key -> sql.getColumn(key).typeOid()).toArray();
     singleInsertSql = sql.formatInsert(1);

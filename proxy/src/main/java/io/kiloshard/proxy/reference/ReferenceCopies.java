@@ -20,7 +20,7 @@ public final class ReferenceCopies {
    */
   public static CompletableFuture<?> lockCopies(ShardGateway gateway, Table table) {
     String sql = "LOCK TABLE " + table.name().toSql() + " IN SHARE ROW EXCLUSIVE MODE";
-    var call = new ShardCall(ShardStatement.of(ShardStatement.Access.WRITE, sql), Parameters.EMPTY);
+    var call = new ShardCall(ShardStatement.ofTableWrite(table, sql), Parameters.EMPTY);
     List<Integer> shardIds = gateway.getCatalog().shardIds();
     return gateway
         .executeOnShard(shardIds.getFirst(), call)

@@ -12,7 +12,6 @@ import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement;
-import io.kiloshard.core.shard.ShardStatement.Access;
 import io.kiloshard.pgwire.value.RowBatchBuilder;
 import io.kiloshard.proxy.gateway.ShardGateway;
 import io.kiloshard.proxy.gateway.ShardResult;
@@ -47,7 +46,7 @@ public final class ReferenceWrite implements PreparedQuery {
     this.maxBytes = maxBytes;
     plan = new ReferenceWritePlan(analysis, table);
     homeStatement =
-        ShardStatement.of(Access.WRITE, plan.getHomeSql(), description.parameterTypes());
+        ShardStatement.ofTableWrite(table, plan.getHomeSql(), description.parameterTypes());
     visibleColumnCount = description.fields() == null ? 0 : description.fields().size();
   }
 
@@ -111,7 +110,7 @@ public final class ReferenceWrite implements PreparedQuery {
             .flatMap(row -> Arrays.stream(row, visibleColumnCount, row.length))
             .toArray(byte[][]::new);
     var statement =
-        ShardStatement.of(Access.WRITE, plan.formatApplySql(rowCount), new int[values.length]);
+        ShardStatement.ofTableWrite(table, plan.formatApplySql(rowCount), new int[values.length]);
     var call = new ShardCall(statement, new Parameters(ALL_BINARY, values, ALL_BINARY));
     return ReferenceCopies.executeOnShards(gateway, shardIds, call)
         .thenCompose(

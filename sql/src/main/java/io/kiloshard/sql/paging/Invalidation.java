@@ -32,7 +32,6 @@ import org.jspecify.annotations.Nullable;
  */
 public record Invalidation(
     @Nullable WriteScope scope, String returningSuffix, int visibleColumnCount) {
-  public static final Invalidation UNKNOWN = new Invalidation(null, "", 0);
 
   private static final Set<Integer> HASHABLE_TYPES =
       Set.of(
@@ -46,31 +45,38 @@ public record Invalidation(
   private static final Set<String> EXACT_CAST_TYPES =
       Set.of("int2", "int4", "int8", "numeric", "text", "varchar", "uuid");
 
-  public static Invalidation planInvalidation(Analysis analysis, Description description) {
+  /** Returns the scope that names only the written tables, or null if they are not all known. */
+  public static @Nullable WriteScope findTableScope(Analysis analysis) {
     var tables = new ArrayList<Table>();
     for (Block write : analysis.writes()) {
       Table table = write.getSources().getFirst().getTable();
-      if (table == null || table.hasCascades()) {
-        return UNKNOWN;
+      if (table == null) {
+        return null;
       }
       tables.add(table);
     }
-    var tableNames = tables.stream().map(Table::name).toList();
-    List<Column> columns =
+    return WriteScope.ofTables(tables);
+  }
+
+  public static Invalidation planInvalidation(Analysis analysis, Description description) {
+    WriteScope tableScope = findTableScope(analysis);
+    Table table =
         analysis.writes().equals(List.of(analysis.root()))
-            ? listPartitionColumns(tables.getFirst())
-            : List.of();
-    if (columns.isEmpty()
-        || !canListPartitions(
-            analysis.root(), tables.getFirst(), columns, description.parameterTypes())) {
-      return new Invalidation(WriteScope.ofTables(tableNames), "", 0);
+            ? analysis.root().getSources().getFirst().getTable()
+            : null;
+    List<Column> columns = table == null ? List.of() : listPartitionColumns(table);
+    if (tableScope == null
+        || table == null
+        || columns.isEmpty()
+        || !canListPartitions(analysis.root(), table, columns, description.parameterTypes())) {
+      return new Invalidation(tableScope, "", 0);
     }
     int visibleColumnCount = description.fields() == null ? 0 : description.fields().size();
     String qualifier = analysis.root().getSources().getFirst().getQualifier();
     return new Invalidation(
         new WriteScope(
-            tableNames,
-            columns.stream().map(column -> describeColumn(tables.getFirst(), column)).toList(),
+            tableScope.tables(),
+            columns.stream().map(column -> describeColumn(table, column)).toList(),
             visibleColumnCount > 0),
         columns.stream()
             .map(column -> qualifier + '.' + SqlText.quoteIdentifier(column.name()))

@@ -15,6 +15,7 @@ import io.kiloshard.sql.analysis.Block.Trait;
 import io.kiloshard.sql.analysis.BucketConstraint;
 import io.kiloshard.sql.analysis.Source;
 import io.kiloshard.sql.model.Query;
+import io.kiloshard.sql.paging.Invalidation;
 import io.kiloshard.sql.plan.TableFetcher.Selectivity;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -195,7 +196,10 @@ public final class DistributedPlanner {
 
   private QueryPlanner createPlanner(boolean broadcastsTables) {
     return new QueryPlanner(
-        analysis, new PlanBuilder(description.parameterTypes(), describer), broadcastsTables);
+        analysis,
+        new PlanBuilder(
+            description.parameterTypes(), describer, Invalidation.findTableScope(analysis)),
+        broadcastsTables);
   }
 
   /** The client's statement is valid, so a step that a shard rejects is a limit of the planner. */

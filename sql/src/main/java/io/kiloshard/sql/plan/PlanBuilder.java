@@ -7,6 +7,7 @@ import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.ShardStatement.Access;
+import io.kiloshard.core.shard.WriteScope;
 import io.kiloshard.sql.analysis.BucketConstraint;
 import io.kiloshard.sql.lexer.Lexer;
 import io.kiloshard.sql.model.SortItem;
@@ -24,9 +25,12 @@ final class PlanBuilder {
 
   private final ColumnDescriber describer;
   private final List<Intermediate> intermediates = new ArrayList<>();
+  private final @Nullable WriteScope writeScope;
   private int[] parameterTypes;
 
-  PlanBuilder(int[] clientParameterTypes, ColumnDescriber describer) {
+  PlanBuilder(
+      int[] clientParameterTypes, ColumnDescriber describer, @Nullable WriteScope writeScope) {
+    this.writeScope = writeScope;
     this.parameterTypes = clientParameterTypes;
     this.describer = describer;
   }
@@ -43,7 +47,10 @@ final class PlanBuilder {
     Arrays.setAll(
         types, index -> usedParameters.get(index) ? parameterTypes[index] : TypeOids.TEXT);
     return new Step(
-        new ShardStatement(sql, filteredSql, types, access), usedParameters, buckets, null);
+        new ShardStatement(sql, filteredSql, types, access, writeScope),
+        usedParameters,
+        buckets,
+        null);
   }
 
   List<ResultColumn> describeColumns(Step step) {
