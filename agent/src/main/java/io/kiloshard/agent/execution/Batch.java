@@ -103,7 +103,9 @@ final class Batch {
       int index, SqlException error, Consumer<PendingStatement> isolatedRunner) {
     PendingStatement statement = statements.get(index);
     boolean timedOut = error.hasSqlState(SqlState.QUERY_CANCELED);
-    statement.profile.slow |= timedOut;
+    if (timedOut) {
+      statement.profile.recordBatchTimeout();
+    }
     if (timedOut || error.hasSqlState(SqlState.LOCK_NOT_AVAILABLE) || index > readCount) {
       isolatedRunner.accept(statement);
     } else {

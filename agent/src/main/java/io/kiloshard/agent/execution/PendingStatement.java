@@ -70,7 +70,7 @@ final class PendingStatement extends PendingRequest {
   }
 
   boolean isBatchable() {
-    return profile.batchable && !profile.slow && request.call().copyData() == null;
+    return profile.batchable && !profile.isSlow() && request.call().copyData() == null;
   }
 
   Command createCommand() {

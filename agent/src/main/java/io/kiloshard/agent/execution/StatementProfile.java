@@ -2,6 +2,7 @@ package io.kiloshard.agent.execution;
 
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.ShardStatement.Access;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -29,8 +30,8 @@ final class StatementProfile {
 
   final boolean batchable;
 
-  /** Set when the statement exceeds a batch's timeout, and cleared when it is fast again. */
-  boolean slow;
+  /** The slow executions since the statement last ran alone and was fast. */
+  private int slowCount;
 
   StatementProfile(ShardStatement statement) {
     this.statement = statement;
@@ -45,6 +46,22 @@ final class StatementProfile {
             && isWorthPreparing()
             && !mayChangeSession
             && !BATCH_STATE_READ.matcher(statement.sql()).find();
+  }
+
+  /** One timeout may be a stall of the host, and isolating a hot statement opens many backends. */
+  boolean isSlow() {
+    return slowCount > 1;
+  }
+
+  void recordBatchTimeout() {
+    slowCount = Math.min(slowCount + 1, 2);
+  }
+
+  void recordIsolatedRun(long durationNanos) {
+    boolean slow =
+        TimeUnit.NANOSECONDS.toMillis(durationNanos)
+            >= StatementBatcher.STATEMENT_TIMEOUT_MILLIS / 2;
+    slowCount = slow && slowCount > 0 ? 2 : 0;
   }
 
   boolean isWorthPreparing() {

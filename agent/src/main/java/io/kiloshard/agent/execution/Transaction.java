@@ -118,9 +118,7 @@ final class Transaction {
               statement,
               statement.createCommand(),
               (reply, stale) -> {
-                statement.profile.slow &=
-                    TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos)
-                        >= StatementBatcher.STATEMENT_TIMEOUT_MILLIS / 2;
+                statement.profile.recordIsolatedRun(System.nanoTime() - startNanos);
                 ShardReply validReply =
                     stale && statement.getAccess() != Access.MAINTENANCE
                         ? new NotExecuted(Reason.STALE_CATALOG)

@@ -36,4 +36,8 @@ abstract class AgentFixture {
   void closeAgent() {
     agent.close();
   }
+
+  static void runProgram(String... command) throws Exception {
+    assertThat(new ProcessBuilder(command).start().waitFor()).isZero();
+  }
 }

@@ -130,8 +130,4 @@ class ShardRestartTest extends AgentFixture {
     agent.callControlMethod(AcceptDataLoss.METHOD, new AcceptDataLoss("shard-0"));
     agent.waitForEpochAfter(0);
   }
-
-  private static void runProgram(String... command) throws Exception {
-    assertThat(new ProcessBuilder(command).start().waitFor()).isZero();
-  }
 }
