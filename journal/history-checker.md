@@ -52,6 +52,7 @@ find such a defect; `CommitSimulationTest` covers it in every build.
 | A disk copied during a shard's last transaction already knew that transaction's ID. It passed the commit counter check and served without the acknowledged write | A directed test, from the limits in [stale-disk-detection.md](stale-disk-detection.md) | `CommitMarker` commits one more transaction when writes stop. A busy shard pays nothing |
 | With standbys, one refusal during a drain made the proxy try the standby's agent for all requests. The PREPARE and ROLLBACK of an open transaction went there, and its locks stayed forever | The first random round with standbys: no recovery within 90 s | Open transactions stay on the serving agent, and rollbacks go to every agent of the shard |
 | After the last founding shard was removed, no proxy or agent could start: routing version 0 was built from no shards | The ninth round with `resize`, at a `cluster_restart` | Version 0 then lists the added shards |
+| ZooKeeper does not flush its first snapshot. After a power loss about a minute after founding, `snapshot.0` was empty on all three members, and none could start | Power loss on separate machines. SIGKILL keeps the page cache, so no local fault shows it | A member flushes its snapshot before it votes |
 
 ## Wrong guesses
 

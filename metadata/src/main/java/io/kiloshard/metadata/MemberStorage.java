@@ -5,6 +5,7 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -77,6 +78,20 @@ final class MemberStorage {
     }
     Files.move(incoming, database, StandardCopyOption.ATOMIC_MOVE);
     DurableFiles.syncPath(directory);
+  }
+
+  /** ZooKeeper does not flush its first snapshot, but cannot read its log without it. */
+  void syncNewestSnapshot() {
+    try {
+      File snapshot = new FileSnap(database.toFile()).findMostRecentSnapshot();
+      if (snapshot != null) {
+        DurableFiles.syncPath(snapshot.toPath());
+        DurableFiles.syncPath(database);
+        DurableFiles.syncPath(directory);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Lets ZooKeeper vote with an empty database at its next start. */

@@ -158,6 +158,13 @@ public final class MetadataServer implements AutoCloseable {
     @Override
     protected QuorumPeer getQuorumPeer() throws SaslException {
       return new QuorumPeer() {
+        // Runs after the database is loaded, and before the member can acknowledge a write.
+        @Override
+        public synchronized void startLeaderElection() {
+          storage.syncNewestSnapshot();
+          super.startLeaderElection();
+        }
+
         @Override
         public synchronized void start() {
           synchronized (MetadataServer.this) {

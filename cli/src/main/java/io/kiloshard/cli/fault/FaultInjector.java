@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -142,7 +143,11 @@ public final class FaultInjector implements FaultSource {
               }));
     }
     List<FaultKind> nodeKinds =
-        kinds.stream().filter(kind -> !kind.isTopologyChange()).sorted().toList();
+        kinds.stream()
+            .filter(kind -> !kind.isTopologyChange())
+            .sorted()
+            .flatMap(kind -> Collections.nCopies(kind.getWeight(), kind).stream())
+            .toList();
     for (int index = 0; index < CONCURRENT_FAULT_COUNT && !nodeKinds.isEmpty(); index++) {
       SplittableRandom random = seedRandom.split();
       tasks.add(

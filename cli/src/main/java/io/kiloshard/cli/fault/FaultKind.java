@@ -31,6 +31,11 @@ public enum FaultKind {
     return this == MOVE || this == RESIZE || this == SWITCHOVER;
   }
 
+  /** A cluster restart stops all traffic for many seconds, so it is drawn less often. */
+  int getWeight() {
+    return this == CLUSTER_RESTART ? 1 : 4;
+  }
+
   boolean losesDisk() {
     return this == OLD_DISK || this == EMPTY_DISK;
   }
