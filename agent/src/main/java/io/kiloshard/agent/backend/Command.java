@@ -4,6 +4,7 @@ import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.RowBatch;
+import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.ShardStatement.Access;
 import io.netty.buffer.ByteBuf;
@@ -25,6 +26,7 @@ public final class Command {
 
   final Parameters parameters;
   byte @Nullable [] copyData;
+  @Nullable SessionSettings parseSettings;
   boolean describeOnly;
   boolean unnamed;
   int portalId;
@@ -62,6 +64,12 @@ public final class Command {
 
   public Command withUnnamedStatement() {
     unnamed = true;
+    return this;
+  }
+
+  /** Reuses a prepared statement only if it was parsed under equal {@code settings}. */
+  public Command withParseSettings(SessionSettings settings) {
+    parseSettings = settings;
     return this;
   }
 

@@ -1,18 +1,23 @@
 package io.kiloshard.agent.backend;
 
+import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.pgwire.client.FrontendMessages;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes the exchanges of one backend, and tracks which statements it has prepared. */
 final class CommandEncoder {
   private static final int MAX_PREPARED_COUNT = 256;
 
+  private record StatementKey(
+      @Nullable ShardStatement statement, @Nullable SessionSettings parseSettings) {}
+
   /** In order of last use. */
-  private final LinkedHashMap<ShardStatement, String> preparedNames =
+  private final LinkedHashMap<StatementKey, String> preparedNames =
       new LinkedHashMap<>(16, 0.75f, true);
 
   /** The commands of the current exchange that sent a Parse message. */
@@ -41,7 +46,7 @@ final class CommandEncoder {
     for (int index = parsedCount; index < parsingCommands.size(); index++) {
       Command command = parsingCommands.get(index);
       if (!command.unnamed) {
-        preparedNames.remove(command.statement);
+        preparedNames.remove(new StatementKey(command.statement, command.parseSettings));
       }
     }
     parsingCommands.clear();
@@ -76,7 +81,8 @@ final class CommandEncoder {
   private String prepareStatement(ByteBuf output, Command command, ShardStatement statement) {
     String name = "";
     if (!command.unnamed) {
-      name = preparedNames.get(statement);
+      var key = new StatementKey(statement, command.parseSettings);
+      name = preparedNames.get(key);
       if (name != null) {
         return name;
       }
@@ -84,7 +90,7 @@ final class CommandEncoder {
         obsoleteStatementNames.add(preparedNames.pollFirstEntry().getValue());
       }
       name = "s" + ++lastStatementNumber;
-      preparedNames.put(statement, name);
+      preparedNames.put(key, name);
     }
     parsingCommands.add(command);
     FrontendMessages.writeParse(output, name, statement.sql(), statement.parameterTypes());

@@ -84,6 +84,9 @@ final class PendingStatement extends PendingRequest {
     if (describeOnly) {
       return command.withDescribeOnly();
     }
+    if (profile.hasStringLiteral) {
+      command.withParseSettings(request.settings());
+    }
     if (!profile.isWorthPreparing()) {
       command.withUnnamedStatement();
     }

@@ -14,6 +14,8 @@ final class StatementProfile {
   private static final Pattern SESSION_STATE_WRITE =
       Pattern.compile("set_config|advisory_lock|setseed|pg_settings", Pattern.CASE_INSENSITIVE);
 
+  private static final Pattern STRING_DELIMITER = Pattern.compile("'|\\$\\D");
+
   /** Matches what could observe a batch's timeouts or its shared transaction. */
   private static final Pattern BATCH_STATE_READ =
       Pattern.compile(
@@ -30,6 +32,9 @@ final class StatementProfile {
 
   final boolean batchable;
 
+  /** PostgreSQL converts a string literal once, with the TimeZone and DateStyle at Parse. */
+  final boolean hasStringLiteral;
+
   /** The slow executions since the statement last ran alone and was fast. */
   private int slowCount;
 
@@ -41,6 +46,7 @@ final class StatementProfile {
             ? null
             : ShardStatement.of(statement.access(), filteredSql, statement.parameterTypes());
     mayChangeSession = SESSION_STATE_WRITE.matcher(statement.sql()).find();
+    hasStringLiteral = STRING_DELIMITER.matcher(statement.sql()).find();
     batchable =
         (statement.access() == Access.READ || statement.access() == Access.BATCHED_WRITE)
             && isWorthPreparing()

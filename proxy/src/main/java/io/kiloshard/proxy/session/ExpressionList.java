@@ -24,10 +24,10 @@ record ExpressionList(Session session, ClientStatement statement) {
     return statement.fixDescription();
   }
 
-  /** Returns each expression's value in text format, with null for NULL. */
+  /** Returns each expression's value, with null for NULL. */
   CompletableFuture<byte[][]> evaluate(Parameters parameters) {
     return statement
-        .execute(session, parameters.withResultFormats())
+        .execute(session, parameters)
         .thenCompose(result -> Results.collectRows(result, MAX_ROW_BYTES))
         .thenApply(
             result -> {

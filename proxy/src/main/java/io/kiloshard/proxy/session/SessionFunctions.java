@@ -56,7 +56,7 @@ final class SessionFunctions {
                     new Description(arguments.getDescription().parameterTypes(), fields),
                     parameters ->
                         arguments
-                            .evaluate(parameters)
+                            .evaluate(parameters.withResultFormats())
                             .thenCompose(values -> functions.evaluateCalls(values, parameters))));
   }
 

@@ -2,6 +2,7 @@ package io.kiloshard.proxy.session;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.Description;
@@ -55,6 +56,16 @@ final class StatementCommands {
             });
   }
 
+  /** Text can lose digits or a time zone, but a user-defined type's binary form may hold OIDs. */
+  private static short[] selectExactFormats(int[] types) {
+    short[] formats = new short[types.length];
+    for (int index = 0; index < types.length; index++) {
+      formats[index] =
+          TypeOids.isUserDefined(types[index]) ? Parameters.TEXT_FORMAT : Parameters.BINARY_FORMAT;
+    }
+    return formats;
+  }
+
   private static CompletableFuture<PreparedQuery> planExecute(
       Session session, Command.Execute command) {
     ClientStatement statement = session.getStatements().getStatement(command.name());
@@ -68,6 +79,7 @@ final class StatementCommands {
           SqlState.SYNTAX_ERROR,
           "wrong number of parameters for prepared statement \"" + command.name() + '"');
     }
+    short[] formats = selectExactFormats(description.parameterTypes());
     return statement
         .loadParameterTypeNames(session)
         .thenApply(
@@ -84,12 +96,12 @@ final class StatementCommands {
                     new Description(NO_TYPES, description.fields()),
                     parameters ->
                         arguments
-                            .evaluate(Parameters.EMPTY)
+                            .evaluate(Parameters.EMPTY.withResultFormats(formats))
                             .thenCompose(
                                 values ->
                                     statement.execute(
                                         session,
                                         new Parameters(
-                                            new short[0], values, parameters.resultFormats())))));
+                                            formats, values, parameters.resultFormats())))));
   }
 }
