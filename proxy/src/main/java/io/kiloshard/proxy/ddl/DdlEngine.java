@@ -97,7 +97,7 @@ public final class DdlEngine {
         context.getGateway(),
         settings,
         (access, catalog) ->
-            new SchemaChanger(access, settings, catalog).applyChange(change, replayStatements));
+            new SchemaChanger(access, context, catalog).applyChange(change, replayStatements));
   }
 
   /** Runs {@code body} atomically, with the catalog locked. */

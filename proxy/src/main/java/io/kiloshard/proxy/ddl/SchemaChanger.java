@@ -4,23 +4,26 @@ import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.GlobalIndex;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.shard.Result;
-import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.proxy.gateway.Futures;
+import io.kiloshard.proxy.query.QueryContext;
+import io.kiloshard.sql.ddl.BackfillTime;
 import io.kiloshard.sql.ddl.DdlStatement;
+import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /** Applies one statement to every member shard, and stores the catalog that results from it. */
 final class SchemaChanger {
   private final CatalogAccess access;
-  private final SessionSettings settings;
+  private final QueryContext context;
   private final Catalog catalog;
 
   /** Creates a changer for a transaction that has locked {@code catalog}. */
-  SchemaChanger(CatalogAccess access, SessionSettings settings, Catalog catalog) {
+  SchemaChanger(CatalogAccess access, QueryContext context, Catalog catalog) {
     this.access = access;
-    this.settings = settings;
+    this.context = context;
     this.catalog = catalog;
   }
 
@@ -34,7 +37,7 @@ final class SchemaChanger {
     int firstShardId = catalog.shardIds().getFirst();
     CompletableFuture<ShardSchema> before = ShardSchema.read(access, firstShardId, change);
     CompletableFuture<List<Result>> results =
-        before.thenCompose(_ -> executeOnMembers(change.sql()));
+        before.thenCompose(schema -> executeOnMembers(fixTime(change.sql(), schema)));
     return results
         .thenCompose(_ -> ShardSchema.read(access, firstShardId, change))
         .thenCompose(
@@ -43,6 +46,14 @@ final class SchemaChanger {
                     new CatalogBuilder(catalog, before.join(), after, change), replayStatements))
         .thenCompose(_ -> dropUnusedEntryTables())
         .thenApply(_ -> results.join().getFirst());
+  }
+
+  private String fixTime(String sql, ShardSchema before) {
+    Optional<Relation> target = before.findRelation(before.targetOid());
+    return BackfillTime.fixTime(
+        sql,
+        Instant.EPOCH.plusNanos(context.getTransactionStartMicros() * 1000),
+        column -> target.flatMap(relation -> relation.findAttribute(column)).isPresent());
   }
 
   private CompletableFuture<?> dropUnusedEntryTables() {
@@ -58,7 +69,7 @@ final class SchemaChanger {
     String sql = "DROP TABLE " + String.join(", ", names);
     return names.isEmpty()
         ? CompletableFuture.allOf()
-        : new SchemaChanger(access, settings, next)
+        : new SchemaChanger(access, context, next)
             .applyChange(new DdlStatement.SchemaChange(sql), List.of(sql));
   }
 
@@ -74,7 +85,7 @@ final class SchemaChanger {
     List<String> identityStatements = builder.listIdentityStatements();
     List<String> statements =
         Stream.concat(replayStatements.stream(), identityStatements.stream()).toList();
-    DdlLogEntry entry = DdlLogEntry.create(next.version(), settings, statements);
+    DdlLogEntry entry = DdlLogEntry.create(next.version(), context.getSettings(), statements);
     List<Integer> loggingShardIds = statements.isEmpty() ? List.of() : next.shardIds();
     return Futures.runSequentially(
             builder.getRowChecks(), check -> check.verify(access, next.shardIds()))

@@ -55,6 +55,13 @@ public final class TransactionTime {
 
   /** Returns the rewritten text, or null if the statement does not use the transaction's time. */
   public static @Nullable String replaceCalls(String sql, List<Token> tokens, int parameterNumber) {
+    return replaceCalls(sql, tokens, "$" + parameterNumber);
+  }
+
+  /**
+   * Replaces the calls by {@code time}, the SQL of a timestamptz. Returns null if there is none.
+   */
+  public static @Nullable String replaceCalls(String sql, List<Token> tokens, String time) {
     var splicer = new Splicer(sql);
     var cursor = new TokenCursor(sql, tokens);
     boolean isChanged = false;
@@ -74,7 +81,7 @@ public final class TransactionTime {
       if (type != null) {
         splicer.replace(
             new Span(start, cursor.getPreviousEnd()),
-            "kiloshard.%s($%d::%s)".formatted(name.value(), parameterNumber, type));
+            "kiloshard.%s(%s::%s)".formatted(name.value(), time, type));
         isChanged = true;
       }
     }

@@ -112,6 +112,22 @@ class DdlTest {
   }
 
   @Test
+  void shouldFillExistingRowsWithOneTransactionTime() throws SQLException {
+    Sql.executeSql(
+        first,
+        "CREATE TABLE stamped (k int, converted int) WITH (shard_key = 'k')",
+        "INSERT INTO stamped SELECT generate_series(1, 60)",
+        "ALTER TABLE stamped ADD added timestamptz DEFAULT now() - interval '1 day' NOT NULL,"
+            + " ALTER converted TYPE timestamp USING localtimestamp; -- comment",
+        "ALTER TABLE stamped ADD IF NOT EXISTS converted timestamp DEFAULT now()",
+        "INSERT INTO stamped VALUES (61)");
+    assertThat(
+            Sql.queryRows(
+                first, "SELECT count(DISTINCT added), count(DISTINCT converted) FROM stamped"))
+        .containsExactly(List.of("2", "1"));
+  }
+
+  @Test
   void shouldSerializeConcurrentChanges() throws Exception {
     try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
       var changes = new ArrayList<Future<?>>();

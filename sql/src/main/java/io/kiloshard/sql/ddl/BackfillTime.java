@@ -1,0 +1,116 @@
+package io.kiloshard.sql.ddl;
+
+import io.kiloshard.core.catalog.SqlText;
+import io.kiloshard.sql.lexer.Lexer;
+import io.kiloshard.sql.lexer.TokenCursor;
+import io.kiloshard.sql.model.Span;
+import io.kiloshard.sql.model.Splicer;
+import io.kiloshard.sql.rewrite.TransactionTime;
+import java.time.Instant;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes ALTER TABLE fill existing rows with one {@code now()} on all shards. It replaces the calls
+ * in USING clauses and in the defaults of added columns, and then restores those defaults.
+ */
+public final class BackfillTime {
+  private final String sql;
+  private final String timeLiteral;
+  private final TokenCursor cursor;
+  private final Splicer splicer;
+  private final StringBuilder restoringActions = new StringBuilder();
+
+  private BackfillTime(String sql, Instant time) {
+    this.sql = sql;
+    timeLiteral = "'" + time + "'::timestamptz";
+    cursor = new TokenCursor(sql);
+    splicer = new Splicer(sql);
+  }
+
+  /** Returns any statement other than ALTER TABLE unchanged. */
+  public static String fixTime(String sql, Instant time, Predicate<String> isExistingColumn) {
+    var rewrite = new BackfillTime(sql, time);
+    return rewrite.cursor.accept("alter", "table") ? rewrite.rewriteActions(isExistingColumn) : sql;
+  }
+
+  private String rewriteActions(Predicate<String> isExistingColumn) {
+    cursor.accept("if", "exists");
+    cursor.accept("only");
+    cursor.expectQualifiedName();
+    cursor.accept("*");
+    do {
+      if (cursor.accept("add")) {
+        cursor.accept("column");
+        boolean ifNotExists = cursor.accept("if", "not", "exists");
+        String column = cursor.next().value();
+        if (!(ifNotExists && isExistingColumn.test(column)) && skipPastKeyword("default")) {
+          rewriteDefault(column);
+        }
+      } else if (cursor.accept("alter") && skipPastKeyword("using")) {
+        rewriteExpression(",");
+      }
+      skipUntilAny(",");
+    } while (cursor.accept(","));
+    return splicer.render(new Span(0, cursor.getPreviousEnd())) + restoringActions;
+  }
+
+  private void rewriteDefault(String column) {
+    String expression =
+        rewriteExpression(
+            ",",
+            "not",
+            "null",
+            "check",
+            "unique",
+            "primary",
+            "references",
+            "constraint",
+            "collate");
+    if (expression != null) {
+      restoringActions.append(
+          ", ALTER " + SqlText.quoteIdentifier(column) + " SET DEFAULT " + expression);
+    }
+  }
+
+  /** Returns the original text if it had a call. */
+  private @Nullable String rewriteExpression(String... terminators) {
+    int start = cursor.peek().start();
+    cursor.skipBalanced();
+    skipUntilAny(terminators);
+    String expression = sql.substring(start, cursor.getPreviousEnd());
+    String fixed =
+        TransactionTime.replaceCalls(expression, Lexer.tokenize(expression), timeLiteral);
+    if (fixed == null) {
+      return null;
+    }
+    splicer.replace(new Span(start, cursor.getPreviousEnd()), fixed);
+    return expression;
+  }
+
+  /** Searches the current action. SET DEFAULT in a foreign key is not a default. */
+  private boolean skipPastKeyword(String keyword) {
+    skipUntilAny(",", "set", keyword);
+    while (cursor.accept("set")) {
+      cursor.skipBalanced();
+      skipUntilAny(",", "set", keyword);
+    }
+    return cursor.accept(keyword);
+  }
+
+  private void skipUntilAny(String... terminators) {
+    while (!cursor.isAtEnd() && !cursor.isAt(";") && !cursor.isAtAny(terminators)) {
+      if (cursor.accept("case")) {
+        skipCaseExpression();
+      } else {
+        cursor.skipBalanced();
+      }
+    }
+  }
+
+  private void skipCaseExpression() {
+    for (int depth = 1; depth > 0; cursor.skipBalanced()) {
+      depth += cursor.isAt("case") ? 1 : cursor.isAt("end") ? -1 : 0;
+    }
+  }
+}
