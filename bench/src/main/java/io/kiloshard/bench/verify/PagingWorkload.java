@@ -25,6 +25,11 @@ final class PagingWorkload implements Workload {
   private static final String SELECT_ORDERS = "SELECT " + COLUMNS + " FROM verify_orders WHERE ";
 
   private final AtomicLong lastToken = new AtomicLong();
+  private final boolean usesGlobalIndex;
+
+  PagingWorkload(boolean usesGlobalIndex) {
+    this.usesGlobalIndex = usesGlobalIndex;
+  }
 
   @Override
   public List<String> listSetupStatements() {
@@ -35,7 +40,8 @@ final class PagingWorkload implements Workload {
           token bigint NOT NULL, merchant bigint NOT NULL, sort_key bigint NOT NULL,
           buyer bigint NOT NULL) WITH (shard_key = 'buyer')
         """,
-        "CREATE INDEX ON verify_orders (merchant, sort_key, order_id)");
+        "CREATE INDEX ON verify_orders (merchant, sort_key, order_id)"
+            + (usesGlobalIndex ? " WITH (global = true)" : ""));
   }
 
   @Override

@@ -26,12 +26,13 @@ public final class VerificationRound {
   private final List<Endpoint> endpoints;
   private final SplittableRandom random;
   private final History history = new History();
-  private final List<Workload> workloads = createWorkloads();
+  private final List<Workload> workloads;
   private volatile boolean stopped;
 
   public VerificationRound(List<Endpoint> endpoints, SplittableRandom random) {
     this.endpoints = endpoints;
     this.random = random;
+    workloads = createWorkloads(random.nextBoolean());
   }
 
   /** Returns a key below {@code keyCount}. Of 64 keys, key 0 is drawn a quarter of the time. */
@@ -39,14 +40,14 @@ public final class VerificationRound {
     return (int) (keyCount * Math.pow(random.nextDouble(), 3));
   }
 
-  static List<Workload> createWorkloads() {
+  static List<Workload> createWorkloads(boolean usesGlobalIndex) {
     var workloads =
         new ArrayList<>(
             List.of(
                 new IdWorkload(),
                 new TransferWorkload(),
                 new SchemaWorkload(),
-                new PagingWorkload(),
+                new PagingWorkload(usesGlobalIndex),
                 new StaticQueryWorkload()));
     for (var table : CounterWorkload.CounterTable.values()) {
       workloads.add(new CounterWorkload(table));
