@@ -60,5 +60,8 @@ find such a defect; `CommitSimulationTest` covers it in every build.
 - **Every client should use every proxy.** That checks reads after writes across proxies, but one
   paused proxy then blocks all clients within milliseconds, and nothing runs during the fault. Half
   of the clients now use one proxy.
+- **One false alarm.** After an error, the client closed its connection. When pgjdbc's `close` failed
+  too, its exception, which has no SQLSTATE, replaced the first and counted as a permanent error. The
+  client now records the first error; no rule changed.
 - **Counting `bucket move` commands.** In the first runs, the random target could already own the
   bucket. Those are now skipped and not counted.

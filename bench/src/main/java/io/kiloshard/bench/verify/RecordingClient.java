@@ -111,7 +111,7 @@ final class RecordingClient implements AutoCloseable {
       copy.endCopy();
     } catch (SQLException e) {
       // After an I/O error, pgjdbc can leave the connection open and in COPY mode.
-      connection.close();
+      closeAfterError(connection, e);
       throw e;
     }
     return List.of();
@@ -133,7 +133,7 @@ final class RecordingClient implements AutoCloseable {
         connection.setAutoCommit(true);
       } catch (SQLException rollbackError) {
         e.addSuppressed(rollbackError);
-        connection.close();
+        closeAfterError(connection, e);
       }
       throw e;
     }
@@ -142,7 +142,8 @@ final class RecordingClient implements AutoCloseable {
   @Override
   public void close() throws SQLException {
     for (Connection connection : connections.values()) {
-      connection.close();
+      // Unlike close(), this writes nothing, so it cannot fail on a socket whose peer has exited.
+      connection.abort(Runnable::run);
     }
   }
 
@@ -153,6 +154,15 @@ final class RecordingClient implements AutoCloseable {
       connections.put(endpoint, connection);
     }
     return connection;
+  }
+
+  /** A failure to close must not replace {@code error}, which decides the outcome. */
+  private static void closeAfterError(Connection connection, SQLException error) {
+    try {
+      connection.close();
+    } catch (SQLException closeError) {
+      error.addSuppressed(closeError);
+    }
   }
 
   private static List<long[]> readRows(ResultSet result) throws SQLException {
