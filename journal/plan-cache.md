@@ -41,3 +41,9 @@ JIT compilation was probably unfinished, so only the direction and the shard col
 
 - An invalid literal is reported when it is bound, with the same SQLSTATE but without a position.
 - Literals in subqueries, join conditions and function arguments still give one cache entry for each value.
+- Caching froze `'now'::timestamptz` and `date 'today'` outside the templated clauses, because PostgreSQL
+  converts them when it parses. Such a literal now gets a comment with the transaction's time, so each
+  statement that has one is planned afresh.
+- A cache miss describes the statement, which takes table locks. Done on another backend, it waited forever
+  for the transaction's own lock on a reference table. Once a transaction has written on the describing
+  shard, its statements are described inside it.

@@ -1,12 +1,12 @@
 -- Functions that the proxy's rewrites of client statements call. They need no privilege.
 
--- Wraps each assignment to a column that decides its row's bucket.
+-- Wraps each assignment to a shard key, a routing ID or the primary key of a reference table.
 CREATE FUNCTION kiloshard.keep_key(old_value anycompatible, new_value anycompatible, column_name text)
 RETURNS anycompatible LANGUAGE plpgsql IMMUTABLE PARALLEL SAFE AS $$
 BEGIN
   IF new_value IS DISTINCT FROM old_value THEN
     RAISE feature_not_supported USING
-      MESSAGE = format('changing column "%s" is not supported, because it decides the row''s bucket',
+      MESSAGE = format('changing column "%s" is not supported, because it locates the row',
                        column_name),
       HINT = 'Delete the row and insert it with the new value, in one transaction.';
   END IF;

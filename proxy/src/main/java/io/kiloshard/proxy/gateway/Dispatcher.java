@@ -142,9 +142,12 @@ final class Dispatcher {
   }
 
   CompletableFuture<Optional<Description>> tryDescribe(int shardId, ShardStatement described) {
-    // Only uncommitted DDL makes a description depend on the transaction.
+    // Parsing must see the transaction's own DDL, and would otherwise wait for its own table locks.
     Transaction owner =
-        transaction != null && transaction.getStagedCatalog() != null ? transaction : null;
+        transaction != null
+                && (transaction.getStagedCatalog() != null || transaction.hasWritten(shardId))
+            ? transaction
+            : null;
     return send(
             owner,
             shardId,

@@ -186,6 +186,12 @@ abstract class RoutingGateway implements ShardGateway {
   }
 
   @Override
+  public boolean hasWritten() {
+    Transaction transaction = getTransaction();
+    return transaction != null && transaction.hasWritten();
+  }
+
+  @Override
   public ShardGateway withoutTransaction() {
     return new ScopedGateway(getSession(), null, getSettings());
   }

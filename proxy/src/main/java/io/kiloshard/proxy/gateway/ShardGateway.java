@@ -57,6 +57,9 @@ public interface ShardGateway extends ScatterGateway {
   /** Returns a gateway for autocommit statements outside this session's transaction. */
   ShardGateway withoutTransaction();
 
+  /** Whether the transaction, if any, has written, locked or run DDL on some shard. */
+  boolean hasWritten();
+
   /** Returns a gateway in the same transaction whose statements run with some settings replaced. */
   ShardGateway withSettings(Map<String, String> overrides);
 

@@ -77,13 +77,20 @@ final class Transaction {
 
   /** Whether a read on this shard could see something else outside the transaction. */
   boolean affectsReads(int shardId) {
-    Participant participant = participants.get(shardId);
-    return hasSingleSnapshot() || participant != null && participant.written;
+    return hasSingleSnapshot() || hasWritten(shardId);
   }
 
   boolean affectsAnyRead() {
-    return isolation != Isolation.READ_COMMITTED
-        || participants.values().stream().anyMatch(participant -> participant.written);
+    return isolation != Isolation.READ_COMMITTED || hasWritten();
+  }
+
+  boolean hasWritten(int shardId) {
+    Participant participant = participants.get(shardId);
+    return participant != null && participant.written;
+  }
+
+  boolean hasWritten() {
+    return participants.values().stream().anyMatch(participant -> participant.written);
   }
 
   /** Returns a shard that has the transaction's snapshot or writes, and so its reference rows. */

@@ -100,6 +100,11 @@ public final class QueryEngine {
       return prepareRewritten(context, key, template.getSql(), template.getParameterTypes())
           .thenApply(query -> BoundQuery.bindLiterals(query, template.getParameters()));
     }
+    String markedSql =
+        TransactionTime.markRelativeLiterals(sql, tokens, context.getTransactionStartMicros());
+    if (markedSql != null) {
+      return prepareRewritten(context, key, markedSql, types);
+    }
     String timedSql = TransactionTime.replaceCalls(sql, tokens, parameterCount + 1);
     CompletableFuture<PreparedQuery> planned;
     if (timedSql == null) {

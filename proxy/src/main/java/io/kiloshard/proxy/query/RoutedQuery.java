@@ -112,11 +112,10 @@ final class RoutedQuery implements PreparedQuery {
 
   /**
    * Returns a gateway for a statement that reads no row. It must not become the one shard of a
-   * REPEATABLE READ transaction, but it must see the transaction's own DDL.
+   * REPEATABLE READ transaction, but it must see the transaction's own DDL and share its locks.
    */
   static ShardGateway detachGateway(ShardGateway gateway) {
-    ShardGateway detached = gateway.withoutTransaction();
-    return detached.getCatalog().version() == gateway.getCatalog().version() ? detached : gateway;
+    return gateway.hasWritten() ? gateway : gateway.withoutTransaction();
   }
 
   static String formatRoute(int bucket) {

@@ -40,7 +40,7 @@ public final class WriteGuard {
       for (Assignment assignment : write.getStatement().getAssignments()) {
         for (int index = 0; index < assignment.columns().size(); index++) {
           String column = assignment.columns().get(index);
-          if (KeyKind.findForColumn(table, column) != null) {
+          if (locatesRow(table, column)) {
             Span value = findValue(assignment, index).span();
             String oldValue = target.getQualifier() + '.' + SqlText.quoteIdentifier(column);
             splicer.insert(value.start(), "kiloshard.keep_key(" + oldValue + ", ");
@@ -50,6 +50,13 @@ public final class WriteGuard {
       }
     }
     return splicer.render(new Span(0, sql.length()));
+  }
+
+  /** The primary key of a reference table finds a changed row in the other copies. */
+  private static boolean locatesRow(Table table, String column) {
+    return table.kind() == Table.Kind.REFERENCE
+        ? table.findPrimaryKey().filter(key -> key.getColumnNames().contains(column)).isPresent()
+        : KeyKind.findForColumn(table, column) != null;
   }
 
   private static void checkWriteInWith(Statement write, Table table) {
@@ -65,7 +72,7 @@ public final class WriteGuard {
     Expression value = assignment.findValue(columnIndex);
     if (value == null || value instanceof Expression.DefaultValue) {
       throw SqlException.unsupported(
-          "assigning DEFAULT or a subquery's row to column \"%s\" is not supported, because the column decides the row's bucket"
+          "assigning DEFAULT or a subquery's row to column \"%s\" is not supported, because the column locates the row"
               .formatted(assignment.columns().get(columnIndex)),
           "Leave the column out of the SET list.");
     }

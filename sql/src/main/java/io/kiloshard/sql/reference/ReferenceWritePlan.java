@@ -105,14 +105,6 @@ public final class ReferenceWritePlan {
               + table.name(),
           "Query the sharded table in a separate statement, or use INSERT ... SELECT.");
     }
-    if (!assignedNames.isEmpty()
-        && (keyNames.isEmpty() || keyNames.stream().anyMatch(assignedNames::contains))) {
-      throw SqlException.unsupported(
-          "updating reference table "
-              + table.name()
-              + " requires a primary key that the statement does not assign",
-          "Delete the rows and insert the new ones in one transaction.");
-    }
   }
 
   private String formatAssignments(String source) {

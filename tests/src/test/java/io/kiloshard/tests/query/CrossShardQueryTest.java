@@ -146,6 +146,38 @@ class CrossShardQueryTest {
   }
 
   @Test
+  void relativeTimeLiteralIsReadAgainForEachStatement() throws SQLException {
+    for (String sql :
+        List.of(
+            "SELECT 'now'::timestamptz FROM events WHERE id = 1",
+            "SELECT max(timestamptz 'now') FROM events")) {
+      String earlier = Sql.queryString(connection, sql);
+      assertThat(Sql.queryString(connection, sql)).isNotEqualTo(earlier);
+    }
+  }
+
+  @Test
+  void planningDoesNotWaitForTheTransactionsOwnTableLocks() throws SQLException {
+    Sql.executeSql(
+        connection,
+        "CREATE TABLE kinds (kind int PRIMARY KEY, name text) WITH (reference = true)",
+        "BEGIN",
+        "SET LOCAL statement_timeout = '30s'");
+    try {
+      Sql.executeSql(
+          connection,
+          "INSERT INTO kinds VALUES (1)",
+          "UPDATE kinds SET name = 'first'",
+          "LOCK TABLE events");
+      assertThat(
+              Sql.queryLong(connection, "SELECT count(name) FROM events JOIN kinds USING (kind)"))
+          .isEqualTo(200);
+    } finally {
+      Sql.executeSql(connection, "ROLLBACK");
+    }
+  }
+
+  @Test
   void transactionHasOneTimeOnEveryShard() throws SQLException {
     Sql.executeSql(
         connection,

@@ -102,6 +102,7 @@ SELECT order_id FROM orders WHERE amount > (SELECT avg(amount) FROM orders) FOR 
 UPDATE orders SET status = 'taken' WHERE order_id IN (SELECT order_id FROM orders WHERE status = 'new' ORDER BY order_id LIMIT 3 FOR UPDATE SKIP LOCKED) RETURNING order_id;
 UPDATE orders SET buyer_id = buyer_id, order_id = order_id, amount = 1 RETURNING order_id;
 UPDATE orders o SET (buyer_id, status) = (2, 'held') WHERE o.buyer_id = 2 RETURNING *;
+UPDATE products SET product_id = product_id, price = 1 RETURNING *;
 UPDATE coupons SET label = 'apple' WHERE label = 'apple';
 UPDATE orders SET amount = 1 / (buyer_id - 2);
 UPDATE orders o SET status = m.label FROM merchants m WHERE m.merchant_id = o.merchant_id RETURNING o.order_id, m.*;
