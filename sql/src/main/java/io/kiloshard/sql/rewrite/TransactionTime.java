@@ -31,7 +31,7 @@ public final class TransactionTime {
           "localtime", "time");
 
   private static final Pattern RELATIVE_TIME =
-      Pattern.compile("(?i)[^a-z]{0,40}(now|today|tomorrow|yesterday)\\b.{0,60}");
+      Pattern.compile("(?is)(.{0,200}[^a-z])?(now|today|tomorrow|yesterday)([^a-z].{0,200})?");
   private static final String MARKER_END = " parse time */";
 
   private TransactionTime() {}

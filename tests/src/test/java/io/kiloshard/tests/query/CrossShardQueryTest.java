@@ -150,6 +150,8 @@ class CrossShardQueryTest {
     for (String sql :
         List.of(
             "SELECT 'now'::timestamptz FROM events WHERE id = 1",
+            "SELECT '{epoch,now}'::timestamptz[] FROM events WHERE id = 1",
+            "SELECT '[now,)'::tstzrange FROM events WHERE id = 1",
             "SELECT max(timestamptz 'now') FROM events")) {
       String earlier = Sql.queryString(connection, sql);
       assertThat(Sql.queryString(connection, sql)).isNotEqualTo(earlier);
