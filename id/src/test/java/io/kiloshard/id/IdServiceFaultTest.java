@@ -7,6 +7,8 @@ import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Role;
 import io.kiloshard.core.file.DurableFiles;
+import io.kiloshard.core.rpc.ControlClient;
+import io.kiloshard.core.rpc.Empty;
 import io.kiloshard.core.rpc.RpcSecurity;
 import io.kiloshard.core.testing.PortBlock;
 import io.kiloshard.core.testing.TestConfigs;
@@ -59,6 +61,15 @@ class IdServiceFaultTest {
         NodeConfig.createService("id-server-0", Role.ID_SERVER, "127.0.0.1", 0, ports.getPort(90));
     var addresses = new ArrayList<>(IdServer.getAddresses(config));
     addresses.add(replacement.getRpcAddress());
+    try (var client = new ControlClient(RpcSecurity.from(config))) {
+      // Loads this JVM's transport classes, which would otherwise count against the first requests.
+      waitUntil(
+          "a server answers",
+          () ->
+              client.call(
+                      addresses.getFirst(), LeaseLoop.READ_CLOCK_METHOD, new Empty(), Long.class)
+                  > 0);
+    }
     load = new IdLoad(addresses, RpcSecurity.from(config), IDS_PER_SECOND);
     finishPhase("warm-up");
     totalLatencies.reset();

@@ -1,0 +1,60 @@
+# Failover on stock streaming replication
+
+## Problem
+
+Every merchant page needs all shards, so a lost machine must be replaced within 5 s, with no lost write
+and no stale read from the old primary. Any node may also return with an old or empty disk.
+
+## Decisions
+
+**Commits wait for all promotable standbys, not for a quorum.** With `ANY 1` of two, failover has to
+detach standbys, compare them and promote the most advanced. With all-of-n, each has everything and its
+promotion is the detachment, so failover is one compare-and-set and `pg_promote`. The price is that a
+lost standby stalls writes until the controller releases it (2.5 to 2.7 s). The quorum was not built.
+
+**Every node starts in recovery.** A primary that restarts as a primary from an old disk writes new WAL
+on the same timeline. Once that overtakes the standby's position, the standby would stream and
+acknowledge a different history, and LSNs could no longer be compared. Starting in recovery makes every
+primary come from an election and have its own timeline. The price is that a restart needs the
+controller.
+
+**Promotability belongs to a server process**, identified by its start time, not to a node name.
+
+**The new primary enforces the lease wait itself.** The first plan was to delay the routing update. But
+after A → B → A, an agent with stale routing already believes in A and would write at once. Nodes
+therefore start with a synchronous standby that does not exist, and the controller lifts that fence.
+
+**The controller talks to PostgreSQL directly**, since the agent may be what failed. To fence a deposed
+controller, opening a session terminates all others, and is followed by a compare-and-set before any
+command.
+
+**A reload is asynchronous.** Backends learn from the checkpointer whether to wait for standbys, so a
+joining standby's target position is read only after a `CHECKPOINT` on a new connection.
+
+## What went wrong
+
+| Found by | Fault | Fix |
+|---|---|---|
+| Simulation, seed 0 | A standby whose replay lags by a constant two probes never counted as caught up | Join on the flush position; require replay only to a fixed target |
+| Simulation, seed 1112 | A node that restarted between election and promotion kept streaming, never looked idle, and was never elected again | A sole member needs no comparison |
+| First cluster | A diverged standby fetched the new timeline's history file, and then could not start | The launcher deletes history files that have no WAL |
+| First cluster | PostgreSQL logged the password in `primary_conninfo` on reload | A password file |
+| Paused machine: 6.2 s | The shard was back after 4 s, but requests sat behind a 3 s handshake with the old agent | The proxy retries them after 250 ms; inherited prepared transactions are resolved at once: 4.4 s |
+| Paused standby: 4.6 s | The probe's timeout and the stall timeout ran one after the other | A short stall suffices once the probe has failed: 2.7 s |
+| Kills during moves | A backend survived its postmaster, blocked on a lock, and prevented every restart | The launcher kills such orphans |
+| Switchover under load | A "not executed" reply made the proxy send the rest of other open transactions to the standby's agent | Transactions stay on their agent |
+| TLS | The `postgres` account could read neither the CA file nor root's home directory | A copy of the file; a neutral `HOME` |
+
+The before and after figures are single runs on an overloaded host.
+
+## Evidence
+
+- `FailoverSimulationTest` runs the production replicator with two rival controllers. It passed 15,000
+  seeds once and runs 1,200 by default. It finds a stale read without the fence, and a lost write without the reload
+  confirmation or the start-time check.
+- One host, `bench verify` for 10 minutes with 993 bucket moves and 58 faults aimed at shards (primaries
+  killed, destroyed and paused, alone and with their agent or both controllers): 44 elections after the
+  first two, 27 rewinds, 4 rebuilds, 894,503 operations, no violation.
+- Nine virtual machines, 5 minutes, 102 bucket moves and 8 machine faults (power loss, an erased disk, a
+  pause, four kinds of partition): 463,320 operations, no violation. `docs/replication.md` has the
+  pauses.
