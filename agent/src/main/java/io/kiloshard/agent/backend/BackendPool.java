@@ -27,7 +27,7 @@ public final class BackendPool {
   /** Left for moves, recovery and operators. */
   private static final int CONTROL_CONNECTION_PERCENT = 20;
 
-  private static final int MAX_SHARED_COUNT = 12;
+  private static final int MAX_SHARED_COUNT = 24;
   private static final int MAX_RESERVED_COUNT = 8;
   private static final int MAX_CONCURRENT_CONNECTS = 4;
 

@@ -89,6 +89,7 @@ public final class ShardExecutor {
                     connection,
                     String.class,
                     "SELECT gid FROM pg_prepared_xacts WHERE database = current_database()"));
+    var metrics = new ShardMetrics(runtime);
     var resources =
         new ShardResources(
             runtime,
@@ -97,7 +98,8 @@ public final class ShardExecutor {
             commitCounter,
             witness,
             new RequestRegistry(),
-            new ShardMetrics(runtime),
+            metrics,
+            BatchSizer.start(runtime, metrics),
             pacer,
             new WriteObserver(pageCache, runtime.getShardId()));
     ShardExecutor executor =

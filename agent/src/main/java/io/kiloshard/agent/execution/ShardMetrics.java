@@ -41,6 +41,10 @@ final class ShardMetrics {
     }
   }
 
+  long getStatementCount() {
+    return (long) statements.count();
+  }
+
   /** Called outside the event loop, so the bucket counts may be slightly stale. */
   LoadReport.ShardLoad getLoad() {
     Map<Integer, Long> counts = new HashMap<>();
@@ -49,7 +53,7 @@ final class ShardMetrics {
         counts.put(bucket, countsByBucket[bucket]);
       }
     }
-    return new LoadReport.ShardLoad((long) statements.count(), counts);
+    return new LoadReport.ShardLoad(getStatementCount(), counts);
   }
 
   /** Registers a gauge until the runtime closes. {@code value} is read on an HTTP thread. */

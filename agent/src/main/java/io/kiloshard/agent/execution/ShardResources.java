@@ -16,6 +16,7 @@ record ShardResources(
     CommitWitness witness,
     RequestRegistry requests,
     ShardMetrics metrics,
+    BatchSizer sizer,
     BatchPacer pacer,
     WriteObserver writes) {
 

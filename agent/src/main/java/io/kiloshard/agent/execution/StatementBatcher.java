@@ -35,9 +35,6 @@ final class StatementBatcher {
   private static final Map<String, String> PLANNER_COSTS =
       Map.of("seq_page_cost", "0.1", "random_page_cost", "0.1");
 
-  private static final int MAX_BATCH_SIZE = 64;
-  private static final int MAX_CONCURRENT_BATCHES = 6;
-
   /** How long running batches may delay the queue before it gets another backend. */
   private static final long SPILL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
@@ -54,7 +51,7 @@ final class StatementBatcher {
   private BucketSet busyBuckets = BucketSet.EMPTY;
 
   private int runningCount;
-  private int nextBatchLimit = MAX_BATCH_SIZE;
+  private int nextBatchLimit = BatchSizer.MAX_BATCH_SIZE;
   private long lastSendNanos = System.nanoTime() - TimeUnit.SECONDS.toNanos(1);
   private long lastDurationNanos;
   private boolean dispatchPending;
@@ -93,7 +90,7 @@ final class StatementBatcher {
   }
 
   private void scheduleDispatch(long nowNanos) {
-    if (dispatchPending || queue.isEmpty() || runningCount == MAX_CONCURRENT_BATCHES) {
+    if (dispatchPending || queue.isEmpty() || runningCount >= shard.sizer().getConcurrency()) {
       return;
     }
     long gapNanos = shard.pacer().getIntervalNanos() + runningCount * SPILL_DELAY_NANOS;
@@ -197,7 +194,7 @@ final class StatementBatcher {
     var writes = new ArrayList<PendingStatement>();
     var blocked = new ArrayList<PendingStatement>();
     while (reads.size() + writes.size() < nextBatchLimit
-        && blocked.size() < 4 * MAX_BATCH_SIZE
+        && blocked.size() < 4 * BatchSizer.MAX_BATCH_SIZE
         && !queue.isEmpty()) {
       PendingStatement statement = queue.remove();
       if (statement.abortError != null) {
@@ -213,7 +210,7 @@ final class StatementBatcher {
       }
     }
     blocked.reversed().forEach(queue::addFirst);
-    nextBatchLimit = MAX_BATCH_SIZE;
+    nextBatchLimit = shard.sizer().getBatchSize();
     return new Batch(reads, writes);
   }
 }

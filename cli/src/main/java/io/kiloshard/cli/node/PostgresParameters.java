@@ -53,6 +53,8 @@ final class PostgresParameters {
     parameters.put("max_wal_size", Math.clamp(16_384 / shardCount, 64, 2048) + "MB");
     parameters.put("min_wal_size", "32MB");
     parameters.put("checkpoint_timeout", "15min");
+    // The agent sizes its batches from the block read time.
+    parameters.put("track_io_timing", "on");
     // Compilation takes longer than a typical statement.
     parameters.put("jit", "off");
     // The default of 4 assumes rotating disks.
