@@ -1,7 +1,6 @@
 package io.kiloshard.proxy.protocol;
 
 import io.kiloshard.core.shard.RowBatch;
-import io.kiloshard.pgwire.server.BackendMessages;
 import io.kiloshard.proxy.session.SessionClient;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -11,12 +10,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Collects a client's replies in one buffer, so that a whole response costs one system call. */
 final class MessageOutput {
-
+  private static final int INITIAL_CAPACITY_BYTES = 4096;
   private static final int FLUSH_THRESHOLD_BYTES = 32 * 1024;
 
   private final Channel channel;
   private @Nullable ByteBuf buffer;
-  private boolean isBindCompletePending;
   private @Nullable CompletableFuture<Void> drained;
 
   MessageOutput(Channel channel) {
@@ -30,24 +28,9 @@ final class MessageOutput {
     }
     if (buffer == null) {
       buffer =
-          channel.isActive()
-              ? ReusedBuffer.OUTPUT.acquireBuffer(channel.alloc())
-              : Unpooled.buffer();
-    }
-    if (isBindCompletePending) {
-      isBindCompletePending = false;
-      BackendMessages.writeBindComplete(buffer);
+          channel.isActive() ? channel.alloc().ioBuffer(INITIAL_CAPACITY_BYTES) : Unpooled.buffer();
     }
     return buffer;
-  }
-
-  /** Defers the message, so that a connection holds no buffer while its statement runs. */
-  void writeBindComplete() {
-    if (buffer != null || isBindCompletePending) {
-      BackendMessages.writeBindComplete(getBuffer());
-    } else {
-      isBindCompletePending = true;
-    }
   }
 
   void writeRows(RowBatch rows) {
@@ -55,7 +38,7 @@ final class MessageOutput {
   }
 
   void flush() {
-    ByteBuf collected = isBindCompletePending ? getBuffer() : buffer;
+    ByteBuf collected = buffer;
     buffer = null;
     if (collected != null && channel.isActive()) {
       channel.writeAndFlush(collected, channel.voidPromise());

@@ -221,7 +221,7 @@ final class QueryProtocol {
         bind.portalName(),
         session.getStatements().getStatement(bind.statementName()),
         bind.parameters());
-    output.writeBindComplete();
+    BackendMessages.writeBindComplete(output.getBuffer());
     return DONE;
   }
 

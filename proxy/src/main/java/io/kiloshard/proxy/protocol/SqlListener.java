@@ -69,7 +69,6 @@ public final class SqlListener {
     ChannelFuture bound =
         Transport.createServerBootstrap(group)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
-            .childOption(ChannelOption.RECVBUF_ALLOCATOR, new ReusedBuffer.ReceiveAllocator())
             .childHandler(initializer)
             .bind(address)
             .awaitUninterruptibly();
