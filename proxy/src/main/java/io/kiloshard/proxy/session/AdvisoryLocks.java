@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -141,30 +142,42 @@ final class AdvisoryLocks {
         Parameters.ofText(key.values().toArray(String[]::new)));
   }
 
-  /** Clients assume that a lock lasts as long as their connection, so a lost lock closes it. */
+  /** Runs {@code statement} only once every lock is known to be still held. */
+  <T> CompletableFuture<T> runIfLocksHeld(Supplier<CompletableFuture<T>> statement) {
+    return heldLocks.isEmpty()
+        ? statement.get()
+        : Futures.mapConcurrently(List.copyOf(heldLocks.values()), this::checkLock)
+            .thenCompose(_ -> statement.get());
+  }
+
   private void scheduleCheck(HeldLock lock) {
-    shardClient
-        .scheduleDelay(CHECK_INTERVAL_MILLIS)
-        .thenRun(
-            () -> {
-              if (lock.holdCount == 0) {
-                return;
+    if (lock.holdCount > 0) {
+      shardClient
+          .scheduleDelay(CHECK_INTERVAL_MILLIS)
+          .thenCompose(_ -> checkLock(lock))
+          .thenRun(() -> scheduleCheck(lock));
+    }
+  }
+
+  /** Clients assume that a lock lasts as long as their connection, so a lost lock closes it. */
+  private CompletableFuture<Void> checkLock(HeldLock lock) {
+    if (lock.holdCount == 0) {
+      return CompletableFuture.allOf();
+    }
+    lock.gateway.startStatement();
+    return Futures.discardValue(lock.gateway.execute(Buckets.HOME_BUCKET, CHECK_TRANSACTION))
+        .exceptionallyCompose(
+            failure -> {
+              if (lock.holdCount == 0
+                  || SqlException.from(failure) instanceof StaleCatalogException) {
+                return checkLock(lock);
               }
-              lock.gateway.startStatement();
-              lock.gateway
-                  .execute(Buckets.HOME_BUCKET, CHECK_TRANSACTION)
-                  .whenComplete(
-                      (_, failure) -> {
-                        if (failure == null
-                            || SqlException.from(failure) instanceof StaleCatalogException) {
-                          scheduleCheck(lock);
-                        } else if (lock.holdCount > 0) {
-                          client.terminate(
-                              new SqlException(
-                                  SqlState.ADMIN_SHUTDOWN,
-                                  "terminating connection because it lost an advisory lock"));
-                        }
-                      });
+              var error =
+                  new SqlException(
+                      SqlState.ADMIN_SHUTDOWN,
+                      "terminating connection because it lost an advisory lock");
+              client.terminate(error);
+              throw error;
             });
   }
 }

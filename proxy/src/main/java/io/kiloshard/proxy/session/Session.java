@@ -177,20 +177,20 @@ public final class Session implements QueryContext {
   /** Runs {@code attempt} with the current settings and catalog, again if the catalog was stale. */
   <T> CompletableFuture<T> runStatement(Supplier<CompletableFuture<T>> attempt) {
     hasStartedCopy = false;
-    return retryOnStaleCatalog(
-        () -> {
-          if (cancellation != null) {
-            throw cancellation;
-          }
-          if (hasStartedCopy) {
-            throw new SqlException(
-                SqlState.SERIALIZATION_FAILURE, "the schema changed during COPY");
-          }
-          gateway.setSettings(getSettings());
-          gateway.startStatement();
-          return attempt.get();
-        },
-        MAX_STALE_CATALOG_RETRIES);
+    return advisoryLocks.runIfLocksHeld(
+        () -> retryOnStaleCatalog(() -> startAttempt(attempt), MAX_STALE_CATALOG_RETRIES));
+  }
+
+  private <T> CompletableFuture<T> startAttempt(Supplier<CompletableFuture<T>> attempt) {
+    if (cancellation != null) {
+      throw cancellation;
+    }
+    if (hasStartedCopy) {
+      throw new SqlException(SqlState.SERIALIZATION_FAILURE, "the schema changed during COPY");
+    }
+    gateway.setSettings(getSettings());
+    gateway.startStatement();
+    return attempt.get();
   }
 
   SessionServices getServices() {
