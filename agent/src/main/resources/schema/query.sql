@@ -27,3 +27,48 @@ BEGIN
   END LOOP;
 END
 $$;
+
+-- Identifies a relation on every shard. A TOAST relation's own name contains its table's OID.
+CREATE FUNCTION kiloshard.identify_relation(relation regclass) RETURNS text
+STABLE STRICT SET search_path = pg_catalog
+RETURN coalesce(substring(relation::text FROM '^pg_toast\.pg_toast_(\d+)')::oid::regclass
+                  || regexp_replace(relation::text, '^\D+\d+', ' toast'),
+                relation::text);
+
+-- This shard's sizes. The proxy sums them, and passes the result to the functions below.
+CREATE FUNCTION kiloshard.measure_sizes() RETURNS jsonb
+RETURN (
+  SELECT jsonb_build_object('bytes', jsonb_object_agg(key, byte_count))
+    FROM (SELECT measure || ' ' || kiloshard.identify_relation(c.oid), byte_count
+            FROM pg_class c,
+                 LATERAL (SELECT fork, pg_relation_size(c.oid, fork)
+                            FROM unnest(ARRAY['main', 'fsm', 'vm']) fork
+                          UNION ALL VALUES ('table', pg_table_size(c.oid)),
+                                           ('indexes', pg_indexes_size(c.oid))) m(measure, byte_count)
+           WHERE c.oid >= 16384
+          UNION ALL SELECT 'database', pg_database_size(current_database())) s(key, byte_count)
+   WHERE byte_count IS NOT NULL);
+
+CREATE FUNCTION kiloshard.find_size(sizes jsonb, measure text, relation regclass) RETURNS bigint
+STABLE RETURN (sizes -> 'bytes' ->> (measure || ' ' || kiloshard.identify_relation(relation)))::bigint;
+
+-- System relations and other databases keep this shard's size.
+CREATE FUNCTION kiloshard.pg_relation_size(sizes jsonb, relation regclass, fork text = 'main')
+RETURNS bigint
+RETURN coalesce(kiloshard.find_size(sizes, fork, relation), pg_relation_size(relation, fork));
+
+CREATE FUNCTION kiloshard.pg_table_size(sizes jsonb, relation regclass) RETURNS bigint
+RETURN coalesce(kiloshard.find_size(sizes, 'table', relation), pg_table_size(relation));
+
+CREATE FUNCTION kiloshard.pg_indexes_size(sizes jsonb, relation regclass) RETURNS bigint
+RETURN coalesce(kiloshard.find_size(sizes, 'indexes', relation), pg_indexes_size(relation));
+
+CREATE FUNCTION kiloshard.pg_total_relation_size(sizes jsonb, relation regclass) RETURNS bigint
+RETURN kiloshard.pg_table_size(sizes, relation) + kiloshard.pg_indexes_size(sizes, relation);
+
+CREATE FUNCTION kiloshard.pg_database_size(sizes jsonb, database_name name) RETURNS bigint
+RETURN CASE WHEN database_name = current_database() THEN (sizes -> 'bytes' ->> 'database')::bigint
+            ELSE pg_database_size(database_name) END;
+
+CREATE FUNCTION kiloshard.pg_database_size(sizes jsonb, database_oid oid) RETURNS bigint
+RETURN (SELECT kiloshard.pg_database_size(sizes, datname) FROM pg_database WHERE oid = database_oid);

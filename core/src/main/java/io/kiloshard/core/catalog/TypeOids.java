@@ -1,5 +1,7 @@
 package io.kiloshard.core.catalog;
 
+import java.util.Set;
+
 /** The OIDs of built-in PostgreSQL types, which are the same on every server. */
 public final class TypeOids {
   public static final int UNSPECIFIED = 0;
@@ -35,10 +37,23 @@ public final class TypeOids {
 
   private static final int FIRST_USER_OID = 16384;
 
+  private static final Set<Integer> OBJECT_REFERENCES =
+      Set.of(
+          24, 1008, 2202, 2203, 2204, 2205, 2206, 2207, 2208, 2209, 2210, 2211, 3734, 3735, 3769,
+          3770, 4089, 4090, 4096, 4097, 4191, 4192);
+
   private TypeOids() {}
 
   /** User-defined types have a different OID on each shard. */
   public static boolean isUserDefined(int typeOid) {
     return Integer.compareUnsigned(typeOid, FIRST_USER_OID) >= 0;
+  }
+
+  /**
+   * Tests for {@code regclass}, its relatives and their arrays, whose binary form is valid on one
+   * shard only.
+   */
+  public static boolean isObjectReference(int typeOid) {
+    return OBJECT_REFERENCES.contains(typeOid);
   }
 }

@@ -5,6 +5,7 @@ import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.proxy.insert.AtomicContext;
+import io.kiloshard.proxy.insert.EmptyInsert;
 import io.kiloshard.proxy.query.PreparedQuery;
 import io.kiloshard.proxy.query.QueryContext;
 import io.kiloshard.proxy.query.QueryEngine;
@@ -90,11 +91,24 @@ record CopyIn(QueryEngine engine, Table table, List<String> columns, CopyOptions
         forwardFailure(
             loaded.thenRun(() -> loadBatch(batch.sliceRows(endRow, batch.getRowCount()))));
       } else if (batch.isLast()) {
-        forwardFailure(loaded.thenRun(() -> result.complete(Result.ofCommand("COPY " + rowCount))));
+        forwardFailure(
+            loaded
+                .thenCompose(_ -> checkEmptyInput())
+                .thenRun(() -> result.complete(Result.ofCommand("COPY " + rowCount))));
       } else {
         CompletableFuture<CopyReader.Batch> next = reader.readBatch();
         forwardFailure(loaded.thenCompose(_ -> next).thenAccept(this::loadBatch));
       }
+    }
+
+    private CompletableFuture<Void> checkEmptyInput() {
+      return rowCount > 0
+          ? CompletableFuture.allOf()
+          : EmptyInsert.checkAllowed(
+              context,
+              "%s (%s) OVERRIDING SYSTEM VALUE"
+                  .formatted(plan.table.name().toSql(), CopyEngine.quoteNames(plan.columns, ", ")),
+              plan.columns.size());
     }
 
     private void forwardFailure(CompletableFuture<Void> step) {

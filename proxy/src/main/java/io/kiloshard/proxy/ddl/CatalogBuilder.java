@@ -42,6 +42,7 @@ final class CatalogBuilder {
         catalog.createNextVersion(
             catalog.shardIds(), after.relations().stream().map(this::buildTable).toList());
     after.relations().forEach(relation -> PlacementRules.checkRelation(next, relation));
+    ClockRules.createLiteralCheck(change.sql()).ifPresent(rowChecks::add);
     return next;
   }
 
@@ -166,13 +167,10 @@ final class CatalogBuilder {
     if (table.routingId() != null && !table.routingId().equals(routingId)) {
       requireRoutingIds(table, table.routingId());
     }
-    if (table.isDistributed()
-        && relation.attributes().stream()
-            .anyMatch(
-                attribute ->
-                    attribute.column().isIdentity()
-                        && previous.findAttribute(attribute.number()).isEmpty())) {
-      requireEmpty(table, "adding an identity column");
+    if (table.isDistributed()) {
+      relation.attributes().stream()
+          .filter(attribute -> previous.findAttribute(attribute.number()).isEmpty())
+          .forEach(attribute -> checkAddedColumn(table, attribute.column()));
     }
     if (table.kind() == Kind.REFERENCE && relation.oid() == after.targetOid()) {
       rowChecks.add(
@@ -185,6 +183,16 @@ final class CatalogBuilder {
                   "Add the column without a default, then fill it with UPDATE.")));
     }
     return table;
+  }
+
+  private void checkAddedColumn(Table table, Column column) {
+    if (column.isIdentity()) {
+      requireEmpty(table, "adding an identity column");
+    } else if (ClockRules.fillsWithShardTime(column, change.sql())) {
+      requireEmpty(
+          table,
+          "adding a column that each shard fills with its own " + column.defaultExpression());
+    }
   }
 
   /** Returns the present name of a column that decides placement, or null if it is gone. */

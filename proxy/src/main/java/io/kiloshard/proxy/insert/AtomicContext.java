@@ -48,6 +48,11 @@ public final class AtomicContext implements QueryContext {
   }
 
   @Override
+  public boolean isReadOnly() {
+    return session.isReadOnly();
+  }
+
+  @Override
   public boolean isInTransactionBlock() {
     return true;
   }

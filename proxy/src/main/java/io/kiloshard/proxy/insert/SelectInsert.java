@@ -40,6 +40,7 @@ final class SelectInsert implements PreparedQuery {
   private final Description description;
   private final RenumberedSql sourceSql;
   private final PreparedQuery source;
+  private final String targetSql;
   private final SqlTemplate prefix;
   private final SqlTemplate suffix;
   private final int[] columnTypes;
@@ -57,11 +58,8 @@ final class SelectInsert implements PreparedQuery {
     this.description = description;
     this.sourceSql = sourceSql;
     this.source = source;
-    prefix =
-        new SqlTemplate(
-            "INSERT INTO "
-                + sql.substring(insert.table().span().start(), insert.sourceSpan().start())
-                + " VALUES ");
+    targetSql = sql.substring(insert.table().span().start(), insert.sourceSpan().start());
+    prefix = new SqlTemplate("INSERT INTO " + targetSql + " VALUES ");
     suffix = new SqlTemplate(sql.substring(insert.sourceSpan().end(), insert.span().end()));
     columnTypes =
         requireNonNull(source.getDescription().fields()).stream()
@@ -115,6 +113,11 @@ final class SelectInsert implements PreparedQuery {
               .execute(atomicContext, sourceParameters)
               .thenCompose(result -> Results.consumeBatches(result, execution::acceptRows))
               .thenCompose(_ -> execution.insertPendingRows())
+              .thenCompose(
+                  _ ->
+                      execution.insertedCount == 0
+                          ? EmptyInsert.checkAllowed(atomicContext, targetSql, columnTypes.length)
+                          : CompletableFuture.allOf())
               .thenApply(_ -> execution.createResult());
         });
   }
@@ -156,6 +159,7 @@ final class SelectInsert implements PreparedQuery {
 
   private short getColumnFormat(int columnIndex) {
     return columnTypes[columnIndex] == TypeOids.UNSPECIFIED
+            || TypeOids.isObjectReference(columnTypes[columnIndex])
         ? Parameters.TEXT_FORMAT
         : Parameters.BINARY_FORMAT;
   }

@@ -51,7 +51,11 @@ final class DistributedQuery {
     return requireNonNull(scatterPlans.get(step));
   }
 
-  CompletableFuture<Result> execute(ShardGateway gateway, Parameters parameters) {
+  CompletableFuture<Result> execute(QueryContext context, Parameters parameters) {
+    for (DistributedPlan plan : plans) {
+      TextFidelity.checkPlan(plan, context.getSettings());
+    }
+    ShardGateway gateway = context.getGateway();
     return locksInEarlierStep
         ? gateway.runAtomically(scope -> executePlan(0, scope, parameters))
         : executePlan(0, gateway, parameters);

@@ -21,6 +21,8 @@ public interface QueryContext {
   /** Whether the statement is part of an explicit or implicit multi-statement transaction. */
   boolean isInTransactionBlock();
 
+  boolean isReadOnly();
+
   /** Returns unique IDs whose bucket bits are zero. The caller adds each row's bucket. */
   CompletableFuture<long[]> allocateIds(int count);
 

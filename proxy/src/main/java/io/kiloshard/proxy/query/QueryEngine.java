@@ -31,6 +31,8 @@ import io.kiloshard.sql.parser.ExplainCommand;
 import io.kiloshard.sql.parser.Parser;
 import io.kiloshard.sql.plan.WriteGuard;
 import io.kiloshard.sql.rewrite.LiteralTemplate;
+import io.kiloshard.sql.rewrite.NowLiterals;
+import io.kiloshard.sql.rewrite.SizeFunctions;
 import io.kiloshard.sql.rewrite.TransactionTime;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -94,6 +96,18 @@ public final class QueryEngine {
     }
     Statement statement = Parser.parseStatement(sql, tokens);
     int parameterCount = Math.max(types.length, Lexer.findParameters(tokens).length());
+    if (NowLiterals.containsLiteral(tokens)) {
+      Analysis analysis =
+          Analysis.analyzeStatement(sql, statement, key.catalog(), key.searchPath());
+      String replacedSql = NowLiterals.replaceLiterals(sql, statement, findTarget(analysis));
+      if (!replacedSql.equals(sql)) {
+        return prepareRewritten(context, key, replacedSql, types);
+      }
+    }
+    String sizedSql = SizeFunctions.replaceCalls(sql, tokens, parameterCount + 1);
+    if (sizedSql != null) {
+      return prepareRewritten(context, key, sizedSql, types).thenApply(SizeQuery::new);
+    }
     LiteralTemplate template =
         parameterCount == 0 ? LiteralTemplate.extractLiterals(sql, statement) : null;
     if (template != null) {
@@ -127,8 +141,7 @@ public final class QueryEngine {
       QueryContext context, PlanCache.Key key, Statement statement) {
     Analysis original =
         Analysis.analyzeStatement(key.sql(), statement, key.catalog(), key.searchPath());
-    Table target =
-        statement instanceof Query ? null : original.root().getSources().getFirst().getTable();
+    Table target = findTarget(original);
     if (target != null) {
       String expandedSql = TransactionTime.expandAssignedDefaults(key.sql(), statement, target);
       if (expandedSql == null && statement instanceof Insert insert) {
@@ -148,6 +161,12 @@ public final class QueryEngine {
     return describeStatement(context, sql, key.parameterTypes())
         .thenCompose(description -> createQuery(context, analysis, target, description))
         .thenCompose(query -> IndexedWrite.addMaintenance(this, context, analysis, query));
+  }
+
+  private static @Nullable Table findTarget(Analysis analysis) {
+    return analysis.root().getStatement() instanceof Query
+        ? null
+        : analysis.root().getSources().getFirst().getTable();
   }
 
   /** Plans a write that is derived from one to which all rewrites have been applied. */

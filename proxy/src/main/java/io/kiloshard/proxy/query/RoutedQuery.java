@@ -62,7 +62,7 @@ final class RoutedQuery implements PreparedQuery {
     ShardGateway gateway = context.getGateway();
     int bucket = findBucket(parameters);
     return bucket == BucketResolver.MANY_BUCKETS
-        ? planDistributed(context).thenCompose(query -> query.execute(gateway, parameters))
+        ? planDistributed(context).thenCompose(query -> query.execute(context, parameters))
         : executeOnBucket(
             readsNoState ? detachGateway(gateway) : gateway,
             bucket,

@@ -3,6 +3,7 @@ package io.kiloshard.proxy.reference;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.kiloshard.core.catalog.Table;
+import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;
@@ -38,6 +39,7 @@ public final class ReferenceWrite implements PreparedQuery {
   private final ReferenceWritePlan plan;
   private final ShardStatement homeStatement;
   private final int visibleColumnCount;
+  private final short[] columnFormats;
   private final int maxBytes;
 
   public ReferenceWrite(Analysis analysis, Table table, Description description, int maxBytes) {
@@ -48,6 +50,13 @@ public final class ReferenceWrite implements PreparedQuery {
     homeStatement =
         ShardStatement.ofTableWrite(table, plan.getHomeSql(), description.parameterTypes());
     visibleColumnCount = description.fields() == null ? 0 : description.fields().size();
+    columnFormats = new short[plan.getColumnCount()];
+    for (int index = 0; index < columnFormats.length; index++) {
+      columnFormats[index] =
+          TypeOids.isObjectReference(plan.getColumnType(index))
+              ? Parameters.TEXT_FORMAT
+              : Parameters.BINARY_FORMAT;
+    }
   }
 
   @Override
@@ -57,11 +66,12 @@ public final class ReferenceWrite implements PreparedQuery {
 
   @Override
   public CompletableFuture<Result> execute(QueryContext context, Parameters parameters) {
-    var call =
-        new ShardCall(
-            homeStatement,
-            parameters.withBinaryColumns(
-                visibleColumnCount, visibleColumnCount + plan.getColumnCount()));
+    short[] resultFormats = new short[visibleColumnCount + columnFormats.length];
+    for (int index = 0; index < visibleColumnCount; index++) {
+      resultFormats[index] = parameters.getResultFormat(index);
+    }
+    System.arraycopy(columnFormats, 0, resultFormats, visibleColumnCount, columnFormats.length);
+    var call = new ShardCall(homeStatement, parameters.withResultFormats(resultFormats));
     return context
         .getGateway()
         .runAtomically(
@@ -111,7 +121,11 @@ public final class ReferenceWrite implements PreparedQuery {
             .toArray(byte[][]::new);
     var statement =
         ShardStatement.ofTableWrite(table, plan.formatApplySql(rowCount), new int[values.length]);
-    var call = new ShardCall(statement, new Parameters(ALL_BINARY, values, ALL_BINARY));
+    short[] formats = new short[values.length];
+    for (int index = 0; index < formats.length; index++) {
+      formats[index] = columnFormats[index % columnFormats.length];
+    }
+    var call = new ShardCall(statement, new Parameters(formats, values, ALL_BINARY));
     return ReferenceCopies.executeOnShards(gateway, shardIds, call)
         .thenCompose(
             results -> {

@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.toMap;
 
 import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.Description;
@@ -15,8 +17,11 @@ import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.pgwire.value.DataRows;
 import io.kiloshard.proxy.query.PreparedQuery;
 import io.kiloshard.sql.command.Command;
+import io.kiloshard.sql.rewrite.ParameterCasts;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +36,9 @@ public final class ClientStatement {
 
   /** The description that the client relies on, or null while a new plan may still change it. */
   private @Nullable Description fixedDescription;
+
+  /** The declared types that shards do not infer, by parameter index. */
+  private Map<Integer, String> castTypeNames = Map.of();
 
   ClientStatement(StatementText text, int[] declaredTypes) {
     this.text = text;
@@ -63,18 +71,22 @@ public final class ClientStatement {
     if (parameterTypeNames != null) {
       return completedFuture(parameterTypeNames);
     }
+    return queryTypeNames(session, getParameterTypes())
+        .thenApply(
+            names -> {
+              parameterTypeNames = names;
+              return names;
+            });
+  }
+
+  private static CompletableFuture<List<String>> queryTypeNames(Session session, int[] typeOids) {
     List<String> expressions =
-        Arrays.stream(getParameterTypes())
+        Arrays.stream(typeOids)
             .mapToObj(oid -> "pg_catalog.format_type(" + Integer.toUnsignedString(oid) + ", -1)")
             .toList();
     return ExpressionList.prepare(session, expressions, new int[0])
         .thenCompose(list -> list.evaluate(Parameters.EMPTY))
-        .thenApply(
-            names -> {
-              parameterTypeNames =
-                  Arrays.stream(names).map(name -> new String(name, UTF_8)).toList();
-              return parameterTypeNames;
-            });
+        .thenApply(names -> Arrays.stream(names).map(name -> new String(name, UTF_8)).toList());
   }
 
   void checkParameters(Parameters parameters) {
@@ -170,9 +182,39 @@ public final class ClientStatement {
     SessionServices services = session.getServices();
     return text.isDdl()
         ? completedFuture(services.ddlEngine().prepare(text.sql()))
-        : services
-            .queryEngine()
-            .prepare(session, SettingReference.substituteValues(session, text), parameterTypes);
+        : planQuery(session, parameterTypes)
+            .thenCompose(query -> restoreDeclaredTypes(session, query));
+  }
+
+  private CompletableFuture<PreparedQuery> planQuery(Session session, int[] parameterTypes) {
+    String sql =
+        ParameterCasts.addCasts(SettingReference.substituteValues(session, text), castTypeNames);
+    return session.getServices().queryEngine().prepare(session, sql, parameterTypes);
+  }
+
+  /**
+   * Plans again with casts if a shard inferred a built-in type where a user-defined one was
+   * declared.
+   */
+  private CompletableFuture<PreparedQuery> restoreDeclaredTypes(
+      Session session, PreparedQuery query) {
+    int[] inferredTypes = query.getDescription().parameterTypes();
+    var lostIndexes = new ArrayList<Integer>();
+    for (int index = 0; plan == null && index < declaredTypes.length; index++) {
+      if (TypeOids.isUserDefined(declaredTypes[index])
+          && !TypeOids.isUserDefined(inferredTypes[index])) {
+        lostIndexes.add(index);
+      }
+    }
+    if (lostIndexes.isEmpty()) {
+      return completedFuture(query);
+    }
+    return queryTypeNames(session, declaredTypes)
+        .thenCompose(
+            names -> {
+              castTypeNames = lostIndexes.stream().collect(toMap(index -> index, names::get));
+              return planQuery(session, declaredTypes);
+            });
   }
 
   private void checkResultType(Description description) {

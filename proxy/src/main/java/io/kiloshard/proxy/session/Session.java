@@ -148,6 +148,11 @@ public final class Session implements QueryContext {
   }
 
   @Override
+  public boolean isReadOnly() {
+    return transaction.isReadOnly();
+  }
+
+  @Override
   public boolean isInTransactionBlock() {
     return transaction.isOpen();
   }

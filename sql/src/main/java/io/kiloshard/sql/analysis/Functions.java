@@ -51,7 +51,7 @@ public final class Functions {
       Pattern.compile(
           "(query|table|schema|database|cursor)_to_xml\\w*|ts_stat|ts_rewrite|lo_(import|export)"
               + "|lo_(creat|create|from_bytea|get|put|open|unlink)"
-              + "|loread|lowrite|crosstab\\d?|connectby");
+              + "|loread|lowrite|crosstab\\d?|connectby|pg_tablespace_size");
 
   private Functions() {}
 

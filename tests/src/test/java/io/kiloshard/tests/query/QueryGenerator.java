@@ -164,7 +164,7 @@ final class QueryGenerator {
                 + chooseText("", "", " DESC")
                 + chooseText("", "", "", " NULLS FIRST", " NULLS LAST"));
     int limit = random.nextInt(25);
-    // PostgreSQL 15 fails with 21000 on WITH TIES over an indexed min or max.
+    // PostgreSQL 15 and 18 fail with 21000 on WITH TIES over an indexed min or max.
     String ties = leadingKeys.isEmpty() && hasExtremum ? " ROWS ONLY" : " ROWS WITH TIES";
     return " ORDER BY "
         + String.join(", ", keys)

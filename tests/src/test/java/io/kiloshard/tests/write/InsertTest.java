@@ -8,6 +8,7 @@ import io.kiloshard.tests.harness.MirroredSchema;
 import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
 import java.io.IOException;
+import java.io.Reader;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
 
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class InsertTest {
@@ -135,5 +137,33 @@ class InsertTest {
       """)
   void refusesWhatItCannotDoExactly(String sql, String expectedState) {
     Sql.assertSqlState(expectedState, connection, sql);
+  }
+
+  @Test
+  void writeWithoutRowsIsStillChecked() throws SQLException {
+    Sql.executeSql(
+        connection,
+        "CREATE TABLE sealed (id int) WITH (shard_key = 'id')",
+        "SET default_transaction_read_only = on");
+    try {
+      assertEmptyWritesFail("25006");
+    } finally {
+      Sql.executeSql(connection, "RESET default_transaction_read_only");
+    }
+    // The owner also inherits the application role's privileges.
+    Sql.executeSql(connection, "REVOKE INSERT ON sealed FROM kiloshard, kiloshard_application");
+    assertEmptyWritesFail("42501");
+    Sql.executeSql(connection, "DROP TABLE sealed");
+  }
+
+  private void assertEmptyWritesFail(String expectedState) {
+    Sql.assertSqlState(expectedState, connection, "INSERT INTO sealed SELECT id FROM sealed");
+    assertThatThrownBy(
+            () ->
+                connection
+                    .unwrap(PGConnection.class)
+                    .getCopyAPI()
+                    .copyIn("COPY sealed FROM STDIN", Reader.nullReader()))
+        .hasFieldOrPropertyWithValue("SQLState", expectedState);
   }
 }

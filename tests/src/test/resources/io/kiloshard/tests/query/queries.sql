@@ -112,3 +112,7 @@ DELETE FROM orders WHERE order_id IN (SELECT order_id FROM orders ORDER BY order
 DELETE FROM orders WHERE buyer_id = NULL;
 WITH top AS (SELECT max(amount) FROM orders) UPDATE buyers SET credit = max FROM top RETURNING buyers.*;
 WITH gone AS (DELETE FROM orders WHERE buyer_id = 2 RETURNING amount) UPDATE buyers SET credit = (SELECT sum(amount) FROM gone) WHERE buyer_id = 2 RETURNING *;
+SELECT status, priority, count(*) FROM orders GROUP BY ROLLUP (1, 2) ORDER BY 1 NULLS FIRST, 2 DESC, 3 LIMIT 9;
+SELECT DISTINCT status FROM orders GROUP BY ROLLUP (status, buyer_id);
+SELECT count(*), sum(n) FROM (SELECT buyer_id, count(*) AS n FROM orders GROUP BY ROLLUP (1)) r;
+SELECT buyer_id FROM orders GROUP BY ROLLUP (1) EXCEPT ALL SELECT buyer_id FROM orders;

@@ -1,0 +1,63 @@
+package io.kiloshard.proxy.ddl;
+
+import io.kiloshard.core.catalog.Column;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.sql.lexer.Lexer;
+import io.kiloshard.sql.lexer.TokenKind;
+import io.kiloshard.sql.rewrite.TransactionTime;
+import java.util.Optional;
+import java.util.regex.Pattern;
+
+/** Finds schema changes in which each shard would store the time of its own clock. */
+final class ClockRules {
+  private static final Pattern RELATIVE_TIME =
+      Pattern.compile("(?i)[^a-z]*(now|today|tomorrow|yesterday)[^a-z]*");
+
+  /** Finds a date or time constant in the expressions that this transaction has stored. */
+  private static final String STORED_CONSTANT_QUERY =
+      """
+      SELECT EXISTS (
+        SELECT FROM (SELECT xmin, adbin::text FROM pg_catalog.pg_attrdef
+           UNION ALL SELECT xmin, conbin::text FROM pg_catalog.pg_constraint
+           UNION ALL SELECT xmin, typdefaultbin::text FROM pg_catalog.pg_type
+           UNION ALL SELECT xmin, concat(indexprs, indpred) FROM pg_catalog.pg_index) e(writer, tree)
+         WHERE age(writer) <= 0 AND tree ~ ':consttype (1082|1083|1114|1184|1266|3908|3910|3912) ')
+      """;
+
+  private ClockRules() {}
+
+  /** PostgreSQL converts a literal such as 'today' once, and a new shard would convert it later. */
+  static Optional<RowCheck> createLiteralCheck(String sql) {
+    return Lexer.tokenize(sql).stream()
+        .filter(
+            token ->
+                token.kind() == TokenKind.STRING && RELATIVE_TIME.matcher(token.value()).matches())
+        .findFirst()
+        .map(
+            token ->
+                new RowCheck(
+                    STORED_CONSTANT_QUERY,
+                    "f",
+                    SqlException.unsupported(
+                        "the relative time '"
+                            + token.value()
+                            + "' in a schema definition is not supported across shards",
+                        "Use now(), CURRENT_DATE or a fixed time.")));
+  }
+
+  /**
+   * Tests whether the default of a column that {@code sql} adds reads a time that BackfillTime has
+   * not replaced, such as a domain's.
+   */
+  static boolean fillsWithShardTime(Column column, String sql) {
+    String expression = column.defaultExpression();
+    return expression != null
+        && (usesTransactionTime(expression) && !usesTransactionTime(sql)
+            || Lexer.tokenize(expression).stream()
+                .anyMatch(token -> token.is("statement_timestamp")));
+  }
+
+  private static boolean usesTransactionTime(String sql) {
+    return TransactionTime.replaceCalls(sql, Lexer.tokenize(sql), 1) != null;
+  }
+}

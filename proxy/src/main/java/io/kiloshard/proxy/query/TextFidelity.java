@@ -1,0 +1,52 @@
+package io.kiloshard.proxy.query;
+
+import io.kiloshard.core.catalog.TypeOids;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.shard.SessionSettings;
+import io.kiloshard.sql.plan.DistributedPlan;
+import io.kiloshard.sql.plan.Intermediate;
+import io.kiloshard.sql.plan.ResultColumn;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+
+/** Refuses a plan whose steps exchange values as text that the session's settings make inexact. */
+final class TextFidelity {
+  /** The arrays of float4 and float8, and the geometric types with their arrays. */
+  private static final Set<Integer> FLOAT_CONTAINERS =
+      Set.of(1021, 1022, 600, 601, 602, 603, 604, 628, 629, 718, 719, 1017, 1018, 1019, 1020, 1027);
+
+  /** The array, range and multirange of timestamptz, and their arrays. */
+  private static final Set<Integer> TIMESTAMPTZ_CONTAINERS = Set.of(1185, 3910, 3911, 4534, 6153);
+
+  private TextFidelity() {}
+
+  static void checkPlan(DistributedPlan plan, SessionSettings settings) {
+    if (plan.intermediates().isEmpty()) {
+      return;
+    }
+    Map<String, String> values = settings.getValues();
+    String floatDigits = values.getOrDefault("extra_float_digits", "1");
+    if (floatDigits.equals("0") || floatDigits.startsWith("-")) {
+      refuseTypes(plan, FLOAT_CONTAINERS, "extra_float_digits", "1");
+    }
+    // The other styles print a time zone abbreviation, which can be ambiguous.
+    if (!values.getOrDefault("datestyle", "ISO").toUpperCase(Locale.ROOT).contains("ISO")) {
+      refuseTypes(plan, TIMESTAMPTZ_CONTAINERS, "DateStyle", "ISO");
+    }
+  }
+
+  private static void refuseTypes(
+      DistributedPlan plan, Set<Integer> typeOids, String settingName, String exactValue) {
+    for (Intermediate intermediate : plan.intermediates()) {
+      for (ResultColumn column : intermediate.columns()) {
+        if (typeOids.contains(column.typeOid()) || TypeOids.isUserDefined(column.typeOid())) {
+          throw SqlException.unsupported(
+              "passing values of type %s between shards is not supported with this session's %s"
+                  .formatted(column.typeName(), settingName),
+              "Run SET %s = %s.".formatted(settingName, exactValue));
+        }
+      }
+    }
+  }
+}

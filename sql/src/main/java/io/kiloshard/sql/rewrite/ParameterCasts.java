@@ -1,0 +1,32 @@
+package io.kiloshard.sql.rewrite;
+
+import io.kiloshard.sql.lexer.Lexer;
+import io.kiloshard.sql.lexer.Token;
+import io.kiloshard.sql.lexer.TokenKind;
+import io.kiloshard.sql.model.Span;
+import io.kiloshard.sql.model.Splicer;
+import java.util.Map;
+
+/** Declares parameter types by name, because a user-defined type has another OID on each shard. */
+public final class ParameterCasts {
+  private ParameterCasts() {}
+
+  /** Casts each parameter whose zero-based index is a key of {@code typeNames}. */
+  public static String addCasts(String sql, Map<Integer, String> typeNames) {
+    if (typeNames.isEmpty()) {
+      return sql;
+    }
+    var splicer = new Splicer(sql);
+    for (Token token : Lexer.tokenize(sql)) {
+      String typeName =
+          token.kind() == TokenKind.PARAMETER
+              ? typeNames.get(Integer.parseInt(token.value()) - 1)
+              : null;
+      if (typeName != null) {
+        splicer.replace(
+            new Span(token.start(), token.end()), "($" + token.value() + "::" + typeName + ")");
+      }
+    }
+    return splicer.render(new Span(0, sql.length()));
+  }
+}

@@ -1,0 +1,142 @@
+package io.kiloshard.tests.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kiloshard.tests.harness.Sql;
+import io.kiloshard.tests.harness.TestCluster;
+import java.sql.Connection;
+import java.sql.SQLException;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** OIDs, clocks and file sizes differ between shards, and must not show in an answer. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class ShardLocalValuesTest {
+  private final TestCluster cluster = TestCluster.getShared();
+  private final Connection connection;
+
+  ShardLocalValuesTest() throws SQLException {
+    // Consumes OIDs, so that the following objects have other ones on this shard.
+    try (Connection shard = cluster.openShardConnection("shard-1")) {
+      Sql.executeSql(shard, "SELECT lo_unlink(lo_create(0)) FROM generate_series(1, 100)");
+    }
+    connection = cluster.openConnection();
+    Sql.executeSql(
+        connection,
+        "CREATE SCHEMA shard_local",
+        "SET search_path = shard_local",
+        "CREATE TYPE level AS ENUM ('low', 'high')",
+        "CREATE TYPE pair AS (x int, y int)",
+        "CREATE DOMAIN stamp AS timestamptz DEFAULT now()",
+        "CREATE TABLE samples (id int PRIMARY KEY, at timestamptz, note text, location pair) WITH (shard_key = 'id')",
+        "INSERT INTO samples SELECT n, now(), repeat('x', 500), (1, 2)::pair FROM generate_series(1, 200) n");
+  }
+
+  @AfterAll
+  void dropSchema() throws SQLException {
+    Sql.executeSql(connection, "DROP SCHEMA shard_local CASCADE");
+    connection.close();
+  }
+
+  @Test
+  void parameterKeepsItsDeclaredUserDefinedType() throws SQLException {
+    Sql.executeSql(
+        connection,
+        "PREPARE compare(level, pair) AS SELECT count(*) FROM samples WHERE $1 < 'high' AND location = $2");
+    assertThat(Sql.queryLong(connection, "EXECUTE compare('low', '(1,2)')")).isEqualTo(200);
+    Sql.executeSql(connection, "COMMENT ON TABLE samples IS 'invalidates the plan'");
+    assertThat(Sql.queryLong(connection, "EXECUTE compare('low', '(1,2)')")).isEqualTo(200);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"shard_key = 'id'", "reference = true"})
+  void regclassValueNamesTheSameTableOnEveryShard(String placement) throws SQLException {
+    Sql.executeSql(
+        connection,
+        "DROP TABLE IF EXISTS links",
+        "CREATE TABLE links (id int PRIMARY KEY, target regclass) WITH (" + placement + ")",
+        "INSERT INTO links SELECT id FROM samples WHERE id <= 100",
+        "UPDATE links SET target = 'samples'",
+        "INSERT INTO links SELECT id + 100, target FROM links JOIN samples USING (id)");
+    assertThat(
+            Sql.queryLong(
+                connection,
+                "SELECT count(*) FROM samples JOIN links USING (id) WHERE target::text = 'samples'"))
+        .isEqualTo(200);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'now'",
+        "'NOW()'",
+        "'now'::timestamp",
+        "timestamptz 'now'",
+        "CAST('now' AS timestamptz)"
+      })
+  void nowLiteralHasOneValue(String literal) throws SQLException {
+    Sql.executeSql(connection, "UPDATE samples SET at = " + literal);
+    assertThat(Sql.queryLong(connection, "SELECT count(DISTINCT at) FROM samples")).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE samples ALTER at SET DEFAULT 'now'",
+        "ALTER TABLE samples ADD CHECK (at > 'yesterday')",
+        "ALTER TABLE samples ADD seen_at stamp",
+        "ALTER TABLE samples ADD seen_at timestamptz DEFAULT statement_timestamp()"
+      })
+  void refusesSchemaChangeThatStoresEachShardsTime(String sql) {
+    Sql.assertSqlState("0A000", connection, sql);
+  }
+
+  @Test
+  void textThatResemblesRelativeTimeStaysText() throws SQLException {
+    Sql.executeSql(
+        connection,
+        "CREATE TABLE words (id int, word text DEFAULT 'today') WITH (shard_key = 'id')");
+    assertThat(Sql.queryString(connection, "INSERT INTO words VALUES (1, 'now') RETURNING word"))
+        .isEqualTo("now");
+    assertThat(Sql.queryString(connection, "SELECT 'now' AS date")).isEqualTo("now");
+  }
+
+  @Test
+  void refusesIntermediateResultThatWouldLoseDigits() throws SQLException {
+    Sql.executeSql(connection, "SET extra_float_digits = 0");
+    try {
+      Sql.assertSqlState("0A000", connection, "SELECT DISTINCT ARRAY[pi() * id] FROM samples");
+      assertThat(Sql.queryRows(connection, "SELECT DISTINCT pi() * id FROM samples")).hasSize(200);
+    } finally {
+      Sql.executeSql(connection, "RESET extra_float_digits");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "pg_relation_size(oid)",
+        "pg_relation_size(oid, 'fsm')",
+        "pg_catalog.pg_table_size(oid)",
+        "pg_indexes_size(oid)",
+        "pg_total_relation_size('shard_local.sized')",
+        "pg_total_relation_size(reltoastrelid)"
+      })
+  void sizeIsTheSumOverAllShards(String call) throws SQLException {
+    Sql.executeSql(
+        connection,
+        "CREATE TABLE IF NOT EXISTS sized (id int PRIMARY KEY, note text) WITH (shard_key = 'id', autovacuum_enabled = false)",
+        "INSERT INTO sized SELECT id, note FROM samples ON CONFLICT DO NOTHING");
+    String sql = "SELECT " + call + " FROM pg_class WHERE oid = 'shard_local.sized'::regclass";
+    long expectedBytes = 0;
+    for (var shardStatus : cluster.getStatus().get("shards")) {
+      try (Connection shard = cluster.openShardConnection(shardStatus.get("primary").asText())) {
+        expectedBytes += Sql.queryLong(shard, sql);
+      }
+    }
+    assertThat(Sql.queryLong(connection, sql)).isPositive().isEqualTo(expectedBytes);
+  }
+}
