@@ -1,0 +1,79 @@
+# Merchant pages: scatter, agent cache or global index
+
+## Problem
+
+A merchant page queries every shard. Even at a few rows per shard, its cost grows with the shard count,
+so adding shards adds no capacity for it.
+
+## Options
+
+All three are in the code. `benchmarks/page-designs` compares them.
+
+| Design | Shard queries per page | Cost to a write |
+|---|---|---|
+| Scatter: one message per agent, which merges small first fetches (`page_cache_heap_percent=0`) | One per shard | None |
+| **Agent cache**, the default | One per shard written since the last read. The main job has 4.2 order writes per page | One more RETURNING column and a hash lookup; not measured alone |
+| Global index (`WITH (global = true)`) | One, plus at most one per row of the page | A second durable write before each INSERT |
+
+## Measurements
+
+The main job in a closed loop: 2 million orders, 10,000 merchants, 512 connections, 32 cores, 5 to 7
+measured seconds. Each cell has thousands of operations per second, and in parentheses the CPU µs per
+operation of all processes. The scatter's writes still return the additional column.
+
+| Shards, host | Scatter | Cache | Global index |
+|---|---|---|---|
+| 8, idle, alternating | 73.8 (249), 81.8 (232), 84.8 (226) | 77.6 (241), 82.5 (228), 86.3 (223) | 73.2 (253), 72.6 (254), 79.4 (248) |
+| 64, idle, one run | 34.4 (534) | 42.5 (384) | Failed, see below |
+| 64, busy | 16.9 (575), 20.5 (526), 17.8 (551) | 35.6 (378), 26.9 (456), 30.3 (377) | 25.0 (469), 25.9 (501), 27.3 (481) |
+| 256, busy | 4.2 (773), 6.6 (666), 7.0 (1,393) | 22.9 (469), 15.5 (805), 18.2 (643) | 14.1 (628), 14.7 (793), 14.7 (554) |
+
+The idle rows are commit ef914f6. The busy rows are e97c2a3, with a load average between 40 and 110
+that includes other work, and one design after the other instead of alternating. They give the order of
+the designs and no more; at 256 shards the CPU figures do not even give that. No run had a p99 under 25 ms.
+
+In the idle 64-shard run, the load generator exited with a failure on the global index's cluster, and the
+script discarded its report. Whether it saw an error or a wrong answer is unknown. Six later runs at 64
+shards and three at 256 had neither, and after three of them the entry and row counts were compared and
+equal. The script now prints the failure.
+
+At 8 shards the scatter is as good as the cache. The global index beats the scatter from 64 shards on,
+and the cache nowhere. It should win when listings are too many to cache; that was not measured.
+
+## The cache
+
+- **Invalidate, and query the changed shard again.** Applying a write to the cached rows would save that
+  query, but needs the row in every entry's columns, formats and time zone. It was not built.
+- **The write returns its merchant.** `UPDATE … WHERE buyer_id = $1 AND order_id = $2` does not name one,
+  so the proxy appends a RETURNING column. PostgreSQL 15 returns only new values. A subquery for the old
+  value reads the statement's snapshot, which is wrong after a concurrent update, so assigning the column
+  invalidates the whole table on that shard.
+- **One entry serves all pages.** Keyed by the full statement, following pages would rarely hit, because
+  every insert shifts their cursors. The entry is the query without its keyset condition.
+
+Shard queries per page with a single merchant, which is the worst case for invalidation (64 shards,
+64 connections, each variant alternating with the first):
+
+| Variant | Queries per page |
+|---|---|
+| First version | 11.0, 11.9, 11.5, 13.0, 11.6, 11.8 |
+| Readers share in-flight queries, refreshes ask for fewer rows, and each refresh shrinks an entry by an eighth (ef914f6) | 18.3, 18.6, 16.3 |
+| The same, but an entry shrinks by one row and doubles when a cursor lies beyond it (fc120ee) | 6.2, 5.6, 6.2 |
+
+The wrong guess was that following pages stay near the start. On a busy merchant, many inserts arrive
+between a client's two pages and push its cursor deep, past an entry that shrinks quickly. The gains of
+sharing and of the smaller refreshes were not measured apart.
+
+## The global index
+
+Writing the entry in the row's transaction would make every INSERT a two-phase commit. The entry commits
+first instead, so both writes share commits with other clients. A write whose indexed values are not
+plain parameters runs in a transaction, returns them, and commits after its entries.
+
+That leaves entries without rows, and removing one must not race a row that is about to commit. An age
+threshold would make correctness depend on a clock. Each entry stores the index's epoch. Cleanup raises
+the epoch in the catalog under a table lock, after which no older writer can commit, and deletes only
+older entries that have no row. The online build uses the same fence.
+
+Building the index for 2 million orders, with the local index and VACUUM ANALYZE, took 18.9 s on 8 shards
+and 20.6 s on 64.

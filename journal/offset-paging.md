@@ -1,0 +1,58 @@
+# OFFSET paging and the streamed merge
+
+## Problem
+
+The naive plan sends `LIMIT offset + limit` to every shard: 6.4 million rows for page 5,000 over 64
+shards. `PagingTest` reproduces that plan at a small size.
+
+## Options
+
+Only the second and the last were built. The others were rejected by reasoning.
+
+| Option | Verdict |
+|---|---|
+| Every shard skips offset / shards rows | Wrong under any skew |
+| Stream the merge and discard rows | Exact, but transfers at least the 100,000 rows before the page's end. Kept as the fallback |
+| Rank search under one snapshot per shard | The first plan. It pins 64 backends for several round trips, cannot see the transaction's own writes, and must restart when a bucket moves |
+| **Rank search as a hint, with a last round that proves itself** | Chosen |
+
+The last round reads one window per shard, with one statement each. The page is exact if each window
+that skipped rows starts at or before the page's first row, and no full window ends before its last.
+That needs nothing from the earlier rounds, so they need no snapshot. Positions are row counts, not
+keys, which leaves no special case for ties, NULLs or mixed directions. The price is that each round
+skips the same index entries again.
+
+A short window is replaced, never extended, so it always comes from one snapshot. The same code gives
+shallow pages their small first fetch and refill.
+
+## Measurements
+
+Page 5,000 on 64 in-memory shards (`ScatterPlanTest`, deterministic):
+
+| Placement | Rows and keys | Statements |
+|---|--:|--:|
+| Uniform | 3,870 | 200 |
+| 90% on one shard | 5,663 | 256 |
+| One key range per shard | 6,202 | 254 |
+
+On 64 real shards with 6.4 million orders of one merchant (`bench deep-page --explain`), it took 3,904
+rows and keys in 201 statements. The median was 72 ms (48 to 181), on 32 cores with a load average
+above 110 from other work, so that time is only an upper bound.
+
+Dropping the snapshot has a cost under extreme write rates. With 13,900 inserts/s at the head of that
+same listing, 30 runs transferred between 4,177 and 21,500 rows and keys, most of them about 9,300:
+the rows shift between rounds, and the last round is repeated. None fell back to streaming.
+
+## Parallel fetches in a stream
+
+The first stream fetched a batch only from the shard that had run out, so one shard worked at a time.
+Reading ahead in the background would leave fetches in flight while the session runs other statements
+in the same transaction. Instead, when one shard runs out, all shards without a spare batch are
+fetched together.
+
+COPY of 4 million sorted rows from 64 shards, alternating, with a cold proxy on the same busy host:
+
+| Fetches | Seconds |
+|---|---|
+| One shard at a time | 32.9, 37.1, 35.6 |
+| Together | 21.6, 14.6, 21.4 |
