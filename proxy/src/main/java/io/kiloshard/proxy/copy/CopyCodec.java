@@ -16,10 +16,10 @@ interface CopyCodec {
     void acceptRow(int start, int end);
   }
 
-  static CopyCodec create(CopyOptions options) {
+  static CopyCodec create(CopyOptions options, int serverMajorVersion) {
     return switch (options.format()) {
       case TEXT -> new TextCodec(options);
-      case CSV -> new CsvCodec(options);
+      case CSV -> new CsvCodec(options, serverMajorVersion);
       case BINARY -> new BinaryCodec();
     };
   }

@@ -79,7 +79,7 @@ public final class CopyEngine {
       QueryEngine engine, QueryContext context, CopyStatement copy, String query) {
     return engine
         .prepare(context, query, NO_PARAMETERS)
-        .thenApply(source -> new CopyOut(source, copy.options()));
+        .thenApply(source -> new CopyOut(source, copy.options(), context.getServerMajorVersion()));
   }
 
   private static List<String> listStoredColumns(Table table) {

@@ -25,10 +25,10 @@ final class CopyOut implements PreparedQuery {
   private final List<String> columnNames;
   private final boolean[] forceQuote;
 
-  CopyOut(PreparedQuery source, CopyOptions options) {
+  CopyOut(PreparedQuery source, CopyOptions options, int serverMajorVersion) {
     this.source = source;
     this.options = options;
-    codec = CopyCodec.create(options);
+    codec = CopyCodec.create(options, serverMajorVersion);
     List<Description.Field> fields = source.getDescription().fields();
     if (fields == null || source.getDescription().parameterTypes().length > 0) {
       throw SqlException.unsupported(

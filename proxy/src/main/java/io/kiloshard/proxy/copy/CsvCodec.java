@@ -9,8 +9,9 @@ final class CsvCodec extends LineCodec {
   private final byte quote;
   private final byte escape;
 
-  CsvCodec(CopyOptions options) {
-    super(options);
+  CsvCodec(CopyOptions options, int serverMajorVersion) {
+    // PostgreSQL 18 reads the end-of-data marker in CSV as a row.
+    super(options, /* hasEndMarker= */ serverMajorVersion < 18);
     quote = (byte) options.quote();
     escape = (byte) options.escape();
   }

@@ -17,13 +17,15 @@ abstract sealed class LineCodec implements CopyCodec permits TextCodec, CsvCodec
 
   protected final byte delimiter;
   protected final byte[] nullText;
+  private final boolean hasEndMarker;
 
   /** As in PostgreSQL, the first line decides the ending of all lines. */
   private @Nullable LineEnding lineEnding;
 
   private boolean isAfterEndMarker;
 
-  LineCodec(CopyOptions options) {
+  LineCodec(CopyOptions options, boolean hasEndMarker) {
+    this.hasEndMarker = hasEndMarker;
     delimiter = (byte) options.delimiter();
     nullText = options.nullText().getBytes(UTF_8);
   }
@@ -46,7 +48,7 @@ abstract sealed class LineCodec implements CopyCodec permits TextCodec, CsvCodec
   public int splitRows(byte[] data, int end, boolean isLast, RowConsumer consumer) {
     int start = 0;
     while (start < end && !isAfterEndMarker) {
-      boolean startsWithMarker = isEndMarker(data, start, Math.min(start + 2, end));
+      boolean startsWithMarker = hasEndMarker && isEndMarker(data, start, Math.min(start + 2, end));
       if (startsWithMarker && (start + 2 == end || isLineBreak(data[start + 2]))) {
         isAfterEndMarker = isLast || start + 2 < end;
         break;

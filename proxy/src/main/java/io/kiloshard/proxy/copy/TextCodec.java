@@ -10,7 +10,7 @@ final class TextCodec extends LineCodec {
   private static final String CONTROL_LETTERS = "btnvfr";
 
   TextCodec(CopyOptions options) {
-    super(options);
+    super(options, /* hasEndMarker= */ true);
   }
 
   @Override

@@ -38,6 +38,11 @@ public final class AtomicContext implements QueryContext {
   }
 
   @Override
+  public int getServerMajorVersion() {
+    return session.getServerMajorVersion();
+  }
+
+  @Override
   public List<String> getSearchPath() {
     return session.getSearchPath();
   }

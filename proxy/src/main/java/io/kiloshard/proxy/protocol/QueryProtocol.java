@@ -137,7 +137,7 @@ final class QueryProtocol {
     if (settings.equals(reportedSettings)) {
       return;
     }
-    for (String name : SettingResolver.REPORTED_NAMES) {
+    for (String name : SettingResolver.listReportedNames(settings.getServerMajorVersion())) {
       String key = name.toLowerCase(Locale.ROOT);
       if (reportedSettings == null
           || !settings.getValue(key).equals(reportedSettings.getValue(key))) {

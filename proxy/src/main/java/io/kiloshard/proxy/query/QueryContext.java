@@ -23,6 +23,9 @@ public interface QueryContext {
 
   boolean isReadOnly();
 
+  /** Returns the major version of the shards' PostgreSQL. */
+  int getServerMajorVersion();
+
   /** Returns unique IDs whose bucket bits are zero. The caller adds each row's bucket. */
   CompletableFuture<long[]> allocateIds(int count);
 

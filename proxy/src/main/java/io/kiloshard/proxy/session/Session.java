@@ -138,6 +138,11 @@ public final class Session implements QueryContext {
   }
 
   @Override
+  public int getServerMajorVersion() {
+    return settings.getCurrentValues().getServerMajorVersion();
+  }
+
+  @Override
   public List<String> getSearchPath() {
     return settings.getCurrentValues().getSearchPath();
   }

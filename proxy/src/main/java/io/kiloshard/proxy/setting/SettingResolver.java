@@ -19,13 +19,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /**
  * Asks a shard for parameter defaults and for the canonical form of values. The answers are cached
  * for the process, so a login or SET normally makes no request. Thread-safe.
  */
 public final class SettingResolver {
-  /** The parameters that ParameterStatus messages report, in PostgreSQL's spelling. */
+  /** The parameters that every supported PostgreSQL version reports. */
   public static final List<String> REPORTED_NAMES =
       List.of(
           "application_name",
@@ -54,7 +55,8 @@ public final class SettingResolver {
               "SELECT lower(name), current_setting(name) FROM string_to_table($1, ',') name",
               TypeOids.TEXT),
           Parameters.ofText(
-              String.join(",", REPORTED_NAMES) + ",search_path,extra_float_digits,role"));
+              String.join(",", REPORTED_NAMES)
+                  + ",search_path,extra_float_digits,role,server_version_num"));
 
   private record Assignment(String user, String name, String value) {}
 
@@ -76,6 +78,13 @@ public final class SettingResolver {
     proxyDefaults.put(
         SettingPolicy.IDLE_TRANSACTION_TIMEOUT,
         SettingSyntax.formatMillis(config.getLong(Setting.IDLE_TRANSACTION_TIMEOUT_MILLIS)));
+  }
+
+  /** Returns the parameters that ParameterStatus messages report, in PostgreSQL's spelling. */
+  public static List<String> listReportedNames(int serverMajorVersion) {
+    return serverMajorVersion < 18
+        ? REPORTED_NAMES
+        : Stream.concat(REPORTED_NAMES.stream(), Stream.of("search_path")).toList();
   }
 
   /** Returns the values with which a session of {@code user} starts. */

@@ -81,6 +81,10 @@ public final class SettingValues {
     return user;
   }
 
+  public int getServerMajorVersion() {
+    return Integer.parseInt(getValue("server_version_num")) / 10_000;
+  }
+
   public List<String> getSearchPath() {
     return searchPath;
   }

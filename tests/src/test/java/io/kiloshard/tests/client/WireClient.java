@@ -69,10 +69,17 @@ final class WireClient implements AutoCloseable {
         .as("the server closes the connection")
         .isTrue();
     var lines = new ArrayList<String>();
+    int firstStatusIndex = 0;
     while (received.isReadable()) {
       char type = (char) received.readByte();
       lines.add(
           type + " " + formatBody(type, received.readSlice(received.readInt() - Integer.BYTES)));
+      if (type == 'S') {
+        // The order of consecutive ParameterStatus messages differs between PostgreSQL versions.
+        lines.subList(firstStatusIndex, lines.size()).sort(null);
+      } else {
+        firstStatusIndex = lines.size();
+      }
     }
     return lines;
   }
