@@ -47,6 +47,24 @@ joining standby's target position is read only after a `CHECKPOINT` on a new con
 
 The before and after figures are single runs on an overloaded host.
 
+## Overflowed snapshots
+
+A server in recovery accepts connections only after it has replayed a complete list of running
+transactions, or a shutdown checkpoint. The list is incomplete while a transaction has over 64
+subtransactions. A test with 300 savepoints, a checkpoint and a kill confirmed the consequence: the
+restarted primary still refused connections after 90 s, so the controller could neither compare nor
+repair it.
+
+The launcher now detects the stall and ends recovery in single-user mode, which writes a shutdown
+checkpoint. That breaks the rule that a restarted node writes no WAL. The checkpoint therefore goes on a
+new timeline, elections use the fork position, and the node is rebuilt unless it wins. With primary and
+standby both affected, writes resumed after 17.7 s and 10.9 s in two runs. The simulation does not model
+this path.
+
+Two alternatives were rejected without being built. Plain crash recovery appends to the old timeline,
+where other nodes cannot detect the divergence. `pg_rewind` instead of a rebuild takes two nodes that
+forked at the same position for one timeline.
+
 ## Evidence
 
 - `FailoverSimulationTest` runs the production replicator with two rival controllers. It passed 15,000
@@ -58,3 +76,6 @@ The before and after figures are single runs on an overloaded host.
 - Nine virtual machines, 5 minutes, 102 bucket moves and 8 machine faults (power loss, an erased disk, a
   pause, four kinds of partition): 463,320 operations, no violation. `docs/replication.md` has the
   pauses.
+- One host, two standbys for each of two shards, 3 minutes, 106 bucket moves, 10 switchovers and 27
+  faults of primaries, standbys and agents (12 of them old or empty disks): 344,815 operations, no
+  violation.

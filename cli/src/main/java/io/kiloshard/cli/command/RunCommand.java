@@ -1,6 +1,7 @@
 package io.kiloshard.cli.command;
 
 import io.kiloshard.agent.AgentServer;
+import io.kiloshard.cli.node.RecoveryWatchdog;
 import io.kiloshard.cli.node.ShardLauncher;
 import io.kiloshard.cli.node.Signals;
 import io.kiloshard.controller.ControllerServer;
@@ -13,6 +14,7 @@ import io.kiloshard.metadata.MetadataServer;
 import io.kiloshard.proxy.ProxyServer;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicReference;
@@ -82,7 +84,7 @@ final class RunCommand implements Callable<Integer> {
     return names.getFirst();
   }
 
-  /** Runs PostgreSQL until it exits for another reason than a request of the controller. */
+  /** Runs PostgreSQL until it exits for another reason than a requested restart. */
   private int runPostgres(NodeConfig node) throws IOException, InterruptedException {
     var current = new AtomicReference<Process>();
     closeOnExit(
@@ -97,8 +99,11 @@ final class RunCommand implements Callable<Integer> {
       ClusterConfig config = options.readConfig();
       Process process = new ShardLauncher(config).prepareProcess(node).inheritIO().start();
       current.set(process);
+      Path directory = config.getNodeDirectory(node.name());
+      RecoveryWatchdog.watchStartup(process, directory);
       int exitCode = process.waitFor();
-      if (Files.notExists(config.getNodeDirectory(node.name()).resolve(RestartRequest.FILE_NAME))) {
+      if (Files.notExists(directory.resolve(RestartRequest.FILE_NAME))
+          && Files.notExists(directory.resolve(RecoveryWatchdog.REQUEST_FILE_NAME))) {
         return exitCode;
       }
     }

@@ -1,6 +1,7 @@
 package io.kiloshard.cli.local;
 
 import io.kiloshard.cli.node.JavaLauncher;
+import io.kiloshard.cli.node.RecoveryWatchdog;
 import io.kiloshard.cli.node.ShardLauncher;
 import io.kiloshard.core.concurrent.PeriodicTask;
 import io.kiloshard.core.config.ClusterConfig;
@@ -91,6 +92,9 @@ public final class Supervisor {
       Optional<Process> process = runDirectory.launchProcess(name, prepareProcess(cluster, name));
       if (process.isEmpty()) {
         return;
+      }
+      if (cluster.getConfig().getNode(name).role() == Role.SHARD) {
+        RecoveryWatchdog.watchStartup(process.get(), cluster.getConfig().getNodeDirectory(name));
       }
       cause = "exited with code " + process.get().waitFor();
     } catch (IOException | RuntimeException e) {

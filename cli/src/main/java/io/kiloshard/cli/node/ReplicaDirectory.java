@@ -27,12 +27,14 @@ final class ReplicaDirectory {
   private final PostgresInstallation installation;
   private final String nodeName;
   private final Path directory;
+  private final Path walDirectory;
 
   ReplicaDirectory(ClusterConfig config, PostgresInstallation installation, String nodeName) {
     this.config = config;
     this.installation = installation;
     this.nodeName = nodeName;
     this.directory = config.getNodeDirectory(nodeName);
+    this.walDirectory = directory.resolve("pg_wal");
   }
 
   /**
@@ -40,7 +42,6 @@ final class ReplicaDirectory {
    * old, so it must write no WAL until the controller has compared it with the other nodes.
    */
   void prepareRecovery() throws IOException {
-    installation.writePrivateFile(directory.resolve("standby.signal"), "");
     setParameters(
         directory, Map.of("synchronous_standby_names", '"' + Replication.FENCE_STANDBY + '"'));
     installation.writePrivateFile(
@@ -51,6 +52,8 @@ final class ReplicaDirectory {
     DurableFiles.deleteTree(directory.resolve("pg_replslot"));
     installation.createPrivateDirectory(directory.resolve("pg_replslot"));
     deleteUnreachedTimelines();
+    runOfflineRecoveryRequest();
+    installation.writePrivateFile(directory.resolve("standby.signal"), "");
   }
 
   /**
@@ -97,19 +100,80 @@ final class ReplicaDirectory {
    * A diverged standby fetches its primary's timeline history, and then refuses to start with it.
    */
   private void deleteUnreachedTimelines() throws IOException {
-    Path walDirectory = directory.resolve("pg_wal");
-    List<String> names;
-    try (var files = Files.list(walDirectory)) {
-      names = files.map(file -> file.getFileName().toString()).sorted().toList();
-    }
     // Both kinds of name begin with the timeline, and a history file sorts before its segments.
-    for (String name : names.reversed()) {
+    for (String name : listWalFileNames().reversed()) {
       if (name.matches("[0-9A-F]{24}")) {
         return;
       }
       if (name.endsWith(".history")) {
         Files.delete(walDirectory.resolve(name));
       }
+    }
+  }
+
+  private List<String> listWalFileNames() throws IOException {
+    try (var files = Files.list(walDirectory)) {
+      return files.map(file -> file.getFileName().toString()).sorted().toList();
+    }
+  }
+
+  /**
+   * Runs the request of {@link RecoveryWatchdog}, if there is one: appends a shutdown checkpoint on
+   * a new timeline, and records where that timeline forks. It can be repeated after a crash.
+   */
+  private void runOfflineRecoveryRequest() throws IOException {
+    Path requestFile = directory.resolve(RecoveryWatchdog.REQUEST_FILE_NAME);
+    if (Files.notExists(requestFile)) {
+      return;
+    }
+    if (Files.size(requestFile) == 0) {
+      installation.writePrivateFile(requestFile, getNextHistoryFileName());
+    }
+    Path historyFile = walDirectory.resolve(Files.readString(requestFile));
+    if (Files.notExists(historyFile)) {
+      recoverOffline();
+    }
+    if (Files.exists(historyFile) && !hasForkLsn()) {
+      String forkLsn = Files.readAllLines(historyFile).getLast().split("\t", -1)[1];
+      setParameters(
+          directory, Map.of(Replication.FORK_LSN_PARAMETER, forkLsn, "primary_conninfo", ""));
+      LOG.info("Recovered {} offline up to {}", nodeName, forkLsn);
+    }
+    Files.delete(requestFile);
+  }
+
+  private String getNextHistoryFileName() throws IOException {
+    long timeline =
+        listWalFileNames().stream()
+            .filter(name -> name.endsWith(".history"))
+            .mapToLong(name -> Long.parseLong(name.replace(".history", ""), 16))
+            .max()
+            .orElse(1);
+    return "%08X.history".formatted(timeline + 1);
+  }
+
+  private boolean hasForkLsn() throws IOException {
+    return Files.readAllLines(directory.resolve("postgresql.auto.conf")).stream()
+        .anyMatch(line -> line.startsWith(Replication.FORK_LSN_PARAMETER) && !line.endsWith("''"));
+  }
+
+  private void recoverOffline() throws IOException {
+    Path signalFile = directory.resolve("recovery.signal");
+    installation.writePrivateFile(signalFile, "");
+    Files.deleteIfExists(directory.resolve("standby.signal"));
+    try {
+      runTool(
+          "postgres",
+          directory,
+          "--single",
+          "--restore_command=false",
+          "--hot_standby=off",
+          "template1");
+    } catch (IOException e) {
+      // A rewound or copied directory becomes consistent only with WAL from its primary.
+      LOG.warn("Cannot recover {} offline: {}", nodeName, e.getMessage());
+    } finally {
+      Files.deleteIfExists(signalFile);
     }
   }
 

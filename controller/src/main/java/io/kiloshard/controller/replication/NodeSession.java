@@ -4,6 +4,7 @@ import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.json.Json;
+import io.kiloshard.core.replication.Replication;
 import io.kiloshard.core.replication.RestartRequest;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
@@ -35,7 +36,8 @@ final class NodeSession implements AutoCloseable {
       """
       SELECT (extract(epoch FROM pg_postmaster_start_time()) * 1000000)::bigint AS incarnation,
              in_recovery,
-             (CASE WHEN in_recovery THEN pg_last_wal_replay_lsn()
+             fork_lsn IS NOT NULL AS forked,
+        (CASE WHEN in_recovery THEN least(fork_lsn, pg_last_wal_replay_lsn())
                    ELSE pg_current_wal_flush_lsn() END - '0/0'::pg_lsn)::bigint AS lsn,
              replay_idle,
              current_setting('primary_conninfo') AS upstream,
@@ -44,6 +46,7 @@ final class NodeSession implements AutoCloseable {
                      FROM pg_stat_replication
                     WHERE state IN ('streaming', 'stopping') AND flush_lsn IS NOT NULL) AS standbys
         FROM (SELECT pg_is_in_recovery() AS in_recovery,
+              nullif(current_setting(?, true), '')::pg_lsn AS fork_lsn,
                      EXISTS (SELECT FROM pg_stat_get_activity(NULL)
                               WHERE wait_event IN ('RecoveryWalStream', 'RecoveryRetrieveRetryInterval'))
                        AS replay_idle
@@ -54,6 +57,7 @@ final class NodeSession implements AutoCloseable {
   private final Connection connection;
   private final long systemId;
   private boolean hasShardData;
+  private boolean forked;
   private volatile boolean closed;
 
   /** Takes {@code connection} over, and waits until every other controller session has ended. */
@@ -77,8 +81,10 @@ final class NodeSession implements AutoCloseable {
       String shardIdentity, UnaryOperator<String> upstreamNamer, int timeoutMillis) {
     try (var query = connection.prepareStatement(SELECT_STATUS)) {
       connection.setNetworkTimeout(Runnable::run, timeoutMillis);
+      query.setString(1, Replication.FORK_LSN_PARAMETER);
       ResultSet row = query.executeQuery();
       row.next();
+      forked = row.getBoolean("forked");
       hasShardData = hasShardData || hasIdentity(shardIdentity);
       Map<String, Long> flushLsns = new HashMap<>();
       for (Object element : (Object[]) row.getArray("standbys").getArray()) {
@@ -92,6 +98,7 @@ final class NodeSession implements AutoCloseable {
           hasShardData,
           row.getBoolean("in_recovery"),
           row.getLong("lsn"),
+          forked,
           row.getBoolean("replay_idle"),
           upstreamNamer.apply(row.getString("upstream")),
           QUOTED_NAME
@@ -111,6 +118,10 @@ final class NodeSession implements AutoCloseable {
   }
 
   void requireStandbys(Set<String> names) {
+    if (forked) {
+      // The fork position is the end of the acknowledged writes only while the server is fenced.
+      setParameters(Map.of(Replication.FORK_LSN_PARAMETER, ""));
+    }
     String list = names.stream().map(name -> '"' + name + '"').collect(Collectors.joining(","));
     setParameters(
         Map.of(

@@ -9,6 +9,7 @@ import java.util.Set;
  * @param sessionId differs for each connection of this controller to the server
  * @param hasShardData whether the database carries the shard's identity
  * @param lsn the end of the replayed WAL in recovery, otherwise the end of the flushed WAL
+ * @param forked whether an offline recovery has appended WAL, which {@code lsn} omits in recovery
  * @param replayIdle whether recovery has applied all the WAL that the server has
  * @param upstream the node that the server is configured to stream from, or an empty string
  * @param requiredStandbys the standbys that its commits wait for
@@ -21,6 +22,7 @@ record NodeStatus(
     boolean hasShardData,
     boolean inRecovery,
     long lsn,
+    boolean forked,
     boolean replayIdle,
     String upstream,
     Set<String> requiredStandbys,

@@ -155,7 +155,8 @@ final class StandbyManager {
   private void attachStandby(String name, NodeStatus standby, NodeStatus primary) {
     Progress previous = replayProgress.remove(name);
     long nowMillis = replicas.getMonotonicMillis();
-    if (standby.systemId() != primary.systemId()) {
+    if (standby.systemId() != primary.systemId() || standby.forked()) {
+      // pg_rewind cannot distinguish two timelines with the same ID and fork position.
       repairStandby(name, Repair.REBUILD);
     } else if (!standby.inRecovery()) {
       repairStandby(name, Repair.REWIND);

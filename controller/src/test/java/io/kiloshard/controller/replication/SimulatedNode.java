@@ -79,6 +79,7 @@ final class SimulatedNode {
         true,
         inRecovery,
         inRecovery ? replayLsn : wal.size(),
+        false,
         replayLsn == wal.size(),
         upstream,
         configuredStandbys,

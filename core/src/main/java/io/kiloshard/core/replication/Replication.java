@@ -18,6 +18,12 @@ public final class Replication {
    */
   public static final String FENCE_STANDBY = "kiloshard_fence";
 
+  /**
+   * PostgreSQL parameter of a node that was recovered offline: the position after which its WAL is
+   * its own. Elections compare this position. The node is then either promoted or rebuilt.
+   */
+  public static final String FORK_LSN_PARAMETER = "kiloshard.fork_lsn";
+
   /** Agent method, given a shard ID: succeeds if the shard is served, from now on under a lease. */
   public static final String ENABLE_LEASE_METHOD = "replication.enable_lease";
 

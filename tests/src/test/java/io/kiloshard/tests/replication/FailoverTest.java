@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kiloshard.core.file.DurableFiles;
 import io.kiloshard.core.postgres.PostgresInstallation;
+import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -132,6 +133,58 @@ class FailoverTest {
       waitUntil(
           "no shard is degraded",
           () -> !cluster.getStatus().findValuesAsText("degraded").contains("true"));
+    }
+  }
+
+  @Test
+  @Tag("long")
+  void recoversFromCrashesDuringTransactionWithManySubtransactions() throws Exception {
+    startCluster(1);
+    try (var connection = cluster.openConnection()) {
+      Sql.executeSql(connection, "CREATE TABLE items (id int PRIMARY KEY) WITH (shard_key = 'id')");
+    }
+    crashDuringSubtransactions(List.of(FIRST));
+    waitForShard(SECOND, false);
+    load.verifyProgress("crashed primary");
+
+    try (var connection = cluster.openShardConnection(SECOND)) {
+      Sql.executeSql(
+          connection,
+          "BEGIN; CREATE TABLE kiloshard.prepared_items ()",
+          "SAVEPOINT item; INSERT INTO kiloshard.prepared_items DEFAULT VALUES;".repeat(100),
+          "PREPARE TRANSACTION 'items'");
+    }
+    crashDuringSubtransactions(List.of(SECOND, FIRST));
+    load.verifyProgress("crashed primary and standby");
+    try (var connection = cluster.openShardConnection(getShardStatus().get("primary").asText())) {
+      Sql.executeSql(connection, "COMMIT PREPARED 'items'");
+      assertThat(Sql.queryLong(connection, "SELECT count(*) FROM kiloshard.prepared_items"))
+          .isEqualTo(100);
+    }
+    waitUntil("the standby is promotable", () -> !getShardStatus().get("degraded").asBoolean());
+    try (var connection = cluster.openConnection()) {
+      assertThat(Sql.queryLong(connection, "SELECT count(*) FROM items")).isZero();
+    }
+    cluster.runCommand("shard", "switchover", FIRST);
+    load.verifyProgress("switchover");
+  }
+
+  /** Restarts {@code nodeNames}, primary first, from a checkpoint with an overflowed snapshot. */
+  private void crashDuringSubtransactions(List<String> nodeNames) throws Exception {
+    try (var connection = cluster.openConnection()) {
+      connection.setAutoCommit(false);
+      for (int id = 0; id < 300; id++) {
+        Sql.executeSql(
+            connection, "SAVEPOINT item", "INSERT INTO items VALUES (" + id + ")", "RELEASE item");
+      }
+      for (String nodeName : nodeNames) {
+        try (var shardConnection = cluster.openShardConnection(nodeName)) {
+          Sql.executeSql(shardConnection, "CHECKPOINT");
+        }
+        load.verifyProgress("checkpoint");
+      }
+      nodeNames.forEach(cluster::pauseNode);
+      nodeNames.forEach(cluster::killNode);
     }
   }
 
