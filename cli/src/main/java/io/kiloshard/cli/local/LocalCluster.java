@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
 
 /** Starts and stops the nodes of one configuration that belong to this host. */
 public final class LocalCluster {
@@ -173,6 +174,10 @@ public final class LocalCluster {
     if (supervisor.isPresent()) {
       stopProcesses(Map.of(supervisor.get(), "TERM"));
     }
+    // These nodes were deleted from the file, or moved to another host, while they ran.
+    stopProcesses(
+        runDirectory.listProcesses().stream()
+            .collect(Collectors.toMap(process -> process, _ -> "TERM")));
     DurableFiles.deleteTree(config.getSocketDirectory());
   }
 

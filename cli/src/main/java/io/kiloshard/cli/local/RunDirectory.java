@@ -16,6 +16,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -60,6 +61,17 @@ public final class RunDirectory {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Returns every running process that has a pid file. */
+  List<ProcessIdentity> listProcesses() throws IOException {
+    List<ProcessIdentity> processes = new ArrayList<>();
+    try (var pidFiles = Files.newDirectoryStream(stateDirectory, "*.pid")) {
+      for (Path pidFile : pidFiles) {
+        findProcess(pidFile.getFileName().toString().replace(".pid", "")).ifPresent(processes::add);
+      }
+    }
+    return processes;
   }
 
   /** Starts and records a process, unless {@code name} is already running or marked as stopped. */

@@ -10,6 +10,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kiloshard.cli.local.NodeProbe;
+import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.config.ConfigFile;
 import io.kiloshard.core.testing.TestPostgres;
 import io.kiloshard.tests.harness.CommandResult;
 import io.kiloshard.tests.harness.TestCluster;
@@ -85,7 +87,13 @@ class LifecycleTest {
   @Test
   void keepsDataAcrossDownAndUpWithoutSupervisor() throws Exception {
     cluster.killProcess(SUPERVISOR);
+    ClusterConfig config = cluster.getConfig();
+    // A running node must stop even if its entry is gone.
+    ConfigFile.writeConfig(
+        cluster.getConfigFile(),
+        config.withNodes(config.nodes().subList(1, config.nodes().size())));
     cluster.runCommand("down");
+    ConfigFile.writeConfig(cluster.getConfigFile(), config);
 
     NodeProbe.checkPortsFree(cluster.getConfig().nodes());
     assertThat(cluster.getStatus().get("nodes").findValuesAsText("state")).containsOnly("down");
