@@ -3,6 +3,8 @@ package io.kiloshard.proxy.ddl;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.GlobalIndex;
 import io.kiloshard.core.catalog.TableName;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.proxy.gateway.Futures;
 import io.kiloshard.proxy.query.QueryContext;
@@ -16,6 +18,17 @@ import java.util.stream.Stream;
 
 /** Applies one statement to every member shard, and stores the catalog that results from it. */
 final class SchemaChanger {
+  /**
+   * A new shard replays the log as the owner, for whom another role's ineffective GRANT would work.
+   */
+  private static final RowCheck OWNER_CHECK =
+      new RowCheck(
+          "SELECT current_user",
+          "kiloshard",
+          new SqlException(
+              SqlState.INSUFFICIENT_PRIVILEGE,
+              "only a migration user, in the role kiloshard, may change the schema or its privileges"));
+
   private final CatalogAccess access;
   private final QueryContext context;
   private final Catalog catalog;
@@ -89,6 +102,11 @@ final class SchemaChanger {
     List<Integer> loggingShardIds = statements.isEmpty() ? List.of() : next.shardIds();
     return Futures.runSequentially(
             builder.getRowChecks(), check -> check.verify(access, next.shardIds()))
+        .thenCompose(
+            _ ->
+                statements.isEmpty()
+                    ? CompletableFuture.allOf()
+                    : OWNER_CHECK.verify(access, next.shardIds().subList(0, 1)))
         .thenCompose(_ -> Futures.runSequentially(identityStatements, this::executeOnMembers))
         .thenCompose(
             _ ->

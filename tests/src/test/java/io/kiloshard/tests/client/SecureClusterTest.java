@@ -86,6 +86,14 @@ class SecureClusterTest {
   }
 
   @Test
+  void grantByAnotherRoleIsNotLoggedForNewShards() throws SQLException {
+    try (Connection connection = cluster.openConnection()) {
+      executeSql(connection, "SET ROLE kiloshard_read_only");
+      assertSqlState("42501", connection, "GRANT ALL ON notes TO PUBLIC");
+    }
+  }
+
+  @Test
   void rebuildsAndStreamsToStandbyOverTls() throws Exception {
     String standby = "shard-0-standby-0";
     cluster.crashNode(standby);
