@@ -106,7 +106,7 @@ public final class AgentServer implements AutoCloseable {
         BatchPacer.start(
             context.getConfig(),
             context.getEventLoop(),
-            () -> ShardExecutor.countPendingRequests(context));
+            () -> ShardExecutor.countRecentRequests(context));
     WakeupCoalescer.start(
         context.getEventLoop(), pacer, context.getConfig().getInt(Setting.BATCH_POLL_PERCENT));
     context.addActivationHook(

@@ -183,11 +183,23 @@ public final class ShardExecutor {
         && shard.commitCounter().hasCommit(commitCounter);
   }
 
-  /** Returns the number of requests without a reply, on all shards of {@code agent}. */
-  public static int countPendingRequests(AgentContext agent) {
+  /**
+   * Returns the number of recent requests without a reply, on all shards of {@code agent}. Older
+   * ones wait for a lock or a stalled shard, so they do not indicate that batches would fill.
+   */
+  public static int countRecentRequests(AgentContext agent) {
+    long cutoffNanos =
+        System.nanoTime()
+            - TimeUnit.MILLISECONDS.toNanos(StatementBatcher.STATEMENT_TIMEOUT_MILLIS);
     return agent.listShards().stream()
         .mapToInt(
-            runtime -> runtime.getService(ShardExecutor.class).shard.requests().getRequestCount())
+            runtime ->
+                runtime
+                    .getService(ShardExecutor.class)
+                    .shard
+                    .requests()
+                    .findRequests(request -> request.receivedNanos - cutoffNanos > 0)
+                    .size())
         .sum();
   }
 

@@ -9,6 +9,7 @@ import io.kiloshard.core.shard.ShardReply.Failed;
 import io.kiloshard.core.shard.ShardStatement.Access;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -47,6 +48,19 @@ class OverloadTest extends AgentFixture {
     assertThat(counts.keySet()).isSubsetOf("UPDATE 1", SqlState.OVERLOADED);
     assertThat(proxy.runRead("SELECT amount FROM items"))
         .isEqualTo(counts.getOrDefault("UPDATE 1", 0L).toString());
+  }
+
+  @Test
+  void waitingRequestsDoNotCountTowardPacing() throws SQLException {
+    proxy.runWrite(TestProxy.createTransaction(), "INSERT INTO items VALUES (1)");
+    proxy.sendStatement(null, Access.WRITE, "INSERT INTO items VALUES (1)");
+    agent.waitForBackends(1, WAITS_FOR_LOCK);
+
+    assertThat(
+            agent
+                .getRuntime()
+                .<Integer>callOnLoop(() -> ShardExecutor.countRecentRequests(agent.getContext())))
+        .isZero();
   }
 
   /** Tolerates a process that has exited, such as an autovacuum worker. */
