@@ -63,5 +63,8 @@ find such a defect; `CommitSimulationTest` covers it in every build.
 - **One false alarm.** After an error, the client closed its connection. When pgjdbc's `close` failed
   too, its exception, which has no SQLSTATE, replaced the first and counted as a permanent error. The
   client now records the first error; no rule changed.
+- **A race in the injector.** It ended a run in its 17th round, after 215 faults without a violation.
+  An `old_disk` fault of 254 ms deleted the copy while the supervisor was still writing configuration
+  files into it, so the shard never got its own disk back. The injector now waits for the process.
 - **Counting `bucket move` commands.** In the first runs, the random target could already own the
   bucket. Those are now skipped and not counted.

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -92,9 +93,13 @@ public final class FaultInjector implements FaultSource {
     ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
     try {
       List<Callable<Boolean>> tasks = createTasks(LocalCluster.open(configFile), report);
-      for (Future<Boolean> result :
-          executor.invokeAll(
-              tasks, duration.plus(COMPLETION_TIMEOUT).toNanos(), TimeUnit.NANOSECONDS)) {
+      var results =
+          new ArrayList<>(
+              executor.invokeAll(
+                  tasks, duration.plus(COMPLETION_TIMEOUT).toNanos(), TimeUnit.NANOSECONDS));
+      // A failed task explains why the others timed out, so it is reported first.
+      results.sort(Comparator.comparing(Future::isCancelled));
+      for (Future<Boolean> result : results) {
         result.get();
       }
     } catch (CancellationException e) {

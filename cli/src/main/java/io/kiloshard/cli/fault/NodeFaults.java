@@ -80,6 +80,7 @@ final class NodeFaults {
       Files.move(oldCopy, directory);
     }
     cluster.startNodes(List.of(node));
+    waitUntilRunning(node);
     Thread.sleep(duration);
     if (node.role() == Role.SHARD && !cluster.getConfig().isReplicated(node)) {
       crashNodes(List.of(node));
@@ -115,12 +116,7 @@ final class NodeFaults {
     long startNanos = System.nanoTime();
     List<NodeConfig> unreadyNodes = nodes;
     while (!unreadyNodes.isEmpty()) {
-      if (System.nanoTime() - startNanos > READINESS_TIMEOUT.toNanos()) {
-        throw new IOException(
-            "%s is not ready after %d s"
-                .formatted(unreadyNodes.getFirst().name(), READINESS_TIMEOUT.toSeconds()));
-      }
-      Thread.sleep(POLL_INTERVAL);
+      waitBeforeRetry(startNanos, unreadyNodes.getFirst().name() + " is not ready");
       unreadyNodes = NodeProbe.findUnreadyNodes(cluster.getConfig(), unreadyNodes);
     }
   }
@@ -138,6 +134,22 @@ final class NodeFaults {
         shard = controller.getStatus().getShard(shardName);
       } while (shard.degraded() || !shard.serving());
     }
+  }
+
+  /** Until the process runs, the supervisor may be writing to the node's directory. */
+  private void waitUntilRunning(NodeConfig node) throws IOException, InterruptedException {
+    long startNanos = System.nanoTime();
+    while (!cluster.isRunning(node)) {
+      waitBeforeRetry(startNanos, node.name() + " is not running");
+    }
+  }
+
+  private static void waitBeforeRetry(long startNanos, String condition)
+      throws IOException, InterruptedException {
+    if (System.nanoTime() - startNanos > READINESS_TIMEOUT.toNanos()) {
+      throw new IOException(condition + " after " + READINESS_TIMEOUT.toSeconds() + " s");
+    }
+    Thread.sleep(POLL_INTERVAL);
   }
 
   /** Pauses the node, so that the copy is what a crash would leave. */
