@@ -65,6 +65,20 @@ Two alternatives were rejected without being built. Plain crash recovery appends
 where other nodes cannot detect the divergence. `pg_rewind` instead of a rebuild takes two nodes that
 forked at the same position for one timeline.
 
+## Latency of the other shards
+
+The measurement in `docs/replication.md` first ran on a disk shared with other clusters, at a load average
+of 92 to 157. Six runs of each fault were too noisy to separate a stall in the proxy or agent from disk
+contention. On tmpfs the outliers of hundreds of milliseconds disappeared, which points to the disk,
+although the load average was also lower (87 to 102).
+
+| Fault | Write pause, s | Others' p99 before, ms | Others' p99 after, ms |
+|---|--:|--:|--:|
+| Primary killed | 2.0 to 2.8 | 13 to 139 | 10 to 1,793 |
+| Primary paused | 3.7 to 4.1 | 15 to 1,023 | 12 to 1,027 |
+| Standby killed | 0.5 to 0.6 | 17 to 119 | 15 to 329 |
+| Standby paused | 2.7 to 2.8 | 6 to 47 | 10 to 624 |
+
 ## Evidence
 
 - `FailoverSimulationTest` runs the production replicator with two rival controllers. It passed 15,000
