@@ -52,7 +52,7 @@ shards' CPU in these runs, but by less than the noise. The cost of pacing is a m
 - **Counting all pending requests as load.** The interval is capped by the number of statements in
   progress, so that a lone client on a busy host is not paced. With 200 requests stuck on a paused
   shard, a client of another shard went from 2.1 to 12.9 ms for two statements. Only requests younger
-  than 50 ms count now.
+  than 50 ms count now, and the same test gave 3.1 ms before the pause, 2.0 during and 2.2 after.
 - **Open-loop trials with 3 s of warm-up** mostly measured the backlog from opening 2,048 connections.
   The two that kept up, at 45,000 a second, had a `transfer` p99 of 31 and 43 ms.
 
@@ -60,7 +60,7 @@ shards' CPU in these runs, but by less than the noise. The cost of pacing is a m
 
 | Process | Estimate from warm, fully batched statements | Measured | Cause of the rest |
 |---|--:|--:|---|
-| Shards | 52 | 100 to 106 | About 6 statements per wake-up instead of 16, and 64 servers share one cache. In a paced profile of reads, buffer lookups, page pruning and B-tree comparisons led the user time, and the kernel took 23% |
+| Shards | 56 | 100 to 106 | By calculation about 6 statements per wake-up instead of 16, and 64 servers share one cache. In a paced profile of reads, buffer lookups, page pruning and B-tree comparisons led the user time, and the kernel took 23% |
 | Agent | 20 | 25 to 30 | System calls, which are 30% of its profile |
 
 Batch size is rate × interval ÷ shards, so the 25 ms limit bounds it. Set-oriented statements were

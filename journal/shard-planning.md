@@ -28,7 +28,16 @@ generic, while an expensive statement still gets custom plans. They apply only t
 `plan_cache_mode = force_generic_plan` was rejected without a run, because it ruins `LIKE $1` and
 `$1 IS NULL OR …`. So was `enable_bitmapscan = off`, which turns an `OR` into a sequential scan.
 
-## What it gains in time is not established
+## What it gains
+
+`buyer_page` alone, 64 shards, 512 connections, 16 cores of a busy host, alternating runs of 6 s:
+
+| Page costs | Shard CPU per page, µs | ops/s |
+|---|---|---|
+| 0.1 in batches | 129, 143, 105 | 23,158; 23,620; 38,536 |
+| 1.1 alone | 249, 184, 184 | 12,520; 25,407; 22,878 |
+
+That is about 55 µs per page. Earlier runs of the routed mix did not show it:
 
 | Host | 1.1 alone | With 0.1 in batches |
 |---|---|---|
@@ -38,5 +47,4 @@ generic, while an expensive statement still gets custom plans. They apply only t
 
 These are single runs, and throughput was higher without the setting in all three. The proxies, which
 the setting cannot affect, differ as much as the shards do, so the runs mostly show the host's noise.
-The setting stays on for the plan counts alone. Alternating runs should decide it. The step from 4 to
-1.1 was not timed by itself.
+The step from 4 to 1.1 was not timed by itself.
