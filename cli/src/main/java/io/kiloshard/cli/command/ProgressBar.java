@@ -27,7 +27,7 @@ final class ProgressBar implements AutoCloseable {
   void updateProgress(long completedCount, long totalCount, String detail) {
     int filledWidth =
         totalCount == 0
-            ? BAR_WIDTH
+            ? 0
             : Math.clamp(BAR_WIDTH * completedCount / totalCount, 0, BAR_WIDTH);
     line =
         "%s [%s%s] %d/%d %s"

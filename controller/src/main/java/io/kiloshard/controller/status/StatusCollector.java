@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Combines the stored state with the agents' live reports. */
 public final class StatusCollector {
+  /** A younger prepared transaction is an ordinary commit in progress. */
+  private static final long MIN_UNRESOLVED_AGE_MILLIS = 1000;
+
   private final ClusterState state;
   private final AgentClient agents;
 
@@ -88,6 +91,10 @@ public final class StatusCollector {
         .forEach(
             (shardId, names) -> {
               for (PreparedName name : names) {
+                long ageMillis = System.currentTimeMillis() - name.transactionId().startMillis();
+                if (Math.abs(ageMillis) < MIN_UNRESOLVED_AGE_MILLIS) {
+                  continue;
+                }
                 transactions.add(
                     new ClusterStatus.Transaction(
                         name.transactionId().toString(),

@@ -5,7 +5,7 @@ import java.util.HexFormat;
 /**
  * Identifies a distributed transaction.
  *
- * @param startMillis the proxy's clock; only used to prefer the youngest as a deadlock victim
+ * @param startMillis the proxy's clock; only used to choose a deadlock victim, and in status
  */
 public record TransactionId(long startMillis, long random) implements Comparable<TransactionId> {
   private static final HexFormat HEX = HexFormat.of();
