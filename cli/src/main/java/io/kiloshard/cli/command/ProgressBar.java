@@ -26,9 +26,7 @@ final class ProgressBar implements AutoCloseable {
 
   void updateProgress(long completedCount, long totalCount, String detail) {
     int filledWidth =
-        totalCount == 0
-            ? 0
-            : Math.clamp(BAR_WIDTH * completedCount / totalCount, 0, BAR_WIDTH);
+        totalCount == 0 ? 0 : Math.clamp(BAR_WIDTH * completedCount / totalCount, 0, BAR_WIDTH);
     line =
         "%s [%s%s] %d/%d %s"
             .formatted(

@@ -73,6 +73,14 @@ abstract class RoutingGateway implements ShardGateway {
 
   @Override
   public CompletableFuture<Description> describe(ShardStatement statement) {
+    if (getTransaction() != null) {
+      return sendDescribe(statement);
+    }
+    var key = new DescribeCoalescer.Key(statement, getSettings(), getCatalog().version());
+    return getClient().getDescribeCoalescer().describeStatement(key, () -> sendDescribe(statement));
+  }
+
+  private CompletableFuture<Description> sendDescribe(ShardStatement statement) {
     Dispatcher dispatcher = createDispatcher();
     return repeatUntilExecuted(
         () -> {

@@ -33,6 +33,7 @@ public final class ShardClient implements ShardTransport {
   private final Map<Address, AgentConnection> connections = new HashMap<>();
   private final IntObjectHashMap<Endpoint> endpoints = new IntObjectHashMap<>();
   private final Map<Integer, CompletableFuture<Void>> topologyRequests = new HashMap<>();
+  private final DescribeCoalescer describeCoalescer = new DescribeCoalescer(this::scheduleDelay);
   private long nextRefreshNanos = System.nanoTime();
   private long lastQueryId;
 
@@ -74,6 +75,10 @@ public final class ShardClient implements ShardTransport {
 
   public EventLoop getEventLoop() {
     return loop;
+  }
+
+  DescribeCoalescer getDescribeCoalescer() {
+    return describeCoalescer;
   }
 
   long allocateQueryId() {
