@@ -305,7 +305,12 @@ public final class ShardExecutor {
       transactions.executeAlone(statement);
       return;
     }
-    selectBatcher(statement).addStatement(statement);
+    StatementBatcher batcher = selectBatcher(statement);
+    if (batcher.isOverloaded(statement.receivedNanos)) {
+      statement.abort(createOverloadError("is overloaded"));
+    } else {
+      batcher.addStatement(statement);
+    }
   }
 
   private StatementBatcher selectBatcher(PendingStatement statement) {

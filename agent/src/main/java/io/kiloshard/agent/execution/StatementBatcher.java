@@ -45,6 +45,7 @@ final class StatementBatcher {
   private final SessionSettings settings;
   private final Consumer<PendingStatement> isolatedRunner;
   private final Deque<PendingStatement> queue = new ArrayDeque<>();
+  private final OverloadDetector overloadDetector = new OverloadDetector(System.nanoTime());
   private final Runnable dispatchTask = this::acquireBackend;
 
   /** Concurrent batches write disjoint buckets, so they never wait for each other's rows. */
@@ -73,6 +74,11 @@ final class StatementBatcher {
   void addStatement(PendingStatement statement) {
     queue.add(statement);
     scheduleDispatch(statement.receivedNanos);
+  }
+
+  boolean isOverloaded(long nowNanos) {
+    return !queue.isEmpty()
+        && overloadDetector.isOverloaded(queue.size(), nowNanos - queue.element().receivedNanos);
   }
 
   void removeFinished() {
@@ -172,6 +178,7 @@ final class StatementBatcher {
                 outcome -> {
                   runningCount--;
                   lastDurationNanos = System.nanoTime() - sendNanos;
+                  overloadDetector.recordCompletion(queue.size(), sendNanos + lastDurationNanos);
                   busyBuckets =
                       runningCount == 0 ? BucketSet.EMPTY : busyBuckets.subtract(writtenBuckets);
                   shard.pool().releaseBackend(BackendPool.Purpose.SHARED, backend);

@@ -1,0 +1,35 @@
+package io.kiloshard.agent.execution;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Recognizes a queue that stays long although batches complete. A burst or a stalled shard is not
+ * overload: those requests should wait, for instance for a failover. See journal/overload.md.
+ */
+final class OverloadDetector {
+  private static final int LONG_QUEUE_LENGTH = 256;
+  private static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private long lastCompletionNanos;
+  private long backlogStartNanos;
+
+  OverloadDetector(long nowNanos) {
+    lastCompletionNanos = nowNanos;
+    backlogStartNanos = nowNanos;
+  }
+
+  void recordCompletion(int queueLength, long nowNanos) {
+    if (queueLength < LONG_QUEUE_LENGTH / 4 || nowNanos - lastCompletionNanos > INTERVAL_NANOS) {
+      backlogStartNanos = nowNanos;
+    }
+    lastCompletionNanos = nowNanos;
+  }
+
+  /** Whether to reject a new statement, given how long the oldest queued one has waited. */
+  boolean isOverloaded(int queueLength, long oldestDelayNanos) {
+    return queueLength >= LONG_QUEUE_LENGTH
+        && oldestDelayNanos > MAX_DELAY_NANOS
+        && lastCompletionNanos - backlogStartNanos > INTERVAL_NANOS;
+  }
+}

@@ -1,0 +1,32 @@
+package io.kiloshard.agent.execution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class OverloadDetectorTest {
+  private static final long SECOND = TimeUnit.SECONDS.toNanos(1);
+
+  private final OverloadDetector detector = new OverloadDetector(0);
+
+  @Test
+  void shouldRejectOnlyWhileALongBacklogIsSlow() {
+    for (long now = 0; now <= 2 * SECOND; now += SECOND / 10) {
+      detector.recordCompletion(1000, now);
+    }
+    assertThat(detector.isOverloaded(1000, SECOND)).isTrue();
+    assertThat(detector.isOverloaded(1000, SECOND / 10)).isFalse();
+    assertThat(detector.isOverloaded(100, SECOND)).isFalse();
+
+    detector.recordCompletion(0, 2 * SECOND);
+    assertThat(detector.isOverloaded(1000, SECOND)).isFalse();
+  }
+
+  @Test
+  void shouldNotRejectDuringOrAfterAStall() {
+    assertThat(detector.isOverloaded(1000, 3 * SECOND)).isFalse();
+    detector.recordCompletion(1000, 3 * SECOND);
+    assertThat(detector.isOverloaded(1000, 3 * SECOND)).isFalse();
+  }
+}
