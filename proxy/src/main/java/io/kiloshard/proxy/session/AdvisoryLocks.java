@@ -63,6 +63,17 @@ final class AdvisoryLocks {
       return completedFuture(true);
     }
     checkNewLock(key);
+    // The lock's transaction is not the client's, so the client cannot retry it.
+    return acquireNewLock(key, waits, settings)
+        .exceptionallyCompose(
+            failure ->
+                SqlException.from(failure).hasSqlState(SqlState.SERIALIZATION_FAILURE)
+                    ? acquireNewLock(key, waits, settings)
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  private CompletableFuture<Boolean> acquireNewLock(
+      LockKey key, boolean waits, SessionSettings settings) {
     var lock = new HeldLock(new SessionGateway(shardClient, settings, client::sendNotice));
     heldLocks.put(key, lock);
     acquiringGateway = lock.gateway;
