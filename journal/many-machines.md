@@ -31,7 +31,7 @@ before they can be confirmed or refuted.
 
 Growing to 72 shards caused 144,721 errors, all from shard 0's limit of 8,192 pending requests. Each
 joining shard raises the catalog version, which empties the plan caches, and each of 18,000 sessions
-then sent its own Describe to the home shard.
+then sends its own Describe to the home shard. That cause is read from the code, not from a trace.
 
 | Option | Result |
 |---|---|
