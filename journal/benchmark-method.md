@@ -70,3 +70,23 @@ It takes 35 to 40 µs per operation of the main job, on the same cores as the sy
 one PostgreSQL (a busy host, 43 µs per operation) put 74% in the kernel's socket and wake-up paths and 24% in
 Java code. The largest Java parts were the freshness check (5%) and row parsing (4%). Dropping checks would gain
 a few microseconds, so they all stay on in timed runs.
+
+## The trials behind the published scores
+
+Each entry is the achieved ops/s and the p99 of the slowest class in ms. Full-length trials are bold; the
+others ran 5 s.
+
+| Run | Trials |
+|---|---|
+| Kiloshard, 2,048 connections | 44,067: 270.6; 41,342: 158.6; 38,986: 237.8; 36,502: 85.1; 31,969: 73.9; 27,455: 51.0; 22,792: 75.3; 18,828: 232.2; 13,687: 17.8; **13,678: 11.6** |
+| Kiloshard, 512 connections | 42,028: 36.5; 40,045: 34.2; 37,711: 29.4; 35,277: 32.0; 31,057: 21.0; **31,025: 79.9**; 26,557: 22.4; **26,655: 26.4**; 22,104: 18.3; **22,073: 26.2**; 17,680: 15.3; **17,727: 17.4** |
+| Kiloshard, 1,024 connections | 46,958: 115.5; 44,358: 96.6; 41,942: 75.5; 39,371: 58.5; 34,497: 76.5; 29,585: 63.5; 24,623: 41.3; 19,682: 26.2; 14,821: 218.2; 9,854: 7.0; **9,812: 7.7** |
+| ShardingSphere, 32 connections | 4,998: 1648.6; 5,296: 1193.0; 5,509: 614.4; 5,477: 149.2; 4,811: 28.8; 4,117: 18.5; **4,078: 14.2** |
+| One PostgreSQL, 64 connections | 78,185: 73.5; 74,258: 37.6; 70,088: 16.4; **70,170: 24.0** |
+
+The guess was that 2,048 connections would raise Kiloshard's score, because paced batches limit the rate of
+each connection. They did not: the run with 512 had the lowest p99 at high rates and the best score. The run
+with 2,048 also had a busier physical host than the others, and each count ran once, so the effect of
+connections is not separated from the variation between runs. Stalls of about 200 ms at low rates appear
+here and on the baseline. Their cause was not found; garbage collection, checkpoints and the creation of
+WAL segments are untested candidates.
