@@ -33,18 +33,6 @@ public final class IdClient {
     rowRequests = new RequestCoalescer(loop, source, Ids.Kind.ROW);
   }
 
-  /** Returns one prefetched row ID for each element of {@code buckets}, usually at once. */
-  public CompletableFuture<long[]> generateRowIds(int[] buckets) {
-    return reserveRowIds(buckets.length)
-        .thenApply(
-            ids -> {
-              for (int index = 0; index < ids.length; index++) {
-                ids[index] = Ids.withBucket(ids[index], buckets[index]);
-              }
-              return ids;
-            });
-  }
-
   /** Returns prefetched row IDs, each to be completed once by {@link Ids#withBucket}. */
   public CompletableFuture<long[]> reserveRowIds(int count) {
     return rowIdBuffer.reserveIds(count);

@@ -108,10 +108,6 @@ public final class BucketGate {
         && (holds.isEmpty() || holds.stream().noneMatch(hold -> hold.sealed));
   }
 
-  public BucketSet getOwnedBuckets() {
-    return owned;
-  }
-
   /**
    * Registers a transaction until its ticket is released, which is after COMMIT PREPARED.
    *

@@ -29,7 +29,7 @@ public final class RpcConnection {
   private final RpcChannel channel;
   private final String peerName;
   private final Map<Integer, PendingCall<?>> pendingCalls = new HashMap<>();
-  private final CompletableFuture<String> closeReason = new CompletableFuture<>();
+  private String closeReason = "connection closed";
   private int lastRequestId;
 
   private RpcConnection(
@@ -83,8 +83,7 @@ public final class RpcConnection {
   public <T extends @Nullable Object> CompletableFuture<T> call(
       byte type, Consumer<ByteBuf> encoder, Function<ByteBuf, T> decoder) {
     if (!isOpen()) {
-      return CompletableFuture.failedFuture(
-          createUnreachableError(peerName, closeReason.getNow("connection closed")));
+      return CompletableFuture.failedFuture(createUnreachableError(peerName, closeReason));
     }
     if (!isWritable()) {
       return CompletableFuture.failedFuture(
@@ -115,11 +114,6 @@ public final class RpcConnection {
   /** Returns false while {@link #call} rejects requests because the queues are full. */
   public boolean isWritable() {
     return channel.isWritable() && pendingCalls.size() < MAX_PENDING_CALLS;
-  }
-
-  /** Runs {@code listener} once the connection is closed, before its pending calls fail. */
-  public void addCloseListener(Runnable listener) {
-    closeReason.thenRun(listener);
   }
 
   public void close() {
@@ -186,7 +180,7 @@ public final class RpcConnection {
     public void handleClosed(String reason) {
       connected.completeExceptionally(
           createUnreachableError(peerName, "handshake failed: " + reason));
-      closeReason.complete(reason);
+      closeReason = reason;
       var error =
           new RpcException(
               SqlState.OUTCOME_UNKNOWN, "lost the connection to " + peerName + ": " + reason);

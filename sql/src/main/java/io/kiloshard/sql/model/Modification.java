@@ -18,8 +18,4 @@ public record Modification(
     @Nullable Expression where,
     int whereEnd,
     List<SelectItem> returning)
-    implements Statement {
-  public boolean isDelete() {
-    return assignments.isEmpty();
-  }
-}
+    implements Statement {}

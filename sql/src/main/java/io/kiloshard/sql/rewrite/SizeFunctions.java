@@ -2,8 +2,6 @@ package io.kiloshard.sql.rewrite;
 
 import io.kiloshard.sql.lexer.Token;
 import io.kiloshard.sql.lexer.TokenCursor;
-import io.kiloshard.sql.model.Span;
-import io.kiloshard.sql.model.Splicer;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -25,22 +23,16 @@ public final class SizeFunctions {
 
   /** Returns the rewritten text, or null if the statement calls no size function. */
   public static @Nullable String replaceCalls(String sql, List<Token> tokens, int parameterNumber) {
-    var splicer = new Splicer(sql);
-    var cursor = new TokenCursor(sql, tokens);
-    boolean isChanged = false;
-    while (!cursor.isAtEnd()) {
-      int start = cursor.peek().start();
-      cursor.accept("pg_catalog", ".");
-      Token name = cursor.next();
-      if (name.is(".")) {
-        cursor.next();
-      } else if (name.isIdentifier() && cursor.isAt("(") && NAMES.contains(name.value())) {
-        splicer.replace(
-            new Span(start, cursor.next().end()),
-            "kiloshard.%s($%d, ".formatted(name.value(), parameterNumber));
-        isChanged = true;
-      }
+    return CallReplacer.replaceAll(
+        sql, tokens, (name, cursor) -> replaceCall(name, cursor, parameterNumber));
+  }
+
+  private static @Nullable String replaceCall(Token name, TokenCursor cursor, int parameterNumber) {
+    if (name.is(".")) {
+      cursor.next();
+    } else if (name.isIdentifier() && NAMES.contains(name.value()) && cursor.accept("(")) {
+      return "kiloshard.%s($%d, ".formatted(name.value(), parameterNumber);
     }
-    return isChanged ? splicer.render(new Span(0, sql.length())) : null;
+    return null;
   }
 }

@@ -89,29 +89,19 @@ public final class TransactionTime {
    * Replaces the calls by {@code time}, the SQL of a timestamptz. Returns null if there is none.
    */
   public static @Nullable String replaceCalls(String sql, List<Token> tokens, String time) {
-    var splicer = new Splicer(sql);
-    var cursor = new TokenCursor(sql, tokens);
-    boolean isChanged = false;
-    while (!cursor.isAtEnd()) {
-      int start = cursor.peek().start();
-      cursor.accept("pg_catalog", ".");
-      Token name = cursor.next();
-      String type = name.kind() == TokenKind.WORD ? KEYWORD_TYPES.get(name.value()) : null;
-      if (type != null && cursor.isAt("(")) {
-        type += '(' + cursor.peek(1).value() + ')';
-        cursor.skipBalanced();
-      } else if ((name.is("now") || name.is("transaction_timestamp")) && cursor.accept("(", ")")) {
-        type = "timestamptz";
-      } else if ((name.is("as") || name.is(".")) && cursor.peek().isIdentifier()) {
-        cursor.next();
-      }
-      if (type != null) {
-        splicer.replace(
-            new Span(start, cursor.getPreviousEnd()),
-            "kiloshard.%s(%s::%s)".formatted(name.value(), time, type));
-        isChanged = true;
-      }
+    return CallReplacer.replaceAll(sql, tokens, (name, cursor) -> replaceCall(name, cursor, time));
+  }
+
+  private static @Nullable String replaceCall(Token name, TokenCursor cursor, String time) {
+    String type = name.kind() == TokenKind.WORD ? KEYWORD_TYPES.get(name.value()) : null;
+    if (type != null && cursor.isAt("(")) {
+      type += '(' + cursor.peek(1).value() + ')';
+      cursor.skipBalanced();
+    } else if ((name.is("now") || name.is("transaction_timestamp")) && cursor.accept("(", ")")) {
+      type = "timestamptz";
+    } else if ((name.is("as") || name.is(".")) && cursor.peek().isIdentifier()) {
+      cursor.next();
     }
-    return isChanged ? splicer.render(new Span(0, sql.length())) : null;
+    return type == null ? null : "kiloshard.%s(%s::%s)".formatted(name.value(), time, type);
   }
 }

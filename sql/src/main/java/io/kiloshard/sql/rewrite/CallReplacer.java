@@ -1,0 +1,31 @@
+package io.kiloshard.sql.rewrite;
+
+import io.kiloshard.sql.lexer.Token;
+import io.kiloshard.sql.lexer.TokenCursor;
+import io.kiloshard.sql.model.Span;
+import io.kiloshard.sql.model.Splicer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Replaces calls of built-in functions, with or without the {@code pg_catalog} qualifier. */
+interface CallReplacer {
+  /** Returns the text that replaces {@code name} and the tokens consumed after it, or null. */
+  @Nullable String replaceCall(Token name, TokenCursor cursor);
+
+  /** Returns null if nothing was replaced. */
+  static @Nullable String replaceAll(String sql, List<Token> tokens, CallReplacer replacer) {
+    var splicer = new Splicer(sql);
+    var cursor = new TokenCursor(sql, tokens);
+    boolean isChanged = false;
+    while (!cursor.isAtEnd()) {
+      int start = cursor.peek().start();
+      cursor.accept("pg_catalog", ".");
+      String replacement = replacer.replaceCall(cursor.next(), cursor);
+      if (replacement != null) {
+        splicer.replace(new Span(start, cursor.getPreviousEnd()), replacement);
+        isChanged = true;
+      }
+    }
+    return isChanged ? splicer.render(new Span(0, sql.length())) : null;
+  }
+}
