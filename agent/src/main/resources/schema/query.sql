@@ -72,3 +72,36 @@ RETURN CASE WHEN database_name = current_database() THEN (sizes -> 'bytes' ->> '
 
 CREATE FUNCTION kiloshard.pg_database_size(sizes jsonb, database_oid oid) RETURNS bigint
 RETURN (SELECT kiloshard.pg_database_size(sizes, datname) FROM pg_database WHERE oid = database_oid);
+
+-- Tests whether a type is, or is built from, a built-in type whose name matches name_pattern.
+CREATE FUNCTION kiloshard.contains_type(root regtype, name_pattern text) RETURNS boolean STABLE
+RETURN (
+  WITH RECURSIVE component(oid) AS (
+    SELECT root::oid
+     UNION
+    SELECT part FROM component JOIN pg_type t USING (oid),
+           LATERAL (VALUES (t.typbasetype), (t.typelem)
+                    UNION ALL SELECT atttypid FROM pg_attribute WHERE attrelid = t.typrelid AND attnum > 0
+                    UNION ALL SELECT rngsubtype FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid)) p(part))
+  SELECT bool_or(typnamespace = 'pg_catalog'::regnamespace AND typname ~ name_pattern)
+    FROM component JOIN pg_type USING (oid));
+
+-- Tests whether parsing a statement fails on the text of a date or time. The statement never runs.
+CREATE FUNCTION kiloshard.has_invalid_time(statement text, parameter_types regtype[]) RETURNS boolean
+LANGUAGE plpgsql AS $$
+DECLARE
+  -- Unique, because a cancellation can leave the prepared statement behind.
+  name text = gen_random_uuid();
+BEGIN
+  EXECUTE format('PREPARE %I (%s) AS %s', name,
+                 array_to_string(parameter_types || 'text'::regtype, ', '), statement);
+  EXECUTE format('DEALLOCATE %I', name);
+  RETURN false;
+EXCEPTION
+  WHEN invalid_datetime_format THEN
+    RETURN true;
+  WHEN data_exception OR integrity_constraint_violation OR invalid_schema_name
+       OR syntax_error_or_access_rule_violation THEN
+    RETURN NULL;
+END
+$$;

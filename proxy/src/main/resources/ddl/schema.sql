@@ -51,6 +51,8 @@ WITH index_key AS (
                     'number', a.attnum,
                     'uses_sequence', coalesce(e.sql LIKE '%nextval(%', false),
                     'deterministic', coalesce(l.collisdeterministic, true),
+                    'holds_oid', (a.atttypid >= 16384 OR t.typname ~ '^_?(oid|reg)')
+                                 AND kiloshard.contains_type(a.atttypid, '^(oid|reg(?!config))'),
                     'column', json_build_object(
                       'name', a.attname,
                       'type_oid', a.atttypid::int4,

@@ -24,6 +24,7 @@ public final class TypeOids {
   public static final int TIMESTAMP = 1114;
   public static final int TIMESTAMPTZ = 1184;
   public static final int INTERVAL = 1186;
+  public static final int TIMETZ = 1266;
   public static final int NUMERIC = 1700;
   public static final int UUID = 2950;
 
@@ -37,23 +38,41 @@ public final class TypeOids {
 
   private static final int FIRST_USER_OID = 16384;
 
-  private static final Set<Integer> OBJECT_REFERENCES =
+  /** The date and time types, their ranges and multiranges, and the arrays of all these. */
+  private static final Set<Integer> TIME_TYPES =
       Set.of(
-          24, 1008, 2202, 2203, 2204, 2205, 2206, 2207, 2208, 2209, 2210, 2211, 3734, 3735, 3769,
-          3770, 4089, 4090, 4096, 4097, 4191, 4192);
+          DATE,
+          TIME,
+          TIMETZ,
+          TIMESTAMP,
+          TIMESTAMPTZ,
+          1115,
+          1182,
+          1183,
+          1185,
+          1270,
+          3908,
+          3909,
+          3910,
+          3911,
+          3912,
+          3913,
+          4533,
+          4534,
+          4535,
+          6152,
+          6153,
+          6155);
 
   private TypeOids() {}
+
+  /** Tests for a built-in type that is or contains a date or time. */
+  public static boolean holdsTime(int typeOid) {
+    return TIME_TYPES.contains(typeOid);
+  }
 
   /** User-defined types have a different OID on each shard. */
   public static boolean isUserDefined(int typeOid) {
     return Integer.compareUnsigned(typeOid, FIRST_USER_OID) >= 0;
-  }
-
-  /**
-   * Tests for {@code regclass}, its relatives and their arrays, whose binary form is valid on one
-   * shard only.
-   */
-  public static boolean isObjectReference(int typeOid) {
-    return OBJECT_REFERENCES.contains(typeOid);
   }
 }

@@ -28,6 +28,15 @@ final class PlacementRules {
           "a reference table without a primary key",
           "Add a primary key that is not deferrable.");
     }
+    for (Relation.Attribute attribute : relation.attributes()) {
+      // An unsharded table is no exception, since its bucket can move to a shard with other OIDs.
+      if (attribute.holdsOid()) {
+        throw createError(
+            table,
+            "storing an object identifier in column \"" + attribute.column().name() + '"',
+            "Store an object's name as text, and a large object as bytea.");
+      }
+    }
     if (table.isDistributed()) {
       checkShardKey(table, relation.findAttribute(table.shardKey()).orElseThrow());
       relation.attributes().forEach(attribute -> checkGeneration(table, attribute));

@@ -28,7 +28,9 @@ record Relation(
     List<UniqueKey> uniqueKeys,
     List<ForeignKey> foreignKeys) {
 
-  record Attribute(int number, Column column, boolean usesSequence, boolean deterministic) {}
+  /** With {@code holdsOid}, the type is or contains {@code oid}, {@code regclass} or a relative. */
+  record Attribute(
+      int number, Column column, boolean usesSequence, boolean deterministic, boolean holdsOid) {}
 
   record UniqueKey(String name, List<String> columns) {}
 

@@ -159,7 +159,6 @@ final class SelectInsert implements PreparedQuery {
 
   private short getColumnFormat(int columnIndex) {
     return columnTypes[columnIndex] == TypeOids.UNSPECIFIED
-            || TypeOids.isObjectReference(columnTypes[columnIndex])
         ? Parameters.TEXT_FORMAT
         : Parameters.BINARY_FORMAT;
   }

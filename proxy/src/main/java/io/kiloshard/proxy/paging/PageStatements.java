@@ -82,10 +82,8 @@ final class PageStatements {
    * rows.
    */
   ShardStatement getLimitedStatement(long rowCount) {
-    return lockingClause.isEmpty()
-        ? limitedStatements.computeIfAbsent(
-            FetchSizes.roundLimit(rowCount), this::createLimitedStatement)
-        : createLimitedStatement(rowCount);
+    return limitedStatements.computeIfAbsent(
+        FetchSizes.roundLimit(rowCount), this::createLimitedStatement);
   }
 
   /** Selects at least {@code rowCount} rows, after the first {@code position} rows. */

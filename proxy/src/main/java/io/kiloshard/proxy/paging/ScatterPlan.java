@@ -81,6 +81,19 @@ public final class ScatterPlan {
                     : streamRows(gateway, buckets, arguments, range));
   }
 
+  /** Returns all rows of each shard, sorted and with their hidden columns. */
+  public CompletableFuture<List<Result>> readShards(
+      ScatterGateway gateway, BucketSet buckets, Parameters parameters) {
+    return scatterQuery(
+        gateway, buckets, parameters.withBinaryColumns(visibleColumnCount, columnCount), NO_LIMIT);
+  }
+
+  /** Returns {@code range} of the results of {@link #readShards}. */
+  public CompletableFuture<Result> mergeResults(List<Result> results, RowRange range) {
+    return MergeStream.mergeResults(
+        results, statements.getRowComparator(), visibleColumnCount, range);
+  }
+
   /** Returns the lines that EXPLAIN prints for an execution on {@code shardCount} shards. */
   public List<String> explain(int shardCount, Parameters parameters, long offset, long limit) {
     var range = new RowRange(offset, limit, withTies);
@@ -139,15 +152,15 @@ public final class ScatterPlan {
 
   private CompletableFuture<Result> streamRows(
       ScatterGateway gateway, BucketSet buckets, Parameters parameters, RowRange range) {
-    var call = new ShardCall(statements.getLimitedStatement(range.getEnd()), parameters);
+    return scatterQuery(gateway, buckets, parameters, range.getEnd())
+        .thenCompose(results -> mergeResults(results, range));
+  }
+
+  private CompletableFuture<List<Result>> scatterQuery(
+      ScatterGateway gateway, BucketSet buckets, Parameters parameters, long rowCount) {
+    var call = new ShardCall(statements.getLimitedStatement(rowCount), parameters);
     return gateway
         .scatter(buckets, _ -> call)
-        .thenCompose(
-            replies ->
-                MergeStream.mergeResults(
-                    replies.stream().map(ShardResult::result).toList(),
-                    statements.getRowComparator(),
-                    visibleColumnCount,
-                    range));
+        .thenApply(replies -> replies.stream().map(ShardResult::result).toList());
   }
 }

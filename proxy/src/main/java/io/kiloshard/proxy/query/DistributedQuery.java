@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** The equivalent plans of a statement that needs several buckets. Thread-safe. */
 final class DistributedQuery {
   private final List<DistributedPlan> plans;
-  private final boolean locksInEarlierStep;
+  private final boolean locksBeforeLastCall;
   private final IntermediateMemory memory;
   private final IdentityHashMap<Step, ScatterPlan> scatterPlans = new IdentityHashMap<>();
 
@@ -34,9 +34,11 @@ final class DistributedQuery {
       List<DistributedPlan> plans, IntermediateMemory memory, @Nullable CacheablePage cacheable) {
     this.plans = plans;
     this.memory = memory;
-    locksInEarlierStep =
-        plans.getFirst().intermediates().stream()
-            .anyMatch(rows -> rows.step().statement().access() != ShardStatement.Access.READ);
+    Merge lastMerge = plans.getFirst().lastStep().merge();
+    locksBeforeLastCall =
+        (lastMerge != null && lastMerge.lockCandidates() != null)
+            || plans.getFirst().intermediates().stream()
+                .anyMatch(rows -> rows.step().statement().access() != ShardStatement.Access.READ);
     for (DistributedPlan plan : plans) {
       plan.intermediates().forEach(intermediate -> addScatterPlan(intermediate.step(), null));
       addScatterPlan(plan.lastStep(), plan.intermediates().isEmpty() ? cacheable : null);
@@ -56,7 +58,7 @@ final class DistributedQuery {
       TextFidelity.checkPlan(plan, context.getSettings());
     }
     ShardGateway gateway = context.getGateway();
-    return locksInEarlierStep
+    return locksBeforeLastCall
         ? gateway.runAtomically(scope -> executePlan(0, scope, parameters))
         : executePlan(0, gateway, parameters);
   }
@@ -89,7 +91,11 @@ final class DistributedQuery {
   private void explainStep(
       Step step, ShardGateway gateway, BucketResolver resolver, List<String> lines) {
     Merge merge = step.merge();
-    if (step.isScatter()) {
+    if (merge != null && merge.lockCandidates() != null) {
+      explainStep(merge.lockCandidates().step(), gateway, resolver, lines);
+      lines.add(
+          "Lock (" + merge.locking() + ", on the shards of those rows, until the page is full)");
+    } else if (step.isScatter()) {
       BucketSet buckets = resolver.resolveNonEmpty(step.buckets());
       int shardCount = gateway.countShards(buckets);
       lines.add(
@@ -129,6 +135,9 @@ final class DistributedQuery {
     Merge merge = step.merge();
     if (merge == null) {
       return;
+    }
+    if (merge.lockCandidates() != null) {
+      addScatterPlan(merge.lockCandidates().step(), null);
     }
     var sortKeys = new ArrayList<SortKey>();
     for (Merge.SortColumn column : merge.sortColumns()) {

@@ -9,16 +9,20 @@ import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.core.shard.ShardCall;
+import io.kiloshard.pgwire.value.DataRows;
+import io.kiloshard.pgwire.value.RowBatchBuilder;
 import io.kiloshard.proxy.gateway.Futures;
 import io.kiloshard.proxy.gateway.ShardGateway;
 import io.kiloshard.proxy.gateway.ShardResult;
 import io.kiloshard.proxy.merge.Results;
+import io.kiloshard.proxy.merge.RowRange;
 import io.kiloshard.sql.plan.DistributedPlan;
 import io.kiloshard.sql.plan.Intermediate;
 import io.kiloshard.sql.plan.LimitClause;
 import io.kiloshard.sql.plan.Merge;
 import io.kiloshard.sql.plan.Step;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
@@ -104,12 +108,8 @@ final class PlanExecution {
 
   private CompletableFuture<Result> executeStep(
       Step step, short[] resultFormats, boolean isPrefix) {
-    int count = step.statement().parameterTypes().length;
-    byte[][] used = new byte[count][];
-    Arrays.setAll(used, index -> step.usedParameters().get(index) ? values[index] : null);
-    var arguments = new Parameters(Arrays.copyOf(formats, count), used, resultFormats);
-    ShardGateway target =
-        heldBytes > MAX_GENERIC_PLAN_BYTES ? gateway.withSettings(CUSTOM_PLAN) : gateway;
+    Parameters arguments = createArguments(step, resultFormats);
+    ShardGateway target = chooseGateway();
     var call = new ShardCall(step.statement(), arguments);
     if (!step.isScatter()) {
       return RoutedQuery.executeOnBucket(target, resolver.findSingleBucket(step.buckets()), call);
@@ -127,7 +127,66 @@ final class PlanExecution {
     }
     long offset = isPrefix ? 0 : resolver.resolveOffset(merge.range());
     long limit = isPrefix ? prefixLength : resolver.resolveLimit(merge.range());
-    return query.getScatterPlan(step).execute(target, buckets, arguments, offset, limit);
+    Intermediate candidates = merge.lockCandidates();
+    if (candidates == null) {
+      return query.getScatterPlan(step).execute(target, buckets, arguments, offset, limit);
+    }
+    // As in PostgreSQL, the rows that OFFSET skips are locked too.
+    var range = new RowRange(limit == 0 ? 0 : offset, limit, false);
+    return new LimitedLock(
+            range.getEnd(),
+            count -> readCandidates(candidates, buckets, count),
+            rows -> lockCandidates(step, resultFormats, candidates, rows))
+        .lockRows()
+        .thenCompose(results -> query.getScatterPlan(step).mergeResults(results, range));
+  }
+
+  private Parameters createArguments(Step step, short[] resultFormats) {
+    int count = step.statement().parameterTypes().length;
+    byte[][] used = new byte[count][];
+    Arrays.setAll(used, index -> step.usedParameters().get(index) ? values[index] : null);
+    return new Parameters(Arrays.copyOf(formats, count), used, resultFormats);
+  }
+
+  private ShardGateway chooseGateway() {
+    return heldBytes > MAX_GENERIC_PLAN_BYTES ? gateway.withSettings(CUSTOM_PLAN) : gateway;
+  }
+
+  private CompletableFuture<RowBatch> readCandidates(
+      Intermediate candidates, BucketSet buckets, long rowCount) {
+    Parameters arguments = createArguments(candidates.step(), getResultFormats(candidates));
+    return query
+        .getScatterPlan(candidates.step())
+        .execute(chooseGateway(), buckets, arguments, 0, rowCount)
+        .thenCompose(this::holdRows)
+        .thenApply(Result::rows);
+  }
+
+  private CompletableFuture<List<Result>> lockCandidates(
+      Step step, short[] resultFormats, Intermediate candidates, RowBatch rows) {
+    var arrays = new ColumnArrays(candidates.columns());
+    arrays.appendRows(rows);
+    arrays.drainArrays(values, candidates.firstParameterIndex());
+    int[] buckets =
+        rows.decodeRows().stream().mapToInt(row -> DataRows.getInt(row[0], 0)).toArray();
+    return query
+        .getScatterPlan(step)
+        .readShards(chooseGateway(), BucketSet.of(buckets), createArguments(step, resultFormats))
+        .thenCompose(results -> Futures.mapConcurrently(results, this::holdRows));
+  }
+
+  /** Reads {@code result} to its end, and counts it against the limit on intermediate results. */
+  private CompletableFuture<Result> holdRows(Result result) {
+    var rows = new RowBatchBuilder();
+    return Results.consumeBatches(
+            result,
+            batch -> {
+              heldBytes += batch.length();
+              reservation.setSize(heldBytes);
+              rows.appendBatch(batch);
+              return CompletableFuture.allOf();
+            })
+        .thenApply(_ -> Result.ofRows(rows.buildCompact()));
   }
 
   private CompletableFuture<Void> materializeRows(Intermediate intermediate) {

@@ -32,6 +32,7 @@ import io.kiloshard.sql.parser.Parser;
 import io.kiloshard.sql.plan.WriteGuard;
 import io.kiloshard.sql.rewrite.LiteralTemplate;
 import io.kiloshard.sql.rewrite.NowLiterals;
+import io.kiloshard.sql.rewrite.RelativeWords;
 import io.kiloshard.sql.rewrite.SizeFunctions;
 import io.kiloshard.sql.rewrite.TransactionTime;
 import java.util.Arrays;
@@ -114,11 +115,26 @@ public final class QueryEngine {
       return prepareRewritten(context, key, template.getSql(), template.getParameterTypes())
           .thenApply(query -> BoundQuery.bindLiterals(query, template.getParameters()));
     }
-    String markedSql =
-        TransactionTime.markRelativeLiterals(sql, tokens, context.getTransactionStartMicros());
-    if (markedSql != null) {
-      return prepareRewritten(context, key, markedSql, types);
+    var words = new RelativeWords(sql, tokens);
+    if (words.countWords() == 0) {
+      return planAndStore(context, key, tokens, statement, parameterCount);
     }
+    return new RelativeTimeResolver(context)
+        .resolveLiterals(words, Arrays.copyOf(types, parameterCount))
+        .thenCompose(
+            resolvedSql ->
+                resolvedSql.equals(sql)
+                    ? planAndStore(context, key, tokens, statement, parameterCount)
+                    : prepareRewritten(context, key, resolvedSql, types));
+  }
+
+  private CompletableFuture<PreparedQuery> planAndStore(
+      QueryContext context,
+      PlanCache.Key key,
+      List<Token> tokens,
+      Statement statement,
+      int parameterCount) {
+    String sql = key.sql();
     String timedSql = TransactionTime.replaceCalls(sql, tokens, parameterCount + 1);
     CompletableFuture<PreparedQuery> planned;
     if (timedSql == null) {
@@ -128,13 +144,14 @@ public final class QueryEngine {
         planned = planned.thenCompose(query -> KeysetQuery.prepare(this, context, query, keyset));
       }
     } else {
-      int[] timedTypes = Arrays.copyOf(types, parameterCount + 1);
+      int[] timedTypes = Arrays.copyOf(key.parameterTypes(), parameterCount + 1);
       timedTypes[parameterCount] = TypeOids.TIMESTAMPTZ;
       planned =
           prepareRewritten(context, key, timedSql, timedTypes)
               .thenApply(BoundQuery::bindTransactionTime);
     }
-    return planned.thenApply(query -> cache.storePlan(key, query));
+    return planned.thenApply(
+        query -> cache.storePlan(key, RelativeTimeQuery.wrapQuery(query, tokens)));
   }
 
   private CompletableFuture<PreparedQuery> planStatement(

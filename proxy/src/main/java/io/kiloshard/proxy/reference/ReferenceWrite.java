@@ -3,7 +3,6 @@ package io.kiloshard.proxy.reference;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.kiloshard.core.catalog.Table;
-import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;
@@ -51,12 +50,7 @@ public final class ReferenceWrite implements PreparedQuery {
         ShardStatement.ofTableWrite(table, plan.getHomeSql(), description.parameterTypes());
     visibleColumnCount = description.fields() == null ? 0 : description.fields().size();
     columnFormats = new short[plan.getColumnCount()];
-    for (int index = 0; index < columnFormats.length; index++) {
-      columnFormats[index] =
-          TypeOids.isObjectReference(plan.getColumnType(index))
-              ? Parameters.TEXT_FORMAT
-              : Parameters.BINARY_FORMAT;
-    }
+    Arrays.fill(columnFormats, Parameters.BINARY_FORMAT);
   }
 
   @Override

@@ -48,8 +48,12 @@ final class ExpressionBinder {
 
       case Expression.FieldSelection selection ->
           bindFieldOrCall(Objects.toString(selection.field(), ""), scope.block());
-      case Expression.Cast cast when cast.typeName().startsWith("reg") ->
+      case Expression.Cast cast -> {
+        ObjectIdentifiers.checkCast(cast, scope.block());
+        if (cast.typeName().startsWith("reg")) {
           binder.features.add(Feature.PREFERS_HOME);
+        }
+      }
       default -> {}
     }
     bindExpressions(expression.getChildren(), scope);

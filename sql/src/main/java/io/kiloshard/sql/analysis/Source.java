@@ -126,7 +126,7 @@ public final class Source {
   }
 
   /** Returns the primary key's columns, or an empty list. */
-  List<SourceColumn> getPrimaryKey() {
+  public List<SourceColumn> getPrimaryKey() {
     if (table == null) {
       return List.of();
     }

@@ -5,7 +5,7 @@ import io.kiloshard.sql.lexer.TokenKind;
 import java.util.Set;
 
 /** The keyword categories of PostgreSQL's grammar that restrict identifiers. */
-final class Keywords {
+public final class Keywords {
   private static final Set<String> RESERVED =
       splitWords(
           """
@@ -37,7 +37,7 @@ final class Keywords {
     return isFunctionName(token) && !isIn(FUNCTION_OR_TYPE_NAMES, token);
   }
 
-  static boolean isFunctionName(Token token) {
+  public static boolean isFunctionName(Token token) {
     return token.isIdentifier() && !isIn(RESERVED, token);
   }
 

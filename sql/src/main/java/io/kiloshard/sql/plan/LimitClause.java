@@ -14,6 +14,10 @@ public record LimitClause(KeyValue offset, KeyValue limit, boolean withTies) {
   static final LimitClause ALL = new LimitClause(ABSENT, ABSENT, false);
   static final LimitClause FIRST_ROW = new LimitClause(ABSENT, new KeyValue.Constant("1"), false);
 
+  boolean hasLimit() {
+    return !limit.equals(ABSENT);
+  }
+
   /** Returns null if only a shard can evaluate one of the counts. */
   static @Nullable LimitClause extractRange(Query query, int[] parameterTypes) {
     KeyValue offset = extractCount(query.offset(), parameterTypes);

@@ -1,6 +1,7 @@
 package io.kiloshard.sql.plan;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How the proxy combines the rows of a scatter.
@@ -8,8 +9,14 @@ import java.util.List;
  * @param visibleColumnCount the number of columns before the hidden sort columns
  * @param sortColumns one for each hidden column. Without any, rows are concatenated
  * @param locking the FOR UPDATE clause, or an empty string
+ * @param lockCandidates null unless the step locks a limited number of rows. It then lists the
+ *     bucket and the keys of each row in order, and the step locks only the rows that it is given
  */
 public record Merge(
-    int visibleColumnCount, List<SortColumn> sortColumns, LimitClause range, String locking) {
+    int visibleColumnCount,
+    List<SortColumn> sortColumns,
+    LimitClause range,
+    String locking,
+    @Nullable Intermediate lockCandidates) {
   public record SortColumn(int typeOid, boolean descending, boolean nullsFirst) {}
 }

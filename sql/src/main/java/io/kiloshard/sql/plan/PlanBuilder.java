@@ -9,6 +9,7 @@ import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.ShardStatement.Access;
 import io.kiloshard.core.shard.WriteScope;
 import io.kiloshard.sql.analysis.BucketConstraint;
+import io.kiloshard.sql.analysis.ObjectIdentifiers;
 import io.kiloshard.sql.lexer.Lexer;
 import io.kiloshard.sql.model.SortItem;
 import java.util.ArrayList;
@@ -63,7 +64,11 @@ final class PlanBuilder {
    * null if the proxy cannot compare them.
    */
   @Nullable Step mergeRows(
-      Step scatter, List<SortItem> orderBy, LimitClause range, String locking) {
+      Step scatter,
+      List<SortItem> orderBy,
+      LimitClause range,
+      String locking,
+      @Nullable Intermediate lockCandidates) {
     List<ResultColumn> columns = describeColumns(scatter);
     int visibleCount = columns.size() - orderBy.size();
     var sortColumns = new ArrayList<Merge.SortColumn>();
@@ -74,15 +79,22 @@ final class PlanBuilder {
       }
       sortColumns.add(new Merge.SortColumn(column.typeOid(), item.descending(), item.nullsFirst()));
     }
-    return scatter.withMerge(new Merge(visibleCount, sortColumns, range, locking));
+    return scatter.withMerge(new Merge(visibleCount, sortColumns, range, locking, lockCandidates));
   }
 
   Step concatenateRows(Step scatter) {
-    return requireNonNull(mergeRows(scatter, List.of(), LimitClause.ALL, ""));
+    return requireNonNull(mergeRows(scatter, List.of(), LimitClause.ALL, "", null));
   }
 
   /** Appends {@code step} to the plan and makes its result available to later steps. */
   Intermediate addIntermediate(Step step) {
+    Intermediate intermediate = allocateParameters(step);
+    intermediates.add(intermediate);
+    return intermediate;
+  }
+
+  /** Numbers the parameters that carry the result of {@code step}, without scheduling the step. */
+  Intermediate allocateParameters(Step step) {
     List<ResultColumn> columns = describeColumns(step);
     if (columns.stream().anyMatch(column -> column.typeName().matches("record(\\[])?"))) {
       throw SqlException.unsupported(
@@ -97,12 +109,22 @@ final class PlanBuilder {
               + " parameters and intermediate columns");
     }
     var intermediate = new Intermediate(step, columns, parameterTypes.length, null);
-    intermediates.add(intermediate);
     parameterTypes =
         IntStream.concat(
                 IntStream.of(parameterTypes), columns.stream().mapToInt(ResultColumn::getArrayType))
             .toArray();
     return intermediate;
+  }
+
+  /** Refuses a scatter that reads OIDs from an earlier step, which ran on another shard. */
+  void checkNoOidInput(String scatterSql) {
+    for (Intermediate rows : intermediates) {
+      if (rows.columns().stream()
+              .anyMatch(column -> column.typeName().matches("oid(vector)?(\\[])?"))
+          && scatterSql.contains(rows.formatRelation())) {
+        throw ObjectIdentifiers.createError();
+      }
+    }
   }
 
   /** Sets the combiner of the intermediate result that was added last. */

@@ -73,10 +73,14 @@ final class QueryPlanner {
   /** A locking clause has no effect on an intermediate result, so it must be part of a scatter. */
   void checkLocks() {
     if (!blocksLockedInPlace.containsAll(analysis.lockingBlocks())) {
-      throw SqlException.unsupported(
-          "FOR UPDATE or FOR SHARE is not supported here across shards",
-          "Select the keys first, then lock the rows by key.");
+      throw createLockError();
     }
+  }
+
+  static SqlException createLockError() {
+    return SqlException.unsupported(
+        "FOR UPDATE or FOR SHARE is not supported here across shards",
+        "Select the keys first, then lock the rows by key.");
   }
 
   Step planOnOneShard(Block block) {
@@ -118,6 +122,7 @@ final class QueryPlanner {
     String sql = renderer.apply(new StepWriter(this, anchor, 0));
     int filterParameter = builder.getParameterTypes().length + 1;
     String filteredSql = renderer.apply(new StepWriter(this, anchor, filterParameter));
+    builder.checkNoOidInput(sql);
     BucketConstraint buckets =
         BucketConstraint.createUnion(anchor.tables().stream().map(fetcher::findBuckets).toList());
     return builder.createStep(sql, filteredSql, buckets, access);

@@ -1,13 +1,17 @@
 package io.kiloshard.sql.plan;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
 
 import io.kiloshard.core.shard.ShardStatement.Access;
 import io.kiloshard.sql.analysis.Block;
 import io.kiloshard.sql.analysis.Block.Trait;
 import io.kiloshard.sql.analysis.Functions;
+import io.kiloshard.sql.analysis.Source;
+import io.kiloshard.sql.analysis.SourceColumn;
 import io.kiloshard.sql.analysis.Term;
 import io.kiloshard.sql.model.Expression;
+import io.kiloshard.sql.model.FromItem;
 import io.kiloshard.sql.model.Query;
 import io.kiloshard.sql.model.QueryBody;
 import io.kiloshard.sql.model.SelectItem;
@@ -55,12 +59,63 @@ final class ScatterPlanner {
       return null;
     }
     String locking = query.locking() == null ? "" : query.locking().getText(planner.getSql());
+    Intermediate candidates =
+        locking.isEmpty() || !range.hasLimit() ? null : planLockCandidates(range);
+    String condition =
+        candidates == null
+            ? ""
+            : "(%s) IN (SELECT * FROM %s)"
+                .formatted(formatRowIdentity(), candidates.formatRelation());
     Step scatter =
         planner.createScatter(
             anchor,
             locking.isEmpty() ? Access.READ : Access.WRITE,
-            writer -> renderSelect(writer, block.getSortTerms()));
-    return builder.mergeRows(scatter, query.orderBy(), range, locking);
+            writer -> renderSelect(writer.withCondition(condition), block.getSortTerms()));
+    return builder.mergeRows(scatter, query.orderBy(), range, locking, candidates);
+  }
+
+  /** With the LIMIT on each shard, every shard would lock that many rows. */
+  private Intermediate planLockCandidates(LimitClause range) {
+    Step scatter =
+        planner.createScatter(
+            anchor,
+            writer ->
+                "SELECT %s FROM %s"
+                    .formatted(
+                        Stream.concat(
+                                Stream.of(formatRowIdentity()),
+                                block.getSortTerms().stream()
+                                    .map(term -> writer.renderTerm(block, term)))
+                            .collect(joining(", ")),
+                        renderInput(writer, requireNonNull(block.getSelect()))));
+    Step merged = builder.mergeRows(scatter, query.orderBy(), range, "", null);
+    if (merged == null || range.withTies()) {
+      throw QueryPlanner.createLockError();
+    }
+    return builder.allocateParameters(merged);
+  }
+
+  /** Returns the list of a row's bucket and the values that identify it within the bucket. */
+  private String formatRowIdentity() {
+    var columns = new ArrayList<String>();
+    for (Source source : block.getSources()) {
+      List<SourceColumn> key = source.getPrimaryKey();
+      // An update changes the ctid, so that the row is found again only after later ones.
+      boolean acceptsCtid = block.getSources().size() == 1 && query.orderBy().isEmpty();
+      FromItem.Alias alias = source.getItem().alias();
+      if (source.getTable() == null
+          || (key.isEmpty() && !acceptsCtid)
+          || (alias != null && !alias.columnNames().isEmpty())) {
+        throw QueryPlanner.createLockError();
+      }
+      columns.addAll(
+          key.isEmpty() ? List.of("ctid") : key.stream().map(SourceColumn::getSql).toList());
+    }
+    Source first = anchor.tables().getFirst();
+    return "(%s)::int4, %s"
+        .formatted(
+            requireNonNull(first.getTable()).formatBucketExpression(first.getQualifier()),
+            String.join(", ", columns));
   }
 
   private boolean needsFinalDistinct() {
@@ -141,9 +196,7 @@ final class ScatterPlanner {
       for (SelectItem item : select.items()) {
         items.add(select.isTableCommand() ? "*" : writer.renderSpan(block, item.span()));
       }
-      input =
-          writer.renderSpan(
-              block, new Span(select.from().getFirst().span().start(), select.span().end()));
+      input = renderInput(writer, select);
     }
     if (items.isEmpty() && !planner.isRoot(block)) {
       // An intermediate result needs a column to have a row count.
@@ -157,6 +210,11 @@ final class ScatterPlanner {
       distinct = "DISTINCT ";
     }
     return "SELECT " + distinct + String.join(", ", items) + " FROM " + input;
+  }
+
+  private String renderInput(StepWriter writer, QueryBody.Select select) {
+    return writer.renderSpan(
+        block, new Span(select.from().getFirst().span().start(), select.span().end()));
   }
 
   private ResultClauses createShardClauses(StepWriter writer, List<Term> hidden) {

@@ -28,8 +28,18 @@ import java.util.stream.Stream;
  * place is replaced by the result of earlier steps, and WITH entries are inlined.
  *
  * @param filterParameter the number of the bucket bitmap parameter, or 0 for no bucket filter
+ * @param condition one more predicate for the WHERE clause of the anchor's block, or an empty
+ *     string
  */
-record StepWriter(QueryPlanner planner, Anchor anchor, int filterParameter) {
+record StepWriter(QueryPlanner planner, Anchor anchor, int filterParameter, String condition) {
+  StepWriter(QueryPlanner planner, Anchor anchor, int filterParameter) {
+    this(planner, anchor, filterParameter, "");
+  }
+
+  StepWriter withCondition(String newCondition) {
+    return new StepWriter(planner, anchor, filterParameter, newCondition);
+  }
+
   String renderSpan(Block block, Span span) {
     return renderSpan(block, span, Map.of());
   }
@@ -103,8 +113,8 @@ record StepWriter(QueryPlanner planner, Anchor anchor, int filterParameter) {
             .getGroupableColumns()
             .forEach(column -> splicer.insert(groupByEnd, ", " + column.getSql()));
       }
-    } else if (filterParameter > 0 && anchor.tables().contains(source)) {
-      addBucketFilter(splicer, block, source);
+    } else if (anchor.tables().contains(source)) {
+      addAnchorFilters(splicer, block, source);
     }
   }
 
@@ -164,8 +174,14 @@ record StepWriter(QueryPlanner planner, Anchor anchor, int filterParameter) {
     return Intermediate.formatColumn(index);
   }
 
-  private void addBucketFilter(Splicer splicer, Block block, Source source) {
-    String filter = source.formatBucketFilter(filterParameter);
+  private void addAnchorFilters(Splicer splicer, Block block, Source source) {
+    String filter =
+        Stream.of(filterParameter > 0 ? source.formatBucketFilter(filterParameter) : "", condition)
+            .filter(predicate -> !predicate.isEmpty())
+            .collect(joining(" AND "));
+    if (filter.isEmpty()) {
+      return;
+    }
     QueryBody.Select select = block.getSelect();
     Expression where =
         select != null ? select.where() : ((Modification) block.getStatement()).where();

@@ -97,7 +97,7 @@ final class TableFetcher {
     Step merged =
         planner
             .getBuilder()
-            .mergeRows(scatter, ((Query) block.getStatement()).orderBy(), range, "");
+            .mergeRows(scatter, ((Query) block.getStatement()).orderBy(), range, "", null);
     if (merged != null) {
       visitedTables.add(table);
       fetchedTables.put(table, planner.getBuilder().addIntermediate(merged));

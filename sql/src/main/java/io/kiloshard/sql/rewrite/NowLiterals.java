@@ -1,5 +1,7 @@
 package io.kiloshard.sql.rewrite;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TypeOids;
@@ -14,17 +16,29 @@ import io.kiloshard.sql.model.QueryBody.ValuesRow;
 import io.kiloshard.sql.model.Span;
 import io.kiloshard.sql.model.Splicer;
 import io.kiloshard.sql.model.Statement;
+import io.kiloshard.sql.parser.Keywords;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Replaces the literal 'now', which each shard would read from its own clock, by {@code now()}. */
 public final class NowLiterals {
   private static final Pattern NOW = Pattern.compile("(?i)\\s*now(\\(\\))?\\s*");
-  private static final String[] TYPE_NAMES = {"timestamptz", "timestamp", "date", "time", "timetz"};
-  private static final Set<Integer> TYPE_OIDS =
-      Set.of(TypeOids.TIMESTAMPTZ, TypeOids.TIMESTAMP, TypeOids.DATE, TypeOids.TIME);
+  private static final Map<String, Integer> TYPE_OIDS =
+      Map.of(
+          "timestamptz",
+          TypeOids.TIMESTAMPTZ,
+          "timestamp",
+          TypeOids.TIMESTAMP,
+          "date",
+          TypeOids.DATE,
+          "time",
+          TypeOids.TIME,
+          "timetz",
+          TypeOids.TIMETZ);
+  private static final String[] TYPE_NAMES = TYPE_OIDS.keySet().toArray(String[]::new);
 
   /** Like the literal, and unlike a bare call, this gives its output column no name. */
   private static final String REPLACEMENT = "(now() + interval '0')";
@@ -48,6 +62,40 @@ public final class NowLiterals {
     return splicer.render(new Span(0, sql.length()));
   }
 
+  /**
+   * Returns the type OID for the index of each parameter whose every use is cast to a time type.
+   */
+  public static Map<Integer, Integer> findTimeCastParameters(List<Token> tokens) {
+    var castTypes = new HashMap<Integer, Integer>();
+    var cursor = new TokenCursor("", tokens);
+    while (!cursor.isAtEnd()) {
+      boolean isInCast = cursor.accept("cast", "(");
+      Token token = cursor.next();
+      if (token.kind() == TokenKind.PARAMETER) {
+        boolean isCast =
+            isInCast && cursor.accept("as") ? cursor.isAtAny(TYPE_NAMES) : acceptTimeCast(cursor);
+        castTypes.merge(
+            Integer.parseInt(token.value()) - 1,
+            isCast ? requireNonNull(TYPE_OIDS.get(cursor.peek().value())) : TypeOids.UNSPECIFIED,
+            Math::min);
+      }
+    }
+    castTypes.values().removeIf(oid -> oid == TypeOids.UNSPECIFIED);
+    return castTypes;
+  }
+
+  /** Advances to the time type of a cast, also through text as in {@code ('now'::text)::date}. */
+  private static boolean acceptTimeCast(TokenCursor cursor) {
+    boolean isParenthesized =
+        cursor.getIndex() >= 3
+            && cursor.peek(-2).is("(")
+            && !Keywords.isFunctionName(cursor.peek(-3));
+    if ((cursor.accept("::", "text") || cursor.accept("::", "varchar")) && isParenthesized) {
+      cursor.accept(")");
+    }
+    return cursor.accept("::") && cursor.isAtAny(TYPE_NAMES);
+  }
+
   private static void replaceCastOperands(TokenCursor cursor, Splicer splicer) {
     while (!cursor.isAtEnd()) {
       boolean isTypeName = cursor.isAtAny(TYPE_NAMES);
@@ -58,7 +106,7 @@ public final class NowLiterals {
         splicer.replace(
             new Span(token.start(), cursor.next().end()),
             "(" + REPLACEMENT + "::" + token.value() + ")");
-      } else if (isLiteral(token) && cursor.accept("::") && cursor.isAtAny(TYPE_NAMES)) {
+      } else if (isLiteral(token) && acceptTimeCast(cursor)) {
         splicer.replace(new Span(token.start(), token.end()), REPLACEMENT);
       } else if (token.is("cast")
           && cursor.accept("(")
@@ -98,7 +146,7 @@ public final class NowLiterals {
         && NOW.matcher(literal.value()).matches()
         && target
             .findColumn(columnName)
-            .filter(column -> TYPE_OIDS.contains(column.typeOid()))
+            .filter(column -> TYPE_OIDS.containsValue(column.typeOid()))
             .isPresent()) {
       splicer.replace(literal.span(), REPLACEMENT);
     }

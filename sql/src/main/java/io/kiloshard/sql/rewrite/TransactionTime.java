@@ -13,7 +13,6 @@ import io.kiloshard.sql.model.Splicer;
 import io.kiloshard.sql.model.Statement;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,33 +29,7 @@ public final class TransactionTime {
           "current_time", "timetz",
           "localtime", "time");
 
-  private static final Pattern RELATIVE_TIME =
-      Pattern.compile("(?is)(.{0,200}[^a-z])?(now|today|tomorrow|yesterday)([^a-z].{0,200})?");
-  private static final String MARKER_END = " parse time */";
-
   private TransactionTime() {}
-
-  /**
-   * Returns {@code sql} with the time in comments around each literal such as 'today', or null if
-   * none is unmarked. PostgreSQL converts such a literal when it parses the text, so a statement
-   * that is already prepared on a shard would keep an old value.
-   */
-  public static @Nullable String markRelativeLiterals(
-      String sql, List<Token> tokens, long timeMicros) {
-    var splicer = new Splicer(sql);
-    boolean isChanged = false;
-    for (Token token : tokens) {
-      if (token.kind() == TokenKind.STRING
-          && RELATIVE_TIME.matcher(token.value()).matches()
-          && !sql.startsWith(MARKER_END, token.start() - MARKER_END.length())) {
-        String marker = " /* " + timeMicros + MARKER_END;
-        splicer.insert(token.start(), marker);
-        splicer.insert(token.end(), marker);
-        isChanged = true;
-      }
-    }
-    return isChanged ? splicer.render(new Span(0, sql.length())) : null;
-  }
 
   /**
    * Writes out each SET column = DEFAULT whose default uses the time. Returns null if none does.

@@ -5,7 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Types;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
@@ -52,20 +56,56 @@ class ShardLocalValuesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"shard_key = 'id'", "reference = true"})
-  void regclassValueNamesTheSameTableOnEveryShard(String placement) throws SQLException {
-    Sql.executeSql(
-        connection,
-        "DROP TABLE IF EXISTS links",
-        "CREATE TABLE links (id int PRIMARY KEY, target regclass) WITH (" + placement + ")",
-        "INSERT INTO links SELECT id FROM samples WHERE id <= 100",
-        "UPDATE links SET target = 'samples'",
-        "INSERT INTO links SELECT id + 100, target FROM links JOIN samples USING (id)");
+  @ValueSource(
+      strings = {
+        "ALTER TABLE samples ADD target regclass",
+        "CREATE TABLE links (target oid)",
+        "CREATE DOMAIN link AS regtype[]; CREATE TABLE links (target link)",
+        "ALTER TYPE pair ADD ATTRIBUTE target regclass",
+        "SELECT 'samples'::regclass::oid FROM samples",
+        "SELECT 16384::regclass FROM samples",
+        "INSERT INTO samples (id) VALUES (to_regclass('samples')::int)",
+        "SELECT id FROM samples WHERE note::regclass IN (SELECT oid FROM pg_class)"
+      })
+  void refusesShardLocalOid(String sql) {
+    Sql.assertSqlState("0A000", connection, sql);
+  }
+
+  @Test
+  void objectNameIsTheSameOnEveryShard() throws SQLException {
     assertThat(
-            Sql.queryLong(
+            Sql.queryRows(
                 connection,
-                "SELECT count(*) FROM samples JOIN links USING (id) WHERE target::text = 'samples'"))
-        .isEqualTo(200);
+                "SELECT DISTINCT 'samples'::regclass::text, (SELECT oid::regclass::text FROM pg_class WHERE oid = 'samples'::regclass::oid) FROM samples"))
+        .containsExactly(List.of("samples", "samples"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"?", "?::timestamptz", "CAST(? AS timestamp)", "?::stamp"})
+  void nowParameterIsTheTransactionTime(String expression) throws SQLException {
+    try (PreparedStatement update =
+        connection.prepareStatement(
+            "UPDATE samples SET at = " + expression + " RETURNING at = now()")) {
+      update.setObject(1, "now", expression.contains("timestamp") ? Types.VARCHAR : Types.OTHER);
+      ResultSet rows = update.executeQuery();
+      for (int index = 0; index < 200; index++) {
+        assertThat(rows.next() && rows.getBoolean(1)).isTrue();
+      }
+    }
+  }
+
+  @Test
+  void relativeDatesFollowTheSessionsTimeZone() throws SQLException {
+    try (Connection session = cluster.openConnection()) {
+      for (String zone : List.of("Pacific/Kiritimati", "Etc/GMT+12")) {
+        Sql.executeSql(session, "SET TimeZone = '" + zone + "'");
+        assertThat(
+                Sql.queryRows(
+                    session,
+                    "SELECT DISTINCT current_date = 'today', current_date - 'Yesterday'::date, timestamp 'tomorrow 10:00' - current_date, concat('today', id / 1000) FROM shard_local.samples"))
+            .containsExactly(List.of("t", "1", "1 day 10:00:00", "today0"));
+      }
+    }
   }
 
   @ParameterizedTest
@@ -75,11 +115,20 @@ class ShardLocalValuesTest {
         "'NOW()'",
         "'now'::timestamp",
         "timestamptz 'now'",
-        "CAST('now' AS timestamptz)"
+        "CAST('now' AS timestamptz)",
+        "coalesce(NULL, 'now', at)",
+        "'now'::stamp",
+        "('now'::text)::timestamptz",
+        "('{today,now}'::timestamptz[])[2]",
+        "upper('[yesterday,now)'::tstzrange)",
+        "CASE WHEN note <> 'now' THEN timestamp with time zone 'now' END"
       })
   void nowLiteralHasOneValue(String literal) throws SQLException {
-    Sql.executeSql(connection, "UPDATE samples SET at = " + literal);
-    assertThat(Sql.queryLong(connection, "SELECT count(DISTINCT at) FROM samples")).isEqualTo(1);
+    assertThat(
+            Sql.queryRows(
+                connection, "UPDATE samples SET at = " + literal + " RETURNING at = now()"))
+        .hasSize(200)
+        .containsOnly(List.of("t"));
   }
 
   @ParameterizedTest

@@ -1,0 +1,146 @@
+package io.kiloshard.tests.query;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kiloshard.core.config.NodeConfig;
+import io.kiloshard.core.config.Role;
+import io.kiloshard.core.testing.Polling;
+import io.kiloshard.tests.harness.Sql;
+import io.kiloshard.tests.harness.TestCluster;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A locking query with a LIMIT returns and locks the same rows as in one PostgreSQL. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class RowLockTest {
+  private final TestCluster cluster = TestCluster.getShared();
+  private final Connection first = openTransaction();
+  private final Connection second = openTransaction();
+
+  RowLockTest() throws SQLException {
+    Sql.executeSql(
+        first,
+        "CREATE SCHEMA row_lock",
+        "CREATE TABLE jobs (id int PRIMARY KEY, state text) WITH (shard_key = 'id')",
+        "CREATE TABLE steps (id int, name text, PRIMARY KEY (id, name)) WITH (shard_key = 'id')",
+        "CREATE TABLE keyless (id int) WITH (shard_key = 'id')",
+        "INSERT INTO jobs SELECT n, 'new' FROM generate_series(1, 200) n",
+        "INSERT INTO steps SELECT id, name FROM jobs, unnest('{a,b}'::text[]) name",
+        "INSERT INTO keyless SELECT id FROM jobs");
+    first.commit();
+  }
+
+  @AfterEach
+  void releaseLocks() throws SQLException {
+    first.rollback();
+    second.rollback();
+  }
+
+  @AfterAll
+  void dropSchema() throws SQLException {
+    try (first;
+        second) {
+      Sql.executeSql(first, "DROP SCHEMA row_lock CASCADE");
+      first.commit();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "jobs | ORDER BY id DESC LIMIT 3 | 200 199 198 | 3",
+        "jobs | WHERE id < 3 OR id > 100 ORDER BY id OFFSET 1 LIMIT 2 | 2 101 | 3",
+        "jobs | WHERE id > 198 ORDER BY id LIMIT 50 | 199 200 | 2",
+        "jobs | WHERE id > (SELECT avg(id) FROM jobs) ORDER BY id LIMIT 1 | 101 | 1",
+        "jobs | ORDER BY id LIMIT 0 | '' | 0",
+        "steps | JOIN jobs USING (id) ORDER BY id, name LIMIT 3 | 1 1 2 | 3"
+      })
+  void locksOnlyThePage(String table, String clauses, String expectedIds, int expectedLockCount)
+      throws SQLException {
+    assertThat(queryIds(first, "SELECT id FROM " + table + " " + clauses + " FOR UPDATE"))
+        .isEqualTo(expectedIds);
+    assertThat(countLockedRows(table)).isEqualTo(expectedLockCount);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"jobs", "keyless"})
+  void locksOnlyTheLimitWithoutAnOrder(String table) throws SQLException {
+    assertThat(Sql.queryRows(first, "SELECT * FROM " + table + " LIMIT ? FOR SHARE", 5)).hasSize(5);
+    assertThat(countLockedRows(table)).isEqualTo(5);
+  }
+
+  @Test
+  void queueWorkersGetConsecutiveJobs() throws SQLException {
+    String claim =
+        "SELECT id FROM jobs WHERE state = 'new' ORDER BY id LIMIT %d FOR UPDATE SKIP LOCKED";
+    assertThat(
+            Sql.executeUpdate(
+                first, "UPDATE jobs SET state = 'taken' WHERE id IN (" + claim.formatted(50) + ")"))
+        .isEqualTo(50);
+    assertThat(queryIds(second, claim.formatted(2))).isEqualTo("51 52");
+    assertThat(queryIds(first, claim.formatted(1))).isEqualTo("53");
+  }
+
+  @Test
+  void rowThatStopsMatchingIsReplacedByTheNext() throws Exception {
+    Sql.executeSql(first, "UPDATE jobs SET state = 'done' WHERE id = 200");
+    var claim =
+        new FutureTask<>(
+            () ->
+                queryIds(
+                    second,
+                    "SELECT id FROM jobs WHERE state = 'new' ORDER BY id DESC LIMIT 2 FOR UPDATE"));
+    Thread.startVirtualThread(claim);
+    Polling.waitUntil("the claim waits for job 200", this::hasLockWaiter);
+    first.commit();
+    assertThat(claim.get()).isEqualTo("199 198");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT * FROM keyless ORDER BY id LIMIT 1 FOR UPDATE",
+        "SELECT * FROM jobs ORDER BY state FETCH FIRST 1 ROW WITH TIES FOR UPDATE"
+      })
+  void refusesWhatItCannotLockExactly(String sql) {
+    Sql.assertSqlState("0A000", first, sql);
+  }
+
+  private boolean hasLockWaiter() throws SQLException {
+    for (NodeConfig node : cluster.getConfig().getNodes(Role.SHARD)) {
+      try (Connection shard = cluster.openShardConnection(node.name())) {
+        if (Sql.queryLong(shard, "SELECT count(*) FROM pg_locks WHERE NOT granted") > 0) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private long countLockedRows(String table) throws SQLException {
+    return Sql.queryLong(second, "SELECT count(*) FROM " + table)
+        - Sql.queryRows(second, "SELECT id FROM " + table + " FOR UPDATE SKIP LOCKED").size();
+  }
+
+  private static String queryIds(Connection connection, String sql) throws SQLException {
+    return Sql.queryRows(connection, sql).stream().map(List::getFirst).collect(joining(" "));
+  }
+
+  private Connection openTransaction() throws SQLException {
+    Connection connection = cluster.openConnection();
+    Sql.executeSql(connection, "SET search_path = row_lock");
+    connection.setAutoCommit(false);
+    return connection;
+  }
+}
