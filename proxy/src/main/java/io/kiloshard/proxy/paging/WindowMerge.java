@@ -70,12 +70,11 @@ final class WindowMerge {
     for (Window window : windows) {
       window.requestedCount = FetchSizes.estimateFetchCount(goal.rowCount(), window.share, stride);
     }
-    return mergeRequestedRows();
+    return fetchAndMerge(List.copyOf(windows));
   }
 
-  /** Starts with the row counts that the caller has set in the windows. */
-  CompletableFuture<Outcome> mergeRequestedRows() {
-    return fetchAndMerge(List.copyOf(windows));
+  /** Fetches {@code added} with their requested counts, and merges them with the other windows. */
+ CompletableFuture<Outcome> addWindows(List<Window> added) { windows.addAll(added); return fetchAndMerge(added);
   }
 
   RowBatch getOutput() {

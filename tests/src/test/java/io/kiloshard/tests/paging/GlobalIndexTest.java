@@ -87,9 +87,9 @@ class GlobalIndexTest {
     cluster.runCommand("shard", "add");
 
     assertPagesAreExact();
-    // One entry, then its row and the next one of the same shard.
+    // Four entries, then the row of the first.
     assertThat(Sql.countRowsFromShards(connection, PAGE.formatted("merchant = 19", 1)))
-        .isEqualTo(3);
+        .isEqualTo(5);
   }
 
   @Test
