@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.index;
 
+import io.kiloshard.core.shard.RowBatch;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.kiloshard.core.catalog.Catalog;
@@ -46,7 +47,10 @@ public final class EntryStore {
   /** With 64 keys, this still stays below the protocol's limit on parameters. */
   private static final int ENTRIES_PER_SCATTER = 1_000;
 
-  private final EntryTable sql;
+  /** Each chunk waits for a commit on every shard, so a single stream leaves the proxy idle. */
+ private static final int SCAN_STREAM_COUNT = 8;
+
+ private final EntryTable sql;
   private final Table entryTable;
   private final RowRouter router;
   private final @Nullable WriteScope scope;
@@ -148,7 +152,7 @@ public final class EntryStore {
                           .toArray();
                   return consumeEntries(
                       scatterEntries(
-                          gateway, chunk, rowBuckets, Access.READ, sql::formatFindOrphans),
+                          gateway, chunk, rowBuckets, Access.READ, sql::formatFindOrphans), /* streamCount= */ 1,
                       orphans -> writeEntries(gateway, orphans, sql::formatDelete));
                 }));
   }
@@ -163,18 +167,19 @@ public final class EntryStore {
             query, query + " AND " + table.formatBucketFilter("t", 1), new int[0], Access.READ);
     var call =
         new ShardCall(statement, Parameters.EMPTY.withResultFormats(Parameters.BINARY_FORMAT));
-    return consumeEntries(gateway.scatter(BucketSet.ALL, _ -> call), consumer);
+    return consumeEntries(gateway.scatter(BucketSet.ALL, _ -> call), SCAN_STREAM_COUNT, consumer);
   }
 
-  private CompletableFuture<?> consumeEntries(
-      CompletableFuture<List<ShardResult>> replies,
+  /** Reads up to {@code streamCount} replies concurrently. The first failure ends them all. */
+ private CompletableFuture<?> consumeEntries( CompletableFuture<List<ShardResult>> replies, int streamCount,
       Function<Entries, CompletableFuture<Void>> consumer) {
     return replies.thenCompose(
         parts -> {
-          Result result = Results.concatenate(parts.stream().map(ShardResult::result).toList());
-          return Results.consumeBatches(
-              result,
-              rows -> consumer.apply(describeEntries(Parameters.BINARY_FORMAT, rows.decodeRows())));
+          List<List<Result>> groups = parts.stream().map(ShardResult::result).gather(Gatherers.windowFixed(Math.ceilDiv(parts.size(), streamCount))).toList();
+ var failure = new CompletableFuture<Void>();
+ Function<RowBatch, CompletableFuture<Void>> consumerUntilFailure = rows -> failure.isDone() ? failure : consumer.apply(describeEntries(Parameters.BINARY_FORMAT, rows.decodeRows()));
+ return Futures.mapConcurrently(groups, group -> Results.consumeBatches(Results.concatenate(group), consumerUntilFailure)
+   .whenComplete((_, error) -> { if (error != null) { failure.completeExceptionally(error); } }));
         });
   }
 
