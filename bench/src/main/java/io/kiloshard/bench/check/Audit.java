@@ -1,5 +1,6 @@
 package io.kiloshard.bench.check;
 
+import java.time.Duration;
 import io.kiloshard.bench.data.Endpoint;
 import java.math.BigDecimal;
 import java.sql.Connection;
@@ -8,6 +9,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.EnumMap;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -37,7 +39,11 @@ public final class Audit {
     }
   }
 
-  private final Map<Total, LongAdder> acknowledged = new EnumMap<>(Total.class);
+  private static final String TRANSIENT_SQLSTATES = "(08|40|53|57)...";
+ private static final Duration OUTAGE_TIMEOUT = Duration.ofMinutes(2);
+ private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
+
+ private final Map<Total, LongAdder> acknowledged = new EnumMap<>(Total.class);
   private final Map<Total, LongAdder> uncertain = new EnumMap<>(Total.class);
 
   public Audit() {
@@ -52,8 +58,22 @@ public final class Audit {
     Objects.requireNonNull((isAcknowledged ? acknowledged : uncertain).get(total)).add(amount);
   }
 
-  /** Reads each total modulo 2^64, which leaves differences exact. */
-  public static Map<Total, Long> readTotals(Endpoint endpoint) throws SQLException {
+  /** Tries the endpoints in turn while one of them or a shard is unavailable, as after a fault. */
+  public static Map<Total, Long> waitForTotals(List<Endpoint> endpoints) throws SQLException {
+    long deadlineNanos = System.nanoTime() + OUTAGE_TIMEOUT.toNanos();
+    for (int attempt = 0; ; attempt++) {
+      try {
+        return readTotals(endpoints.get(attempt % endpoints.size()));
+      } catch (SQLException e) {
+        if (!String.valueOf(e.getSQLState()).matches(TRANSIENT_SQLSTATES) || System.nanoTime() - deadlineNanos > 0) {
+          throw e;
+        }
+        LockSupport.parkNanos(RETRY_INTERVAL.toNanos());
+      }
+    }
+  }
+
+  /** Reads each total modulo 2^64, which leaves differences exact. */ public static Map<Total, Long> readTotals(Endpoint endpoint) throws SQLException {
     var totals = new EnumMap<Total, Long>(Total.class);
     try (Connection connection = endpoint.openConnection();
         Statement statement = connection.createStatement()) {

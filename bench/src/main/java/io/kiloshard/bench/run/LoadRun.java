@@ -106,7 +106,7 @@ public final class LoadRun implements AutoCloseable {
     if (options.audited()) {
       lastPhase.auditEpochMillis = System.currentTimeMillis();
       lastPhase.audit =
-          audit.createResult(initialTotals, Audit.readTotals(options.endpoints().getFirst()));
+          audit.createResult(initialTotals, Audit.waitForTotals(options.endpoints()));
     }
     return lastPhase;
   }
