@@ -82,9 +82,10 @@ record Admission(
     }
     Execute request = statement.request;
     Catalog catalog = shard.runtime().getCatalog();
-    if (request.catalogVersion() < catalog.version()) {
+    long version = catalog.getRequestVersion(request.buckets());
+    if (request.catalogVersion() < version) {
       reject(new NotExecuted(Reason.STALE_CATALOG));
-    } else if (request.catalogVersion() > catalog.version()
+    } else if (request.catalogVersion() > version
         || request.buckets().isEmpty() && !catalog.shardIds().contains(request.shardId())) {
       reject(new NotExecuted(Reason.UNAVAILABLE));
     } else {

@@ -117,8 +117,11 @@ final class CatalogBarrier {
             () -> {
               Catalog catalog =
                   ShardSchema.decodeCatalog(Objects.requireNonNull(query.getFirstValue()));
-              if (catalog.version() > runtime.getCatalog().version()) {
+              Catalog previous = runtime.getCatalog();
+              if (catalog.version() > previous.version()) {
                 runtime.setCatalog(catalog);
+              }
+              if (catalog.schemaVersion() > previous.schemaVersion()) {
                 pool.invalidateStatements();
               }
               raisedCount--;

@@ -179,7 +179,7 @@ public final class ShardExecutor {
         && acceptsNewWork()
         && shard.runtime().getGate().admitsReads(buckets)
         && !shard.barrier().isRaised()
-        && shard.runtime().getCatalog().version() == catalogVersion
+        && shard.runtime().getCatalog().getRequestVersion(buckets) == catalogVersion
         && shard.commitCounter().hasCommit(commitCounter);
   }
 

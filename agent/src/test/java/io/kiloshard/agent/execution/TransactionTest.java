@@ -136,7 +136,7 @@ class TransactionTest extends AgentFixture {
             false,
             false,
             List.of());
-    Catalog next = catalog.createNextVersion(catalog.shardIds(), List.of(table));
+    Catalog next = catalog.changeSchema(List.of(table));
     Participation change = createTransaction();
     proxy.sendStatement(change, Access.DDL, "SELECT pg_advisory_xact_lock(1)");
     proxy.sendStatement(change, Access.DDL, "ALTER TABLE items ADD note text");

@@ -1,19 +1,19 @@
 package io.kiloshard.bench.check;
 
-import java.time.Duration;
 import io.kiloshard.bench.data.Endpoint;
 import java.math.BigDecimal;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.EnumMap;
 import java.util.List;
-import java.util.concurrent.locks.LockSupport;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -40,10 +40,10 @@ public final class Audit {
   }
 
   private static final String TRANSIENT_SQLSTATES = "(08|40|53|57)...";
- private static final Duration OUTAGE_TIMEOUT = Duration.ofMinutes(2);
- private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration OUTAGE_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
 
- private final Map<Total, LongAdder> acknowledged = new EnumMap<>(Total.class);
+  private final Map<Total, LongAdder> acknowledged = new EnumMap<>(Total.class);
   private final Map<Total, LongAdder> uncertain = new EnumMap<>(Total.class);
 
   public Audit() {
@@ -65,7 +65,8 @@ public final class Audit {
       try {
         return readTotals(endpoints.get(attempt % endpoints.size()));
       } catch (SQLException e) {
-        if (!String.valueOf(e.getSQLState()).matches(TRANSIENT_SQLSTATES) || System.nanoTime() - deadlineNanos > 0) {
+        if (!String.valueOf(e.getSQLState()).matches(TRANSIENT_SQLSTATES)
+            || System.nanoTime() - deadlineNanos > 0) {
           throw e;
         }
         LockSupport.parkNanos(RETRY_INTERVAL.toNanos());
@@ -73,7 +74,8 @@ public final class Audit {
     }
   }
 
-  /** Reads each total modulo 2^64, which leaves differences exact. */ public static Map<Total, Long> readTotals(Endpoint endpoint) throws SQLException {
+  /** Reads each total modulo 2^64, which leaves differences exact. */
+  public static Map<Total, Long> readTotals(Endpoint endpoint) throws SQLException {
     var totals = new EnumMap<Total, Long>(Total.class);
     try (Connection connection = endpoint.openConnection();
         Statement statement = connection.createStatement()) {

@@ -105,8 +105,7 @@ public final class LoadRun implements AutoCloseable {
         .ifPresent(id -> lastPhase.recorder.recordWrongAnswer("ID " + id + " was issued twice"));
     if (options.audited()) {
       lastPhase.auditEpochMillis = System.currentTimeMillis();
-      lastPhase.audit =
-          audit.createResult(initialTotals, Audit.waitForTotals(options.endpoints()));
+      lastPhase.audit = audit.createResult(initialTotals, Audit.waitForTotals(options.endpoints()));
     }
     return lastPhase;
   }

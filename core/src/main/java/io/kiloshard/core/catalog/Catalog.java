@@ -1,6 +1,7 @@
 package io.kiloshard.core.catalog;
 
 import io.kiloshard.core.json.Json;
+import io.kiloshard.core.routing.BucketSet;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -8,10 +9,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * The distributed schema. Every member shard stores it, and each change raises its version.
  *
+ * @param schemaVersion the last version that changed more than the members. Plans, descriptions and
+ *     requests for buckets stay valid while it is unchanged
  * @param shardIds the member shards in ascending order: those that have every table and a copy of
  *     each reference table
  */
-public record Catalog(int formatVersion, long version, List<Integer> shardIds, List<Table> tables) {
+public record Catalog(
+    int formatVersion,
+    long version,
+    long schemaVersion,
+    List<Integer> shardIds,
+    List<Table> tables) {
   public static final int FORMAT_VERSION = 1;
 
   public Catalog {
@@ -21,11 +29,23 @@ public record Catalog(int formatVersion, long version, List<Integer> shardIds, L
   }
 
   public static Catalog createInitial(List<Integer> shardIds) {
-    return new Catalog(FORMAT_VERSION, 1, shardIds, List.of());
+    return new Catalog(FORMAT_VERSION, 1, 1, shardIds, List.of());
   }
 
-  public Catalog createNextVersion(List<Integer> newShardIds, List<Table> newTables) {
-    return new Catalog(formatVersion, version + 1, newShardIds, newTables);
+  public Catalog changeSchema(List<Table> newTables) {
+    return new Catalog(formatVersion, version + 1, version + 1, shardIds, newTables);
+  }
+
+  public Catalog changeMembers(List<Integer> newShardIds) {
+    return new Catalog(formatVersion, version + 1, schemaVersion, newShardIds, tables);
+  }
+
+  /**
+   * Returns the version on which a proxy and a shard must agree for a request on {@code buckets}.
+   * Only a request without buckets depends on the members, because it may be meant for all of them.
+   */
+  public long getRequestVersion(BucketSet buckets) {
+    return buckets.isEmpty() ? version : schemaVersion;
   }
 
   public Optional<Table> findTable(TableName name) {

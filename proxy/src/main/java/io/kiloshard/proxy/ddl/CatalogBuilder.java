@@ -38,9 +38,7 @@ final class CatalogBuilder {
 
   /** Returns the next catalog, which is valid if {@link #getRowChecks} pass. */
   Catalog buildCatalog() {
-    Catalog next =
-        catalog.createNextVersion(
-            catalog.shardIds(), after.relations().stream().map(this::buildTable).toList());
+    Catalog next = catalog.changeSchema(after.relations().stream().map(this::buildTable).toList());
     after.relations().forEach(relation -> PlacementRules.checkRelation(next, relation));
     ClockRules.createLiteralCheck(change.sql()).ifPresent(rowChecks::add);
     return next;

@@ -154,8 +154,7 @@ record GlobalIndexBuilder(DdlEngine engine, QueryContext context) {
                     Stream.of(index))
                 .toList());
     Catalog next =
-        catalog.createNextVersion(
-            catalog.shardIds(),
+        catalog.changeSchema(
             catalog.tables().stream().map(other -> other.equals(table) ? changed : other).toList());
     return Futures.mapConcurrently(
             catalog.shardIds(),

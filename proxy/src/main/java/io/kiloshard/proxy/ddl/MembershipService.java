@@ -78,7 +78,6 @@ public final class MembershipService {
       return new ShardJoiner(access, catalog, shardId).joinShard();
     }
     List<Integer> remaining = catalog.shardIds().stream().filter(id -> id != shardId).toList();
-    return access.storeCatalog(
-        catalog.shardIds(), catalog.createNextVersion(remaining, catalog.tables()));
+    return access.storeCatalog(catalog.shardIds(), catalog.changeMembers(remaining));
   }
 }

@@ -46,10 +46,7 @@ final class ShardJoiner {
                         access.execute(
                             sourceShardId, "LOCK " + table.name().toSql() + " IN SHARE MODE")))
         .thenCompose(_ -> Futures.runSequentially(referenceTables, this::copyRows))
-        .thenCompose(
-            _ ->
-                access.storeCatalog(
-                    shardIds, catalog.createNextVersion(shardIds, catalog.tables())));
+        .thenCompose(_ -> access.storeCatalog(shardIds, catalog.changeMembers(shardIds)));
   }
 
   private CompletableFuture<Void> replayLog() {

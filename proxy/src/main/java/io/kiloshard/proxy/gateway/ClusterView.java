@@ -12,15 +12,23 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** What a proxy process knows about the cluster. All event loops read it without locking. */
 public final class ClusterView {
+  /**
+   * The newest committed catalog.
+   *
+   * @param planning the first catalog loaded with the same schema version, which identifies plans
+   */
+  record Catalogs(Catalog newest, Catalog planning) {}
+
   private final Map<Integer, AtomicLong> commitCounters = new ConcurrentHashMap<>();
   private volatile RoutingIndex routing;
-  private volatile Catalog catalog;
+  private volatile Catalogs catalogs;
 
   public ClusterView(RoutingTable initialTable) {
     routing = new RoutingIndex(initialTable);
     // Every shard rejects version 0 as stale, which loads the real catalog.
     List<Integer> shardIds = initialTable.shards().stream().map(ShardInfo::id).toList();
-    catalog = new Catalog(Catalog.FORMAT_VERSION, 0, shardIds, List.of());
+    var empty = new Catalog(Catalog.FORMAT_VERSION, 0, 0, shardIds, List.of());
+    catalogs = new Catalogs(empty, empty);
   }
 
   public RoutingTable getRoutingTable() {
@@ -32,7 +40,11 @@ public final class ClusterView {
   }
 
   public Catalog getCatalog() {
-    return catalog;
+    return catalogs.newest();
+  }
+
+  Catalogs getCatalogs() {
+    return catalogs;
   }
 
   /** Adopts a newer table's shards, and each bucket's owner with the higher epoch. */
@@ -53,8 +65,9 @@ public final class ClusterView {
   }
 
   synchronized void updateCatalog(Catalog committed) {
-    if (committed.version() > catalog.version()) {
-      catalog = committed;
+    if (committed.version() > getCatalog().version()) {
+      boolean hasSameSchema = committed.schemaVersion() == getCatalog().schemaVersion();
+      catalogs = new Catalogs(committed, hasSameSchema ? catalogs.planning() : committed);
     }
   }
 

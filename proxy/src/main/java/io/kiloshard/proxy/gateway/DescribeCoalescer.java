@@ -10,12 +10,12 @@ import java.util.function.LongFunction;
 import java.util.function.Supplier;
 
 /**
- * Lets the sessions of one event loop share a pending Describe. After a catalog change every
- * session prepares its statements again, which would overflow the home shard's queue.
+ * Lets the sessions of one event loop share a pending Describe. After a schema change every session
+ * prepares its statements again, which would overflow the home shard's queue.
  */
 final class DescribeCoalescer {
   /** Bounds how long another session's lock wait delays this session's timeout or cancellation. */
-  private static final long MAX_WAIT_MILLIS = 1000;
+  static final long MAX_WAIT_MILLIS = 1000;
 
   /** Everything that determines a description outside a transaction. */
   record Key(ShardStatement statement, SessionSettings settings, long catalogVersion) {}

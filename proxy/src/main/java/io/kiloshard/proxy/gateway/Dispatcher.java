@@ -88,7 +88,7 @@ final class Dispatcher {
                     call,
                     settings,
                     buckets,
-                    statement.catalog.version(),
+                    getRequestVersion(buckets),
                     participation,
                     statement.queryId,
                     retryState.getHoldBudgetMillis(),
@@ -123,7 +123,7 @@ final class Dispatcher {
             call,
             rowCount,
             settings,
-            statement.catalog.version(),
+            getRequestVersion(group.getBuckets()),
             statement.queryId,
             retryState.getHoldBudgetMillis(),
             commitCounters);
@@ -157,7 +157,7 @@ final class Dispatcher {
                     shardId,
                     described,
                     settings,
-                    statement.catalog.version(),
+                    getRequestVersion(BucketSet.EMPTY),
                     participation,
                     statement.queryId))
         .thenCompose(
@@ -200,8 +200,8 @@ final class Dispatcher {
       case NotExecuted refusal when refusal.reason() == Reason.NOT_OWNER ->
           followRedirect(shardId, buckets, refusal.owners());
       case NotExecuted refusal when refusal.reason() == Reason.STALE_CATALOG ->
-          reloadCatalog(shardId);
-      default -> waitForShard(shardId);
+          reloadCatalog(shardId, buckets);
+      default -> waitForShard(shardId, buckets);
     };
   }
 
@@ -218,7 +218,7 @@ final class Dispatcher {
     CompletableFuture<Void> routed =
         hasNewRoute && retryState.allowRetry()
             ? CompletableFuture.completedFuture(null)
-            : client.refreshTopology(shardId).thenCompose(_ -> waitForShard(shardId));
+            : client.refreshTopology(shardId).thenCompose(_ -> waitForShard(shardId, buckets));
     if (transaction != null && transaction.hasSnapshot()) {
       // The new owner's snapshot need not agree with what the old owner has already returned.
       return routed.thenCompose(
@@ -230,20 +230,24 @@ final class Dispatcher {
     return routed;
   }
 
-  private CompletableFuture<Void> reloadCatalog(int shardId) {
+  private CompletableFuture<Void> reloadCatalog(int shardId, BucketSet buckets) {
     CompletableFuture<Void> loaded =
-        isCatalogStale()
+        isCatalogStale(buckets)
             ? CompletableFuture.completedFuture(null)
             : client.refreshTopology(shardId);
-    return loaded.thenCompose(_ -> waitForShard(shardId));
+    return loaded.thenCompose(_ -> waitForShard(shardId, buckets));
   }
 
-  private boolean isCatalogStale() {
-    return client.getView().getCatalog().version() > statement.catalog.version();
+  private long getRequestVersion(BucketSet buckets) {
+    return statement.catalogs.newest().getRequestVersion(buckets);
   }
 
-  private CompletableFuture<Void> waitForShard(int shardId) {
-    if (isCatalogStale()) {
+  private boolean isCatalogStale(BucketSet buckets) {
+    return client.getView().getCatalog().getRequestVersion(buckets) > getRequestVersion(buckets);
+  }
+
+  private CompletableFuture<Void> waitForShard(int shardId, BucketSet buckets) {
+    if (isCatalogStale(buckets)) {
       throw new StaleCatalogException();
     }
     client.refreshTopologyInBackground();

@@ -36,9 +36,18 @@ abstract class RoutingGateway implements ShardGateway {
 
   @Override
   public Catalog getCatalog() {
+    return findStagedCatalog(getSession().getStatement().catalogs.newest());
+  }
+
+  @Override
+  public Catalog getPlanningCatalog() {
+    return findStagedCatalog(getSession().getStatement().catalogs.planning());
+  }
+
+  private Catalog findStagedCatalog(Catalog fallback) {
     Transaction transaction = getTransaction();
     Catalog staged = transaction == null ? null : transaction.getStagedCatalog();
-    return staged != null ? staged : getSession().getStatement().catalog;
+    return staged != null ? staged : fallback;
   }
 
   @Override
@@ -58,7 +67,7 @@ abstract class RoutingGateway implements ShardGateway {
 
   @Override
   public void adoptNewestCatalog() {
-    getSession().getStatement().catalog = getClient().getView().getCatalog();
+    getSession().getStatement().catalogs = getClient().getView().getCatalogs();
   }
 
   @Override
@@ -73,7 +82,7 @@ abstract class RoutingGateway implements ShardGateway {
 
   @Override
   public CompletableFuture<Description> describe(ShardStatement statement) {
-    if (getTransaction() != null) {
+    if (hasWritten()) {
       return sendDescribe(statement);
     }
     var key = new DescribeCoalescer.Key(statement, getSettings(), getCatalog().version());
@@ -85,8 +94,16 @@ abstract class RoutingGateway implements ShardGateway {
     return repeatUntilExecuted(
         () -> {
           int homeShardId = getRouting().getOwner(Buckets.HOME_BUCKET);
-          int shardId =
-              getClient().getOutageNanos(homeShardId) < 0 ? homeShardId : getClient().chooseShard();
+          if (getClient().getOutageNanos(homeShardId) < 0) {
+            // A transaction's own DDL and locks can affect a description.
+            return hasWritten()
+                ? dispatcher.tryDescribe(homeShardId, statement)
+                : getClient()
+                    .balanceDescribe(
+                        getCatalog().schemaVersion(),
+                        shardId -> dispatcher.tryDescribe(shardId, statement));
+          }
+          int shardId = getClient().chooseShard();
           // Clients look up user-defined types by OID in the home shard's catalog.
           return dispatcher
               .tryDescribe(shardId, statement)

@@ -3,9 +3,11 @@ package io.kiloshard.proxy.gateway;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.routing.Address;
 import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.routing.RoutingTable;
 import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.core.rpc.RpcSecurity;
+import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.ShardGroup.Assignment;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardRequest;
@@ -14,6 +16,7 @@ import io.netty.util.collection.IntObjectHashMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -34,6 +37,11 @@ public final class ShardClient implements ShardTransport {
   private final IntObjectHashMap<Endpoint> endpoints = new IntObjectHashMap<>();
   private final Map<Integer, CompletableFuture<Void>> topologyRequests = new HashMap<>();
   private final DescribeCoalescer describeCoalescer = new DescribeCoalescer(this::scheduleDelay);
+  private final DescribeBalancer describeBalancer = new DescribeBalancer(this::scheduleDelay);
+
+  /** Its owner takes the Describes that this event loop diverts from the home shard. */
+  private final int alternateBucket = ThreadLocalRandom.current().nextInt(Buckets.COUNT);
+
   private long nextRefreshNanos = System.nanoTime();
   private long lastQueryId;
 
@@ -79,6 +87,17 @@ public final class ShardClient implements ShardTransport {
 
   DescribeCoalescer getDescribeCoalescer() {
     return describeCoalescer;
+  }
+
+  CompletableFuture<Optional<Description>> balanceDescribe(
+      long schemaVersion, DescribeBalancer.Sender sender) {
+    RoutingIndex routing = view.getRouting();
+    return describeBalancer.tryDescribe(
+        new DescribeBalancer.Route(
+            schemaVersion,
+            routing.getOwner(Buckets.HOME_BUCKET),
+            routing.getOwner(alternateBucket)),
+        sender);
   }
 
   long allocateQueryId() {

@@ -25,6 +25,12 @@ public interface ShardGateway extends ScatterGateway {
    */
   Catalog getCatalog();
 
+  /**
+   * Returns a catalog with the same tables, whose members may be out of date. It is the same
+   * instance for as long as plans stay valid.
+   */
+  Catalog getPlanningCatalog();
+
   /** Lets a statement that commits several schema changes continue under the newest one. */
   void adoptNewestCatalog();
 

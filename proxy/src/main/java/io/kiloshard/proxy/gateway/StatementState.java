@@ -1,6 +1,5 @@
 package io.kiloshard.proxy.gateway;
 
-import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import java.util.BitSet;
@@ -13,7 +12,7 @@ final class StatementState {
   final long queryId;
 
   /** The committed catalog at the start, whose version every request carries. */
-  Catalog catalog;
+  ClusterView.Catalogs catalogs;
 
   final StatementStatistics statistics = new StatementStatistics();
   final BitSet contactedShardIds = new BitSet();
@@ -27,7 +26,7 @@ final class StatementState {
 
   StatementState(ShardClient client) {
     queryId = client.allocateQueryId();
-    catalog = client.getView().getCatalog();
+    catalogs = client.getView().getCatalogs();
   }
 
   /** Forwards notices unless another shard has just sent the same ones, as happens with DDL. */

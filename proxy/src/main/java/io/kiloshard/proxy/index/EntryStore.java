@@ -1,6 +1,5 @@
 package io.kiloshard.proxy.index;
 
-import io.kiloshard.core.shard.RowBatch;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.kiloshard.core.catalog.Catalog;
@@ -12,6 +11,7 @@ import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
+import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.ShardStatement.Access;
@@ -48,9 +48,9 @@ public final class EntryStore {
   private static final int ENTRIES_PER_SCATTER = 1_000;
 
   /** Each chunk waits for a commit on every shard, so a single stream leaves the proxy idle. */
- private static final int SCAN_STREAM_COUNT = 8;
+  private static final int SCAN_STREAM_COUNT = 8;
 
- private final EntryTable sql;
+  private final EntryTable sql;
   private final Table entryTable;
   private final RowRouter router;
   private final @Nullable WriteScope scope;
@@ -152,7 +152,8 @@ public final class EntryStore {
                           .toArray();
                   return consumeEntries(
                       scatterEntries(
-                          gateway, chunk, rowBuckets, Access.READ, sql::formatFindOrphans), /* streamCount= */ 1,
+                          gateway, chunk, rowBuckets, Access.READ, sql::formatFindOrphans),
+                      /* streamCount= */ 1,
                       orphans -> writeEntries(gateway, orphans, sql::formatDelete));
                 }));
   }
@@ -171,15 +172,34 @@ public final class EntryStore {
   }
 
   /** Reads up to {@code streamCount} replies concurrently. The first failure ends them all. */
- private CompletableFuture<?> consumeEntries( CompletableFuture<List<ShardResult>> replies, int streamCount,
+  private CompletableFuture<?> consumeEntries(
+      CompletableFuture<List<ShardResult>> replies,
+      int streamCount,
       Function<Entries, CompletableFuture<Void>> consumer) {
     return replies.thenCompose(
         parts -> {
-          List<List<Result>> groups = parts.stream().map(ShardResult::result).gather(Gatherers.windowFixed(Math.ceilDiv(parts.size(), streamCount))).toList();
- var failure = new CompletableFuture<Void>();
- Function<RowBatch, CompletableFuture<Void>> consumerUntilFailure = rows -> failure.isDone() ? failure : consumer.apply(describeEntries(Parameters.BINARY_FORMAT, rows.decodeRows()));
- return Futures.mapConcurrently(groups, group -> Results.consumeBatches(Results.concatenate(group), consumerUntilFailure)
-   .whenComplete((_, error) -> { if (error != null) { failure.completeExceptionally(error); } }));
+          List<List<Result>> groups =
+              parts.stream()
+                  .map(ShardResult::result)
+                  .gather(Gatherers.windowFixed(Math.ceilDiv(parts.size(), streamCount)))
+                  .toList();
+          var failure = new CompletableFuture<Void>();
+          Function<RowBatch, CompletableFuture<Void>> consumerUntilFailure =
+              rows ->
+                  failure.isDone()
+                      ? failure
+                      : consumer.apply(
+                          describeEntries(Parameters.BINARY_FORMAT, rows.decodeRows()));
+          return Futures.mapConcurrently(
+              groups,
+              group ->
+                  Results.consumeBatches(Results.concatenate(group), consumerUntilFailure)
+                      .whenComplete(
+                          (_, error) -> {
+                            if (error != null) {
+                              failure.completeExceptionally(error);
+                            }
+                          }));
         });
   }
 

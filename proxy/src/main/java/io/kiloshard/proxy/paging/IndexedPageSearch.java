@@ -1,24 +1,24 @@
 package io.kiloshard.proxy.paging;
 
-import java.util.ArrayList;
-import io.kiloshard.core.routing.BucketSet;
-import java.util.concurrent.CompletableFuture;
-import io.kiloshard.pgwire.value.DataRows;
-import java.util.function.Function;
-import java.util.function.IntFunction;
-import java.util.Optional;
-import io.kiloshard.core.shard.Parameters;
-import io.kiloshard.core.shard.Result;
-import io.kiloshard.proxy.merge.Results;
-import io.kiloshard.core.shard.RowBatch;
-import io.kiloshard.pgwire.value.RowBatchBuilder;
-import io.kiloshard.proxy.merge.RowRange;
-import io.kiloshard.proxy.gateway.ScatterGateway;
-import io.kiloshard.core.shard.ShardCall;
-import io.kiloshard.proxy.gateway.ShardResult;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.core.shard.Result;
+import io.kiloshard.core.shard.RowBatch;
+import io.kiloshard.core.shard.ShardCall;
+import io.kiloshard.pgwire.value.DataRows;
+import io.kiloshard.pgwire.value.RowBatchBuilder;
+import io.kiloshard.proxy.gateway.ScatterGateway;
+import io.kiloshard.proxy.gateway.ShardResult;
+import io.kiloshard.proxy.merge.Results;
+import io.kiloshard.proxy.merge.RowRange;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.IntFunction;
 
 /**
  * Reads a page from only the shards that the first entries of a global index name. The rows come
@@ -47,20 +47,31 @@ final class IndexedPageSearch {
   private List<byte[][]> entries = List.of();
   private BucketSet unreadBuckets = BucketSet.EMPTY;
 
-  IndexedPageSearch(ScatterGateway gateway, PageStatements statements, Parameters parameters, RowRange range, int outputColumnCount) {
+  IndexedPageSearch(
+      ScatterGateway gateway,
+      PageStatements statements,
+      Parameters parameters,
+      RowRange range,
+      int outputColumnCount) {
     this.gateway = gateway;
     this.statements = statements;
     this.range = range;
     this.outputColumnCount = outputColumnCount;
     rowCount = (int) range.getEnd();
-    windowReader = window -> gateway.scatter(window.buckets, _ -> statements.createRowCall(parameters, 0, window.requestedCount));
+    windowReader =
+        window ->
+            gateway.scatter(
+                window.buckets,
+                _ -> statements.createRowCall(parameters, 0, window.requestedCount));
   }
 
   /** Returns nothing if too few entries have matching rows. */
   CompletableFuture<Optional<RowBatch>> findPage(BucketSet buckets, EntryQuery query) {
     unreadBuckets = buckets;
     return gateway
-        .scatter(BucketSet.of(query.bucket()), _ -> query.callForLimit().apply(rowCount * ENTRIES_PER_ROW))
+        .scatter(
+            BucketSet.of(query.bucket()),
+            _ -> query.callForLimit().apply(rowCount * ENTRIES_PER_ROW))
         .thenCompose(
             replies -> {
               Result result = replies.getFirst().result();
@@ -76,22 +87,32 @@ final class IndexedPageSearch {
 
   /** Adds the shards of the first {@code entryCount} entries to the merge. */
   private CompletableFuture<Optional<RowBatch>> readRows(int entryCount, int round) {
-    var merge = new WindowMerge(windows, statements.getRowComparator(), windowReader,
+    var merge =
+        new WindowMerge(
+            windows,
+            statements.getRowComparator(),
+            windowReader,
             new WindowMerge.Goal(0, rowCount, outputColumnCount + getSortKeyCount()));
     return merge
         .addWindows(createWindows(entryCount))
         .thenCompose(
-            outcome -> outcome == WindowMerge.Outcome.PROVEN
-                ? finishOrExtendPage(merge.getOutput(), round)
-                : completedFuture(Optional.empty()));
+            outcome ->
+                outcome == WindowMerge.Outcome.PROVEN
+                    ? finishOrExtendPage(merge.getOutput(), round)
+                    : completedFuture(Optional.empty()));
   }
 
   private CompletableFuture<Optional<RowBatch>> finishOrExtendPage(RowBatch rows, int round) {
-    int readEntryCount = (int) entries.stream().takeWhile(entry -> !unreadBuckets.contains(getRowBucket(entry))).count();
+    int readEntryCount =
+        (int)
+            entries.stream()
+                .takeWhile(entry -> !unreadBuckets.contains(getRowBucket(entry)))
+                .count();
     boolean isExhausted = readEntryCount == entries.size();
     int missingRowCount = rowCount - countRowsThroughEntry(rows, entries.get(readEntryCount - 1));
     if (missingRowCount == 0 || isExhausted && entries.size() < rowCount * ENTRIES_PER_ROW) {
-      RowBatch page = rows.sliceRows((int) Math.min(range.offset(), rows.rowCount()), rows.rowCount());
+      RowBatch page =
+          rows.sliceRows((int) Math.min(range.offset(), rows.rowCount()), rows.rowCount());
       return completedFuture(Optional.of(RowBatchBuilder.keepColumns(page, outputColumnCount)));
     }
     if (isExhausted) {
@@ -104,7 +125,9 @@ final class IndexedPageSearch {
   private int countRowsThroughEntry(RowBatch rows, byte[][] entry) {
     byte[][] bound = new byte[outputColumnCount + getSortKeyCount()][];
     System.arraycopy(entry, 0, bound, outputColumnCount, getSortKeyCount());
-    return statements.getRowComparator().countRowsBefore(rows, RowBatch.encodeRows(List.<byte[][]>of(bound)), true);
+    return statements
+        .getRowComparator()
+        .countRowsBefore(rows, RowBatch.encodeRows(List.<byte[][]>of(bound)), true);
   }
 
   /** Takes the unread buckets of the shards that the first {@code entryCount} entries name. */
@@ -117,7 +140,8 @@ final class IndexedPageSearch {
       if (countMatches(shardBuckets, rowBuckets, entryCount) > 0) {
         var window = new Window(shardBuckets, 0);
         // The additional row shows that no row was inserted after the entries were read.
-        window.requestedCount = Math.min(countMatches(shardBuckets, rowBuckets, lookaheadCount) + 1, rowCount);
+        window.requestedCount =
+            Math.min(countMatches(shardBuckets, rowBuckets, lookaheadCount) + 1, rowCount);
         created.add(window);
         unreadBuckets = unreadBuckets.subtract(shardBuckets);
       }

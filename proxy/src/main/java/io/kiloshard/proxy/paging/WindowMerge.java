@@ -74,7 +74,9 @@ final class WindowMerge {
   }
 
   /** Fetches {@code added} with their requested counts, and merges them with the other windows. */
- CompletableFuture<Outcome> addWindows(List<Window> added) { windows.addAll(added); return fetchAndMerge(added);
+  CompletableFuture<Outcome> addWindows(List<Window> added) {
+    windows.addAll(added);
+    return fetchAndMerge(added);
   }
 
   RowBatch getOutput() {

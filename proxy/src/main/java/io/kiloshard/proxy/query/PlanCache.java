@@ -45,7 +45,8 @@ final class PlanCache {
   }
 
   static Key createKey(QueryContext context, String sql, int[] parameterTypes) {
-    return new Key(context.getGateway().getCatalog(), context.getSearchPath(), sql, parameterTypes);
+    return new Key(
+        context.getGateway().getPlanningCatalog(), context.getSearchPath(), sql, parameterTypes);
   }
 
   @Nullable PreparedQuery findPlan(Key key) {

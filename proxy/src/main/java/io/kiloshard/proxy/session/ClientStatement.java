@@ -25,7 +25,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** A client's prepared statement. It is planned again when the catalog or search path changes. */
+/** A client's prepared statement. It is planned again when the schema or search path changes. */
 public final class ClientStatement {
   private final StatementText text;
   private final int[] declaredTypes;
@@ -145,7 +145,7 @@ public final class ClientStatement {
   }
 
   CompletableFuture<PreparedQuery> refreshPlan(Session session) {
-    Catalog catalog = session.getGateway().getCatalog();
+    Catalog catalog = session.getGateway().getPlanningCatalog();
     // Bound values are encoded for the first plan's parameter types.
     int[] parameterTypes = plan == null ? declaredTypes : plan.getDescription().parameterTypes();
     return createPlan(session, parameterTypes)
@@ -162,7 +162,7 @@ public final class ClientStatement {
   // Catalogs that two transactions staged may be equal although their schemas differ.
   @SuppressWarnings("ReferenceEquality")
   private boolean isPlanCurrent(Session session) {
-    return plannedCatalog == session.getGateway().getCatalog()
+    return plannedCatalog == session.getGateway().getPlanningCatalog()
         && plannedSearchPath.equals(session.getSearchPath())
         && text.settingReferences().isEmpty()
         && !isLateBound();

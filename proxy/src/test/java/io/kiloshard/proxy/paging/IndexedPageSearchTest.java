@@ -1,19 +1,19 @@
 package io.kiloshard.proxy.paging;
 
-import io.kiloshard.core.routing.BucketSet;
-import io.kiloshard.core.routing.Buckets;
-import io.kiloshard.pgwire.value.DataRows;
-import java.util.function.IntPredicate;
-import java.util.List;
-import java.util.Optional;
-import io.kiloshard.core.shard.Parameters;
-import java.util.Random;
-import io.kiloshard.proxy.merge.RowRange;
-import io.kiloshard.core.shard.ShardStatement;
-import io.kiloshard.core.shard.SortKey;
-import io.kiloshard.core.catalog.TypeOids;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kiloshard.core.catalog.TypeOids;
+import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.routing.Buckets;
+import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.core.shard.SortKey;
+import io.kiloshard.pgwire.value.DataRows;
+import io.kiloshard.proxy.merge.RowRange;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.function.IntPredicate;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -73,9 +73,14 @@ class IndexedPageSearchTest {
     var statements =
         new PageStatements(
             ShardStatement.of(ShardStatement.Access.READ, "SELECT key, key FROM keys"),
-            List.of(new SortKey(1, TypeOids.INT8, false, false)), false, "", null);
+            List.of(new SortKey(1, TypeOids.INT8, false, false)),
+            false,
+            "",
+            null);
     return new IndexedPageSearch(shards, statements, Parameters.EMPTY, range, 1)
-        .findPage(BucketSet.ALL, new IndexedPageSearch.EntryQuery("by_key", 0, FakeShards::createEntryCall))
+        .findPage(
+            BucketSet.ALL,
+            new IndexedPageSearch.EntryQuery("by_key", 0, FakeShards::createEntryCall))
         .join()
         .map(page -> page.decodeRows().stream().map(row -> DataRows.getLong(row[0], 0)).toList());
   }

@@ -1,0 +1,41 @@
+package io.kiloshard.tests.move;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kiloshard.tests.harness.Sql;
+import io.kiloshard.tests.harness.TestCluster;
+import java.sql.Connection;
+import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyIn;
+
+class MembershipChangeTest {
+  @Test
+  void shouldKeepPlansValidAndStillWriteTheNewReferenceCopy() throws SQLException {
+    try (TestCluster cluster = TestCluster.builder().withShards(2).withProxies(2).start();
+        // The controller changes the members through proxy 0, so proxy 1 is not told.
+        Connection connection = cluster.openConnection(1)) {
+      Sql.executeSql(
+          connection,
+          "CREATE TABLE events (id int) WITH (shard_key = 'id')",
+          "CREATE TABLE regions (id int PRIMARY KEY) WITH (reference = true)");
+      Sql.executeUpdate(connection, "INSERT INTO regions VALUES (?)", 1);
+      // A COPY that has started cannot be planned again.
+      CopyIn copy =
+          connection.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY events FROM STDIN");
+
+      cluster.runCommand("shard", "add");
+
+      byte[] rows = "1\n2\n3\n4\n5\n6\n".getBytes(UTF_8);
+      copy.writeToCopy(rows, 0, rows.length);
+      assertThat(copy.endCopy()).isEqualTo(6);
+      Sql.executeUpdate(connection, "INSERT INTO regions VALUES (?)", 2);
+      assertThat(Sql.queryLong(connection, "SELECT count(*) FROM events")).isEqualTo(6);
+      try (Connection addedShard = cluster.openShardConnection("shard-2")) {
+        assertThat(Sql.queryLong(addedShard, "SELECT count(*) FROM public.regions")).isEqualTo(2);
+      }
+    }
+  }
+}
