@@ -43,11 +43,32 @@ CREATE TABLE kiloshard.shard (
 -- One row for each time that an agent began to serve the shard.
 CREATE TABLE kiloshard.epochs (
   epoch             bigint PRIMARY KEY,
-  first_xid         bigint NOT NULL,
-  -- Set once all backends of earlier epochs have exited.
-  fenced            boolean NOT NULL DEFAULT false,
+  -- The position of commit_marks, set once all backends of earlier epochs have exited.
+  start_mark        bigint,
   server_started_at timestamptz NOT NULL DEFAULT pg_postmaster_start_time()
 );
+
+-- PostgreSQL logs a sequence 32 values ahead. Taking 33 at once makes each mark write its own WAL
+-- record, and keeps the position after a crash below the end of the first lost mark.
+CREATE SEQUENCE kiloshard.commit_marks CACHE 33;
+SELECT setval('kiloshard.commit_marks', 1);
+
+-- Precedes every commit. All names are qualified, because a SET clause would slow each call.
+CREATE FUNCTION kiloshard.mark_commit() RETURNS bigint LANGUAGE plpgsql SECURITY DEFINER AS $$
+DECLARE
+  mark bigint := 0;
+BEGIN
+  IF pg_catalog.current_setting('transaction_read_only')::boolean THEN
+    -- nextval would fail. PostgreSQL flushes a commit only if its transaction has written WAL.
+    PERFORM pg_catalog.pg_logical_emit_message(true, 'kiloshard.commit', '');
+  ELSE
+    FOR call_count IN 1..33 LOOP
+      mark := pg_catalog.nextval('kiloshard.commit_marks');
+    END LOOP;
+  END IF;
+  RETURN mark;
+END
+$$;
 
 -- A row means that the cross-shard transaction has committed.
 CREATE TABLE kiloshard.decisions (

@@ -10,6 +10,7 @@ import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Role;
 import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.config.UserConfig;
+import io.kiloshard.core.file.DurableFiles;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.core.rpc.Empty;
@@ -18,6 +19,9 @@ import io.kiloshard.core.shard.InitializeShard;
 import io.kiloshard.core.testing.Polling;
 import io.kiloshard.core.testing.PortBlock;
 import io.kiloshard.core.testing.TestPostgres;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -29,6 +33,7 @@ public final class TestAgent implements AutoCloseable {
 
   private final PortBlock ports = PortBlock.reserve();
   private final TestPostgres postgres = TestPostgres.start();
+  private final Path directory = Path.of(postgres.getDirectory() + "-agent");
   private final ClusterConfig config;
   private AgentServer server;
 
@@ -37,7 +42,7 @@ public final class TestAgent implements AutoCloseable {
     config =
         ClusterConfig.createLocal(
                 TestPostgres.CLUSTER_SECRET,
-                postgres.getDirectory(),
+                directory,
                 List.of(
                     new UserConfig("kiloshard", "unused", AccessLevel.MIGRATION),
                     new UserConfig("migrator", "unused", AccessLevel.MIGRATION),
@@ -84,7 +89,15 @@ public final class TestAgent implements AutoCloseable {
   }
 
   public void restartAgent() {
+    stopAgent();
+    startAgent();
+  }
+
+  public void stopAgent() {
     server.close();
+  }
+
+  public void startAgent() {
     server = AgentServer.start(config, AGENT_NAME);
   }
 
@@ -113,6 +126,9 @@ public final class TestAgent implements AutoCloseable {
     try (ports;
         postgres) {
       server.close();
+      DurableFiles.deleteTree(directory);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 }

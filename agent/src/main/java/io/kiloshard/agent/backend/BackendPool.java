@@ -98,12 +98,15 @@ public final class BackendPool {
 
   /** Runs one of the agent's own commands on a reserved backend. The future has its error. */
   public CompletableFuture<Void> runReserved(SessionSettings settings, Command command) {
+    return runReserved(settings, List.of(command));
+  }
+
+  /** Runs {@code commands} in one exchange. A transaction block that fails is rolled back. */
+  public CompletableFuture<Void> runReserved(SessionSettings settings, List<Command> commands) {
     return acquireBackend(Purpose.RESERVED, settings)
         .thenCompose(
             backend ->
-                backend
-                    .runCommands(List.of(command))
-                    .whenComplete((_, _) -> releaseBackend(Purpose.RESERVED, backend)));
+                backend.runCommands(commands).whenComplete((_, _) -> releaseReserved(backend)));
   }
 
   public boolean isExhausted(Purpose purpose) {
@@ -135,6 +138,16 @@ public final class BackendPool {
   public void close() {
     closed = true;
     openBackends.forEach(Backend::close);
+  }
+
+  private void releaseReserved(Backend backend) {
+    if (backend.isInTransaction()) {
+      backend
+          .runCommands(List.of(Command.ofUnprepared("ROLLBACK")))
+          .thenRun(() -> releaseReserved(backend));
+    } else {
+      releaseBackend(Purpose.RESERVED, backend);
+    }
   }
 
   private void endLease(Quota quota, Backend backend) {

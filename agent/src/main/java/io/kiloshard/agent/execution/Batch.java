@@ -35,7 +35,7 @@ final class Batch {
           statement.running ? command : command.withByteLimit(PendingStatement.MAX_REPLY_BYTES));
     }
     if (hasWrites()) {
-      commands.add(CommitCounter.createXidCommand());
+      commands.add(CommitCounter.createMarkCommand());
     }
   }
 

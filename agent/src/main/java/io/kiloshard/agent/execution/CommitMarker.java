@@ -7,20 +7,15 @@ import java.sql.SQLException;
 import java.time.Duration;
 
 /**
- * Commits one more transaction when a shard's writes stop. A transaction gets its ID at its first
- * write, so a disk that was copied before the commit, or before COMMIT PREPARED, can already know
- * that ID. Only the ID of a later transaction shows that such a disk is stale.
+ * Commits a mark by itself, so that the commit counter covers the commit records before it. Until
+ * then, only the agent's {@link RecentCommits} can tell that a disk ends inside the last commit.
  */
-final class CommitMarker {
+public final class CommitMarker {
   private static final Duration INTERVAL = Duration.ofSeconds(1);
-
-  /** PostgreSQL flushes a commit only if its transaction has written WAL, hence the update. */
-  private static final String WRITE_MARKER =
-      "UPDATE kiloshard.shard SET stale = stale RETURNING pg_current_xact_id()::text::bigint";
 
   private final ShardRuntime runtime;
   private final CommitCounter counter;
-  private long previousValue;
+  private long previousCommitCount;
   private long markedCommitCount;
 
   private CommitMarker(ShardRuntime runtime, CommitCounter counter) {
@@ -28,21 +23,28 @@ final class CommitMarker {
     this.counter = counter;
   }
 
+  /** Commits a mark whenever the writes of a shard stop. */
   static void start(ShardRuntime runtime, CommitCounter counter) {
+
     runtime.startThread(
         "commit-marker",
         new PeriodicTask(INTERVAL, new CommitMarker(runtime, counter)::markIfIdle));
   }
 
+  /** Blocks until a new mark is durable and counted. */
+  public static void commitMark(ShardRuntime runtime) throws SQLException {
+    String sql = "SELECT " + CommitCounter.MARK_EXPRESSION;
+    long mark =
+        runtime.withConnection(connection -> Queries.queryValue(connection, Long.class, sql));
+    runtime.callOnLoop(() -> runtime.getService(CommitCounter.class).recordMark(mark));
+  }
+
   private void markIfIdle() throws SQLException {
-    long commitCount = counter.getClientCommitCount();
-    if (counter.getValue() == previousValue && commitCount != markedCommitCount) {
-      long xid =
-          runtime.withConnection(
-              connection -> Queries.queryValue(connection, Long.class, WRITE_MARKER));
-      runtime.callOnLoop(() -> counter.recordCommit(xid));
+    long commitCount = counter.countCommits();
+    if (commitCount == previousCommitCount && commitCount != markedCommitCount) {
+      commitMark(runtime);
       markedCommitCount = commitCount;
     }
-    previousValue = counter.getValue();
+    previousCommitCount = commitCount;
   }
 }

@@ -89,7 +89,10 @@ public final class CommitWitness implements AutoCloseable {
       throw runtime.createClosedError();
     }
     int shardId = runtime.getShardId();
-    if (!history.hasCommit(collectCounters().getOrDefault(shardId, 0L))
+    CommitCounter previous = histories.get(shardId);
+    if ((previous != null
+            && !runtime.withConnection(connection -> history.hasLastCommits(previous, connection)))
+        || !history.hasCommit(collectCounters().getOrDefault(shardId, 0L))
         || !history.hasCommit(metadataCounters.getOrDefault(shardId, 0L))) {
       throw runtime.withConnection(
           connection -> ShardSchema.markStale(connection, runtime.getInfo()));

@@ -120,9 +120,9 @@ final class PinnedBackend {
     if (lease == null || !lease.backend().isInValidTransaction()) {
       return rollback().thenApply(_ -> new Failed(Transaction.createUnknownError()));
     }
-    Command xidCommand = CommitCounter.createXidCommand();
+    Command mark = CommitCounter.createMarkCommand();
     var allCommands = new ArrayList<>(commands);
-    allCommands.add(commands.size() - 1, xidCommand);
+    allCommands.add(commands.size() - 1, mark);
     return lease
         .backend()
         .runExchange(allCommands)
@@ -132,9 +132,7 @@ final class PinnedBackend {
               ShardReply reply =
                   error != null
                       ? new Failed(error)
-                      : Completed.ofCommand(
-                          commands.getLast().getCommandTag(),
-                          shard.commitCounter().recordCommit(xidCommand));
+                      : createCommitReply(commands.getLast().getCommandTag(), mark);
               return rollback().thenApply(_ -> reply);
             });
   }
@@ -154,6 +152,13 @@ final class PinnedBackend {
       idle = idle.thenCompose(_ -> backend.resetSession());
     }
     return idle.thenRun(() -> shard.pool().releaseBackend(BackendPool.Purpose.EXCLUSIVE, backend));
+  }
+
+  private ShardReply createCommitReply(String commandTag, Command mark) {
+    CommitCounter counter = shard.commitCounter();
+    return Completed.ofCommand(
+        commandTag,
+        commandTag.equals("COMMIT") ? counter.recordCommit(mark) : counter.recordPrepare(mark));
   }
 
   private CompletableFuture<ShardReply> sendStatement(

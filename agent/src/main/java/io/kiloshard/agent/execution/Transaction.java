@@ -21,6 +21,7 @@ import io.kiloshard.core.shard.ShardStatement.Access;
 import io.kiloshard.core.shard.TransactionId;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
@@ -205,24 +206,38 @@ final class Transaction {
         () -> {
           String tag = commit ? "COMMIT PREPARED" : "ROLLBACK PREPARED";
           ShardReply reply = Completed.ofCommand(tag, shard.commitCounter().getValue());
-          if (state != State.PREPARED) {
+          PreparedName name = preparedName;
+          if (state != State.PREPARED || name == null) {
             request.finish(reply);
             return;
           }
-          // The session's own backend is still warm, but its role may have changed in the
-          // transaction.
-          Command command = Command.ofUnprepared(tag + " '" + preparedName + "'");
-          Supplier<CompletableFuture<ShardReply>> finish =
-              () ->
-                  shard
-                      .pool()
-                      .runReserved(finishSettings, command)
-                      .exceptionallyCompose(
-                          _ -> shard.pool().runReserved(BackendPool.SUPERUSER_SETTINGS, command))
-                      .thenRun(shard.commitCounter()::countClientCommit)
-                      .thenApply(_ -> reply);
-          endWithReply(request, commit ? runCommit(finish) : finish.get());
+          Command command = Command.ofUnprepared(tag + " '" + name + "'");
+          endWithReply(
+              request,
+              commit
+                  ? runCommit(() -> commitPrepared(command, name))
+                  : runReserved(List.of(command)).thenApply(_ -> reply));
         });
+  }
+
+  private CompletableFuture<ShardReply> commitPrepared(Command commit, PreparedName name) {
+    var commands = new ArrayList<>(CommitCounter.createPreparedMarkCommands());
+    commands.add(commit);
+    return runReserved(commands)
+        .thenApply(
+            _ ->
+                Completed.ofCommand(
+                    commit.getCommandTag(),
+                    shard.commitCounter().recordPreparedCommit(commands, name)));
+  }
+
+  /** The session's own backend is still warm, but its role may have changed in the transaction. */
+  private CompletableFuture<Void> runReserved(List<Command> commands) {
+    return shard
+        .pool()
+        .runReserved(finishSettings, commands)
+        .exceptionallyCompose(
+            _ -> shard.pool().runReserved(BackendPool.SUPERUSER_SETTINGS, commands));
   }
 
   /** Fails all requests with {@code error} and rolls back, unless the commit has begun. */

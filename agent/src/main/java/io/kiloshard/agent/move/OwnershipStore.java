@@ -1,6 +1,6 @@
 package io.kiloshard.agent.move;
 
-import io.kiloshard.agent.execution.CommitCounter;
+import io.kiloshard.agent.execution.CommitMarker;
 import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.json.Json;
@@ -49,9 +49,9 @@ public final class OwnershipStore {
     Ownership next = transition.apply(ownership);
     try {
       if (!next.equals(ownership)) {
-        long xid = runtime.withConnection(connection -> writeRecord(connection, next));
+        runtime.withConnection(connection -> writeRecord(connection, next));
         // A disk that lacks this commit is stale even if it has every write of a client.
-        runtime.callOnLoop(() -> runtime.getService(CommitCounter.class).recordCommit(xid));
+        CommitMarker.commitMark(runtime);
         ownership = next;
       }
     } catch (SQLException | RuntimeException e) {
@@ -63,24 +63,22 @@ public final class OwnershipStore {
     return next;
   }
 
-  /** Returns the ID of the committed transaction. */
-  private static long writeRecord(Connection connection, Ownership next) throws SQLException {
+  private static Ownership writeRecord(Connection connection, Ownership next) throws SQLException {
     var attemptIds =
         connection.createArrayOf(
             "uuid", next.imports().stream().map(Ownership.Attempt::id).toArray());
-    return Queries.queryValue(
+    Queries.execute(
         connection,
-        Long.class,
         """
         WITH ended AS (DELETE FROM kiloshard.imports WHERE attempt <> ALL (?)),
              begun AS (INSERT INTO kiloshard.imports
                        SELECT unnest(?) EXCEPT SELECT attempt FROM kiloshard.imports)
         UPDATE kiloshard.ownership SET document = convert_from(?, 'UTF8')
-        RETURNING pg_current_xact_id()::text::bigint
         """,
         attemptIds,
         attemptIds,
         Json.encode(next));
+    return next;
   }
 
   void publishToGate() {

@@ -4,6 +4,7 @@ import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.ShardDatabase;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 
 /** Makes the caller the only agent with backends on a shard. */
 public final class EpochFence {
@@ -13,11 +14,11 @@ public final class EpochFence {
    */
   private static final String INSERT_EPOCH =
       """
-      INSERT INTO kiloshard.epochs (epoch, first_xid)
+      INSERT INTO kiloshard.epochs (epoch)
       SELECT greatest(max(epoch) + 1, 1,
-                      least(extract(epoch FROM now() - '2025-01-01Z')::bigint, 2000000000)),
-             pg_current_xact_id()::text::bigint
+                      least(extract(epoch FROM now() - '2025-01-01Z')::bigint, 2000000000))
         FROM kiloshard.epochs
+      ON CONFLICT DO NOTHING
       RETURNING epoch
       """;
 
@@ -29,17 +30,10 @@ public final class EpochFence {
       """
           .formatted(ShardRoles.CLIENT_ROLE_CONDITION);
 
-  /**
-   * On the same server process, the previous agent could commit until its backends exited. After a
-   * server restart it could not, and the earlier boundary reveals even a single lost commit.
-   */
+  /** The previous agent could make marks until its backends exited. */
   private static final String MARK_FENCED =
       """
-      UPDATE kiloshard.epochs
-         SET fenced = true,
-             first_xid = CASE WHEN EXISTS (SELECT FROM kiloshard.epochs WHERE fenced
-                                              AND server_started_at = pg_postmaster_start_time())
-                              THEN pg_current_xact_id()::text::bigint ELSE first_xid END
+      UPDATE kiloshard.epochs SET start_mark = (SELECT last_value FROM kiloshard.commit_marks)
        WHERE epoch = ?
       """;
 
@@ -52,7 +46,7 @@ public final class EpochFence {
    * meanwhile is either terminated or fails its own epoch check.
    */
   public static long raiseEpoch(Connection connection) throws SQLException, InterruptedException {
-    long epoch = Queries.queryValue(connection, Long.class, INSERT_EPOCH);
+    long epoch = insertEpoch(connection);
     while (Queries.queryValue(
             connection, Long.class, TERMINATE_BACKENDS, ShardDatabase.APPLICATION_NAME)
         > 0) {
@@ -60,5 +54,17 @@ public final class EpochFence {
     }
     Queries.execute(connection, MARK_FENCED, epoch);
     return epoch;
+  }
+
+  /**
+   * An earlier attempt's row can be invisible and yet conflict: on a promoted server its commit
+   * waits until the controller lifts the fence.
+   */
+  private static long insertEpoch(Connection connection) throws SQLException {
+    List<Long> inserted;
+    do {
+      inserted = Queries.queryColumn(connection, Long.class, INSERT_EPOCH);
+    } while (inserted.isEmpty());
+    return inserted.getFirst();
   }
 }

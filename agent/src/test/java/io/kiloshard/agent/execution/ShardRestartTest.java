@@ -3,9 +3,12 @@ package io.kiloshard.agent.execution;
 import static io.kiloshard.agent.TestProxy.awaitText;
 import static io.kiloshard.agent.TestProxy.createTransaction;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
+import io.kiloshard.agent.TestAgent;
 import io.kiloshard.agent.TestProxy;
 import io.kiloshard.agent.runtime.Queries;
+import io.kiloshard.agent.schema.EpochFence;
 import io.kiloshard.core.shard.AcceptDataLoss;
 import io.kiloshard.core.shard.ShardReply.Completed;
 import io.kiloshard.core.shard.ShardRequest.Participation;
@@ -18,7 +21,10 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 
 class ShardRestartTest extends AgentFixture {
   @Test
@@ -72,17 +78,104 @@ class ShardRestartTest extends AgentFixture {
     Participation transaction = createTransaction();
     proxy.runWrite(transaction, "INSERT INTO items VALUES (1)");
     // The copy then contains a higher transaction ID than that of the lost commit.
-    var insert = proxy.sendStatement(null, Access.BATCHED_WRITE, "INSERT INTO items VALUES (2)");
-    long counterAtCopy = waitForCounterAbove(((Completed) insert.join()).commitCounter());
+    proxy.runWrite("INSERT INTO items VALUES (2)");
 
     undoWithOldDisk(
         () -> {
           assertThat(proxy.runStep(transaction, Step.COMMIT)).isEqualTo("COMMIT");
-          waitForCounterAbove(counterAtCopy);
+          agent.stopAgent();
         });
+    startAgentAndReconnect();
 
     acceptDataLossOnceStale();
-    assertThat(proxy.runRead("SELECT id FROM items")).isEqualTo("2");
+    assertThat(proxy.runRead("SELECT count(*) FROM items WHERE id = 1")).isEqualTo("0");
+  }
+
+  @Test
+  void diskCopiedBetweenTheMarkAndTheCommitRecordIsStale() throws Exception {
+    Participation transaction = createTransaction();
+    try (Connection blocker = agent.getPostgres().openConnection()) {
+      Queries.execute(
+          blocker,
+          "CREATE TABLE keys (id integer UNIQUE INITIALLY DEFERRED); GRANT ALL ON keys TO PUBLIC");
+      Queries.execute(blocker, "BEGIN; INSERT INTO keys VALUES (1)");
+      proxy.runWrite(transaction, "INSERT INTO keys VALUES (1)");
+      var commit = CompletableFuture.supplyAsync(() -> proxy.runStep(transaction, Step.COMMIT));
+      agent.waitForBackends(1, "wait_event = 'transactionid'");
+      // This commit flushes the mark of the blocked one.
+      proxy.runWrite("INSERT INTO items VALUES (2)");
+
+      undoWithOldDisk(
+          () -> {
+            Queries.execute(blocker, "ROLLBACK");
+            assertThat(commit.join()).isEqualTo("COMMIT");
+          });
+    }
+
+    acceptDataLossOnceStale();
+    assertThat(proxy.runRead("SELECT count(*) FROM keys")).isEqualTo("0");
+  }
+
+  @Test
+  void transactionsOfOtherProgramsDoNotHideALostCommit() throws Exception {
+    undoWithOldDisk(
+        () -> {
+          proxy.runWrite("INSERT INTO items VALUES (1)");
+          agent.stopAgent();
+        });
+    try (Connection connection = agent.getPostgres().openConnection()) {
+      for (int index = 0; index < 100; index++) {
+        Queries.execute(connection, "ANALYZE kiloshard.shard");
+      }
+    }
+    agent.getPostgres().stopServer();
+    agent.getPostgres().startServer();
+
+    startAgentAndReconnect();
+
+    acceptDataLossOnceStale();
+    assertThat(proxy.runRead("SELECT count(*) FROM items WHERE id = 1")).isEqualTo("0");
+  }
+
+  @Test
+  void crashAfterCommitsAndRollbacksDoesNotMakeTheDiskStale() throws Exception {
+    long epoch = agent.getRuntime().getEpoch();
+    for (Step step : List.of(Step.ROLLBACK_PREPARED, Step.COMMIT_PREPARED)) {
+      Participation prepared = createTransaction();
+      proxy.runWrite(prepared, "INSERT INTO items VALUES (1)");
+      proxy.runStep(prepared, Step.PREPARE);
+      proxy.runStep(prepared, step);
+    }
+    // This transaction has an ID, writes no WAL of its own, and cannot make a mark.
+    Participation readOnly = createTransaction();
+    proxy.runWrite(readOnly, "SET TRANSACTION READ ONLY");
+    proxy.runWrite(readOnly, "SELECT pg_current_xact_id()");
+    assertThat(proxy.runStep(readOnly, Step.COMMIT)).isEqualTo("COMMIT");
+
+    agent.getPostgres().stopServer();
+    agent.getPostgres().startServer();
+
+    agent.waitForEpochAfter(epoch);
+    assertThat(proxy.runRead("SELECT 1")).isEqualTo("1");
+  }
+
+  @Test
+  void epochIsRaisedAboveThatOfAnAttemptWhoseCommitWasDelayed() throws Exception {
+    try (var other = new TestAgent();
+        Connection delayed = other.getPostgres().openConnection();
+        Connection connection = other.getPostgres().openConnection()) {
+      // Above this epoch the clock has no effect, so both attempts choose the same one.
+      Queries.execute(delayed, "INSERT INTO kiloshard.epochs VALUES (2000000001)");
+      Queries.execute(delayed, "BEGIN; INSERT INTO kiloshard.epochs VALUES (2000000002)");
+      var epoch = new FutureTask<>(() -> EpochFence.raiseEpoch(connection));
+      Thread.startVirtualThread(epoch);
+      other.waitForBackends(
+          1, "wait_event = 'transactionid' AND application_name <> 'kiloshard-agent'");
+
+      Queries.execute(delayed, "COMMIT");
+
+      assertThat(epoch.get()).isGreaterThan(2_000_000_002L);
+    }
   }
 
   @Test
@@ -99,25 +192,24 @@ class ShardRestartTest extends AgentFixture {
     assertThat(proxy.runRead("SELECT 1")).isEqualTo("1");
   }
 
-  /** Waits for the marker that follows the last write, and returns its commit counter. */
-  private long waitForCounterAbove(long value) {
-    CommitCounter counter = agent.getRuntime().getService(CommitCounter.class);
-    Polling.waitUntil("the commit counter exceeds " + value, () -> counter.getValue() > value);
-    return counter.getValue();
-  }
-
   /** Copies the data directory, runs {@code writes}, and restarts the server from the copy. */
-  private void undoWithOldDisk(Runnable writes) throws Exception {
+  private void undoWithOldDisk(Executable writes) throws Exception {
     TestPostgres postgres = agent.getPostgres();
     Path directory = postgres.getDirectory();
     Path copy = directory.resolveSibling(directory.getFileName() + "-copy");
     runProgram("cp", "-a", directory.toString(), copy.toString());
-    writes.run();
+    assertDoesNotThrow(writes);
 
     postgres.stopServer();
     runProgram("rm", "-r", directory.toString(), copy + "/postmaster.pid");
     Files.move(copy, directory);
     postgres.startServer();
+  }
+
+  private void startAgentAndReconnect() {
+    agent.startAgent();
+    proxy.close();
+    proxy = agent.connectProxy();
   }
 
   private void acceptDataLossOnceStale() throws SQLException {
@@ -126,6 +218,7 @@ class ShardRestartTest extends AgentFixture {
           "the shard is marked as stale",
           () -> Queries.queryValue(connection, Boolean.class, "SELECT stale FROM kiloshard.shard"));
     }
+
     assertThat(proxy.runRead("SELECT 1")).isEqualTo("UNAVAILABLE");
     agent.callControlMethod(AcceptDataLoss.METHOD, new AcceptDataLoss("shard-0"));
     agent.waitForEpochAfter(0);
