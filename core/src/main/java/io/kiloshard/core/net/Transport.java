@@ -17,6 +17,7 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.channel.unix.DomainSocketAddress;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetAddress;
 import java.net.SocketAddress;
 import java.net.UnixDomainSocketAddress;
 import java.util.concurrent.TimeUnit;
@@ -25,6 +26,8 @@ import java.util.concurrent.TimeUnit;
 public final class Transport {
   private static final boolean EPOLL = Epoll.isAvailable();
   private static final int CONNECT_TIMEOUT_MILLIS = 3000;
+  private static final BackgroundResolverGroup RESOLVER =
+      new BackgroundResolverGroup(InetAddress::getAllByName);
 
   private Transport() {}
 
@@ -68,6 +71,7 @@ public final class Transport {
   private static Bootstrap createBootstrap(EventLoopGroup group) {
     return new Bootstrap()
         .group(group)
+        .resolver(RESOLVER)
         .option(ChannelOption.ALLOCATOR, PooledByteBufAllocator.DEFAULT)
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS);
   }

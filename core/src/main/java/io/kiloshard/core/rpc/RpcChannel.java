@@ -178,6 +178,12 @@ final class RpcChannel extends ByteToMessageDecoder {
     }
   }
 
+  /** The superclass requests another read whenever it has emitted no message, which is always. */
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    discardSomeReadBytes();
+  }
+
   @Override
   public void channelInactive(ChannelHandlerContext context) throws Exception {
     try {

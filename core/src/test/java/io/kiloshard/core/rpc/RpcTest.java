@@ -14,6 +14,7 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -26,6 +27,7 @@ class RpcTest {
   private static final byte ECHO_LENGTH = 1;
   private static final byte NEVER_REPLY = 2;
   private static final byte BLOCK_EVENT_LOOP = 3;
+  private static final byte FILL_REPLY_QUEUE = 4;
 
   private final EventLoopGroup serverGroup = Transport.createEventLoopGroup("server", 1);
   private final EventLoopGroup clientGroup = Transport.createEventLoopGroup("client", 1);
@@ -33,6 +35,7 @@ class RpcTest {
   private final ControlMethods methods = new ControlMethods();
   private final CompletableFuture<Void> unblocked = new CompletableFuture<>();
   private final CompletableFuture<Byte> firstRequestType = new CompletableFuture<>();
+  private final AtomicInteger requestCount = new AtomicInteger();
   private final InetSocketAddress address =
       RpcServer.start(
               serverGroup,
@@ -93,6 +96,28 @@ class RpcTest {
   }
 
   @Test
+  void readsNoRequestWhileItsRepliesQueue() throws Exception {
+    RpcConnection connection = RpcConnection.connect(loop, address, SECURITY).join();
+
+    // The task blocks the client's event loop, which therefore reads no reply.
+    var countWhileBlocked =
+        loop.submit(
+            () -> {
+              connection.call(FILL_REPLY_QUEUE, out -> out.writeZero(64 << 10), ByteBuf::readInt);
+              for (int index = 0; index < 10; index++) {
+                // Each message flushes its large predecessor.
+                connection.send(NEVER_REPLY, out -> out.writeZero(64 << 10));
+                firstRequestType.join();
+                Thread.sleep(30);
+              }
+              return requestCount.get();
+            });
+
+    assertThat(countWhileBlocked.get()).isEqualTo(1);
+    assertThat(sendRequest(connection, ECHO_LENGTH, 1).join()).isEqualTo(1);
+  }
+
+  @Test
   void deliversControlRepliesErrorsAndTimeouts() {
     SqlException error = SqlException.unsupported("message é", "hint");
     methods.register("double", Integer.class, value -> value * 2);
@@ -121,8 +146,12 @@ class RpcTest {
   private RpcHandler createHandler(RpcPeer peer) {
     return (type, requestId, payload) -> {
       firstRequestType.complete(type);
+      requestCount.incrementAndGet();
       if (type == ECHO_LENGTH) {
         peer.reply(requestId, out -> out.writeInt(payload.readableBytes()));
+      } else if (type == FILL_REPLY_QUEUE) {
+        peer.reply(requestId, out -> out.writeZero(64 << 20));
+        peer.flush();
       } else if (type == BLOCK_EVENT_LOOP) {
         unblocked.join();
       }
