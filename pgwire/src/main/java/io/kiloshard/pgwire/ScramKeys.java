@@ -2,9 +2,9 @@ package io.kiloshard.pgwire;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.ongres.saslprep.SASLprep;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
-import java.text.Normalizer;
 import javax.crypto.Mac;
 import javax.crypto.SecretKeyFactory;
 import javax.crypto.spec.PBEKeySpec;
@@ -16,7 +16,7 @@ public record ScramKeys(byte[] salt, int iterationCount, byte[] saltedPassword) 
 
   /** Takes milliseconds, so callers keep the result. */
   public static ScramKeys deriveKeys(String password, byte[] salt, int iterationCount) {
-    char[] normalized = Normalizer.normalize(password, Normalizer.Form.NFKC).toCharArray();
+    char[] normalized = preparePassword(password);
     try {
       return new ScramKeys(
           salt,
@@ -46,5 +46,14 @@ public record ScramKeys(byte[] salt, int iterationCount, byte[] saltedPassword) 
     Mac mac = Mac.getInstance("HmacSHA256");
     mac.init(new SecretKeySpec(key, mac.getAlgorithm()));
     return mac.doFinal(message.getBytes(UTF_8));
+  }
+
+  /** As PostgreSQL does, this uses the password unchanged if SASLprep rejects it. */
+  private static char[] preparePassword(String password) {
+    try {
+      return new SASLprep().prepareStored(password.toCharArray());
+    } catch (IllegalArgumentException prohibited) {
+      return password.toCharArray();
+    }
   }
 }
