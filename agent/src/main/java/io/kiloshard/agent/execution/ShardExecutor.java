@@ -101,7 +101,8 @@ public final class ShardExecutor {
             metrics,
             BatchSizer.start(runtime, metrics),
             pacer,
-            new WriteObserver(pageCache, runtime.getShardId()));
+            new WriteObserver(
+                pageCache, runtime.getShardId(), () -> runtime.getCatalog().version()));
     ShardExecutor executor =
         runtime.callOnLoop(() -> new ShardExecutor(resources).startServing(preparedNames));
     // The first backend stays open, so that the runtime closes as soon as the server stops.

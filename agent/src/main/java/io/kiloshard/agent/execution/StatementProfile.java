@@ -19,7 +19,7 @@ final class StatementProfile {
   /** Matches what could observe a batch's timeouts or its shared transaction. */
   private static final Pattern BATCH_STATE_READ =
       Pattern.compile(
-          "^\\s*show\\b|current_setting|advisory_|xact_id|txid_|pg_sleep",
+          "^\\s*show\\b|current_setting|advisory_|xact_id|\\b[cx]min\\b|txid_|pg_sleep",
           Pattern.CASE_INSENSITIVE);
 
   final ShardStatement statement;

@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
  * Invalidates cached pages for the writes of one shard runtime, after each commit and before its
@@ -28,11 +29,13 @@ public final class WriteObserver {
 
   private final PageCache cache;
   private final int shardId;
+  private final LongSupplier catalogVersion;
   private final Map<TransactionId, List<Runnable>> deferredInvalidations = new HashMap<>();
 
-  public WriteObserver(PageCache cache, int shardId) {
+  public WriteObserver(PageCache cache, int shardId, LongSupplier catalogVersion) {
     this.cache = cache;
     this.shardId = shardId;
+    this.catalogVersion = catalogVersion;
   }
 
   /** Returns the sink to which the statement's reply must go instead of {@code replySink}. */
@@ -66,11 +69,7 @@ public final class WriteObserver {
         || reply instanceof ShardReply.Failed failed && !failed.isOutcomeUnknown()) {
       return reply;
     }
-    var transaction = request.transaction();
-    Consumer<Runnable> atCommit =
-        transaction == null
-            ? Runnable::run
-            : invalidation -> deferInvalidation(transaction.id(), invalidation);
+    Consumer<Runnable> atCommit = invalidation -> invalidateAtCommit(request, invalidation);
     WriteScope scope = request.call().statement().writeScope();
     if (scope == null || !(reply instanceof Completed completed)) {
       atCommit.accept(this::invalidateShard);
@@ -115,6 +114,25 @@ public final class WriteObserver {
       }
     }
     return visibleRows.build();
+  }
+
+  private void invalidateAtCommit(Execute request, Runnable invalidation) {
+    long plannedVersion = request.catalogVersion();
+    // Renaming a schema or finishing a concurrent index build waits for no writer, and changes the
+    // keys of cached pages.
+    Runnable checked =
+        () -> {
+          if (catalogVersion.getAsLong() == plannedVersion) {
+            invalidation.run();
+          } else {
+            invalidateShard();
+          }
+        };
+    if (request.transaction() == null) {
+      checked.run();
+    } else {
+      deferInvalidation(request.transaction().id(), checked);
+    }
   }
 
   private void deferInvalidation(TransactionId id, Runnable invalidation) {

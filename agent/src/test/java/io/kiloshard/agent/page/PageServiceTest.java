@@ -120,7 +120,7 @@ class PageServiceTest {
       service = new PageService(maxCacheBytes, new SimpleMeterRegistry());
       observers =
           IntStream.range(0, shardCount)
-              .mapToObj(id -> new WriteObserver(service.getCache(), id))
+              .mapToObj(id -> new WriteObserver(service.getCache(), id, () -> 1))
               .toList();
       boolean isSkewed = random.nextInt(4) == 0;
       for (long key = 0; key < rowCount; key++) {

@@ -165,6 +165,26 @@ class PageCacheTest {
   }
 
   @Test
+  void commitInvalidatesPagesThatWereCachedUnderANewerCatalog() throws SQLException {
+    String page = "SELECT id FROM renamed.events WHERE kind = 1 ORDER BY id LIMIT 5";
+    try (Connection writer = cluster.openConnection()) {
+      Sql.executeSql(
+          writer,
+          "CREATE SCHEMA original",
+          "CREATE TABLE original.events (id int PRIMARY KEY, kind int) WITH (shard_key = 'id')",
+          "CREATE INDEX ON original.events (kind, id)",
+          "BEGIN",
+          "INSERT INTO original.events VALUES (7, 1)");
+      Sql.executeSql(reader, "ALTER SCHEMA original RENAME TO renamed");
+      assertThat(Sql.queryRows(reader, page)).isEmpty();
+
+      Sql.executeSql(writer, "COMMIT");
+
+      assertThat(Sql.queryRows(reader, page)).containsExactly(List.of("7"));
+    }
+  }
+
+  @Test
   void pagesStayExactWhileBucketsMove() throws SQLException {
     int bucket = (int) Sql.queryLong(reader, "SELECT kiloshard.get_bucket(3)");
     var moves =
