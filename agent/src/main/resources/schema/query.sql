@@ -28,6 +28,11 @@ BEGIN
 END
 $$;
 
+-- Reads a parameter, preferring the values that the proxy holds for the session.
+CREATE FUNCTION kiloshard.current_setting(proxy_values jsonb, name text, missing_ok boolean = false)
+RETURNS text STABLE STRICT PARALLEL SAFE
+RETURN coalesce(proxy_values ->> lower(name), pg_catalog.current_setting(name, missing_ok));
+
 -- Identifies a relation on every shard. A TOAST relation's own name contains its table's OID.
 CREATE FUNCTION kiloshard.identify_relation(relation regclass) RETURNS text
 STABLE STRICT SET search_path = pg_catalog

@@ -102,7 +102,7 @@ public final class ShardExecutor {
             BatchSizer.start(runtime, metrics),
             pacer,
             new WriteObserver(
-                pageCache, runtime.getShardId(), () -> runtime.getCatalog().version()));
+                pageCache, runtime.getShardId(), () -> runtime.getCatalog().schemaVersion()));
     ShardExecutor executor =
         runtime.callOnLoop(() -> new ShardExecutor(resources).startServing(preparedNames));
     // The first backend stays open, so that the runtime closes as soon as the server stops.

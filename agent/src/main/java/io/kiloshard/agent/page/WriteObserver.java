@@ -29,13 +29,13 @@ public final class WriteObserver {
 
   private final PageCache cache;
   private final int shardId;
-  private final LongSupplier catalogVersion;
+  private final LongSupplier schemaVersion;
   private final Map<TransactionId, List<Runnable>> deferredInvalidations = new HashMap<>();
 
-  public WriteObserver(PageCache cache, int shardId, LongSupplier catalogVersion) {
+  public WriteObserver(PageCache cache, int shardId, LongSupplier schemaVersion) {
     this.cache = cache;
     this.shardId = shardId;
-    this.catalogVersion = catalogVersion;
+    this.schemaVersion = schemaVersion;
   }
 
   /** Returns the sink to which the statement's reply must go instead of {@code replySink}. */
@@ -122,7 +122,7 @@ public final class WriteObserver {
     // keys of cached pages.
     Runnable checked =
         () -> {
-          if (catalogVersion.getAsLong() == plannedVersion) {
+          if (schemaVersion.getAsLong() <= plannedVersion) {
             invalidation.run();
           } else {
             invalidateShard();

@@ -13,6 +13,7 @@ import io.kiloshard.proxy.query.QueryContext;
 import io.kiloshard.sql.copy.CopyOptions;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -67,21 +68,26 @@ final class CopyOut implements PreparedQuery {
 
   private Result encodeBatch(Result result, boolean isFirst, long precedingRowCount) {
     ByteBuf output = Unpooled.buffer(result.rows().length());
-    int messageCount = result.rows().rowCount();
-    if (isFirst && (options.isBinary() || options.header() != CopyOptions.Header.ABSENT)) {
-      writeMessage(output, options.isBinary() ? codec::writeSignature : this::writeHeader);
-      messageCount++;
+    var bodyWriters = new ArrayList<Consumer<ByteBuf>>();
+    if (isFirst && options.header() != CopyOptions.Header.ABSENT) {
+      bodyWriters.add(this::writeHeader);
     }
     for (byte[][] row : result.rows().decodeRows()) {
-      writeMessage(output, body -> codec.writeRow(body, row, forceQuote));
+      bodyWriters.add(body -> codec.writeRow(body, row, forceQuote));
     }
     Result.Continuation rest = result.continuation();
     if (rest == null && options.isBinary()) {
-      writeMessage(output, codec::writeTrailer);
-      messageCount++;
+      bodyWriters.add(codec::writeTrailer);
     }
+    if (precedingRowCount == 0 && !bodyWriters.isEmpty()) {
+      // The protocol promises one message per row, so the signature shares the first row's message.
+      Consumer<ByteBuf> signatureWriter = codec::writeSignature;
+      bodyWriters.set(0, signatureWriter.andThen(bodyWriters.getFirst()));
+    }
+    bodyWriters.forEach(bodyWriter -> writeMessage(output, bodyWriter));
     var messages =
-        new RowBatch(output.array(), output.arrayOffset(), output.writerIndex(), messageCount);
+        new RowBatch(
+            output.array(), output.arrayOffset(), output.writerIndex(), bodyWriters.size());
     long rowCount = precedingRowCount + result.rows().rowCount();
     return new Result(
         messages, "COPY " + rowCount, rest == null ? null : encodeRest(rest, rowCount));

@@ -79,7 +79,11 @@ final class SuppliedColumns {
                       SqlText.quoteLiteral(column.name()))
               : "NULL";
     }
-    return "(" + expression + ")::" + column.typeName();
+    String value = "(" + expression + ")::" + column.typeName();
+    // JSON uses ISO 8601, whereas a session's DateStyle may print an ambiguous zone abbreviation.
+    return !isBinary && column.typeOid() == TypeOids.TIMESTAMPTZ
+        ? "pg_catalog.to_json(" + value + ") #>> '{}'"
+        : value;
   }
 
   /** The supplied values of consecutive rows. */

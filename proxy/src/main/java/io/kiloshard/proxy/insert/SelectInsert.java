@@ -3,7 +3,6 @@ package io.kiloshard.proxy.insert;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
-import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.Description;
@@ -23,7 +22,9 @@ import io.kiloshard.sql.model.Insert;
 import io.kiloshard.sql.model.QueryBody;
 import io.kiloshard.sql.model.SelectItem;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -44,6 +45,10 @@ final class SelectInsert implements PreparedQuery {
   private final SqlTemplate prefix;
   private final SqlTemplate suffix;
   private final int[] columnTypes;
+
+  /** The text of the untyped literals, by column index. */
+  private final Map<Integer, String> literals = new HashMap<>();
+
   private final int rowsPerChunk;
   private final boolean updatesOnConflict;
 
@@ -71,7 +76,7 @@ final class SelectInsert implements PreparedQuery {
           "Select at least one column.");
     }
     if (requireNonNull(insert.source()).body() instanceof QueryBody.Select select) {
-      clearLiteralTypes(select.items());
+      findLiterals(sql, select.items());
     }
     rowsPerChunk = VALUES_PER_CHUNK / columnTypes.length;
     updatesOnConflict = insert.onConflict() != null && !insert.onConflict().assignments().isEmpty();
@@ -100,11 +105,9 @@ final class SelectInsert implements PreparedQuery {
 
   @Override
   public CompletableFuture<Result> execute(QueryContext context, Parameters parameters) {
-    short[] formats = new short[columnTypes.length];
-    for (int index = 0; index < formats.length; index++) {
-      formats[index] = getColumnFormat(index);
-    }
-    Parameters sourceParameters = sourceSql.selectParameters(parameters).withResultFormats(formats);
+
+    Parameters sourceParameters =
+        sourceSql.selectParameters(parameters).withResultFormats(Parameters.BINARY_FORMAT);
     return AtomicContext.runAtomically(
         context,
         atomicContext -> {
@@ -135,7 +138,7 @@ final class SelectInsert implements PreparedQuery {
   }
 
   /** An untyped literal takes the target column's type, although alone the query makes it text. */
-  private void clearLiteralTypes(List<SelectItem> items) {
+  private void findLiterals(String sql, List<SelectItem> items) {
     int[] starIndexes =
         IntStream.range(0, items.size())
             .filter(index -> isStar(items.get(index).expression()))
@@ -144,9 +147,9 @@ final class SelectInsert implements PreparedQuery {
       if (items.get(index).expression() instanceof Expression.Literal literal
           && (literal.kind() == LiteralKind.STRING || literal.kind() == LiteralKind.NULL)) {
         if (starIndexes.length == 0 || index < starIndexes[0]) {
-          columnTypes[index] = TypeOids.UNSPECIFIED;
+          literals.put(index, literal.span().getText(sql));
         } else if (index > starIndexes[starIndexes.length - 1]) {
-          columnTypes[index + columnTypes.length - items.size()] = TypeOids.UNSPECIFIED;
+          literals.put(index + columnTypes.length - items.size(), literal.span().getText(sql));
         }
       }
     }
@@ -157,12 +160,6 @@ final class SelectInsert implements PreparedQuery {
         || expression instanceof Expression.FieldSelection selection && selection.field() == null;
   }
 
-  private short getColumnFormat(int columnIndex) {
-    return columnTypes[columnIndex] == TypeOids.UNSPECIFIED
-        ? Parameters.TEXT_FORMAT
-        : Parameters.BINARY_FORMAT;
-  }
-
   private RenumberedSql renderChunk(int rowCount) {
     var rows = new ArrayList<SqlTemplate>(rowCount);
     for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
@@ -170,7 +167,7 @@ final class SelectInsert implements PreparedQuery {
       rows.add(
           new SqlTemplate(
               IntStream.range(firstNumber, firstNumber + columnTypes.length)
-                  .mapToObj(number -> "$" + number)
+                  .mapToObj(number -> literals.getOrDefault(number - firstNumber, "$" + number))
                   .collect(joining(", ", "(", ")"))));
     }
     return SqlTemplate.renderList(prefix, rows, suffix);
@@ -223,7 +220,6 @@ final class SelectInsert implements PreparedQuery {
       for (byte[][] row : pendingRows) {
         for (int columnIndex = 0; columnIndex < row.length; columnIndex++, index++) {
           arguments.setValue(index, columnTypes[columnIndex], row[columnIndex]);
-          arguments.parameters().formats()[index] = getColumnFormat(columnIndex);
         }
       }
       RenumberedSql chunk = renderChunk(pendingRows.size());

@@ -49,6 +49,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
   /** Whether a message is being handled, on the stack or asynchronously. */
   private boolean isBusy;
 
+  /** With TLS, a closed channel stays active until the socket accepts close_notify. */
+  private boolean isTerminated;
+
   ClientConnection(Channel channel, ListenerContext context, SessionServices services) {
     this.channel = channel;
     this.context = context;
@@ -65,7 +68,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
 
   @Override
   public void channelRead(ChannelHandlerContext handlerContext, Object bytes) {
-    if (!channel.isActive()) {
+    if (isTerminated || !channel.isActive()) {
       ((ByteBuf) bytes).release();
       return;
     }
@@ -112,6 +115,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
 
   @Override
   public void terminate(SqlException reason) {
+    isTerminated = true;
     context.metrics().recordError(reason);
     // A running statement may still commit, and only class 08 means that the outcome is unknown.
     SqlException error = isBusy ? reason.withField('C', SqlState.OUTCOME_UNKNOWN) : reason;
@@ -122,7 +126,11 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
 
   @Override
   public void sendNotice(SqlException notice) {
-    BackendMessages.writeNoticeResponse(output.getBuffer(), notice);
+    if (established == null
+        || !established.session().getSettingValues().hidesWarnings()
+        || "INFO".equals(notice.getFields().get('V'))) {
+      BackendMessages.writeNoticeResponse(output.getBuffer(), notice);
+    }
   }
 
   @Override
@@ -238,7 +246,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
   }
 
   private void processMessages(Established parts) {
-    while (channel.isWritable()) {
+    while (!isTerminated && channel.isWritable()) {
       ClientMessage message = readMessage();
       if (message == null) {
         break;
@@ -258,7 +266,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
       isBusy = false;
     }
     if (channel.isActive()) {
-      parts.activity().startIdleTimeout(!parts.protocol().isIdle());
+      // Not "before Sync": asyncpg ends a prepare with Flush, and may then stay idle.
+      parts.activity().startIdleTimeout(parts.session().holdsTransaction());
       closeIfDrained();
     }
   }

@@ -18,9 +18,11 @@ import io.kiloshard.proxy.session.TransactionBlock;
 import io.kiloshard.proxy.setting.SettingResolver;
 import io.kiloshard.proxy.setting.SettingValues;
 import io.kiloshard.sql.command.Command;
+import io.kiloshard.sql.lexer.Lexer;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The simple and extended query protocols. It handles one message at a time. */
@@ -157,14 +159,31 @@ final class QueryProtocol {
   private CompletableFuture<Void> executeQuery(String sql) {
     session.getStatements().removeStatement("");
     List<StatementText> statements = StatementText.parseQuery(sql);
-    StatementText last = statements.getLast();
     if (statements.size() == 1) {
-      return executeSimpleStatement(last, true);
+      return executeSimpleStatement(statements.getFirst(), true);
     }
     return Futures.runSequentially(
-            statements.subList(0, statements.size() - 1),
-            text -> executeSimpleStatement(text, false))
-        .thenCompose(_ -> executeSimpleStatement(last, true));
+        IntStream.range(0, statements.size()).boxed().toList(),
+        index ->
+            Futures.callSafely(
+                    () ->
+                        executeSimpleStatement(
+                            statements.get(index), index == statements.size() - 1))
+                .exceptionally(
+                    failure -> {
+                      throw locateInQuery(SqlException.from(failure), sql, index);
+                    }));
+  }
+
+  /** Makes the position of an error in one statement count from the start of {@code query}. */
+  private static SqlException locateInQuery(SqlException error, String query, int statementIndex) {
+    String position = error.getFields().get('P');
+    if (position == null) {
+      return error;
+    }
+    int startOffset = List.copyOf(Lexer.findStatements(query).keySet()).get(statementIndex);
+    return error.withField(
+        'P', Integer.toString(query.codePointCount(0, startOffset) + Integer.parseInt(position)));
   }
 
   private CompletableFuture<Void> executeSimpleStatement(StatementText text, boolean isLast) {

@@ -163,8 +163,9 @@ public final class ClientStatement {
   @SuppressWarnings("ReferenceEquality")
   private boolean isPlanCurrent(Session session) {
     return plannedCatalog == session.getGateway().getPlanningCatalog()
+        && (text.runsInProxy() || session.isSearchPathResolved())
         && plannedSearchPath.equals(session.getSearchPath())
-        && text.settingReferences().isEmpty()
+        && !text.mayReadProxySetting()
         && !isLateBound();
   }
 
@@ -179,6 +180,15 @@ public final class ClientStatement {
     if (!text.sessionCalls().isEmpty()) {
       return SessionFunctions.planCalls(session, text.sessionCalls(), parameterTypes);
     }
+    return session.resolveSearchPath().thenCompose(_ -> planForShards(session, parameterTypes));
+  }
+
+  private CompletableFuture<PreparedQuery> planForShards(Session session, int[] parameterTypes) {
+    if (text.isDdl() && text.mayReadProxySetting()) {
+      throw SqlException.unsupported(
+          "current_setting with a connection parameter or a computed name is not supported in a schema definition",
+          "Call the function in the INSERT or UPDATE statement.");
+    }
     SessionServices services = session.getServices();
     return text.isDdl()
         ? completedFuture(services.ddlEngine().prepare(text.sql()))
@@ -187,8 +197,7 @@ public final class ClientStatement {
   }
 
   private CompletableFuture<PreparedQuery> planQuery(Session session, int[] parameterTypes) {
-    String sql =
-        ParameterCasts.addCasts(SettingReference.substituteValues(session, text), castTypeNames);
+    String sql = ParameterCasts.addCasts(SettingCalls.supplyValues(session, text), castTypeNames);
     return session.getServices().queryEngine().prepare(session, sql, parameterTypes);
   }
 

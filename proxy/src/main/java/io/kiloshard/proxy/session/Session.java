@@ -30,6 +30,7 @@ public final class Session implements QueryContext {
   private final TransactionalSettings settings;
   private final StatementRegistry statements = new StatementRegistry();
   private final PortalRegistry portals = new PortalRegistry();
+  private final SearchPath searchPath = new SearchPath();
   private final TransactionBlock transaction;
   private final AdvisoryLocks advisoryLocks;
   private @Nullable SqlException cancellation;
@@ -111,6 +112,11 @@ public final class Session implements QueryContext {
     advisoryLocks.releaseAll();
   }
 
+  /** Whether a transaction block or a suspended portal may hold locks or backends. */
+  public boolean holdsTransaction() {
+    return transaction.isOpen() || transaction.hasRunQuery();
+  }
+
   public StatementRegistry getStatements() {
     return statements;
   }
@@ -144,7 +150,15 @@ public final class Session implements QueryContext {
 
   @Override
   public List<String> getSearchPath() {
-    return settings.getCurrentValues().getSearchPath();
+    return searchPath.getSchemas();
+  }
+
+  boolean isSearchPathResolved() {
+    return searchPath.isCurrent(gateway.getPlanningCatalog(), getSettingValues());
+  }
+
+  CompletableFuture<Void> resolveSearchPath() {
+    return searchPath.resolveSchemas(gateway, getSettingValues());
   }
 
   @Override

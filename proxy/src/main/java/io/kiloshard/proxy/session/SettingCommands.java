@@ -22,14 +22,22 @@ import io.kiloshard.sql.command.TransactionModes;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs SET, RESET and SHOW. */
 final class SettingCommands {
   private static final String TRANSACTION_ISOLATION = "transaction_isolation";
   private static final String TRANSACTION_READ_ONLY = "transaction_read_only";
+  static final Set<String> NAMES_UNKNOWN_TO_SHARDS =
+      Stream.concat(
+              SettingPolicy.PROXY_DEFAULTS.keySet().stream(),
+              Stream.of(TRANSACTION_ISOLATION, TRANSACTION_READ_ONLY, SettingPolicy.MESSAGE_LEVEL))
+          .collect(Collectors.toUnmodifiableSet());
   private static final ShardCall LIST_SETTINGS =
       ShardCall.ofText(
           ShardStatement.Access.READ,
@@ -95,12 +103,6 @@ final class SettingCommands {
     return value != null
         ? completedFuture(value)
         : SettingResolver.readValue(session.getGateway().withoutTransaction(), name);
-  }
-
-  static boolean isUnknownToShards(String name) {
-    return SettingPolicy.isHeldByProxy(name)
-        || name.equals(TRANSACTION_ISOLATION)
-        || name.equals(TRANSACTION_READ_ONLY);
   }
 
   static @Nullable String findLocalValue(Session session, String name) {

@@ -22,7 +22,7 @@ public record StatementText(
     String sql,
     @Nullable Command command,
     List<SessionCall> sessionCalls,
-    List<SettingReference> settingReferences,
+    boolean mayReadProxySetting,
     boolean isDdl) {
   private static final List<StatementText> EMPTY_QUERY = List.of(classifyStatement("", List.of()));
 
@@ -54,15 +54,19 @@ public record StatementText(
     return statements.getFirst();
   }
 
+  boolean runsInProxy() {
+    return command != null || !sessionCalls.isEmpty();
+  }
+
   private static StatementText classifyStatement(String sql, List<Token> tokens) {
     Command command = CommandParser.parse(sql, tokens);
     return command != null
-        ? new StatementText(sql, command, List.of(), List.of(), false)
+        ? new StatementText(sql, command, List.of(), false, false)
         : new StatementText(
             sql,
             null,
             SessionCallParser.parse(sql, tokens),
-            SettingReference.findReferences(tokens),
+            SettingCalls.mayReadProxySetting(tokens),
             DdlEngine.isDdl(tokens));
   }
 }

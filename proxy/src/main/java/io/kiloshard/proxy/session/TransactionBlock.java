@@ -64,6 +64,10 @@ public final class TransactionBlock {
     return state != State.AUTOCOMMIT;
   }
 
+  boolean hasRunQuery() {
+    return hasRunQuery;
+  }
+
   public boolean hasFailed() {
     return state == State.FAILED;
   }

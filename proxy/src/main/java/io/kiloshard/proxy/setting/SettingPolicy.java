@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 public final class SettingPolicy {
   public static final String DEFAULT_ISOLATION = "default_transaction_isolation";
   public static final String DEFAULT_READ_ONLY = "default_transaction_read_only";
+  public static final String MESSAGE_LEVEL = "client_min_messages";
   static final String STATEMENT_TIMEOUT = "statement_timeout";
   static final String IDLE_TRANSACTION_TIMEOUT = "idle_in_transaction_session_timeout";
   static final String IDLE_SESSION_TIMEOUT = "idle_session_timeout";
@@ -20,7 +21,7 @@ public final class SettingPolicy {
   /**
    * Parameters that describe the client's connection. On a shared backend they would hit others.
    */
-  static final Map<String, String> PROXY_DEFAULTS =
+  public static final Map<String, String> PROXY_DEFAULTS =
       Map.ofEntries(
           Map.entry("application_name", ""),
           Map.entry("client_encoding", "UTF8"),

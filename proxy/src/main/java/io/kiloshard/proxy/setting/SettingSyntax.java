@@ -14,7 +14,7 @@ public final class SettingSyntax {
       Pattern.compile("\\s*\\+?(\\d{1,18}(?:\\.\\d{0,18})?)\\s*+(us|ms|s|min|h|d)?\\s*");
   private static final List<String> UNITS = List.of("d", "h", "min", "s", "ms", "us");
   private static final double[] UNIT_MILLIS = {86_400_000, 3_600_000, 60_000, 1000, 1, 0.001};
-  private static final Pattern LIST_ELEMENT = Pattern.compile("(?:\"[^\"]*\")++|[^\\s,]+");
+
   private static final Pattern DATE_FORMAT = Pattern.compile("(?i)iso|sql|postgres|german|default");
   private static final Pattern DATE_ORDER =
       Pattern.compile("(?i)ymd|dmy|mdy|euro|us|german|default");
@@ -65,15 +65,6 @@ public final class SettingSyntax {
     return millis == 0 ? "0" : millis / (long) UNIT_MILLIS[index] + UNITS.get(index);
   }
 
-  static List<String> parseSearchPath(String value, String user) {
-    return LIST_ELEMENT
-        .matcher(value)
-        .results()
-        .map(match -> unquoteIdentifier(match.group()))
-        .map(schema -> schema.equals("$user") ? user : schema)
-        .toList();
-  }
-
   /** Adds the half of DateStyle that {@code value} omits, because that half keeps its value. */
   static String completeDateStyle(String value, String currentValue) {
     int separatorIndex = currentValue.indexOf(',');
@@ -86,11 +77,5 @@ public final class SettingSyntax {
     return new SqlException(
         SqlState.INVALID_PARAMETER_VALUE,
         "invalid value for parameter \"" + name + "\": \"" + value + '"');
-  }
-
-  private static String unquoteIdentifier(String text) {
-    return text.length() > 1 && text.startsWith("\"")
-        ? text.substring(1, text.length() - 1).replace("\"\"", "\"")
-        : text.toLowerCase(Locale.ROOT);
   }
 }

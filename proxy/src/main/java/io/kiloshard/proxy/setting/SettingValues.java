@@ -22,7 +22,7 @@ public final class SettingValues {
   private final Map<String, String> overrides;
   private final SessionSettings readWriteSettings;
   private final SessionSettings readOnlySettings;
-  private final List<String> searchPath;
+  private final List<String> searchPathInputs;
   private final String defaultIsolationLevel;
   private final boolean isReadOnlyByDefault;
   private final long statementTimeoutMillis;
@@ -35,11 +35,15 @@ public final class SettingValues {
     this.overrides = overrides;
     var shardValues = new HashMap<>(overrides);
     shardValues.keySet().removeIf(SettingPolicy::isHeldByProxy);
+    if (hidesWarnings()) {
+      // Only a warning tells the agent that a commit stopped waiting for its standbys.
+      shardValues.put(SettingPolicy.MESSAGE_LEVEL, "warning");
+    }
     readWriteSettings = SHARD_SETTINGS.intern(new SessionSettings(user, shardValues));
     readOnlySettings =
         SHARD_SETTINGS.intern(
             readWriteSettings.withValues(Map.of(SettingPolicy.DEFAULT_READ_ONLY, "on")));
-    searchPath = SettingSyntax.parseSearchPath(getValue("search_path"), user);
+    searchPathInputs = List.of(getValue("search_path"), getValue("role"));
     defaultIsolationLevel = getValue(SettingPolicy.DEFAULT_ISOLATION);
     isReadOnlyByDefault = getValue(SettingPolicy.DEFAULT_READ_ONLY).equals("on");
     statementTimeoutMillis = getMillis(SettingPolicy.STATEMENT_TIMEOUT);
@@ -85,12 +89,17 @@ public final class SettingValues {
     return Integer.parseInt(getValue("server_version_num")) / 10_000;
   }
 
-  public List<String> getSearchPath() {
-    return searchPath;
+  /** Returns the values that decide the effective search path. */
+  public List<String> getSearchPathInputs() {
+    return searchPathInputs;
   }
 
   public String getDefaultIsolationLevel() {
     return defaultIsolationLevel;
+  }
+
+  public boolean hidesWarnings() {
+    return "error".equals(findValue(SettingPolicy.MESSAGE_LEVEL));
   }
 
   public boolean isReadOnlyByDefault() {

@@ -36,8 +36,12 @@ public final class TransactionalSettings {
   /** Validates and assigns {@code value}. Null restores the value that the login established. */
   public CompletableFuture<Void> setValue(String name, @Nullable String value, boolean isLocal) {
     if (value == null) {
-      assignValue(name, resetValues.findValue(name), isLocal);
-      return CompletableFuture.allOf();
+      // Reading the parameter rejects an unknown name. A qualified name is always valid.
+      CompletableFuture<?> checked =
+          currentValues.findValue(name) != null || name.contains(".")
+              ? CompletableFuture.allOf()
+              : SettingResolver.readValue(gateway.withoutTransaction(), name);
+      return checked.thenRun(() -> assignValue(name, resetValues.findValue(name), isLocal));
     }
     return resolver
         .resolveValue(gateway, currentValues, name, value)

@@ -20,13 +20,14 @@ public final class Functions {
       Pattern.compile(
           "random(_normal)?|gen_random_uuid|uuidv[47]|clock_timestamp|timeofday"
               + "|array_(sample|shuffle)|pg_sleep\\w*"
-              + "|uuid_generate_v[14]\\w*|gen_random_bytes|gen_salt|normal_rand");
+              + "|uuid_generate_v[14]\\w*|gen_random_bytes|gen_salt|normal_rand|pgp_(pub|sym)_encrypt\\w*");
 
   private static final Pattern SET_RETURNING =
       Pattern.compile(
           "generate_(series|subscripts)|unnest|regexp_(matches|split_to_table)|string_to_table"
               + "|jsonb?_(array_elements|each)(_text)?|jsonb?_object_keys|jsonb?_\\w+_recordset"
-              + "|jsonb_path_query(_tz)?|ts_(debug|parse|token_type)|aclexplode");
+              + "|jsonb_path_query(_tz)?|ts_(debug|parse|token_type)|aclexplode"
+              + "|each|skeys|svals|normal_rand|pgp_armor_headers|_pg_expandarray|(pg|txid)_snapshot_xip");
 
   /** Sequences and advisory locks exist only in the home bucket. */
   private static final Pattern HOME_WRITERS =
@@ -44,7 +45,7 @@ public final class Functions {
   private static final Pattern SESSION_STATE =
       Pattern.compile(
           "set_config|setseed|currval|lastval|pg_notify|pg_(try_)?advisory_(un)?lock\\w*"
-              + "|pg_(cancel|terminate)_backend|pg_logical_emit_message|pg_export_snapshot|set_limit");
+              + "|pg_(cancel|terminate)_backend|pg_logical_emit_message|pg_export_snapshot|set_limit|isn_weak");
 
   /** These reach rows that the planner cannot see, or store data that no move would copy. */
   private static final Pattern HIDDEN_ACCESS =

@@ -20,13 +20,26 @@ public final class SessionCallParser {
   /** Functions whose state lives in one backend, with the hint for each. */
   private static final Map<String, String> REFUSAL_HINTS =
       Map.of(
-          "currval", "Use INSERT ... RETURNING.",
-          "lastval", "Use INSERT ... RETURNING.",
-          "setseed", "Generate seeded random values in the application.",
-          "pg_notify", "Poll a table, or use a message broker.",
-          "pg_export_snapshot", "Read through a single connection.",
-          "pg_cancel_backend", "Use the command: kiloshard query cancel.",
-          "pg_terminate_backend", "Use the command: kiloshard query cancel --terminate.");
+          "currval",
+          "Use INSERT ... RETURNING.",
+          "lastval",
+          "Use INSERT ... RETURNING.",
+          "setseed",
+          "Generate seeded random values in the application.",
+          "pg_notify",
+          "Poll a table, or use a message broker.",
+          "pg_export_snapshot",
+          "Read through a single connection.",
+          "inet_client_addr",
+          "Use the command: kiloshard query list.",
+          "inet_client_port",
+          "Use the command: kiloshard query list.",
+          "current_query",
+          "Pass the text as a parameter.",
+          "pg_cancel_backend",
+          "Use the command: kiloshard query cancel.",
+          "pg_terminate_backend",
+          "Use the command: kiloshard query cancel --terminate.");
 
   private SessionCallParser() {}
 

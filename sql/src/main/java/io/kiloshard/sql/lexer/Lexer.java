@@ -9,6 +9,8 @@ import java.nio.CharBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /**
  * Splits SQL into tokens in linear time, by the rules of PostgreSQL's scanner with {@code
@@ -47,14 +49,19 @@ public final class Lexer {
    * its first token to its last. Empty statements are dropped.
    */
   public static List<String> splitStatements(String sql) {
-    var statements = new ArrayList<String>();
+    return List.copyOf(findStatements(sql).values());
+  }
+
+  /** Returns the statements of {@link #splitStatements} by their start offsets. */
+  public static SortedMap<Integer, String> findStatements(String sql) {
+    var statements = new TreeMap<Integer, String>();
     int start = -1;
     int end = 0;
     int depth = 0;
     for (Token token : tokenize(sql)) {
       if (depth <= 0 && token.is(";")) {
         if (start >= 0) {
-          statements.add(sql.substring(start, end));
+          statements.put(start, sql.substring(start, end));
         }
         start = -1;
         continue;
@@ -64,7 +71,7 @@ public final class Lexer {
       end = token.end();
     }
     if (start >= 0) {
-      statements.add(sql.substring(start, end));
+      statements.put(start, sql.substring(start, end));
     }
     return statements;
   }

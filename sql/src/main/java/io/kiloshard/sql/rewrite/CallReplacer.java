@@ -8,7 +8,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Replaces calls of built-in functions, with or without the {@code pg_catalog} qualifier. */
-interface CallReplacer {
+public interface CallReplacer {
   /** Returns the text that replaces {@code name} and the tokens consumed after it, or null. */
   @Nullable String replaceCall(Token name, TokenCursor cursor);
 

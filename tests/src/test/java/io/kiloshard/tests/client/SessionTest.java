@@ -233,6 +233,51 @@ class SessionTest {
   }
 
   @Test
+  void searchPathFollowsTheRoleAndItsPrivileges() throws SQLException {
+    executeSql(
+        first,
+        "BEGIN",
+        "CREATE SCHEMA hidden",
+        "CREATE TABLE hidden.numbers (n int)",
+        "REVOKE USAGE ON SCHEMA hidden FROM kiloshard_read_only",
+        "CREATE SCHEMA kiloshard_read_only",
+        "CREATE TABLE kiloshard_read_only.numbers (n int) WITH (shard_key = 'n')",
+        "INSERT INTO kiloshard_read_only.numbers SELECT generate_series(1, 30)",
+        "SET search_path = hidden, \"$user\"",
+        "PREPARE total AS SELECT count(*) FROM numbers");
+    assertThat(queryString(first, "EXECUTE total")).isEqualTo("0");
+
+    executeSql(first, "SET ROLE kiloshard_read_only");
+
+    assertThat(queryString(first, "EXECUTE total")).isEqualTo("30");
+    executeSql(first, "ROLLBACK");
+  }
+
+  @Test
+  void statementThatIsOnlyPreparedStartsNoIdleTransactionTimeout() throws InterruptedException {
+    try (var client = new WireClient(CLUSTER.getUrls().get(0))) {
+      client.sendBytes(
+          MessageScript.encodeScript(
+              "SET idle_in_transaction_session_timeout = 1\nParse role SHOW role\nDescribeStatement role\nFlush"));
+      Thread.sleep(500);
+      client.sendBytes(MessageScript.encodeScript("Bind - role\nExecute -\nSync\nTerminate"));
+
+      assertThat(client.readTranscript()).endsWith("C SHOW<0>", "Z I");
+    }
+  }
+
+  @Test
+  void errorPositionCountsFromTheStartOfTheQuery() throws SQLException {
+    String query = "SELECT '😀'; /* SELECT missing */ SELECT missing; SELECT 2";
+    try (var client = new WireClient(CLUSTER.getUrls().get(0))) {
+      client.sendBytes(MessageScript.encodeScript(query + "\nTerminate"));
+      client.readTranscript();
+
+      assertThat(client.getLastError().getFields()).containsEntry('P', "41");
+    }
+  }
+
+  @Test
   void idFunctionsReturnDistinctIdsThatCarryTheBucket() throws SQLException {
     var ids = new ArrayList<>(queryRows(first, "SELECT kiloshard.next_ids(?)", 20_000));
     for (int execution = 0; execution < 7; execution++) {

@@ -30,6 +30,7 @@ final class WireClient implements AutoCloseable {
 
   private final ByteBuf received = Unpooled.buffer();
   private final ServerSession session;
+  private SqlException lastError;
 
   WireClient(String url) {
     var recorder =
@@ -56,6 +57,11 @@ final class WireClient implements AutoCloseable {
 
   ServerSession getSession() {
     return session;
+  }
+
+  /** Returns the last error or notice of the transcript. */
+  SqlException getLastError() {
+    return lastError;
   }
 
   void sendBytes(ByteBuf bytes) {
@@ -90,9 +96,10 @@ final class WireClient implements AutoCloseable {
   }
 
   /** Leaves out what may differ between servers: message texts and table OIDs. */
-  private static String formatBody(char type, ByteBuf body) {
+  private String formatBody(char type, ByteBuf body) {
     if (type == 'E' || type == 'N') {
       SqlException error = ResponseBodies.readError(body);
+      lastError = error;
       return error.getFields().get('V') + " " + error.getSqlState();
     }
     if (type == 'T') {

@@ -1,0 +1,71 @@
+package io.kiloshard.proxy.session;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.shard.ShardCall;
+import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.proxy.gateway.ShardGateway;
+import io.kiloshard.proxy.merge.Results;
+import io.kiloshard.proxy.setting.SettingValues;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The schemas in which a session's unqualified names are looked up. A shard computes them, because
+ * {@code $user} follows SET ROLE, and a schema on which the role lacks USAGE is skipped.
+ */
+final class SearchPath {
+  /** Skipping the only schema makes a shard reject the name, so that case needs no request. */
+  private static final Pattern SINGLE_SCHEMA = Pattern.compile("[a-z_][a-z0-9_]{0,62}");
+
+  private static final ShardCall LIST_SCHEMAS =
+      ShardCall.ofText(
+          ShardStatement.Access.READ,
+          "SELECT pg_catalog.unnest(pg_catalog.current_schemas(false))");
+
+  private List<String> schemas = List.of();
+  private @Nullable Catalog resolvedCatalog;
+  private List<String> resolvedInputs = List.of();
+
+  /** Returns the result of the last {@link #resolveSchemas}. */
+  List<String> getSchemas() {
+    return schemas;
+  }
+
+  // Catalogs that two transactions staged may be equal although their privileges differ.
+  @SuppressWarnings("ReferenceEquality")
+  boolean isCurrent(Catalog catalog, SettingValues settings) {
+    return resolvedCatalog == catalog && resolvedInputs.equals(settings.getSearchPathInputs());
+  }
+
+  CompletableFuture<Void> resolveSchemas(ShardGateway gateway, SettingValues settings) {
+    Catalog catalog = gateway.getPlanningCatalog();
+    if (isCurrent(catalog, settings)) {
+      return CompletableFuture.allOf();
+    }
+    String value = settings.getValue("search_path");
+    CompletableFuture<List<String>> names =
+        SINGLE_SCHEMA.matcher(value).matches()
+            ? CompletableFuture.completedFuture(List.of(value))
+            : querySchemas(gateway);
+    return names.thenAccept(
+        resolved -> {
+          schemas = resolved;
+          resolvedCatalog = catalog;
+          resolvedInputs = settings.getSearchPathInputs();
+        });
+  }
+
+  private static CompletableFuture<List<String>> querySchemas(ShardGateway gateway) {
+    // The query must see the transaction's own DDL, but must not take its snapshot.
+    return (gateway.hasWritten() ? gateway : gateway.withoutTransaction())
+        .executeOnAnyShard(LIST_SCHEMAS)
+        .thenCompose(result -> Results.collectRows(result, Integer.MAX_VALUE))
+        .thenApply(
+            result ->
+                result.rows().decodeRows().stream().map(row -> new String(row[0], UTF_8)).toList());
+  }
+}
