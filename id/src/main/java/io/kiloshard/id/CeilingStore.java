@@ -1,26 +1,39 @@
 package io.kiloshard.id;
 
 import io.kiloshard.core.json.Json;
+import io.kiloshard.core.routing.Address;
 import io.kiloshard.metadata.Versioned;
+import java.util.Set;
 
 /** The durable state of one server number. Methods block, and throw if the outcome is unknown. */
 interface CeilingStore {
   /** What {@link #readCeiling} returns before the first lease. */
-  Versioned<Ceiling> ABSENT = new Versioned<>(new Ceiling(Ceiling.FORMAT_VERSION, 0, 0, 0, ""), -1);
+  Versioned<Ceiling> ABSENT =
+      new Versioned<>(
+          new Ceiling(
+              Ceiling.FORMAT_VERSION, 0, 0, new Holder(0, new Address("", 0), Set.of()), Set.of()),
+          -1);
+
+  /**
+   * One process of a server number.
+   *
+   * @param token its random identity
+   * @param witnesses the servers whose confirmation lets it issue without ZooKeeper
+   */
+  record Holder(long token, Address address, Set<Address> witnesses) {}
 
   /**
    * No ID of this server number has a time at or above {@code ceilingMillis}.
    *
    * @param generation rises each time that a process takes the server number over
-   * @param holderToken the random identity of that process
-   * @param holderAddress the address that it listens on
+   * @param predecessorWitnesses the servers that may still confirm an earlier holder
    */
   record Ceiling(
       int formatVersion,
       long ceilingMillis,
       long generation,
-      long holderToken,
-      String holderAddress) {
+      Holder holder,
+      Set<Address> predecessorWitnesses) {
     static final int FORMAT_VERSION = 1;
 
     public Ceiling {

@@ -18,6 +18,8 @@ import org.slf4j.LoggerFactory;
 final class DurableCeilingStore implements CeilingStore {
   private static final Logger LOG = LoggerFactory.getLogger(DurableCeilingStore.class);
 
+  private static final String RECORD_PREFIX = "id-ceilings/";
+
   record HighWaterMark(int formatVersion, long ceilingMillis) {
     static final int FORMAT_VERSION = 1;
 
@@ -33,8 +35,16 @@ final class DurableCeilingStore implements CeilingStore {
 
   DurableCeilingStore(MetadataStore metadata, int serverNumber, Path dataDirectory) {
     this.metadata = metadata;
-    this.recordPath = "id-ceilings/" + serverNumber;
+    this.recordPath = RECORD_PREFIX + serverNumber;
     this.markFile = dataDirectory.resolve("high-water-mark.json");
+  }
+
+  static long readGeneration(MetadataStore metadata, int serverNumber) {
+    return metadata
+        .readRecord(RECORD_PREFIX + serverNumber, Ceiling.class)
+        .orElse(ABSENT)
+        .value()
+        .generation();
   }
 
   @Override

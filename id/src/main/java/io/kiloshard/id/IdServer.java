@@ -1,5 +1,6 @@
 package io.kiloshard.id;
 
+import io.kiloshard.core.concurrent.PeriodicTask;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Role;
@@ -7,36 +8,44 @@ import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.metrics.MetricsServer;
 import io.kiloshard.core.net.Transport;
+import io.kiloshard.core.routing.Address;
 import io.kiloshard.core.rpc.ControlClient;
 import io.kiloshard.core.rpc.ControlMethods;
 import io.kiloshard.core.rpc.Empty;
 import io.kiloshard.core.rpc.RpcPeer;
 import io.kiloshard.core.rpc.RpcSecurity;
 import io.kiloshard.core.rpc.RpcServer;
+import io.kiloshard.id.CeilingStore.Holder;
 import io.kiloshard.metadata.MetadataStore;
 import io.micrometer.core.instrument.Counter;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoopGroup;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 
 /** The id-server role: one event loop issues IDs while another thread keeps the lease ahead. */
 public final class IdServer implements AutoCloseable {
   /** Request: kind byte and int32 count. Reply: server number byte and int64 first position. */
   static final byte ALLOCATE_FRAME_TYPE = 16;
 
+  private static final Duration WITNESS_INTERVAL = Duration.ofMillis(500);
+
   private final int serverNumber;
   private final IdAllocator allocator;
-  private final SuccessionFence fence = new SuccessionFence(IdServer::getMonotonicMillis);
+  private final SuccessionFence fence;
+  private final HolderWitness witness = new HolderWitness();
   private final MetricsServer metrics;
   private final Counter issuedIds;
   private final MetadataStore metadata;
   private final ControlClient controlClient;
   private final Thread leaseThread;
+  private final Thread witnessThread;
   private final EventLoopGroup group = Transport.createEventLoopGroup("id-server", 1);
 
   private IdServer(ClusterConfig config, NodeConfig node, RpcSecurity security, IdClock clock) {
@@ -51,20 +60,24 @@ public final class IdServer implements AutoCloseable {
     controlClient = new ControlClient(security);
     var store =
         new DurableCeilingStore(metadata, serverNumber, config.getNodeDirectory(node.name()));
-    var leaser =
-        new SegmentLeaser(
-            store,
-            clock,
-            allocator,
-            new SecureRandom().nextLong(),
-            node.getRpcAddress().toString());
+    var leaser = new SegmentLeaser(store, clock, allocator, createHolder(config, node));
+    fence =
+        new SuccessionFence(
+            leaser,
+            new RpcWitnessClient(controlClient, serverNumber),
+            IdServer::getMonotonicMillis);
     var peers =
         getAddresses(config).stream().filter(peer -> !peer.equals(node.getRpcAddress())).toList();
     leaseThread =
         Thread.ofPlatform()
             .name("id-lease")
             .daemon()
-            .unstarted(new LeaseLoop(leaser, fence, clock, metadata, controlClient, peers));
+            .unstarted(
+                new LeaseLoop(leaser, fence, witness, clock, metadata, controlClient, peers));
+    witnessThread =
+        Thread.ofVirtual()
+            .name("id-witnesses")
+            .unstarted(new PeriodicTask(WITNESS_INTERVAL, fence::contactWitnesses));
   }
 
   public static IdServer start(ClusterConfig config, String nodeName) {
@@ -83,14 +96,15 @@ public final class IdServer implements AutoCloseable {
           node.getListenAddress(node.rpcPort()),
           security,
           new ControlMethods()
-              .register(LeaseLoop.READ_CLOCK_METHOD, Empty.class, _ -> clock.readMillis()),
+              .register(LeaseLoop.READ_CLOCK_METHOD, Empty.class, _ -> clock.readMillis())
+              .register(
+                  HolderWitness.METHOD, HolderWitness.Claim.class, server.witness::confirmHolder),
           peer -> (_, requestId, payload) -> server.allocateRange(peer, requestId, payload));
     } catch (RuntimeException e) {
       server.close();
       throw e;
     }
-    server.group.scheduleWithFixedDelay(
-        server.fence::permitsIssuing, 0, SuccessionFence.PAUSE_MILLIS / 10, TimeUnit.MILLISECONDS);
+    server.witnessThread.start();
     server.leaseThread.start();
     server.metrics.setReadinessCheck(
         () -> server.fence.isOpen() && server.allocator.getRemainingMillis() > 0);
@@ -105,9 +119,22 @@ public final class IdServer implements AutoCloseable {
   public void close() {
     Transport.stopEventLoopGroup(group);
     leaseThread.interrupt();
+    witnessThread.interrupt();
     controlClient.close();
     metadata.close();
     metrics.close();
+  }
+
+  /** The witnesses are the other servers. A cluster's only server is its own witness. */
+  private static Holder createHolder(ClusterConfig config, NodeConfig node) {
+    List<NodeConfig> servers = config.getNodes(Role.ID_SERVER);
+    return new Holder(
+        new SecureRandom().nextLong(),
+        new Address(node.host(), node.rpcPort()),
+        servers.stream()
+            .filter(server -> servers.size() == 1 || !server.equals(node))
+            .map(server -> new Address(server.host(), server.rpcPort()))
+            .collect(Collectors.toSet()));
   }
 
   private static long getMonotonicMillis() {
@@ -122,8 +149,7 @@ public final class IdServer implements AutoCloseable {
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "ID count " + count + " is not between 1 and " + kind.maxCount);
     }
-    long position =
-        fence.permitsIssuing() ? allocator.allocateRange(kind, count) : IdAllocator.EXHAUSTED;
+    long position = fence.isOpen() ? allocator.allocateRange(kind, count) : IdAllocator.EXHAUSTED;
     if (allocator.getRemainingMillis() < SegmentLeaser.MIN_STEP_MILLIS / 2) {
       LockSupport.unpark(leaseThread);
     }

@@ -25,21 +25,25 @@ final class LeaseLoop implements Runnable {
 
   private final SegmentLeaser leaser;
   private final SuccessionFence fence;
+  private final HolderWitness witness;
   private final IdClock clock;
   private final MetadataStore metadata;
   private final ControlClient controlClient;
   private final List<InetSocketAddress> peers;
   private final AtomicLong latestPeerMillis = new AtomicLong();
+  private boolean takeoverLogged;
 
   LeaseLoop(
       SegmentLeaser leaser,
       SuccessionFence fence,
+      HolderWitness witness,
       IdClock clock,
       MetadataStore metadata,
       ControlClient controlClient,
       List<InetSocketAddress> peers) {
     this.leaser = leaser;
     this.fence = fence;
+    this.witness = witness;
     this.clock = clock;
     this.metadata = metadata;
     this.controlClient = controlClient;
@@ -55,11 +59,15 @@ final class LeaseLoop implements Runnable {
           Thread.sleep(RETRY_DELAY);
         }
         adjustClock();
-        fence.renewLease(leaser);
+        fence.renewLease();
         if (leaser.isSuperseded()) {
           LOG.error("Another process took this server number over; this one issues no more IDs");
           return;
         }
+        if (leaser.getGeneration() > 0) {
+          witness.loadGenerations(number -> DurableCeilingStore.readGeneration(metadata, number));
+        }
+        logTakeover();
         failing = false;
         LockSupport.parkNanos(RENEWAL_INTERVAL_NANOS);
       } catch (InterruptedException e) {
@@ -70,6 +78,15 @@ final class LeaseLoop implements Runnable {
         }
         failing = true;
       }
+    }
+  }
+
+  private void logTakeover() {
+    if (!takeoverLogged && !leaser.getPredecessorWitnesses().isEmpty()) {
+      takeoverLogged = true;
+      LOG.info(
+          "This server number had another address; issuing starts after each of {} has answered or refused a connection",
+          leaser.getPredecessorWitnesses());
     }
   }
 

@@ -1,12 +1,16 @@
 package io.kiloshard.id;
 
+import io.kiloshard.core.routing.Address;
 import io.kiloshard.id.CeilingStore.Ceiling;
+import io.kiloshard.id.CeilingStore.Holder;
 import io.kiloshard.id.IdAllocator.Segment;
 import io.kiloshard.metadata.Versioned;
+import java.util.HashSet;
+import java.util.Set;
 
 /**
  * Leases the segment of one process: it starts at the stored ceiling and grows by compare-and-set.
- * The allocator learns of an extension only once the store has confirmed it. Used by one thread.
+ * The allocator learns of an extension only once the store has confirmed it. One thread renews.
  */
 final class SegmentLeaser {
   static final long LEASE_AHEAD_MILLIS = 10_000;
@@ -17,56 +21,41 @@ final class SegmentLeaser {
   /** When demand outruns the clock, the lease covers this many times the recent consumption. */
   private static final int DEMAND_FACTOR = 4;
 
-  /** The result of one attempt. */
-  enum Renewal {
-    REFUSED,
-    GRANTED,
-    /** Granted, but the previous holder may still run, since this process does not own its port. */
-    TAKEN_FROM_OTHER_ADDRESS
-  }
-
   private final CeilingStore store;
   private final IdClock clock;
   private final IdAllocator allocator;
-  private final long holderToken;
-  private final String holderAddress;
-  private long generation;
+  private final Holder holder;
+  private volatile long generation;
   private long previousPositionMillis;
-  private boolean sawOtherAddress;
-  private boolean superseded;
+  private volatile Set<Address> predecessorWitnesses = Set.of();
+  private volatile boolean superseded;
 
-  SegmentLeaser(
-      CeilingStore store,
-      IdClock clock,
-      IdAllocator allocator,
-      long holderToken,
-      String holderAddress) {
+  SegmentLeaser(CeilingStore store, IdClock clock, IdAllocator allocator, Holder holder) {
     this.store = store;
     this.clock = clock;
     this.allocator = allocator;
-    this.holderToken = holderToken;
-    this.holderAddress = holderAddress;
+    this.holder = holder;
   }
 
-  /** Makes one attempt to take the server number over or to extend the segment. */
-  Renewal renewLease() {
+  /** Tries once to take the server number over or to extend the segment; true on success. */
+  boolean renewLease() {
     if (superseded) {
-      return Renewal.REFUSED;
+      return false;
     }
     Versioned<Ceiling> stored = store.readCeiling();
     Ceiling ceiling = stored.value();
     if (generation == 0) {
-      sawOtherAddress |= ceiling.generation() > 0 && !holderAddress.equals(ceiling.holderAddress());
+      predecessorWitnesses = collectPredecessorWitnesses(ceiling);
       long startMillis = Math.max(ceiling.ceilingMillis(), store.readHighWaterMark());
       previousPositionMillis = Math.max(startMillis, clock.readMillis() - Ids.EPOCH_MILLIS);
       return raiseCeiling(
           new Segment(startMillis, computeCeiling(startMillis)), ceiling.generation() + 1, stored);
     }
-    if (ceiling.generation() >= generation && ceiling.holderToken() != holderToken) {
+    if (ceiling.generation() >= generation && ceiling.holder().token() != holder.token()) {
       // The rest of this segment is below the successor's IDs, so issuing it would break the order.
       superseded = true;
       allocator.setSegment(Segment.EMPTY);
-      return Renewal.REFUSED;
+      return false;
     }
     Segment current = allocator.getSegment();
     long highestMillis = Math.max(current.ceilingMillis(), ceiling.ceilingMillis());
@@ -77,6 +66,33 @@ final class SegmentLeaser {
   /** Returns true once another process has taken the server number over. This is permanent. */
   boolean isSuperseded() {
     return superseded;
+  }
+
+  Holder getHolder() {
+    return holder;
+  }
+
+  /** Returns 0 until this process holds the server number. */
+  long getGeneration() {
+    return generation;
+  }
+
+  Set<Address> getPredecessorWitnesses() {
+    return predecessorWitnesses;
+  }
+
+  /** Called, from any thread, once no earlier holder can issue. */
+  void forgetPredecessors() {
+    predecessorWitnesses = Set.of();
+  }
+
+  private Set<Address> collectPredecessorWitnesses(Ceiling ceiling) {
+    var witnesses = new HashSet<>(ceiling.predecessorWitnesses());
+    // Owning the previous holder's port proves that it has exited.
+    if (!holder.address().equals(ceiling.holder().address())) {
+      witnesses.addAll(ceiling.holder().witnesses());
+    }
+    return witnesses;
   }
 
   private long computeCeiling(long positionMillis) {
@@ -91,22 +107,20 @@ final class SegmentLeaser {
         Ids.MAX_MILLIS, Math.max(nowMillis + LEASE_AHEAD_MILLIS, positionMillis + stepMillis));
   }
 
-  private Renewal raiseCeiling(Segment segment, long newGeneration, Versioned<Ceiling> stored) {
+  private boolean raiseCeiling(Segment segment, long newGeneration, Versioned<Ceiling> stored) {
     var ceiling =
         new Ceiling(
             Ceiling.FORMAT_VERSION,
             segment.ceilingMillis(),
             newGeneration,
-            holderToken,
-            holderAddress);
+            holder,
+            predecessorWitnesses);
     if (!store.replaceCeiling(ceiling, stored.version())) {
-      return Renewal.REFUSED;
+      return false;
     }
     store.writeHighWaterMark(segment.ceilingMillis());
     allocator.setSegment(segment);
     generation = newGeneration;
-    Renewal renewal = sawOtherAddress ? Renewal.TAKEN_FROM_OTHER_ADDRESS : Renewal.GRANTED;
-    sawOtherAddress = false;
-    return renewal;
+    return true;
   }
 }

@@ -1,54 +1,87 @@
 package io.kiloshard.id;
 
+import io.kiloshard.core.routing.Address;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 
 /**
- * Keeps a replaced process from issuing IDs below those of its successor. After a pause a process
- * issues nothing until a renewal confirms that it still holds its server number, and a successor
- * waits until a predecessor that was not paused has noticed it.
+ * Keeps a replaced process from issuing IDs below those of its successor. A process issues only
+ * shortly after ZooKeeper or any one of its witnesses has confirmed that it has no successor. A
+ * successor tells all of those witnesses, and waits until their last confirmation has expired.
  */
 final class SuccessionFence {
-  /** {@link #permitsIssuing} must be called much more often than this. */
-  static final long PAUSE_MILLIS = 2000;
+  static final long CONFIRMATION_MILLIS = 3000;
 
-  /** An undetected pause, a renewal interval and the renewal itself. */
-  static final long TAKEOVER_MILLIS = PAUSE_MILLIS + 2000;
+  /** Leaves slack for monotonic clocks of different rates. */
+  static final long TAKEOVER_MILLIS = 4000;
 
-  private final LongSupplier monotonicMillis;
-  private long lastCheckMillis;
-  private volatile long takeoverEndMillis = Long.MIN_VALUE;
-  private volatile long lastPauseEndMillis;
-  private volatile long lastRenewalStartMillis = Long.MIN_VALUE;
-
-  SuccessionFence(LongSupplier monotonicMillis) {
-    this.monotonicMillis = monotonicMillis;
-    lastCheckMillis = monotonicMillis.getAsLong();
-    lastPauseEndMillis = lastCheckMillis;
+  /** Reaches the {@link HolderWitness} of another process. */
+  interface WitnessClient {
+    /**
+     * Reports this process's generation, and returns whether the witness confirms it. Any result
+     * proves that the witness confirms no lower generation from now on.
+     */
+    CompletableFuture<Boolean> confirmHolder(Address witness, long generation);
   }
 
-  /** Detects a pause since the previous call, then returns {@link #isOpen}. For one thread only. */
-  boolean permitsIssuing() {
-    long nowMillis = monotonicMillis.getAsLong();
-    if (nowMillis - lastCheckMillis >= PAUSE_MILLIS) {
-      lastPauseEndMillis = nowMillis;
-    }
-    lastCheckMillis = nowMillis;
-    return isOpen();
+  private final SegmentLeaser leaser;
+  private final WitnessClient witnessClient;
+  private final LongSupplier monotonicMillis;
+  private final AtomicLong expiryMillis = new AtomicLong(Long.MIN_VALUE);
+  private final Map<Address, Long> notificationMillis = new ConcurrentHashMap<>();
+
+  SuccessionFence(SegmentLeaser leaser, WitnessClient witnessClient, LongSupplier monotonicMillis) {
+    this.leaser = leaser;
+    this.witnessClient = witnessClient;
+    this.monotonicMillis = monotonicMillis;
   }
 
   boolean isOpen() {
-    return lastRenewalStartMillis >= lastPauseEndMillis
-        && monotonicMillis.getAsLong() >= takeoverEndMillis;
+    return monotonicMillis.getAsLong() < expiryMillis.get()
+        && leaser.getPredecessorWitnesses().isEmpty();
   }
 
-  void renewLease(SegmentLeaser leaser) {
+  void renewLease() {
     long startMillis = monotonicMillis.getAsLong();
-    SegmentLeaser.Renewal renewal = leaser.renewLease();
-    if (renewal == SegmentLeaser.Renewal.TAKEN_FROM_OTHER_ADDRESS) {
-      takeoverEndMillis = monotonicMillis.getAsLong() + TAKEOVER_MILLIS;
+    if (leaser.renewLease()) {
+      recordConfirmation(startMillis);
     }
-    if (renewal != SegmentLeaser.Renewal.REFUSED) {
-      lastRenewalStartMillis = startMillis;
+  }
+
+  /** Does not block, so it keeps running while {@link #renewLease} waits for ZooKeeper. */
+  void contactWitnesses() {
+    long generation = leaser.getGeneration();
+    if (generation == 0 || leaser.isSuperseded()) {
+      return;
     }
+    long startMillis = monotonicMillis.getAsLong();
+    for (Address witness : leaser.getHolder().witnesses()) {
+      witnessClient
+          .confirmHolder(witness, generation)
+          .thenAccept(
+              confirmed -> {
+                if (confirmed) {
+                  recordConfirmation(startMillis);
+                }
+              });
+    }
+    long lastNotificationMillis = Long.MIN_VALUE;
+    for (Address witness : leaser.getPredecessorWitnesses()) {
+      witnessClient
+          .confirmHolder(witness, generation)
+          .thenRun(() -> notificationMillis.putIfAbsent(witness, monotonicMillis.getAsLong()));
+      lastNotificationMillis =
+          Math.max(lastNotificationMillis, notificationMillis.getOrDefault(witness, startMillis));
+    }
+    if (lastNotificationMillis <= startMillis - TAKEOVER_MILLIS) {
+      leaser.forgetPredecessors();
+    }
+  }
+
+  private void recordConfirmation(long requestMillis) {
+    expiryMillis.accumulateAndGet(requestMillis + CONFIRMATION_MILLIS, Math::max);
   }
 }

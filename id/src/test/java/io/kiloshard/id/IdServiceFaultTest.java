@@ -78,6 +78,7 @@ class IdServiceFaultTest {
     stepClocks();
     replacePausedServer(replacement);
     killMetadataLeader();
+    killAllMetadata();
 
     long[] ids = load.collectIds();
     printLatencies("total", totalLatencies);
@@ -130,6 +131,12 @@ class IdServiceFaultTest {
         "a follower leads",
         () -> followers.getFirst().isLeader() || followers.getLast().isLeader());
     finishPhase("kill the ZooKeeper leader");
+  }
+
+  private void killAllMetadata() throws InterruptedException {
+    processes.subList(3, 6).forEach(NodeProcess::close);
+    Thread.sleep(SuccessionFence.CONFIRMATION_MILLIS);
+    finishPhase("kill all of ZooKeeper");
   }
 
   private void waitUntilIssuing(NodeProcess server, int serverNumber) {

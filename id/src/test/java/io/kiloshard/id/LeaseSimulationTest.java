@@ -47,29 +47,6 @@ class LeaseSimulationTest {
   }
 
   @Test
-  void fencesPausedProcessBeforeItsSuccessorIssues() {
-    ServerProcess paused = startLeasedProcess();
-    assertThat(paused.fence.permitsIssuing()).isTrue();
-    ServerProcess replacement = startLeasedProcess();
-    for (; service.elapsedMillis < SuccessionFence.TAKEOVER_MILLIS; service.elapsedMillis += 100) {
-      assertThat(replacement.fence.permitsIssuing()).isFalse();
-    }
-    assertThat(replacement.fence.permitsIssuing()).isTrue();
-    assertThat(paused.fence.permitsIssuing()).isFalse();
-    paused.renewLease();
-    assertThat(paused.fence.permitsIssuing()).isFalse();
-  }
-
-  @Test
-  void resumesAfterPauseOnceRenewalSucceeds() {
-    ServerProcess process = startLeasedProcess();
-    service.elapsedMillis += SuccessionFence.PAUSE_MILLIS;
-    assertThat(process.fence.permitsIssuing()).isFalse();
-    process.renewLease();
-    assertThat(process.fence.permitsIssuing()).isTrue();
-  }
-
-  @Test
   void accumulatesNoDriftOverRestarts() {
     for (int restart = 0; restart < 1000; restart++) {
       service.elapsedMillis += 1000;

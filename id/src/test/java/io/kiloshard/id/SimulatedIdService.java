@@ -1,13 +1,22 @@
 package io.kiloshard.id;
 
+import io.kiloshard.core.routing.Address;
 import io.kiloshard.id.CeilingStore.Ceiling;
+import io.kiloshard.id.CeilingStore.Holder;
 import io.kiloshard.metadata.Versioned;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /** One server number's production state machines over simulated clocks and storage. */
 final class SimulatedIdService {
   static final long YEAR_MILLIS = 365L * 24 * 3600 * 1000;
+  static final List<Address> WITNESS_ADDRESSES =
+      List.of(new Address("witness", 1), new Address("witness", 2));
 
   /** Every version of the replicated ceiling. */
   final List<Versioned<Ceiling>> ceilings = new ArrayList<>(List.of(CeilingStore.ABSENT));
@@ -22,14 +31,31 @@ final class SimulatedIdService {
   /** Runs before and after each storage operation; it may throw or run other processes. */
   Runnable storageHook = () -> {};
 
+  /** The other two servers. */
+  final Map<Address, HolderWitness> witnesses = new HashMap<>();
+
   private long processCount;
+
+  SimulatedIdService() {
+    WITNESS_ADDRESSES.forEach(address -> restartWitness(address).loadGenerations(_ -> 0));
+  }
+
+  HolderWitness restartWitness(Address address) {
+    witnesses.put(address, new HolderWitness());
+    return witnesses.get(address);
+  }
 
   long getTrueMillis() {
     return Ids.EPOCH_MILLIS + YEAR_MILLIS + elapsedMillis;
   }
 
   ServerProcess startProcess() {
-    var process = new ServerProcess(++processCount);
+    return startProcess(new Address("host-" + processCount, 1));
+  }
+
+  ServerProcess startProcess(Address address) {
+    var process =
+        new ServerProcess(new Holder(++processCount, address, Set.copyOf(WITNESS_ADDRESSES)));
     process.clock.observeWitness(getTrueMillis());
     return process;
   }
@@ -38,18 +64,26 @@ final class SimulatedIdService {
     final IdClock clock =
         new IdClock(() -> getTrueMillis() + wallClockErrorMillis, () -> elapsedMillis);
     final IdAllocator allocator = new IdAllocator(clock);
-    final SuccessionFence fence = new SuccessionFence(() -> elapsedMillis);
+    final SuccessionFence fence;
+    final Set<Address> unreachableWitnesses = new HashSet<>();
     final SegmentLeaser leaser;
 
-    ServerProcess(long holderToken) {
-      leaser =
-          new SegmentLeaser(new Storage(), clock, allocator, holderToken, "host-" + holderToken);
+    ServerProcess(Holder holder) {
+      leaser = new SegmentLeaser(new Storage(), clock, allocator, holder);
+      fence = new SuccessionFence(leaser, this::confirmHolder, () -> elapsedMillis);
+    }
+
+    private CompletableFuture<Boolean> confirmHolder(Address witness, long generation) {
+      return unreachableWitnesses.contains(witness)
+          ? new CompletableFuture<>()
+          : CompletableFuture.completedFuture(
+              witnesses.get(witness).confirmHolder(new HolderWitness.Claim(0, generation)));
     }
 
     void renewLease() {
       clock.observeWitness(getTrueMillis());
       clock.slewTowardWallClock();
-      fence.renewLease(leaser);
+      fence.renewLease();
     }
 
     long allocateRowId() {
