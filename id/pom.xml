@@ -32,4 +32,17 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- Pauses of the load generator would count as latency of the ID service. -->
+          <argLine>--enable-native-access=ALL-UNNAMED -XX:+UseZGC -XX:+PerfDisableSharedMem
+            -Dio.netty.leakDetection.level=disabled</argLine>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

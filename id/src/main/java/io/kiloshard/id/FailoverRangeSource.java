@@ -53,6 +53,7 @@ final class FailoverRangeSource implements RangeSource {
     private final Ids.Kind kind;
     private final int count;
     private int attemptCount;
+    private int slowServerMask;
     private int pendingServerMask;
     private String lastFailure = "no reply";
     private @Nullable Future<?> nextAttempt;
@@ -104,7 +105,9 @@ final class FailoverRangeSource implements RangeSource {
         nextAttempt.cancel(false);
       }
       if (failure == null) {
-        preferredIndex = serverIndex;
+        if ((slowServerMask & 1 << serverIndex) == 0) {
+          preferredIndex = serverIndex;
+        }
         result.complete(range);
       } else {
         lastFailure = SqlException.from(failure).getMessage();
@@ -117,6 +120,7 @@ final class FailoverRangeSource implements RangeSource {
       long replyCount = replyCounts[serverIndex];
       Runnable check =
           () -> {
+            avoidServer(serverIndex);
             if (replyCounts[serverIndex] > replyCount) {
               scheduleHedge(serverIndex);
             } else {
@@ -124,6 +128,16 @@ final class FailoverRangeSource implements RangeSource {
             }
           };
       nextAttempt = loop.schedule(check, HEDGE_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    /**
+     * New requests leave a server that answers slowly, such as one whose code is not compiled yet.
+     */
+    private void avoidServer(int serverIndex) {
+      slowServerMask |= 1 << serverIndex;
+      if (preferredIndex == serverIndex) {
+        preferredIndex = (serverIndex + 1) % servers.size();
+      }
     }
 
     private void scheduleAttempt(long delayMillis) {

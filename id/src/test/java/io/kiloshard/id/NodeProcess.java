@@ -24,7 +24,10 @@ final class NodeProcess implements AutoCloseable {
     process =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xms64m",
                 "-Xmx128m",
+                "-XX:+PerfDisableSharedMem",
+                "-Dio.netty.leakDetection.level=disabled",
                 "-XX:+UseSerialGC",
                 "--enable-native-access=ALL-UNNAMED",
                 "-cp",
