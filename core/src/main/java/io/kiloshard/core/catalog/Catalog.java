@@ -24,6 +24,8 @@ public record Catalog(
 
   public Catalog {
     Json.checkFormatVersion("the catalog", formatVersion, FORMAT_VERSION);
+    // An absent field decodes as 0, which would match a proxy that has not loaded any catalog.
+    schemaVersion = schemaVersion == 0 ? version : schemaVersion;
     shardIds = shardIds.stream().sorted().toList();
     tables = List.copyOf(tables);
   }
