@@ -3,8 +3,10 @@ package io.kiloshard.agent.backend;
 import io.kiloshard.core.shard.SessionSettings;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -29,6 +31,10 @@ public final class Backend {
   private final Consumer<String> lossListener;
   private final CommandEncoder encoder = new CommandEncoder();
   private final ResponseDecoder decoder = new ResponseDecoder(this);
+
+  /** PostgreSQL defines a custom parameter when it is first set, for the life of the backend. */
+  private final Set<String> customParameterNames = new HashSet<>();
+
   private SessionSettings settings;
   private CompletableFuture<Outcome> exchange =
       CompletableFuture.completedFuture(new Outcome(0, null));
@@ -120,8 +126,22 @@ public final class Backend {
     return runCommands(List.of(Command.ofUnprepared("DISCARD ALL")));
   }
 
+  /** Must be called before any of {@code target} is set, for the session or for a transaction. */
+  public void recordCustomParameters(SessionSettings target) {
+    for (String name : target.getValues().keySet()) {
+      if (name.contains(".")) {
+        customParameterNames.add(name);
+      }
+    }
+  }
+
+  Set<String> getCustomParameterNames() {
+    return customParameterNames;
+  }
+
   /** On failure the previous settings remain, because the changes share one transaction. */
   CompletableFuture<Void> applySettings(SessionSettings target) {
+    recordCustomParameters(target);
     return runCommands(SettingCommands.changeSession(settings, target))
         .thenRun(() -> settings = target);
   }

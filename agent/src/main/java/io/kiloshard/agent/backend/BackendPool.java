@@ -183,16 +183,26 @@ public final class BackendPool {
     }
   }
 
-  /** Prefers the most recent backend with equal settings, then the user's least recent one. */
+  /**
+   * Skips backends that define a custom parameter which the session must see as undefined. Prefers
+   * the most recent backend with equal settings, then the user's least recent one with the most
+   * custom parameters.
+   */
   private int findIdleIndex(SessionSettings settings) {
     int sameUserIndex = -1;
+    int maxNameCount = 0;
     for (int index = idleBackends.size() - 1; index >= 0; index--) {
       SessionSettings candidate = idleBackends.get(index).getSettings();
+      Set<String> names = idleBackends.get(index).getCustomParameterNames();
+      if (!names.isEmpty() && !settings.getValues().keySet().containsAll(names)) {
+        continue;
+      }
       if (candidate.equals(settings)) {
         return index;
       }
-      if (candidate.getUser().equals(settings.getUser())) {
+      if (candidate.getUser().equals(settings.getUser()) && names.size() >= maxNameCount) {
         sameUserIndex = index;
+        maxNameCount = names.size();
       }
     }
     return sameUserIndex;

@@ -41,6 +41,11 @@ public final class SettingCommands {
       ShardStatement statement, String name, @Nullable String value) {
     // A shared commit makes other clients' writes durable too, so no session may weaken it.
     return new Command(
-        statement, Parameters.ofText(name, name.equals("synchronous_commit") ? null : value));
+        statement,
+        Parameters.ofText(
+            name,
+            name.equals("synchronous_commit") || SessionSettings.DEFAULT_VALUE.equals(value)
+                ? null
+                : value));
   }
 }

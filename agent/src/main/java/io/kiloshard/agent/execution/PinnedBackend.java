@@ -36,6 +36,14 @@ final class PinnedBackend {
           .toList();
   private static final ShardStatement BEGIN = Command.createStatement("BEGIN");
 
+  /**
+   * Makes the commit flush. Most {@code nextval} calls rely on a WAL record of another transaction,
+   * and the commit that stores their value on another shard does not flush that record.
+   */
+  private static final ShardStatement WRITE_WAL =
+      Command.createStatement(
+          "SELECT pg_catalog.pg_logical_emit_message(true, 'kiloshard.sequence', '')");
+
   private record Lease(Backend backend, TransactionSettings settings, Portals portals) {}
 
   private final ShardResources shard;
@@ -164,11 +172,15 @@ final class PinnedBackend {
   private CompletableFuture<ShardReply> sendStatement(
       Lease current, PendingStatement statement, Command command, List<Command> commands) {
     if (statement.getAccess() != Access.TRANSACTION_CONTROL) {
+      current.backend().recordCustomParameters(statement.request.settings());
       current.settings().appendChanges(commands, statement.request.settings());
     } else {
       current.settings().markUnknown();
     }
     needsReset |= statement.profile.mayChangeSession;
+    if (statement.profile.callsNextval && statement.getAccess() == Access.WRITE) {
+      commands.add(new Command(WRITE_WAL));
+    }
     commands.add(command);
     boolean autocommit = statement.request.transaction() == null;
     if (!autocommit && !statement.describeOnly) {

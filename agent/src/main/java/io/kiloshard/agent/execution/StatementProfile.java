@@ -14,6 +14,7 @@ final class StatementProfile {
   private static final Pattern SESSION_STATE_WRITE =
       Pattern.compile("set_config|advisory_lock|setseed|pg_settings", Pattern.CASE_INSENSITIVE);
 
+  private static final Pattern NEXTVAL = Pattern.compile("nextval", Pattern.CASE_INSENSITIVE);
   private static final Pattern STRING_DELIMITER = Pattern.compile("'|\\$\\D");
 
   /** Matches what could observe a batch's timeouts or its shared transaction. */
@@ -31,6 +32,7 @@ final class StatementProfile {
   final boolean mayChangeSession;
 
   final boolean batchable;
+  final boolean callsNextval;
 
   /** PostgreSQL converts a string literal once, with the TimeZone and DateStyle at Parse. */
   final boolean hasStringLiteral;
@@ -46,6 +48,7 @@ final class StatementProfile {
             ? null
             : ShardStatement.of(statement.access(), filteredSql, statement.parameterTypes());
     mayChangeSession = SESSION_STATE_WRITE.matcher(statement.sql()).find();
+    callsNextval = NEXTVAL.matcher(statement.sql()).find();
     hasStringLiteral = STRING_DELIMITER.matcher(statement.sql()).find();
     batchable =
         (statement.access() == Access.READ || statement.access() == Access.BATCHED_WRITE)

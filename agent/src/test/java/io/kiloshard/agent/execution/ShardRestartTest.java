@@ -179,6 +179,22 @@ class ShardRestartTest extends AgentFixture {
   }
 
   @Test
+  void acknowledgedSequenceValueIsNotIssuedAgainAfterACrash() throws Exception {
+    long epoch = agent.getRuntime().getEpoch();
+
+    proxy.runWrite("CREATE SEQUENCE tickets");
+    // This call logs the following values too, and its transaction never flushes the record.
+    fetchTicket(createTransaction());
+    long acknowledged = fetchTicket(null);
+
+    agent.getPostgres().stopServer();
+    agent.getPostgres().startServer();
+    agent.waitForEpochAfter(epoch);
+
+    assertThat(fetchTicket(null)).isGreaterThan(acknowledged);
+  }
+
+  @Test
   void commitThatOnlyTheProxyKnowsMarksTheShardAsStale() throws SQLException {
     var reply = proxy.sendStatement(null, Access.BATCHED_WRITE, "INSERT INTO items VALUES (1)");
     assertThat(awaitText(reply)).isEqualTo("INSERT 0 1");
@@ -222,5 +238,11 @@ class ShardRestartTest extends AgentFixture {
     assertThat(proxy.runRead("SELECT 1")).isEqualTo("UNAVAILABLE");
     agent.callControlMethod(AcceptDataLoss.METHOD, new AcceptDataLoss("shard-0"));
     agent.waitForEpochAfter(0);
+  }
+
+  private long fetchTicket(Participation transaction) {
+    return Long.parseLong(
+        TestProxy.awaitText(
+            proxy.sendStatement(transaction, Access.WRITE, "SELECT nextval('tickets')")));
   }
 }

@@ -138,6 +138,22 @@ class StatementBatchingTest extends AgentFixture {
   }
 
   @Test
+  void writesThatReturnTheirRowVersionShareNoTransaction() {
+    var replies =
+        IntStream.range(0, 20)
+            .mapToObj(
+                id ->
+                    proxy.sendStatement(
+                        null,
+                        Access.BATCHED_WRITE,
+                        "INSERT INTO items VALUES ($1) RETURNING xmin",
+                        Integer.toString(id)))
+            .toList();
+
+    assertThat(replies).map(TestProxy::awaitText).doesNotHaveDuplicates();
+  }
+
+  @Test
   void rolesHaveThePrivilegesOfTheirAccessLevel() {
     proxy.settings = new SessionSettings("migrator", Map.of());
     assertThat(proxy.runWrite("CREATE INDEX ON items (amount)")).isEqualTo("CREATE INDEX");

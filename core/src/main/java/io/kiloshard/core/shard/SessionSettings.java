@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * only when these are equal, so settings that cannot affect a result stay in the proxy.
  */
 public final class SessionSettings {
+  /** Marks a qualified name that the session has defined but reset. No real value contains NUL. */
+  public static final String DEFAULT_VALUE = "\0";
+
   private final String user;
   private final SortedMap<String, String> values;
   private final int hashCode;

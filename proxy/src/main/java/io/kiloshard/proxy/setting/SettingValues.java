@@ -54,7 +54,9 @@ public final class SettingValues {
   /** Returns a copy with a validated {@code value}, or with the default if it is null. */
   SettingValues withValue(String name, @Nullable String value) {
     var newOverrides = new HashMap<>(overrides);
-    if (value == null || value.equals(defaults.get(name))) {
+    if (value == null && name.contains(".")) {
+      newOverrides.put(name, SessionSettings.DEFAULT_VALUE);
+    } else if (value == null || value.equals(defaults.get(name))) {
       newOverrides.remove(name);
     } else {
       newOverrides.put(name, value);
@@ -69,7 +71,25 @@ public final class SettingValues {
 
   /** Returns null if only a shard knows the value. */
   public @Nullable String findValue(String name) {
-    return overrides.getOrDefault(name, defaults.get(name));
+    String value = overrides.getOrDefault(name, defaults.get(name));
+    return SessionSettings.DEFAULT_VALUE.equals(value) ? null : value;
+  }
+
+  /**
+   * Returns a copy that also defines the custom parameters of {@code later}, as no rollback
+   * undefines one.
+   */
+  SettingValues withDefinitionsOf(SettingValues later) {
+    if (later.equals(this)) {
+      return this;
+    }
+    var newOverrides = new HashMap<>(overrides);
+    for (String name : later.overrides.keySet()) {
+      if (name.contains(".")) {
+        newOverrides.putIfAbsent(name, SessionSettings.DEFAULT_VALUE);
+      }
+    }
+    return newOverrides.equals(overrides) ? this : new SettingValues(user, defaults, newOverrides);
   }
 
   /** Returns a parameter that the proxy holds or whose default it has loaded. */

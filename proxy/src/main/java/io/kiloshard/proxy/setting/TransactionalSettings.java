@@ -50,6 +50,7 @@ public final class TransactionalSettings {
 
   /** As in PostgreSQL, RESET ALL keeps the role. */
   public void resetAll() {
+    resetValues = resetValues.withDefinitionsOf(currentValues);
     sessionValues = resetValues.withValue("role", sessionValues.findValue("role"));
     currentValues = resetValues.withValue("role", currentValues.findValue("role"));
   }
@@ -61,11 +62,13 @@ public final class TransactionalSettings {
   }
 
   public void commit() {
+    sessionValues = sessionValues.withDefinitionsOf(currentValues);
     committedValues = sessionValues;
     currentValues = sessionValues;
   }
 
   public void rollback() {
+    committedValues = committedValues.withDefinitionsOf(currentValues);
     sessionValues = committedValues;
     currentValues = committedValues;
   }
@@ -76,7 +79,7 @@ public final class TransactionalSettings {
 
   public void restoreSnapshot(Snapshot snapshot) {
     sessionValues = snapshot.sessionValues();
-    currentValues = snapshot.currentValues();
+    currentValues = snapshot.currentValues().withDefinitionsOf(currentValues);
   }
 
   private void assignValue(String name, @Nullable String value, boolean isLocal) {

@@ -22,6 +22,8 @@ public record Analysis(
     PREFERS_HOME,
     /** Uses a value that has a different meaning on each shard, such as ctid. */
     SHARD_LOCAL_VALUE,
+    /** Asks for a transaction ID, which stays the same only on a pinned backend. */
+    ASSIGNS_TRANSACTION_ID,
     /** Has an unqualified name that may belong to a relation with unknown columns. */
     AMBIGUOUS_NAMES
   }

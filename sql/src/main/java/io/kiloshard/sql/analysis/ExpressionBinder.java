@@ -126,6 +126,9 @@ final class ExpressionBinder {
     if (Functions.isShardLocal(call)) {
       binder.features.add(Feature.SHARD_LOCAL_VALUE);
     }
+    if (Functions.assignsTransactionId(call)) {
+      binder.features.add(Feature.ASSIGNS_TRANSACTION_ID);
+    }
     if (Functions.writesHome(call)) {
       binder.features.add(Feature.WRITES_HOME);
     } else if (Functions.readsHome(call)) {

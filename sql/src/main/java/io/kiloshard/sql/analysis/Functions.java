@@ -85,6 +85,10 @@ public final class Functions {
     return HOME_WRITERS.matcher(name).matches();
   }
 
+  static boolean assignsTransactionId(FunctionCall call) {
+    return call.getName().equals("txid_current") || call.getName().equals("pg_current_xact_id");
+  }
+
   static boolean isShardLocal(FunctionCall call) {
     return SHARD_LOCAL.matcher(call.getName()).matches();
   }

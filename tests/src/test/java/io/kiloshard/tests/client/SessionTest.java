@@ -278,6 +278,29 @@ class SessionTest {
   }
 
   @Test
+  void transactionKeepsItsId() throws SQLException {
+    first.setAutoCommit(false);
+    String query = "SELECT pg_current_xact_id()";
+
+    assertThat(queryString(first, query)).isEqualTo(queryString(first, query));
+  }
+
+  @Test
+  void customParameterIsUndefinedUntilThisSessionSetsIt() throws SQLException {
+    String read = "SELECT current_setting('shop.tenant', true) FROM visits WHERE buyer_id = 1";
+    executeSql(
+        first, "BEGIN", read + " FOR UPDATE", "SAVEPOINT unset", "SET LOCAL shop.tenant = 7");
+    assertThat(queryString(first, read)).isEqualTo("7");
+    executeSql(first, "ROLLBACK TO unset", "COMMIT");
+
+    for (String query : List.of(read + " FOR UPDATE", read)) {
+      assertThat(queryString(second, query)).isNull();
+      assertThat(queryString(first, query)).isEmpty();
+      assertThat(queryString(second, query)).isNull();
+    }
+  }
+
+  @Test
   void idFunctionsReturnDistinctIdsThatCarryTheBucket() throws SQLException {
     var ids = new ArrayList<>(queryRows(first, "SELECT kiloshard.next_ids(?)", 20_000));
     for (int execution = 0; execution < 7; execution++) {
