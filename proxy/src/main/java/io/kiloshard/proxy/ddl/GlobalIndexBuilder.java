@@ -98,10 +98,11 @@ record GlobalIndexBuilder(DdlEngine engine, QueryContext context) {
   }
 
   private CompletableFuture<Result> registerIndex(Table table, GlobalIndex index) {
-    String sql = new EntryTable(table, index).formatCreateTable();
+    var entryTable = new EntryTable(table, index);
+    var statisticsChange = new DdlStatement.SchemaChange(entryTable.formatDisableStatistics());
     var creation =
         new DdlStatement.SchemaChange(
-            sql,
+            entryTable.formatCreateTable(),
             index.entries().toSql(),
             new Placement(EntryTable.SHARD_KEY, null, false, false),
             Set.of());
@@ -113,7 +114,8 @@ record GlobalIndexBuilder(DdlEngine engine, QueryContext context) {
                     transaction.getGateway(),
                     context.getSettings(),
                     (access, catalog) -> storeIndex(access, catalog, table, index))
-                .thenCompose(_ -> engine.executeStatement(transaction, creation)));
+                .thenCompose(_ -> engine.executeStatement(transaction, creation))
+                .thenCompose(_ -> engine.executeStatement(transaction, statisticsChange)));
   }
 
   private CompletableFuture<Result> completeIndex(TableName entries) {

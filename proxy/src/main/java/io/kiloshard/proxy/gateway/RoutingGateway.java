@@ -211,6 +211,12 @@ abstract class RoutingGateway implements ShardGateway {
   }
 
   @Override
+  public final boolean hasSingleSnapshot() {
+    Transaction transaction = getTransaction();
+    return transaction != null && transaction.hasSingleSnapshot();
+  }
+
+  @Override
   public boolean hasWritten() {
     Transaction transaction = getTransaction();
     return transaction != null && transaction.hasWritten();

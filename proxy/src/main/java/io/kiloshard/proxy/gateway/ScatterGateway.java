@@ -33,4 +33,7 @@ public interface ScatterGateway {
    */
   CompletableFuture<List<ShardResult>> scatter(
       BucketSet buckets, Function<BucketSet, ShardCall> callFactory);
+
+  /** Whether the statement runs at an isolation level above READ COMMITTED. */
+  boolean hasSingleSnapshot();
 }

@@ -105,7 +105,7 @@ final class Transaction {
     return participant.written || hasSingleSnapshot() && participant.statementCount > 0;
   }
 
-  private boolean hasSingleSnapshot() {
+  boolean hasSingleSnapshot() {
     return isolation != Isolation.READ_COMMITTED;
   }
 

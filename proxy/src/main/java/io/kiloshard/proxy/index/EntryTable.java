@@ -25,6 +25,17 @@ public record EntryTable(Table table, GlobalIndex index) {
             formatKeys(getKeyCount(), ""));
   }
 
+  /**
+   * Keeps the keys out of {@code pg_stats}, where users without access to the table could read
+   * them.
+   */
+  public String formatDisableStatistics() {
+    return "ALTER TABLE "
+        + getName()
+        + " "
+        + formatList(getKeyCount(), key -> "ALTER key_" + key + " SET STATISTICS 0");
+  }
+
   int getKeyCount() {
     return index.columns().size();
   }

@@ -42,9 +42,8 @@ public record IndexedWrite(
     for (Block write : analysis.writes()) {
       Table table = write.getSources().getFirst().getTable();
       if (table != null
-          && (table.name().name().startsWith(GlobalIndex.ENTRY_TABLE_PREFIX)
-              || !write.equals(analysis.root())
-                  && !listAffectedIndexes(table, write.getStatement()).isEmpty())) {
+          && !write.equals(analysis.root())
+          && !listAffectedIndexes(table, write.getStatement()).isEmpty()) {
         throw SqlException.unsupported(
             "this write to table " + table.name() + " would bypass a global index",
             "Write to the indexed table, outside WITH.");

@@ -128,8 +128,11 @@ public final class ScatterPlan {
   private CompletableFuture<Optional<RowBatch>> findPage(
       ScatterGateway gateway, BucketSet buckets, Parameters parameters, RowRange range) {
     var search = new PageSearch(gateway, statements, parameters, range, visibleColumnCount);
+    // Entries commit apart from their transaction, whose snapshot therefore lacks its own.
     IndexedPageSearch.EntryQuery entries =
-        PageSearch.isShallow(range) ? statements.createEntryQuery(parameters) : null;
+        PageSearch.isShallow(range) && !gateway.hasSingleSnapshot()
+            ? statements.createEntryQuery(parameters)
+            : null;
     return entries == null
         ? search.findPage(buckets)
         : new IndexedPageSearch(gateway, statements, parameters, range, visibleColumnCount)

@@ -80,6 +80,11 @@ final class FakeShards implements ScatterGateway {
   }
 
   @Override
+  public boolean hasSingleSnapshot() {
+    return false;
+  }
+
+  @Override
   public int countShards(BucketSet buckets) {
     return (int) buckets.stream().map(bucket -> owners[bucket]).distinct().count();
   }

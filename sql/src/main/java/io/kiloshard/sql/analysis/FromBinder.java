@@ -3,7 +3,9 @@ package io.kiloshard.sql.analysis;
 import static io.kiloshard.core.catalog.SqlText.quoteIdentifier;
 
 import io.kiloshard.core.catalog.Column;
+import io.kiloshard.core.catalog.GlobalIndex;
 import io.kiloshard.core.catalog.Table;
+import io.kiloshard.core.error.SqlException;
 import io.kiloshard.sql.analysis.Block.Trait;
 import io.kiloshard.sql.analysis.Namespace.Relation;
 import io.kiloshard.sql.model.CommonTable;
@@ -48,6 +50,11 @@ final class FromBinder {
     String schema = names.size() > 1 ? names.get(names.size() - 2) : null;
     Table table =
         binder.catalog.resolveTable(schema, names.getLast(), binder.searchPath).orElse(null);
+    // Entries repeat column values, but do not share the privileges of the indexed table.
+    if (table != null && table.name().name().startsWith(GlobalIndex.ENTRY_TABLE_PREFIX)) {
+      throw SqlException.unsupported(
+          "table " + table.name() + " belongs to a global index", "Use the indexed table.");
+    }
     Source source = block.addSource(reference);
     source.table = table;
     source.isHome = table == null || table.kind() == Table.Kind.UNSHARDED;

@@ -2,6 +2,8 @@ package io.kiloshard.tests.paging;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kiloshard.core.config.NodeConfig;
+import io.kiloshard.core.config.Role;
 import io.kiloshard.tests.harness.MirroredSchema;
 import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
@@ -9,6 +11,8 @@ import java.io.IOException;
 import java.io.StringReader;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -127,15 +131,46 @@ class GlobalIndexTest {
 
     String listEntryTables =
         "SELECT tablename FROM pg_tables WHERE schemaname = 'online' AND tablename <> 'events'";
-    assertThat(
-            Sql.queryRows(
-                connection,
-                "SELECT key_0, key_1 FROM online."
-                    + Sql.queryString(connection, listEntryTables)
-                    + " ORDER BY 2"))
+    String listEntries =
+        "SELECT key_0, key_1 FROM online." + Sql.queryString(connection, listEntryTables);
+    var entries = new ArrayList<List<String>>();
+    for (NodeConfig node : cluster.getConfig().getNodes(Role.SHARD)) {
+      try (Connection shard = cluster.openShardConnection(node.name())) {
+        entries.addAll(Sql.queryRows(shard, listEntries));
+      }
+    }
+    entries.sort(Comparator.comparingLong(entry -> Long.parseLong(entry.getLast())));
+    assertThat(entries)
         .isEqualTo(Sql.queryRows(connection, "SELECT type, id FROM online.events ORDER BY 2"));
     Sql.executeSql(connection, "DROP INDEX online.renamed");
     assertThat(Sql.queryRows(connection, listEntryTables)).isEmpty();
+  }
+
+  @Test
+  void repeatableReadNeverGetsAPageWithoutItsOwnRow() throws SQLException {
+    // The row and its entry share a bucket, so the index lookup alone would stay on one shard.
+    Sql.executeSql(
+        connection,
+        "BEGIN ISOLATION LEVEL REPEATABLE READ",
+        "SELECT FROM orders WHERE id = 9000",
+        "INSERT INTO orders VALUES (9000, 9000)");
+
+    Sql.assertSqlState("0A000", connection, PAGE.formatted("merchant = 9000", 5));
+    Sql.executeSql(connection, "ROLLBACK");
+  }
+
+  @Test
+  void clientsReadNeitherEntriesNorTheirStatistics() throws SQLException {
+    Sql.executeSql(connection, "ANALYZE");
+    String name =
+        Sql.queryString(
+            connection,
+            "SELECT tablename FROM pg_tables WHERE schemaname = 'indexed' AND tablename ~ '^kiloshard_index_'");
+
+    Sql.assertSqlState("0A000", connection, "SELECT * FROM " + name);
+    assertThat(Sql.queryRows(connection, "SELECT attname FROM pg_stats WHERE tablename = ?", name))
+        .map(List::getFirst)
+        .containsOnly("bucket", "epoch");
   }
 
   @Test
