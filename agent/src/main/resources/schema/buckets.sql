@@ -22,3 +22,11 @@ END
 $$;
 
 CREATE PUBLICATION kiloshard_moves FOR ALL TABLES;
+
+-- PostgreSQL 18 rejects UPDATE and DELETE while a replica identity has an unpublished column.
+DO $$
+BEGIN
+  IF current_setting('server_version_num')::integer >= 180000 THEN
+    EXECUTE 'ALTER PUBLICATION kiloshard_moves SET (publish_generated_columns = stored)';
+  END IF;
+END $$;

@@ -44,6 +44,12 @@ LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
   SELECT set_config('session_replication_role', 'replica', true);
 $$;
 
+-- Prints a default so that it has the same meaning under the settings of any session.
+CREATE FUNCTION kiloshard.format_expression(expression pg_node_tree, relation oid) RETURNS text
+STABLE STRICT SET search_path = pg_catalog SET datestyle = ISO SET intervalstyle = postgres
+SET extra_float_digits = 3 SET quote_all_identifiers = off
+RETURN pg_get_expr(expression, relation);
+
 -- A shard key's bucket. The planner inlines these.
 CREATE FUNCTION kiloshard.get_bucket(key bigint) RETURNS integer
 IMMUTABLE PARALLEL SAFE RETURN hashint8extended(key, 0) & 1023;

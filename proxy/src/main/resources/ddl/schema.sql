@@ -51,6 +51,7 @@ WITH index_key AS (
                     'number', a.attnum,
                     'uses_sequence', coalesce(e.sql LIKE '%nextval(%', false),
                     'deterministic', coalesce(l.collisdeterministic, true),
+                    'virtual', a.attgenerated = 'v',
                     'holds_oid', (a.atttypid >= 16384 OR t.typname ~ '^_?(oid|reg)')
                                  AND kiloshard.contains_type(a.atttypid, '^(oid|reg(?!config))'),
                     'column', json_build_object(
@@ -63,7 +64,8 @@ WITH index_key AS (
                                    END || format_type(a.atttypid, a.atttypmod),
                       'not_null', a.attnotnull,
                       'collation', nullif(l.collname, 'default'),
-                      'default_expression', e.sql,
+                      'default_expression', kiloshard.format_expression(
+                        coalesce(d.adbin, t.typdefaultbin), c.oid),
                       'generation', CASE WHEN a.attidentity = 'a' THEN 'IDENTITY_ALWAYS'
                                          WHEN a.attgenerated <> '' THEN 'COMPUTED'
                                          WHEN a.attidentity = 'd' THEN 'IDENTITY_BY_DEFAULT'

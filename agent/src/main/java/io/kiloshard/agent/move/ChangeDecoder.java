@@ -111,6 +111,10 @@ final class ChangeDecoder {
             kind == 'n' ? null : message.readString(message.readInt(), StandardCharsets.UTF_8));
       }
     }
+    // PostgreSQL 18 also sends computed columns, which the target computes itself.
+    relation.table.columns().stream()
+        .filter(column -> column.generation() == Column.Generation.COMPUTED)
+        .forEach(column -> row.remove(column.name()));
     return row;
   }
 

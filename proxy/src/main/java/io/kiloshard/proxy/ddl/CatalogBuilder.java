@@ -53,15 +53,15 @@ final class CatalogBuilder {
     return after.relations().stream()
         .filter(
             relation ->
-                !(relation.hasImmediatePrimaryKey()
-                    ? relation.hasDefaultIdentity()
-                    : relation.hasFullIdentity()))
+                !(relation.needsFullIdentity()
+                    ? relation.hasFullIdentity()
+                    : relation.hasDefaultIdentity()))
         .map(
             relation ->
                 "ALTER TABLE "
                     + relation.name().toSql()
                     + " REPLICA IDENTITY "
-                    + (relation.hasImmediatePrimaryKey() ? "DEFAULT" : "FULL"))
+                    + (relation.needsFullIdentity() ? "FULL" : "DEFAULT"))
         .toList();
   }
 

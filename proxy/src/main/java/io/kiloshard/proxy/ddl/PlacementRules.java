@@ -22,6 +22,14 @@ final class PlacementRules {
     if (relation.unsupportedFeature() != null) {
       throw createError(table, relation.unsupportedFeature(), "Use a plain, permanent table.");
     }
+    // PostgreSQL would reject every UPDATE and DELETE, because the table is published for moves.
+    if (relation.needsFullIdentity()
+        && relation.attributes().stream().anyMatch(Relation.Attribute::virtual)) {
+      throw createError(
+          table,
+          "a virtual generated column without a primary key of plain columns",
+          "Declare the column STORED, or add a primary key that is not deferrable.");
+    }
     if (table.kind() == Kind.REFERENCE && !relation.hasImmediatePrimaryKey()) {
       throw createError(
           table,

@@ -30,7 +30,12 @@ record Relation(
 
   /** With {@code holdsOid}, the type is or contains {@code oid}, {@code regclass} or a relative. */
   record Attribute(
-      int number, Column column, boolean usesSequence, boolean deterministic, boolean holdsOid) {}
+      int number,
+      Column column,
+      boolean usesSequence,
+      boolean deterministic,
+      boolean virtual,
+      boolean holdsOid) {}
 
   record UniqueKey(String name, List<String> columns) {}
 
@@ -47,6 +52,18 @@ record Relation(
     return attributes.stream()
         .filter(attribute -> attribute.column().name().equals(columnName))
         .findAny();
+  }
+
+  /** Tests whether moves identify a row by all its columns. They replicate no computed column. */
+  boolean needsFullIdentity() {
+    return !hasImmediatePrimaryKey
+        || indexes.stream()
+            .filter(Index::primary)
+            .flatMap(key -> key.getColumnNames().stream())
+            .anyMatch(
+                name ->
+                    findAttribute(name).orElseThrow().column().generation()
+                        == Column.Generation.COMPUTED);
   }
 
   Optional<Attribute> findAttribute(int number) {

@@ -113,8 +113,24 @@ public final class QueryEngine {
         parameterCount == 0 ? LiteralTemplate.extractLiterals(sql, statement) : null;
     if (template != null) {
       return prepareRewritten(context, key, template.getSql(), template.getParameterTypes())
-          .thenApply(query -> BoundQuery.bindLiterals(query, template.getParameters()));
+          .thenCompose(
+              query ->
+                  LiteralTemplate.isEquivalent(
+                          statement, query.getDescription().parameterTypes(), key.catalog())
+                      ? completedFuture(BoundQuery.bindLiterals(query, template.getParameters()))
+                      : resolveAndPlan(context, key, tokens, statement, parameterCount));
     }
+    return resolveAndPlan(context, key, tokens, statement, parameterCount);
+  }
+
+  private CompletableFuture<PreparedQuery> resolveAndPlan(
+      QueryContext context,
+      PlanCache.Key key,
+      List<Token> tokens,
+      Statement statement,
+      int parameterCount) {
+    String sql = key.sql();
+    int[] types = key.parameterTypes();
     var words = new RelativeWords(sql, tokens);
     if (words.countWords() == 0) {
       return planAndStore(context, key, tokens, statement, parameterCount);

@@ -1,5 +1,6 @@
 package io.kiloshard.sql.rewrite;
 
+import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.sql.model.Expression;
@@ -48,6 +49,18 @@ public final class LiteralTemplate {
     return template.values.isEmpty() || template.values.size() > MAX_LITERAL_COUNT
         ? null
         : template;
+  }
+
+  /**
+   * Tests whether parameters of {@code inferredTypes} mean the same as the literals. Assigned to an
+   * {@code interval day} column, the literal '5' is five days, but the parameter is five seconds.
+   */
+  public static boolean isEquivalent(Statement statement, int[] inferredTypes, Catalog catalog) {
+    return statement instanceof Query
+        || Arrays.stream(inferredTypes).noneMatch(type -> type == TypeOids.INTERVAL)
+        || catalog.tables().stream()
+            .flatMap(table -> table.columns().stream())
+            .noneMatch(column -> column.typeName().startsWith("interval "));
   }
 
   public String getSql() {

@@ -27,8 +27,8 @@ class TableKindsMoveTest {
           "CREATE TABLE regions (id serial PRIMARY KEY, parent int REFERENCES regions, tags text[], twice int GENERATED ALWAYS AS (id * 2) STORED) WITH (reference = true)",
           "CREATE TABLE carts (id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY, buyer text, region int REFERENCES regions, grades grade[], body text, revision int DEFAULT 0) WITH (shard_key = 'buyer')",
           "ALTER TABLE carts ALTER body SET STORAGE EXTERNAL",
-          "CREATE TABLE items (cart bigint REFERENCES carts ON DELETE CASCADE, line int, PRIMARY KEY (cart, line)) WITH (shard_key = 'cart', parent = 'carts')",
-          "CREATE TABLE \"Key less\" (device uuid, payload json, flag boolean, ratio float8, seen timestamptz, padded char(4)) WITH (shard_key = 'device')",
+          "CREATE TABLE items (cart bigint REFERENCES carts ON DELETE CASCADE, line int, code int GENERATED ALWAYS AS (-line) STORED, PRIMARY KEY (cart, code)) WITH (shard_key = 'cart', parent = 'carts')",
+          "CREATE TABLE \"Key less\" (device uuid, payload json, flag boolean, ratio float8, seen timestamptz, padded char(4), half float8 GENERATED ALWAYS AS (ratio / 2) STORED) WITH (shard_key = 'device')",
           "CREATE TABLE notes (id serial PRIMARY KEY, body bytea)",
           "CREATE INDEX CONCURRENTLY ON carts (buyer)",
           "INSERT INTO regions (parent, tags) VALUES (2, '{\"a,b\",NULL}'), (1, NULL)");

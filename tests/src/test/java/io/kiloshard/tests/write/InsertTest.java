@@ -140,6 +140,30 @@ class InsertTest {
   }
 
   @Test
+  void defaultsDoNotDependOnTheSettingsOfTheLastSchemaChange() throws SQLException {
+    schema.executeOnBoth(
+        "CREATE TYPE edition AS ENUM ('basic')",
+        "SET intervalstyle = sql_standard",
+        "CREATE TABLE plans (id int PRIMARY KEY, edition edition DEFAULT 'basic', notice interval DEFAULT '-1 day -2 hours') WITH (reference = true)",
+        "RESET intervalstyle",
+        "BEGIN",
+        "SET LOCAL search_path = public",
+        "INSERT INTO inserts.plans VALUES (1)",
+        "COMMIT");
+
+    schema.assertSameRows("SELECT * FROM plans");
+  }
+
+  @Test
+  void refusesASetReturningExtensionFunctionThatWouldRepeatAnId() throws SQLException {
+    Sql.executeSql(connection, "BEGIN", "CREATE EXTENSION hstore");
+
+    Sql.assertSqlState(
+        "0A000", connection, "INSERT INTO users (n) VALUES (skeys('1=>a,2=>b')::int)");
+    Sql.executeSql(connection, "ROLLBACK");
+  }
+
+  @Test
   void writeWithoutRowsIsStillChecked() throws SQLException {
     Sql.executeSql(
         connection,

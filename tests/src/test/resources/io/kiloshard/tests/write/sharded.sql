@@ -46,3 +46,11 @@ INSERT INTO tokens SELECT * FROM tokens ON CONFLICT DO NOTHING;
 
 INSERT INTO local (n) SELECT count(*) FROM items GROUP BY mood ORDER BY 1 RETURNING *;
 INSERT INTO local VALUES (DEFAULT, (SELECT sum(n) FROM tokens)) RETURNING *;
+
+CREATE DOMAIN hours AS interval hour
+CREATE TABLE leases (key int, length interval day, grace hours) WITH (shard_key = 'key')
+INSERT INTO leases VALUES (1, '5', '2'), (2, NULL, NULL)
+INSERT INTO leases VALUES (3, NULL, '2')
+INSERT INTO leases SELECT 4, '6', '3'
+UPDATE leases SET length = '7' WHERE key = 2
+SELECT * FROM leases ORDER BY key
