@@ -37,6 +37,17 @@ LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
   SELECT * FROM kiloshard.ddl_log ORDER BY version;
 $$;
 
+-- Lets a new shard replay a GRANT to a former user. The role cannot log in.
+CREATE FUNCTION kiloshard.create_missing_role(token text, role_name text) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM kiloshard.check_token(token);
+  IF NOT EXISTS (SELECT FROM pg_roles WHERE rolname = role_name) THEN
+    EXECUTE format('CREATE ROLE %I IN ROLE kiloshard_read_only', role_name);
+  END IF;
+END
+$$;
+
 -- Lets a new shard load reference tables in any order, until the transaction ends.
 CREATE FUNCTION kiloshard.suspend_foreign_keys(token text) RETURNS text
 LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$

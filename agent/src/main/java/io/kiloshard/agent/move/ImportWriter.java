@@ -1,7 +1,9 @@
 package io.kiloshard.agent.move;
 
+import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.ShardDatabase;
 import io.kiloshard.agent.schema.ShardRoles;
+import io.kiloshard.core.catalog.UnvalidatedConstraints;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.sql.Connection;
@@ -9,6 +11,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
@@ -24,6 +27,13 @@ final class ImportWriter implements AutoCloseable {
   /** Bounds both the wait for a silent target and the locks that a silent source holds there. */
   private static final int TIMEOUT_SECONDS = 30;
 
+  /**
+   * A NOT NULL or check violation, and a lock timeout or deadlock while dropping the constraint.
+   */
+  private static final Set<String> RETRIED_SQL_STATES = Set.of("23502", "23514", "55P03", "40P01");
+
+  private static final int MAX_BATCH_ATTEMPTS = 20;
+
   private final PGSimpleDataSource target;
   private final String recordBatchSql;
   private final Queue<Connection> idleConnections = new ConcurrentLinkedQueue<>();
@@ -35,7 +45,9 @@ final class ImportWriter implements AutoCloseable {
     target.setSocketTimeout(TIMEOUT_SECONDS);
     // Replica mode skips foreign keys. The role keeps users' expressions from running as superuser.
     target.setOptions(
-        "-c session_replication_role=replica -c idle_in_transaction_session_timeout="
+        // The short deadlock_timeout cancels an autovacuum before lock_timeout ends the wait for
+        // it.
+        "-c deadlock_timeout=100ms -c session_replication_role=replica -c idle_in_transaction_session_timeout="
             + TIMEOUT_SECONDS
             + "s");
     recordBatchSql = "SELECT kiloshard.record_import_batch('" + attemptId + "')";
@@ -46,9 +58,32 @@ final class ImportWriter implements AutoCloseable {
   }
 
   void copyRows(String copySql, byte[] rows) throws SQLException {
+    for (int attemptCount = 1; ; attemptCount++) {
+      try {
+        copyBatch(copySql, rows, attemptCount > 1);
+        return;
+      } catch (SQLException e) {
+        if (attemptCount == MAX_BATCH_ATTEMPTS
+            || !RETRIED_SQL_STATES.contains(String.valueOf(e.getSQLState()))) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  /** Dropping a constraint blocks the table's readers until the batch commits. */
+  private void copyBatch(String copySql, byte[] rows, boolean dropsUnvalidatedConstraints)
+      throws SQLException {
     writeBatch(
         statement -> {
           statement.execute("BEGIN");
+          String restoreSql = "";
+          if (dropsUnvalidatedConstraints) {
+            restoreSql = queryStatements(statement, UnvalidatedConstraints.RESTORE_QUERY);
+            statement.execute(
+                "SET LOCAL lock_timeout = '200ms';"
+                    + queryStatements(statement, UnvalidatedConstraints.DROP_QUERY));
+          }
           try {
             statement
                 .getConnection()
@@ -58,8 +93,12 @@ final class ImportWriter implements AutoCloseable {
           } catch (IOException e) {
             throw new SQLException(e);
           }
-          statement.execute(recordBatchSql + "; COMMIT");
+          statement.execute(restoreSql + ";" + recordBatchSql + "; COMMIT");
         });
+  }
+
+  private static String queryStatements(Statement statement, String query) throws SQLException {
+    return String.join(";", Queries.queryColumn(statement.getConnection(), String.class, query));
   }
 
   /** Runs statements in one round trip and one transaction. Each must affect exactly one row. */

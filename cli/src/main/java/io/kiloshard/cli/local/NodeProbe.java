@@ -5,6 +5,7 @@ import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Role;
 import io.kiloshard.core.postgres.SuperuserConnections;
 import io.kiloshard.core.routing.Address;
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.InetAddress;
@@ -13,15 +14,36 @@ import java.net.Proxy;
 import java.net.ServerSocket;
 import java.net.URI;
 import java.net.URISyntaxException;
+import java.security.GeneralSecurityException;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Gatherers;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocketFactory;
 
 /** Network checks of configured nodes. */
 public final class NodeProbe {
   private static final int TIMEOUT_SECONDS = 2;
   private static final int MAX_CONCURRENT_PROBES = 32;
+
+  /**
+   * A probe sends no credentials, and with only {@code tls.clients} there is no {@code ca_file}.
+   */
+  private static final class UnverifiedTls {
+    static final SSLSocketFactory SOCKET_FACTORY = createSocketFactory();
+
+    private static SSLSocketFactory createSocketFactory() {
+      try {
+        SSLContext context = SSLContext.getInstance("TLS");
+        context.init(null, InsecureTrustManagerFactory.INSTANCE.getTrustManagers(), null);
+        return context.getSocketFactory();
+      } catch (GeneralSecurityException e) {
+        throw new IllegalStateException("TLS is unavailable", e);
+      }
+    }
+  }
 
   private NodeProbe() {}
 
@@ -63,7 +85,9 @@ public final class NodeProbe {
 
   private static boolean isReady(ClusterConfig config, NodeConfig node) {
     try {
-      return node.role() == Role.SHARD ? acceptsLogin(config, node) : reportsReady(node);
+      return node.role() == Role.SHARD
+          ? acceptsLogin(config, node)
+          : reportsReady(node, config.tls().usesHttps());
     } catch (IOException | SQLException | URISyntaxException e) {
       return false;
     }
@@ -77,9 +101,16 @@ public final class NodeProbe {
     }
   }
 
-  private static boolean reportsReady(NodeConfig node) throws IOException, URISyntaxException {
-    URI uri = new URI("http", null, node.host(), node.httpPort(), "/ready", null, null);
+  private static boolean reportsReady(NodeConfig node, boolean usesHttps)
+      throws IOException, URISyntaxException {
+    URI uri =
+        new URI(
+            usesHttps ? "https" : "http", null, node.host(), node.httpPort(), "/ready", null, null);
     var connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
+    if (connection instanceof HttpsURLConnection secure) {
+      secure.setSSLSocketFactory(UnverifiedTls.SOCKET_FACTORY);
+      secure.setHostnameVerifier((_, _) -> true);
+    }
     try {
       connection.setConnectTimeout(TIMEOUT_SECONDS * 1000);
       connection.setReadTimeout(TIMEOUT_SECONDS * 1000);

@@ -4,10 +4,13 @@ import static io.kiloshard.core.config.ConfigException.checkPresent;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.File;
 import java.io.UncheckedIOException;
+import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +49,17 @@ public record TlsConfig(
     return clients ? createServerContext() : null;
   }
 
+  /** Whether the HTTP ports, which receive the users' passwords, use TLS. */
+  public boolean usesHttps() {
+    return clients || internal;
+  }
+
+  /** Returns the context for an HTTP port. Requires {@link #usesHttps}. */
+  public SSLContext createHttpsContext() {
+    return ((JdkSslContext) buildContext(prepareServerContext().sslProvider(SslProvider.JDK)))
+        .context();
+  }
+
   /** Returns the context for an RPC port, or null if {@code internal} is false. */
   public @Nullable SslContext createInternalServerContext() {
     return internal ? createServerContext() : null;
@@ -66,9 +80,12 @@ public record TlsConfig(
   }
 
   private SslContext createServerContext() {
-    return buildContext(
-        SslContextBuilder.forServer(
-            new File(requireNonNull(certificateFile)), new File(requireNonNull(keyFile))));
+    return buildContext(prepareServerContext());
+  }
+
+  private SslContextBuilder prepareServerContext() {
+    return SslContextBuilder.forServer(
+        new File(requireNonNull(certificateFile)), new File(requireNonNull(keyFile)));
   }
 
   private static SslContext buildContext(SslContextBuilder builder) {

@@ -5,14 +5,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.sun.net.httpserver.BasicAuthenticator;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
+import io.kiloshard.core.config.TlsConfig;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
 import java.security.MessageDigest;
 import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
@@ -39,7 +43,8 @@ public final class MetricsServer implements AutoCloseable {
     NodeConfig node = config.getNode(nodeName);
     try {
       MetricsServer metrics =
-          new MetricsServer(config, HttpServer.create(node.getListenAddress(node.httpPort()), 0));
+          new MetricsServer(
+              config, createServer(config.tls(), node.getListenAddress(node.httpPort())));
       metrics.startServing();
       return metrics;
     } catch (IOException e) {
@@ -75,6 +80,17 @@ public final class MetricsServer implements AutoCloseable {
   public void close() {
     server.stop(0);
     registry.close();
+  }
+
+  private static HttpServer createServer(TlsConfig tls, InetSocketAddress address)
+      throws IOException {
+    if (!tls.usesHttps()) {
+      return HttpServer.create(address, 0);
+    }
+    var configurator = new HttpsConfigurator(tls.createHttpsContext());
+    HttpsServer server = HttpsServer.create(address, 0);
+    server.setHttpsConfigurator(configurator);
+    return server;
   }
 
   private void startServing() {

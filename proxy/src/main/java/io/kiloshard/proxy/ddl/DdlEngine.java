@@ -31,6 +31,7 @@ public final class DdlEngine {
   private static final Map<String, String> LOCK_TIMEOUT = Map.of("lock_timeout", "5s");
 
   private final String token;
+  private final CatalogReloader reloader = new CatalogReloader(this);
 
   public DdlEngine(ClusterConfig config) {
     token = config.deriveSecret("bookkeeping");
@@ -38,6 +39,10 @@ public final class DdlEngine {
 
   public static boolean isDdl(List<Token> tokens) {
     return DdlParser.isDdl(tokens);
+  }
+
+  public CatalogReloader getReloader() {
+    return reloader;
   }
 
   public PreparedQuery prepare(String sql) {

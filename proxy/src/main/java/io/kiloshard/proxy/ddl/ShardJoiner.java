@@ -2,12 +2,15 @@ package io.kiloshard.proxy.ddl;
 
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.Table;
+import io.kiloshard.core.catalog.UnvalidatedConstraints;
 import io.kiloshard.core.json.Json;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.proxy.gateway.Futures;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Gives a new shard the schema and the reference rows, while the catalog is locked. */
@@ -31,7 +34,8 @@ final class ShardJoiner {
         catalog.tables().stream().filter(table -> table.kind() == Table.Kind.REFERENCE).toList();
     List<Integer> shardIds =
         Stream.concat(catalog.shardIds().stream(), Stream.of(newShardId)).toList();
-    return replayLog()
+    return copyRoles()
+        .thenCompose(_ -> replayLog())
         .thenCompose(
             _ ->
                 access.execute(
@@ -45,8 +49,44 @@ final class ShardJoiner {
                     table ->
                         access.execute(
                             sourceShardId, "LOCK " + table.name().toSql() + " IN SHARE MODE")))
-        .thenCompose(_ -> Futures.runSequentially(referenceTables, this::copyRows))
+        .thenCompose(_ -> copyTables(referenceTables))
         .thenCompose(_ -> access.storeCatalog(shardIds, catalog.changeMembers(shardIds)));
+  }
+
+  /** The log can name a user who has since left the configuration. */
+  private CompletableFuture<Void> copyRoles() {
+    return access.visitValues(
+        access.execute(
+            sourceShardId,
+            "SELECT rolname FROM pg_catalog.pg_roles WHERE NOT rolsuper AND rolname !~ '^pg_'"),
+        name ->
+            access
+                .gateway()
+                .withoutTransaction()
+                .runAtomically(
+                    transaction ->
+                        new CatalogAccess(transaction, access.token())
+                            .execute(
+                                newShardId,
+                                "SELECT kiloshard.create_missing_role($1, $2)",
+                                access.token(),
+                                new String(name, StandardCharsets.UTF_8))));
+  }
+
+  private CompletableFuture<Void> copyTables(List<Table> tables) {
+    Function<byte[], CompletableFuture<?>> executeSql =
+        sql -> access.execute(newShardId, new String(sql, StandardCharsets.UTF_8));
+    var restoreStatements = new ArrayList<byte[]>();
+    return access
+        .visitValues(
+            access.execute(newShardId, UnvalidatedConstraints.RESTORE_QUERY),
+            sql -> CompletableFuture.completedFuture(restoreStatements.add(sql)))
+        .thenCompose(
+            _ ->
+                access.visitValues(
+                    access.execute(newShardId, UnvalidatedConstraints.DROP_QUERY), executeSql))
+        .thenCompose(_ -> Futures.runSequentially(tables, this::copyRows))
+        .thenCompose(_ -> Futures.runSequentially(restoreStatements, executeSql));
   }
 
   private CompletableFuture<Void> replayLog() {

@@ -10,6 +10,7 @@ import io.kiloshard.core.shard.Result;
 import io.kiloshard.pgwire.server.BackendMessages;
 import io.kiloshard.proxy.gateway.Futures;
 import io.kiloshard.proxy.merge.Results;
+import io.kiloshard.proxy.query.LongStatements;
 import io.kiloshard.proxy.session.ClientStatement;
 import io.kiloshard.proxy.session.Portal;
 import io.kiloshard.proxy.session.Session;
@@ -109,8 +110,7 @@ final class QueryProtocol {
             || message == ClientMessage.Signal.SYNC
             || message instanceof ClientMessage.Invalid invalid && invalid.expectsReady());
     return session
-        .getTransaction()
-        .abortStatement()
+        .abortStatement(error)
         .thenRun(
             () -> {
               // A FATAL error from a shard ends only that backend, not this connection.
@@ -158,7 +158,11 @@ final class QueryProtocol {
 
   private CompletableFuture<Void> executeQuery(String sql) {
     session.getStatements().removeStatement("");
-    List<StatementText> statements = StatementText.parseQuery(sql);
+    return LongStatements.runTask(session, sql, () -> StatementText.parseQuery(sql))
+        .thenCompose(statements -> executeStatements(sql, statements));
+  }
+
+  private CompletableFuture<Void> executeStatements(String sql, List<StatementText> statements) {
     if (statements.size() == 1) {
       return executeSimpleStatement(statements.getFirst(), true);
     }
@@ -226,8 +230,9 @@ final class QueryProtocol {
       session.getStatements().removeStatement("");
     }
     activity.startStatement(parse.sql());
-    return session
-        .prepareStatement(StatementText.parseStatement(parse.sql()), parse.parameterTypes())
+    return LongStatements.runTask(
+            session, parse.sql(), () -> StatementText.parseStatement(parse.sql()))
+        .thenCompose(text -> session.prepareStatement(text, parse.parameterTypes()))
         .thenAccept(
             statement -> {
               session.getStatements().addStatement(parse.statementName(), statement);

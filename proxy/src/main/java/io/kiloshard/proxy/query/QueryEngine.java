@@ -38,11 +38,18 @@ import io.kiloshard.sql.rewrite.TransactionTime;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the text of a data statement into a planned query. One instance serves all event loops. */
 public final class QueryEngine {
+  /** The rest of a statement's planning, which starts on the session's event loop. */
+  private interface NextStep {
+    CompletableFuture<PreparedQuery> start();
+  }
+
   private final PlanCache cache;
   private final int maxIntermediateBytes;
   private final IntermediateMemory memory;
@@ -65,11 +72,7 @@ public final class QueryEngine {
     if (cached != null) {
       return completedFuture(cached);
     }
-    try {
-      return prepareUncached(context, key);
-    } catch (SqlException refusal) {
-      return confirmRefusal(context, key, refusal);
-    }
+    return runStage(context, key, () -> rewriteStatement(context, key));
   }
 
   public int getMaxIntermediateBytes() {
@@ -81,19 +84,32 @@ public final class QueryEngine {
     return Results.collectRows(result, maxIntermediateBytes);
   }
 
+  /** Runs {@code stage}, which uses only {@code key}, and then the step that it has chosen. */
+  private CompletableFuture<PreparedQuery> runStage(
+      QueryContext context, PlanCache.Key key, Supplier<NextStep> stage) {
+    return LongStatements.runTask(context, key.sql(), stage)
+        .exceptionally(
+            failure ->
+                () ->
+                    failure.getCause() instanceof SqlException refusal
+                        ? confirmRefusal(context, key, refusal)
+                        : failedFuture(failure))
+        .thenCompose(NextStep::start);
+  }
+
   /** Each rewrite prepares its own result, until no rewrite applies. */
-  private CompletableFuture<PreparedQuery> prepareUncached(
-      QueryContext context, PlanCache.Key key) {
+  private NextStep rewriteStatement(QueryContext context, PlanCache.Key key) {
     String sql = key.sql();
     int[] types = key.parameterTypes();
     List<Token> tokens = Lexer.tokenize(sql);
     ExplainCommand explain = ExplainCommand.parseCommand(sql, tokens);
     if (explain != null) {
-      return prepare(context, explain.statement(), types)
-          .thenApply(query -> new ExplainQuery(query, explain.analyzes()));
+      return () ->
+          prepare(context, explain.statement(), types)
+              .thenApply(query -> new ExplainQuery(query, explain.analyzes()));
     }
     if (!tokens.isEmpty() && tokens.getFirst().is("copy")) {
-      return CopyEngine.prepare(this, context, sql);
+      return () -> CopyEngine.prepare(this, context, sql);
     }
     Statement statement = Parser.parseStatement(sql, tokens);
     int parameterCount = Math.max(types.length, Lexer.findParameters(tokens).length());
@@ -102,28 +118,33 @@ public final class QueryEngine {
           Analysis.analyzeStatement(sql, statement, key.catalog(), key.searchPath());
       String replacedSql = NowLiterals.replaceLiterals(sql, statement, findTarget(analysis));
       if (!replacedSql.equals(sql)) {
-        return prepareRewritten(context, key, replacedSql, types);
+        return () -> prepareRewritten(context, key, replacedSql, types);
       }
     }
     String sizedSql = SizeFunctions.replaceCalls(sql, tokens, parameterCount + 1);
     if (sizedSql != null) {
-      return prepareRewritten(context, key, sizedSql, types).thenApply(SizeQuery::new);
+      return () -> prepareRewritten(context, key, sizedSql, types).thenApply(SizeQuery::new);
     }
     LiteralTemplate template =
         parameterCount == 0 ? LiteralTemplate.extractLiterals(sql, statement) : null;
     if (template != null) {
-      return prepareRewritten(context, key, template.getSql(), template.getParameterTypes())
-          .thenCompose(
-              query ->
-                  LiteralTemplate.isEquivalent(
-                          statement, query.getDescription().parameterTypes(), key.catalog())
-                      ? completedFuture(BoundQuery.bindLiterals(query, template.getParameters()))
-                      : resolveAndPlan(context, key, tokens, statement, parameterCount));
+      return () ->
+          prepareRewritten(context, key, template.getSql(), template.getParameterTypes())
+              .thenCompose(
+                  query ->
+                      LiteralTemplate.isEquivalent(
+                              statement, query.getDescription().parameterTypes(), key.catalog())
+                          ? completedFuture(
+                              BoundQuery.bindLiterals(query, template.getParameters()))
+                          : runStage(
+                              context,
+                              key,
+                              () -> planAndCache(context, key, tokens, statement, parameterCount)));
     }
-    return resolveAndPlan(context, key, tokens, statement, parameterCount);
+    return planAndCache(context, key, tokens, statement, parameterCount);
   }
 
-  private CompletableFuture<PreparedQuery> resolveAndPlan(
+  private NextStep planAndCache(
       QueryContext context,
       PlanCache.Key key,
       List<Token> tokens,
@@ -131,58 +152,58 @@ public final class QueryEngine {
       int parameterCount) {
     String sql = key.sql();
     int[] types = key.parameterTypes();
+    Map<Integer, Integer> timeCasts = NowLiterals.findTimeCastParameters(tokens);
+    NextStep planning = planWithTime(context, key, tokens, statement, parameterCount);
+    NextStep caching =
+        () ->
+            planning
+                .start()
+                .thenApply(
+                    query -> cache.storePlan(key, RelativeTimeQuery.wrapQuery(query, timeCasts)));
     var words = new RelativeWords(sql, tokens);
-    if (words.countWords() == 0) {
-      return planAndStore(context, key, tokens, statement, parameterCount);
-    }
-    return new RelativeTimeResolver(context)
-        .resolveLiterals(words, Arrays.copyOf(types, parameterCount))
-        .thenCompose(
-            resolvedSql ->
-                resolvedSql.equals(sql)
-                    ? planAndStore(context, key, tokens, statement, parameterCount)
-                    : prepareRewritten(context, key, resolvedSql, types));
+    return words.countWords() == 0
+        ? caching
+        : () ->
+            new RelativeTimeResolver(context)
+                .resolveLiterals(words, Arrays.copyOf(types, parameterCount))
+                .thenCompose(
+                    resolvedSql ->
+                        resolvedSql.equals(sql)
+                            ? caching.start()
+                            : prepareRewritten(context, key, resolvedSql, types));
   }
 
-  private CompletableFuture<PreparedQuery> planAndStore(
+  private NextStep planWithTime(
       QueryContext context,
       PlanCache.Key key,
       List<Token> tokens,
       Statement statement,
       int parameterCount) {
-    String sql = key.sql();
-    String timedSql = TransactionTime.replaceCalls(sql, tokens, parameterCount + 1);
-    CompletableFuture<PreparedQuery> planned;
-    if (timedSql == null) {
-      planned = planStatement(context, key, statement);
-      KeysetRewrite keyset = KeysetRewrite.rewriteStatement(sql, statement);
-      if (keyset != null) {
-        planned = planned.thenCompose(query -> KeysetQuery.prepare(this, context, query, keyset));
-      }
-    } else {
+    String timedSql = TransactionTime.replaceCalls(key.sql(), tokens, parameterCount + 1);
+    if (timedSql != null) {
       int[] timedTypes = Arrays.copyOf(key.parameterTypes(), parameterCount + 1);
       timedTypes[parameterCount] = TypeOids.TIMESTAMPTZ;
-      planned =
+      return () ->
           prepareRewritten(context, key, timedSql, timedTypes)
               .thenApply(BoundQuery::bindTransactionTime);
     }
-    return planned.thenApply(
-        query -> cache.storePlan(key, RelativeTimeQuery.wrapQuery(query, tokens)));
+    NextStep planning = planStatement(context, key, statement);
+    KeysetRewrite keyset = KeysetRewrite.rewriteStatement(key.sql(), statement);
+    return keyset == null
+        ? planning
+        : () ->
+            planning
+                .start()
+                .thenCompose(query -> KeysetQuery.prepare(this, context, query, keyset));
   }
 
-  private CompletableFuture<PreparedQuery> planStatement(
-      QueryContext context, PlanCache.Key key, Statement statement) {
+  private NextStep planStatement(QueryContext context, PlanCache.Key key, Statement statement) {
     Analysis original =
         Analysis.analyzeStatement(key.sql(), statement, key.catalog(), key.searchPath());
     Table target = findTarget(original);
-    if (target != null) {
-      String expandedSql = TransactionTime.expandAssignedDefaults(key.sql(), statement, target);
-      if (expandedSql == null && statement instanceof Insert insert) {
-        expandedSql = InsertDefaults.expandDefaults(key.sql(), insert, target);
-      }
-      if (expandedSql != null) {
-        return prepareRewritten(context, key, expandedSql, key.parameterTypes());
-      }
+    String expandedSql = target == null ? null : expandDefaults(key.sql(), statement, target);
+    if (expandedSql != null) {
+      return () -> prepareRewritten(context, key, expandedSql, key.parameterTypes());
     }
     String sql = WriteGuard.guardWrites(original);
     Analysis analysis =
@@ -190,10 +211,17 @@ public final class QueryEngine {
             ? original
             : Analysis.analyzeStatement(
                 sql, Parser.parseStatement(sql), key.catalog(), key.searchPath());
+    return () ->
+        describeStatement(context, sql, key.parameterTypes())
+            .thenCompose(description -> createQuery(context, analysis, target, description))
+            .thenCompose(query -> IndexedWrite.addMaintenance(this, context, analysis, query));
+  }
 
-    return describeStatement(context, sql, key.parameterTypes())
-        .thenCompose(description -> createQuery(context, analysis, target, description))
-        .thenCompose(query -> IndexedWrite.addMaintenance(this, context, analysis, query));
+  private static @Nullable String expandDefaults(String sql, Statement write, Table target) {
+    String expandedSql = TransactionTime.expandAssignedDefaults(sql, write, target);
+    return expandedSql == null && write instanceof Insert insert
+        ? InsertDefaults.expandDefaults(sql, insert, target)
+        : expandedSql;
   }
 
   private static @Nullable Table findTarget(Analysis analysis) {
@@ -223,10 +251,13 @@ public final class QueryEngine {
         && analysis.root().getSubtreeSources().stream().anyMatch(Source::isDistributed)) {
       return InsertEngine.prepare(this, context, analysis, target, description);
     }
-    return completedFuture(
-        target != null && target.kind() == Table.Kind.REFERENCE
-            ? new ReferenceWrite(analysis, target, description, maxIntermediateBytes)
-            : new RoutedQuery(analysis, description, memory));
+    return LongStatements.runTask(
+        context,
+        analysis.sql(),
+        () ->
+            target != null && target.kind() == Table.Kind.REFERENCE
+                ? new ReferenceWrite(analysis, target, description, maxIntermediateBytes)
+                : new RoutedQuery(analysis, description, memory));
   }
 
   /**

@@ -7,11 +7,10 @@ import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.proxy.gateway.Futures;
-import io.kiloshard.sql.lexer.Token;
-import io.kiloshard.sql.rewrite.NowLiterals;
 import io.kiloshard.sql.rewrite.RelativeWords;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
@@ -22,13 +21,12 @@ import java.util.stream.IntStream;
  */
 record RelativeTimeQuery(PreparedQuery query, int[] timeTypes) implements PreparedQuery {
   /** Returns {@code query} itself if none of its parameters can hold a time. */
-  static PreparedQuery wrapQuery(PreparedQuery query, List<Token> tokens) {
+  static PreparedQuery wrapQuery(PreparedQuery query, Map<Integer, Integer> castTypesByIndex) {
     int[] types = query.getDescription().parameterTypes().clone();
-    NowLiterals.findTimeCastParameters(tokens)
-        .forEach(
-            (index, castType) ->
-                types[index] =
-                    RelativeTimeResolver.mayHoldTime(types[index]) ? types[index] : castType);
+    castTypesByIndex.forEach(
+        (index, castType) ->
+            types[index] =
+                RelativeTimeResolver.mayHoldTime(types[index]) ? types[index] : castType);
     Arrays.setAll(
         types,
         index ->

@@ -38,7 +38,7 @@ public final class ReferenceWrite implements PreparedQuery {
   private final ReferenceWritePlan plan;
   private final ShardStatement homeStatement;
   private final int visibleColumnCount;
-  private final short[] columnFormats;
+
   private final int maxBytes;
 
   public ReferenceWrite(Analysis analysis, Table table, Description description, int maxBytes) {
@@ -49,8 +49,6 @@ public final class ReferenceWrite implements PreparedQuery {
     homeStatement =
         ShardStatement.ofTableWrite(table, plan.getHomeSql(), description.parameterTypes());
     visibleColumnCount = description.fields() == null ? 0 : description.fields().size();
-    columnFormats = new short[plan.getColumnCount()];
-    Arrays.fill(columnFormats, Parameters.BINARY_FORMAT);
   }
 
   @Override
@@ -60,11 +58,11 @@ public final class ReferenceWrite implements PreparedQuery {
 
   @Override
   public CompletableFuture<Result> execute(QueryContext context, Parameters parameters) {
-    short[] resultFormats = new short[visibleColumnCount + columnFormats.length];
+    short[] resultFormats = new short[visibleColumnCount + plan.getColumnCount()];
     for (int index = 0; index < visibleColumnCount; index++) {
       resultFormats[index] = parameters.getResultFormat(index);
     }
-    System.arraycopy(columnFormats, 0, resultFormats, visibleColumnCount, columnFormats.length);
+    Arrays.fill(resultFormats, visibleColumnCount, resultFormats.length, Parameters.BINARY_FORMAT);
     var call = new ShardCall(homeStatement, parameters.withResultFormats(resultFormats));
     return context
         .getGateway()
@@ -115,11 +113,8 @@ public final class ReferenceWrite implements PreparedQuery {
             .toArray(byte[][]::new);
     var statement =
         ShardStatement.ofTableWrite(table, plan.formatApplySql(rowCount), new int[values.length]);
-    short[] formats = new short[values.length];
-    for (int index = 0; index < formats.length; index++) {
-      formats[index] = columnFormats[index % columnFormats.length];
-    }
-    var call = new ShardCall(statement, new Parameters(formats, values, ALL_BINARY));
+
+    var call = new ShardCall(statement, new Parameters(ALL_BINARY, values, ALL_BINARY));
     return ReferenceCopies.executeOnShards(gateway, shardIds, call)
         .thenCompose(
             results -> {

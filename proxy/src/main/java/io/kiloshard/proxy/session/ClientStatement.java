@@ -15,6 +15,7 @@ import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.pgwire.value.DataRows;
+import io.kiloshard.proxy.ddl.CatalogReloader;
 import io.kiloshard.proxy.query.PreparedQuery;
 import io.kiloshard.sql.command.Command;
 import io.kiloshard.sql.rewrite.ParameterCasts;
@@ -138,9 +139,7 @@ public final class ClientStatement {
           result.commandTag().startsWith("SELECT")
               ? SqlState.FEATURE_NOT_SUPPORTED
               : SqlState.OUTCOME_UNKNOWN;
-      throw new SqlException(sqlState, "a shard's columns differ from the catalog")
-          .withHint(
-              "Run any DDL statement through a proxy, which reloads the catalog from the shards.");
+      throw CatalogReloader.createChangedColumnsError(sqlState);
     }
   }
 

@@ -105,6 +105,13 @@ public final class Session implements QueryContext {
     advisoryLocks.cancelAcquisition(reason);
   }
 
+  /** Aborts the statement that failed with {@code error}. The future never fails. */
+  public CompletableFuture<?> abortStatement(SqlException error) {
+    return transaction
+        .abortStatement()
+        .thenCompose(_ -> services.ddlEngine().getReloader().reloadAfterError(this, error));
+  }
+
   public void close() {
     cancelStatement(SessionClient.createDisconnectError());
     portals.closePortals(_ -> true);

@@ -72,10 +72,6 @@ public final class ReferenceWritePlan {
     return shippedNames.size();
   }
 
-  public int getColumnType(int columnIndex) {
-    return table.findColumn(shippedNames.get(columnIndex)).orElseThrow().typeOid();
-  }
-
   /** Returns the statement for another copy. Its parameters are the returned values, row by row. */
   public String formatApplySql(int rowCount) {
     String target = table.name().toSql();

@@ -21,6 +21,7 @@ import io.kiloshard.core.rpc.RpcException;
 import io.kiloshard.core.rpc.RpcSecurity;
 import io.kiloshard.core.testing.Polling;
 import io.kiloshard.tests.harness.TestCluster;
+import io.netty.handler.ssl.JdkSslContext;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -285,10 +286,11 @@ class SecureClusterTest {
 
   private static HttpResponse<String> readMetrics(NodeConfig node, String password)
       throws Exception {
-    try (var client = HttpClient.newHttpClient()) {
+    var tls = (JdkSslContext) cluster.getConfig().tls().createInternalClientContext();
+    try (var client = HttpClient.newBuilder().sslContext(tls.context()).build()) {
       var request =
           HttpRequest.newBuilder(
-                  URI.create("http://%s:%d/metrics".formatted(node.host(), node.httpPort())))
+                  URI.create("https://%s:%d/metrics".formatted(node.host(), node.httpPort())))
               .header(
                   "Authorization",
                   "Basic "

@@ -205,10 +205,10 @@ class SessionTest {
       }
     }
     assertSqlState("0A000", first, "EXECUTE old");
-    // A transaction runs on another backend, which has not prepared the statement.
-    assertSqlState("0A000", first, "BEGIN; UPDATE bypassed SET id = id; EXECUTE old");
-    executeSql(first, "ROLLBACK", "COMMENT ON TABLE bypassed IS NULL");
     assertThat(queryRows(first, select)).containsExactly(List.of("1", "2"));
+    assertSqlState("0A000", first, "BEGIN; UPDATE bypassed SET id = id; EXECUTE old");
+    executeSql(first, "ROLLBACK");
+    assertThat(queryRows(second, select)).containsExactly(List.of("1", "2"));
     executeSql(first, "DROP TABLE bypassed");
   }
 

@@ -1,0 +1,70 @@
+package io.kiloshard.tests.move;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kiloshard.core.config.AccessLevel;
+import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.config.ConfigFile;
+import io.kiloshard.tests.harness.Sql;
+import io.kiloshard.tests.harness.TestCluster;
+import java.sql.Connection;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A new shard accepts a schema and rows that could not be created in the same way today. */
+class SchemaHistoryTest {
+  @Test
+  void shardJoinsAfterNotValidConstraintsAndARemovedUser() throws Exception {
+    try (TestCluster cluster =
+        TestCluster.builder()
+            .withShards(1)
+            .withAgents(1)
+            .withProxies(1)
+            .withUser("former", "password", AccessLevel.READ_ONLY)
+            .start()) {
+      try (Connection connection = cluster.openConnection()) {
+        Sql.executeSql(
+            connection,
+            "CREATE DOMAIN amount AS int",
+            "CREATE TABLE stock (id int PRIMARY KEY, quantity amount) WITH (shard_key = 'id')",
+            "CREATE TABLE units (id int PRIMARY KEY) WITH (reference = true)",
+            "INSERT INTO stock SELECT -n, -n FROM generate_series(1, 100) n",
+            "INSERT INTO units VALUES (-1)",
+            "ALTER TABLE stock ADD CONSTRAINT positive CHECK (id > 0) NOT VALID",
+            "COMMENT ON CONSTRAINT positive ON stock IS 'kept'",
+            "ALTER TABLE units ADD CHECK (id > 0) NOT VALID",
+            "ALTER DOMAIN amount ADD CHECK (VALUE > 0) NOT VALID",
+            "GRANT INSERT ON stock TO former");
+      }
+      ClusterConfig config = cluster.getConfig();
+      ConfigFile.writeConfig(
+          cluster.getConfigFile(),
+          new ClusterConfig(
+              config.version(),
+              config.secret(),
+              config.dataDirectory(),
+              config.tls(),
+              List.of(cluster.getUser()),
+              config.settings(),
+              config.postgresql(),
+              config.nodes()));
+      cluster.killNode("agent-0");
+      cluster.waitUntilReady();
+
+      cluster.runCommand("shard", "add");
+      cluster.runCommand("shard", "remove", "shard-0");
+
+      try (Connection connection = cluster.openConnection()) {
+        assertThat(Sql.queryLong(connection, "SELECT count(*) FROM stock, units")).isEqualTo(100);
+        assertThat(
+                Sql.queryString(
+                    connection,
+                    "SELECT obj_description(oid) FROM pg_constraint WHERE conname = 'positive' AND NOT convalidated"))
+            .isEqualTo("kept");
+        Sql.assertSqlState("23514", connection, "INSERT INTO stock VALUES (0, 1)");
+        Sql.assertSqlState("23514", connection, "INSERT INTO stock VALUES (1, 0)");
+        Sql.assertSqlState("23514", connection, "INSERT INTO units VALUES (0)");
+      }
+    }
+  }
+}
