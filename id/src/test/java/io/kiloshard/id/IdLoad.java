@@ -20,25 +20,32 @@ import org.HdrHistogram.Recorder;
 
 /** Open-loop load of one row ID per network request, checked for order in real time. */
 final class IdLoad implements AutoCloseable {
-  private static final int LOOP_COUNT = 2;
+  /** Few enough that a loop keeps up while its code is deoptimized after a new kind of fault. */
+  private static final int MAX_IDS_PER_SECOND_PER_LOOP = 25_000;
+
   private static final int CLIENTS_PER_LOOP = 8;
   private static final int MAX_BURST = 500;
 
   /** Microseconds from the intended send time to the reply. */
   final Recorder latencies = new Recorder(3);
 
+  /** The part of each latency that passes before this generator sends the request. */
+  final Recorder sendDelays = new Recorder(3);
+
   final Queue<String> violations = new ArrayBlockingQueue<>(10);
 
-  private final EventLoopGroup group = Transport.createEventLoopGroup("load", LOOP_COUNT);
+  private final EventLoopGroup group;
   private final AtomicLongArray highestIds = new AtomicLongArray(Ids.MAX_SERVER_COUNT);
   private final AtomicInteger pendingCount = new AtomicInteger();
   private final List<Worker> workers = new ArrayList<>();
   private volatile boolean stopped;
 
   IdLoad(List<InetSocketAddress> addresses, RpcSecurity security, int idsPerSecond) {
-    for (int index = 0; index < LOOP_COUNT; index++) {
+    int loopCount = Math.max(2, Math.ceilDiv(idsPerSecond, MAX_IDS_PER_SECOND_PER_LOOP));
+    group = Transport.createEventLoopGroup("load", loopCount);
+    for (int index = 0; index < loopCount; index++) {
       EventLoop loop = group.next();
-      var worker = new Worker(TimeUnit.SECONDS.toNanos(LOOP_COUNT) / idsPerSecond);
+      var worker = new Worker(TimeUnit.SECONDS.toNanos(loopCount) / idsPerSecond);
       // Clients stay with a healthy server, so only new ones reach a server that has restarted.
       Runnable replaceClient =
           () -> {
@@ -93,6 +100,7 @@ final class IdLoad implements AutoCloseable {
     }
 
     private void sendRequest(long intendedNanos) {
+      sendDelays.recordValue(TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - intendedNanos));
       long[] earlierIds = new long[Ids.MAX_SERVER_COUNT];
       Arrays.setAll(earlierIds, highestIds::get);
       pendingCount.incrementAndGet();

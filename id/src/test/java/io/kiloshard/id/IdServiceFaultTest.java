@@ -38,6 +38,7 @@ class IdServiceFaultTest {
   private final PortBlock ports = PortBlock.reserve();
   private final List<NodeProcess> processes = new ArrayList<>();
   private final Histogram totalLatencies = new Histogram(3);
+  private final Histogram totalSendDelays = new Histogram(3);
   private ClusterConfig config;
   private IdLoad load;
 
@@ -73,6 +74,7 @@ class IdServiceFaultTest {
     load = new IdLoad(addresses, RpcSecurity.from(config), IDS_PER_SECOND);
     finishPhase("warm-up");
     totalLatencies.reset();
+    totalSendDelays.reset();
     finishPhase("refills only");
 
     stepClocks();
@@ -81,7 +83,7 @@ class IdServiceFaultTest {
     killAllMetadata();
 
     long[] ids = load.collectIds();
-    printLatencies("total", totalLatencies);
+    printLatencies("total", totalLatencies, totalSendDelays);
     assertThat(load.violations).isEmpty();
     assertThat(IntStream.range(1, ids.length).filter(index -> ids[index] == ids[index - 1]).count())
         .as("duplicates")
@@ -149,16 +151,19 @@ class IdServiceFaultTest {
     Thread.sleep(PHASE);
     Histogram latencies = load.latencies.getIntervalHistogram();
     totalLatencies.add(latencies);
-    printLatencies(name, latencies);
+    Histogram sendDelays = load.sendDelays.getIntervalHistogram();
+    totalSendDelays.add(sendDelays);
+    printLatencies(name, latencies, sendDelays);
   }
 
-  private static void printLatencies(String name, Histogram latencies) {
+  private static void printLatencies(String name, Histogram latencies, Histogram sendDelays) {
     System.out.printf(
-        "%-28s %9d IDs  p50 %6d us  p99.9 %6d us  max %6d us%n",
+        "%-28s %9d IDs  p50 %6d us  p99.9 %6d us  max %6d us  send delay p99.9 %6d us%n",
         name,
         latencies.getTotalCount(),
         latencies.getValueAtPercentile(50),
         latencies.getValueAtPercentile(99.9),
-        latencies.getMaxValue());
+        latencies.getMaxValue(),
+        sendDelays.getValueAtPercentile(99.9));
   }
 }
