@@ -79,8 +79,9 @@ final class BinaryCodec implements CopyCodec {
   }
 
   @Override
-  public void writeRow(ByteBuf output, byte[][] values, boolean[] forceQuote) {
-    writeFields(output.writeShort(values.length), values);
+  public void writeRow(ByteBuf output, byte[] data, int rowOffset, boolean[] forceQuote) {
+    int start = rowOffset + DataRows.HEADER_BYTES - Short.BYTES;
+    output.writeBytes(data, start, DataRows.getRowEnd(data, rowOffset) - start);
   }
 
   private static void writeFields(ByteBuf output, byte[][] values) {

@@ -51,6 +51,14 @@ interface CopyCodec {
   /** Writes a row of the input with {@code leadingValues} before its own fields. */
   void writeExtendedRow(ByteBuf output, byte[][] leadingValues, byte[] data, int start, int end);
 
-  /** Writes a row of values. CSV quotes those for which {@code forceQuote} is set. */
-  void writeRow(ByteBuf output, byte[][] values, boolean[] forceQuote);
+  /**
+   * Writes the DataRow message at {@code rowOffset}. CSV quotes the columns set in {@code
+   * forceQuote}.
+   */
+  void writeRow(ByteBuf output, byte[] data, int rowOffset, boolean[] forceQuote);
+
+  /** Returns by how much a row advances the line number in PostgreSQL's error context. */
+  default int countLines(byte[] data, int start, int end) {
+    return 1;
+  }
 }

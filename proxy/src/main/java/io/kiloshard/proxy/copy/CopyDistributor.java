@@ -8,6 +8,7 @@ import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
@@ -28,6 +29,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntUnaryOperator;
@@ -79,26 +81,26 @@ final class CopyDistributor {
     }
     return supplied
         .generateValues(plan.engine(), context, batch.getRowCount())
-        .thenCompose(values -> sendRows(batch, values))
-        .exceptionally(
-            failure -> {
-              throw removeLineNumber(SqlException.from(failure));
-            });
+        .thenCompose(values -> sendRows(batch, values));
   }
 
   private CompletableFuture<Long> sendRows(Batch batch, SuppliedColumns.Values values) {
     ShardGateway gateway = context.getGateway();
     if (!table.isDistributed()) {
-      ShardCall call =
-          createCall(
-              batch,
-              values,
-              IntStream.range(0, batch.getRowCount()).toArray(),
-              _ -> Buckets.HOME_BUCKET);
-      return table.kind() == Table.Kind.REFERENCE
-          ? ReferenceCopies.executeOnShards(gateway, gateway.getCatalog().shardIds(), call)
-              .thenApply(results -> results.getFirst().getAffectedRowCount())
-          : gateway.execute(Buckets.HOME_BUCKET, call).thenApply(Result::getAffectedRowCount);
+      int[] rowIndexes = IntStream.range(0, batch.getRowCount()).toArray();
+      ShardCall call = createCall(batch, values, rowIndexes, _ -> Buckets.HOME_BUCKET);
+      CompletableFuture<Result> result =
+          table.kind() == Table.Kind.REFERENCE
+              ? ReferenceCopies.executeOnShards(gateway, gateway.getCatalog().shardIds(), call)
+                  .thenApply(List::getFirst)
+              : gateway.execute(Buckets.HOME_BUCKET, call);
+      return result
+          .thenApply(Result::getAffectedRowCount)
+          .exceptionally(
+              failure -> {
+                throw CopyErrors.translateLine(
+                    SqlException.from(failure), codec, batch, rowIndexes);
+              });
     }
     int[] buckets = routeRows(batch, values);
     var rows = new RowsByBucket(buckets);
@@ -106,14 +108,41 @@ final class CopyDistributor {
             table.globalIndexes(), index -> insertEntries(index, batch, values, buckets))
         .thenCompose(
             _ ->
-                gateway.scatter(
-                    rows.getBuckets(),
-                    share ->
-                        createCall(
-                            batch, values, rows.findRows(share), rowIndex -> buckets[rowIndex])))
-        .thenApply(
-            replies ->
-                replies.stream().mapToLong(reply -> reply.result().getAffectedRowCount()).sum());
+                Futures.mapConcurrently(
+                    gateway.splitByShard(rows.getBuckets()),
+                    part -> sendPart(batch, values, rows, buckets, part)))
+        .thenApply(counts -> counts.stream().mapToLong(Long::longValue).sum());
+  }
+
+  /** Each shard has its own scatter, which tells whose rows an error's line number counts. */
+  private CompletableFuture<Long> sendPart(
+      Batch batch,
+      SuppliedColumns.Values values,
+      RowsByBucket rows,
+      int[] buckets,
+      BucketSet part) {
+    var shares = new HashSet<BucketSet>();
+    return context
+        .getGateway()
+        .scatter(
+            part,
+            share -> {
+              shares.add(share);
+              return createCall(batch, values, rows.findRows(share), rowIndex -> buckets[rowIndex]);
+            })
+        .handle(
+            (replies, failure) -> {
+              if (failure != null) {
+                throw CopyErrors.translateLine(
+                    SqlException.from(failure),
+                    codec,
+                    batch,
+                    rows.findRows(shares.size() == 1 ? part : BucketSet.EMPTY));
+              }
+              return replies.stream()
+                  .mapToLong(reply -> reply.result().getAffectedRowCount())
+                  .sum();
+            });
   }
 
   private CompletableFuture<Void> insertEntries(
@@ -148,26 +177,37 @@ final class CopyDistributor {
     Column keyColumn = table.getShardKeyColumn();
     int[] buckets = new int[batch.getRowCount()];
     for (int rowIndex = 0; rowIndex < buckets.length; rowIndex++) {
-      byte[] key =
-          keyFieldIndex < 0
-              ? values.encodeRow(rowIndex, Buckets.HOME_BUCKET)[suppliedKeyIndex]
-              : readField(batch, rowIndex, keyFieldIndex);
-      buckets[rowIndex] =
-          checkDecoded(
-              router.findBucket(keyColumn.typeOid(), options.isBinary(), key),
-              keyColumn.name(),
-              key);
-      byte[] id =
-          idFieldIndex < 0 || idFieldIndex == keyFieldIndex
-              ? null
-              : readField(batch, rowIndex, idFieldIndex);
-      if (id != null) {
-        int idBucket = ShardKeys.getIdBucket(TypeOids.INT8, options.isBinary(), id);
-        router.checkIdBucket(
-            checkDecoded(idBucket, plan.columns().get(idFieldIndex), id), buckets[rowIndex]);
+      try {
+        buckets[rowIndex] = routeRow(router, keyColumn, batch, values, rowIndex);
+      } catch (SqlException error) {
+        throw CopyErrors.addLine(error, table, batch.lineNumbers()[rowIndex]);
       }
     }
     return buckets;
+  }
+
+  private int routeRow(
+      RowRouter router,
+      Column keyColumn,
+      Batch batch,
+      SuppliedColumns.Values values,
+      int rowIndex) {
+    byte[] key =
+        keyFieldIndex < 0
+            ? values.encodeRow(rowIndex, Buckets.HOME_BUCKET)[suppliedKeyIndex]
+            : readField(batch, rowIndex, keyFieldIndex);
+    int bucket =
+        checkDecoded(
+            router.findBucket(keyColumn.typeOid(), options.isBinary(), key), keyColumn.name(), key);
+    byte[] id =
+        idFieldIndex < 0 || idFieldIndex == keyFieldIndex
+            ? null
+            : readField(batch, rowIndex, idFieldIndex);
+    if (id != null) {
+      int idBucket = ShardKeys.getIdBucket(TypeOids.INT8, options.isBinary(), id);
+      router.checkIdBucket(checkDecoded(idBucket, plan.columns().get(idFieldIndex), id), bucket);
+    }
+    return bucket;
   }
 
   private byte @Nullable [] readField(Batch batch, int rowIndex, int fieldIndex) {
@@ -197,7 +237,7 @@ final class CopyDistributor {
                     .formatted(
                         table.findColumn(columnName).orElseThrow().typeName(),
                         new String(value, UTF_8)));
-    throw error.withField('W', "COPY " + table.name().name() + ", column " + columnName);
+    throw CopyErrors.addColumn(error, columnName);
   }
 
   private ShardCall createCall(
@@ -213,13 +253,5 @@ final class CopyDistributor {
     }
     codec.writeTrailer(encodeBuffer);
     return new ShardCall(statement, Parameters.EMPTY, ByteBufUtil.getBytes(encodeBuffer), 0);
-  }
-
-  /**
-   * A shard counts the lines of its own part, so its number would point at the wrong input line.
-   */
-  private static SqlException removeLineNumber(SqlException error) {
-    String where = error.getFields().get('W');
-    return where == null ? error : error.withField('W', where.replaceFirst(", line \\d+", ""));
   }
 }

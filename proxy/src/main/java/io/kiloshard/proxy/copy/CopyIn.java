@@ -71,6 +71,7 @@ record CopyIn(QueryEngine engine, Table table, List<String> columns, CopyOptions
           new CopyReader(
               context::readCopyData,
               codec,
+              plan.table,
               Math.clamp(shardCount * BATCH_BYTES_PER_SHARD, MIN_BATCH_BYTES, MAX_BATCH_BYTES));
       distributor = new CopyDistributor(plan, context, codec);
       isHeaderPending = plan.options.header() != CopyOptions.Header.ABSENT;
@@ -86,7 +87,9 @@ record CopyIn(QueryEngine engine, Table table, List<String> columns, CopyOptions
       CopyReader.Batch batch = skipHeader(input);
       int endRow = Math.min(batch.getRowCount(), MAX_BATCH_ROWS);
       CompletableFuture<Void> loaded =
-          distributor.loadRows(batch.sliceRows(0, endRow)).thenAccept(count -> rowCount += count);
+          resolveTimes(batch.sliceRows(0, endRow))
+              .thenCompose(distributor::loadRows)
+              .thenAccept(count -> rowCount += count);
       if (endRow < batch.getRowCount()) {
         forwardFailure(
             loaded.thenRun(() -> loadBatch(batch.sliceRows(endRow, batch.getRowCount()))));
@@ -99,6 +102,12 @@ record CopyIn(QueryEngine engine, Table table, List<String> columns, CopyOptions
         CompletableFuture<CopyReader.Batch> next = reader.readBatch();
         forwardFailure(loaded.thenCompose(_ -> next).thenAccept(this::loadBatch));
       }
+    }
+
+    private CompletableFuture<CopyReader.Batch> resolveTimes(CopyReader.Batch batch) {
+      return codec instanceof LineCodec lines
+          ? new RelativeTimeFields(plan, context, lines).resolveTimes(batch)
+          : CompletableFuture.completedFuture(batch);
     }
 
     private CompletableFuture<Void> checkEmptyInput() {

@@ -8,15 +8,15 @@ import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.RowBatch;
+import io.kiloshard.pgwire.value.DataRows;
 import io.kiloshard.proxy.query.PreparedQuery;
 import io.kiloshard.proxy.query.QueryContext;
 import io.kiloshard.sql.copy.CopyOptions;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 
 /** Runs COPY TO STDOUT by encoding the rows of any planned query. Thread-safe. */
 final class CopyOut implements PreparedQuery {
@@ -67,27 +67,31 @@ final class CopyOut implements PreparedQuery {
   }
 
   private Result encodeBatch(Result result, boolean isFirst, long precedingRowCount) {
-    ByteBuf output = Unpooled.buffer(result.rows().length());
-    var bodyWriters = new ArrayList<Consumer<ByteBuf>>();
-    if (isFirst && options.header() != CopyOptions.Header.ABSENT) {
-      bodyWriters.add(this::writeHeader);
-    }
-    for (byte[][] row : result.rows().decodeRows()) {
-      bodyWriters.add(body -> codec.writeRow(body, row, forceQuote));
-    }
+    RowBatch rows = result.rows();
     Result.Continuation rest = result.continuation();
-    if (rest == null && options.isBinary()) {
-      bodyWriters.add(codec::writeTrailer);
+    boolean hasHeader = isFirst && options.header() != CopyOptions.Header.ABSENT;
+    boolean hasTrailer = rest == null && options.isBinary();
+    int messageCount = rows.rowCount() + (hasHeader ? 1 : 0) + (hasTrailer ? 1 : 0);
+    ByteBuf output = Unpooled.buffer(rows.length());
+    for (int index = 0, rowOffset = rows.offset(); index < messageCount; index++) {
+      int lengthIndex = output.writeByte('d').writerIndex();
+      output.writeInt(0);
+      if (index == 0 && precedingRowCount == 0) {
+        // The protocol promises one message per row, so the signature shares the first message.
+        codec.writeSignature(output);
+      }
+      if (hasHeader && index == 0) {
+        writeHeader(output);
+      } else if (hasTrailer && index == messageCount - 1) {
+        codec.writeTrailer(output);
+      } else {
+        codec.writeRow(output, rows.data(), rowOffset, forceQuote);
+        rowOffset = DataRows.getRowEnd(rows.data(), rowOffset);
+      }
+      output.setInt(lengthIndex, output.writerIndex() - lengthIndex);
     }
-    if (precedingRowCount == 0 && !bodyWriters.isEmpty()) {
-      // The protocol promises one message per row, so the signature shares the first row's message.
-      Consumer<ByteBuf> signatureWriter = codec::writeSignature;
-      bodyWriters.set(0, signatureWriter.andThen(bodyWriters.getFirst()));
-    }
-    bodyWriters.forEach(bodyWriter -> writeMessage(output, bodyWriter));
     var messages =
-        new RowBatch(
-            output.array(), output.arrayOffset(), output.writerIndex(), bodyWriters.size());
+        new RowBatch(output.array(), output.arrayOffset(), output.writerIndex(), messageCount);
     long rowCount = precedingRowCount + result.rows().rowCount();
     return new Result(
         messages, "COPY " + rowCount, rest == null ? null : encodeRest(rest, rowCount));
@@ -109,12 +113,7 @@ final class CopyOut implements PreparedQuery {
 
   private void writeHeader(ByteBuf output) {
     byte[][] names = columnNames.stream().map(name -> name.getBytes(UTF_8)).toArray(byte[][]::new);
-    codec.writeRow(output, names, new boolean[names.length]);
-  }
-
-  private static void writeMessage(ByteBuf output, Consumer<ByteBuf> bodyWriter) {
-    int lengthIndex = output.writeByte('d').writerIndex();
-    bodyWriter.accept(output.writeInt(0));
-    output.setInt(lengthIndex, output.writerIndex() - lengthIndex);
+    RowBatch row = RowBatch.encodeRows(Collections.singletonList(names));
+    codec.writeRow(output, row.data(), row.offset(), new boolean[names.length]);
   }
 }

@@ -1,11 +1,13 @@
 package io.kiloshard.proxy.copy;
 
+import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the client's CopyData payloads, which may end anywhere, into batches of whole rows. */
@@ -14,8 +16,9 @@ final class CopyReader {
    * Rows of the input.
    *
    * @param bounds the start and the end offset of each row in {@code data}
+   * @param lineNumbers the number of each row's last line in the input
    */
-  record Batch(byte[] data, int[] bounds, boolean isLast) {
+  record Batch(byte[] data, int[] bounds, long[] lineNumbers, boolean isLast) {
     int getRowCount() {
       return bounds.length / 2;
     }
@@ -29,7 +32,11 @@ final class CopyReader {
     }
 
     Batch sliceRows(int startRow, int endRow) {
-      return new Batch(data, Arrays.copyOfRange(bounds, 2 * startRow, 2 * endRow), isLast);
+      return new Batch(
+          data,
+          Arrays.copyOfRange(bounds, 2 * startRow, 2 * endRow),
+          Arrays.copyOfRange(lineNumbers, startRow, endRow),
+          isLast);
     }
   }
 
@@ -37,13 +44,19 @@ final class CopyReader {
 
   private final Supplier<CompletableFuture<byte @Nullable []>> input;
   private final CopyCodec codec;
+  private final Table table;
   private final int batchBytes;
   private byte[] data = new byte[0];
   private int length;
+  private long lineCount;
   private boolean isAtEnd;
 
   CopyReader(
-      Supplier<CompletableFuture<byte @Nullable []>> input, CopyCodec codec, int batchBytes) {
+      Supplier<CompletableFuture<byte @Nullable []>> input,
+      CopyCodec codec,
+      Table table,
+      int batchBytes) {
+    this.table = table;
     this.input = input;
     this.codec = codec;
     this.batchBytes = batchBytes;
@@ -93,14 +106,28 @@ final class CopyReader {
 
   private Batch splitBatch(int end) {
     var bounds = IntStream.builder();
-    int usedBytes =
-        codec.splitRows(data, end, isAtEnd, (rowStart, rowEnd) -> bounds.add(rowStart).add(rowEnd));
+    var lineNumbers = LongStream.builder();
+    int usedBytes;
+    try {
+      usedBytes =
+          codec.splitRows(
+              data,
+              end,
+              isAtEnd,
+              (rowStart, rowEnd) -> {
+                bounds.add(rowStart).add(rowEnd);
+                lineCount += codec.countLines(data, rowStart, rowEnd);
+                lineNumbers.add(lineCount);
+              });
+    } catch (SqlException error) {
+      throw CopyErrors.addLine(error, table, lineCount + 1);
+    }
     if (end - usedBytes > MAX_ROW_BYTES) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a COPY row exceeds the limit of " + MAX_ROW_BYTES + " bytes");
     }
-    var batch = new Batch(data, bounds.build().toArray(), isAtEnd);
+    var batch = new Batch(data, bounds.build().toArray(), lineNumbers.build().toArray(), isAtEnd);
     data = Arrays.copyOfRange(data, usedBytes, end);
     length = data.length;
     return batch;

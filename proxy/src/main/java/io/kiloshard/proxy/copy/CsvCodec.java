@@ -21,6 +21,10 @@ final class CsvCodec extends LineCodec {
       byte[] data, int start, int end, byte separator, byte otherSeparator) {
     boolean isQuoted = false;
     for (int offset = start; offset < end; offset++) {
+      offset = SpecialBytes.findFirst(data, offset, end, quote, isQuoted ? escape : separator);
+      if (offset == end) {
+        break;
+      }
       byte character = data[offset];
       if (isQuoted && isEscapeSequence(data, offset, end)) {
         offset++;
@@ -56,13 +60,14 @@ final class CsvCodec extends LineCodec {
   }
 
   @Override
-  protected void writeValue(ByteBuf output, byte[] value, boolean forceQuote) {
-    if (!forceQuote && !needsQuotes(value)) {
-      output.writeBytes(value);
+  protected void writeValue(ByteBuf output, byte[] data, int start, int end, boolean forceQuote) {
+    if (!forceQuote && !needsQuotes(data, start, end)) {
+      output.writeBytes(data, start, end - start);
       return;
     }
     output.writeByte(quote);
-    for (byte character : value) {
+    for (int offset = start; offset < end; offset++) {
+      byte character = data[offset];
       if (character == quote || character == escape) {
         output.writeByte(escape);
       }
@@ -71,13 +76,26 @@ final class CsvCodec extends LineCodec {
     output.writeByte(quote);
   }
 
-  private boolean needsQuotes(byte[] value) {
-    for (byte character : value) {
-      if (character == delimiter || character == quote || isLineBreak(character)) {
+  @Override
+  public int countLines(byte[] data, int start, int end) {
+    int lineCount = 1;
+    for (int offset = start;
+        (offset = SpecialBytes.findFirst(data, offset, end, (byte) '\n', (byte) '\n')) < end;
+        offset++) {
+      lineCount += data[offset] == '\n' ? 1 : 0;
+    }
+    return lineCount;
+  }
+
+  private boolean needsQuotes(byte[] data, int start, int end) {
+    for (int offset = start;
+        (offset = SpecialBytes.findFirst(data, offset, end, delimiter, quote)) < end;
+        offset++) {
+      if (data[offset] == delimiter || data[offset] == quote || isLineBreak(data[offset])) {
         return true;
       }
     }
-    return Arrays.equals(value, nullText);
+    return isNull(data, start, end);
   }
 
   private boolean isEscapeSequence(byte[] data, int offset, int end) {

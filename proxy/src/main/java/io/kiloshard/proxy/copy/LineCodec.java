@@ -2,6 +2,7 @@ package io.kiloshard.proxy.copy;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.kiloshard.pgwire.value.DataRows;
 import io.kiloshard.sql.copy.CopyOptions;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
@@ -16,7 +17,7 @@ abstract sealed class LineCodec implements CopyCodec permits TextCodec, CsvCodec
   }
 
   protected final byte delimiter;
-  protected final byte[] nullText;
+  private final byte[] nullText;
   private final boolean hasEndMarker;
 
   /** As in PostgreSQL, the first line decides the ending of all lines. */
@@ -42,7 +43,8 @@ abstract sealed class LineCodec implements CopyCodec permits TextCodec, CsvCodec
 
   protected abstract byte[] decodeValue(byte[] data, int start, int end);
 
-  protected abstract void writeValue(ByteBuf output, byte[] value, boolean forceQuote);
+  protected abstract void writeValue(
+      ByteBuf output, byte[] data, int start, int end, boolean forceQuote);
 
   @Override
   public int splitRows(byte[] data, int end, boolean isLast, RowConsumer consumer) {
@@ -57,47 +59,70 @@ abstract sealed class LineCodec implements CopyCodec permits TextCodec, CsvCodec
       if (!isLast && (lineEnd >= end || lineEnd == end - 1 && data[lineEnd] == '\r')) {
         break;
       }
+      int nextStart = lineEnd >= end ? end : skipLineEnding(data, lineEnd, end);
       consumer.acceptRow(start, lineEnd > end ? finishIncompleteLine(end) : lineEnd);
-      start = lineEnd >= end ? end : skipLineEnding(data, lineEnd, end);
+      start = nextStart;
     }
     return isAfterEndMarker ? end : start;
   }
 
   @Override
   public byte @Nullable [] readField(byte[] data, int start, int end, int fieldIndex) {
-    int fieldEnd = findSeparator(data, start, end, delimiter, delimiter);
-    for (int index = 0; index < fieldIndex; index++) {
-      if (fieldEnd == end) {
-        throw CopyCodec.createMissingFieldError(index + 1);
-      }
-      start = fieldEnd + 1;
-      fieldEnd = findSeparator(data, start, end, delimiter, delimiter);
+    int fieldStart = findFieldStart(data, start, end, fieldIndex);
+    if (fieldStart > end) {
+      throw CopyCodec.createMissingFieldError(fieldIndex);
     }
-    return Arrays.equals(data, start, fieldEnd, nullText, 0, nullText.length)
-        ? null
-        : decodeValue(data, start, fieldEnd);
+    int fieldEnd = findFieldEnd(data, fieldStart, end);
+    return isNull(data, fieldStart, fieldEnd) ? null : decodeValue(data, fieldStart, fieldEnd);
+  }
+
+  /** Returns an offset beyond {@code end} if the row has too few fields. */
+  int findFieldStart(byte[] data, int start, int end, int fieldIndex) {
+    int offset = start;
+    for (int index = 0; index < fieldIndex && offset <= end; index++) {
+      offset = findFieldEnd(data, offset, end) + 1;
+    }
+    return offset;
+  }
+
+  int findFieldEnd(byte[] data, int fieldStart, int end) {
+    return findSeparator(data, fieldStart, end, delimiter, delimiter);
+  }
+
+  boolean isNull(byte[] data, int start, int end) {
+    return Arrays.equals(data, start, end, nullText, 0, nullText.length);
   }
 
   @Override
   public void writeExtendedRow(
       ByteBuf output, byte[][] leadingValues, byte[] data, int start, int end) {
     for (byte[] value : leadingValues) {
-      writeField(output, value, false);
+      if (value == null) {
+        output.writeBytes(nullText);
+      } else {
+        writeValue(output, value, 0, value.length, false);
+      }
       output.writeByte(delimiter);
     }
     output.writeBytes(data, start, end - start).writeByte('\n');
   }
 
   @Override
-  public void writeRow(ByteBuf output, byte[][] values, boolean[] forceQuote) {
-    for (int index = 0; index < values.length; index++) {
+  public void writeRow(ByteBuf output, byte[] data, int rowOffset, boolean[] forceQuote) {
+    int end = rowOffset + DataRows.HEADER_BYTES;
+    for (int index = 0; index < forceQuote.length; index++) {
       if (index > 0) {
         output.writeByte(delimiter);
       }
-      byte[] value = values[index];
-      boolean resemblesMarker =
-          values.length == 1 && value != null && isEndMarker(value, 0, value.length);
-      writeField(output, value, forceQuote[index] || resemblesMarker);
+      int length = DataRows.getInt(data, end);
+      int start = end + Integer.BYTES;
+      end = start + Math.max(length, 0);
+      if (length < 0) {
+        output.writeBytes(nullText);
+      } else {
+        boolean resemblesMarker = forceQuote.length == 1 && isEndMarker(data, start, end);
+        writeValue(output, data, start, end, forceQuote[index] || resemblesMarker);
+      }
     }
     output.writeByte('\n');
   }
@@ -108,14 +133,6 @@ abstract sealed class LineCodec implements CopyCodec permits TextCodec, CsvCodec
 
   private static boolean isEndMarker(byte[] data, int start, int end) {
     return end - start == 2 && data[start] == '\\' && data[start + 1] == '.';
-  }
-
-  private void writeField(ByteBuf output, byte @Nullable [] value, boolean forceQuote) {
-    if (value == null) {
-      output.writeBytes(nullText);
-    } else {
-      writeValue(output, value, forceQuote);
-    }
   }
 
   private int skipLineEnding(byte[] data, int offset, int end) {

@@ -9,6 +9,8 @@ final class TextCodec extends LineCodec {
   /** The escape letters of the consecutive control characters from backspace to carriage return. */
   private static final String CONTROL_LETTERS = "btnvfr";
 
+  private static final byte BACKSLASH = '\\';
+
   TextCodec(CopyOptions options) {
     super(options, /* hasEndMarker= */ true);
   }
@@ -16,8 +18,10 @@ final class TextCodec extends LineCodec {
   @Override
   protected int findSeparator(
       byte[] data, int start, int end, byte separator, byte otherSeparator) {
-    int offset = start;
-    for (; offset < end; offset++) {
+    int offset = SpecialBytes.findFirst(data, start, end, separator, BACKSLASH);
+    for (;
+        offset < end;
+        offset = SpecialBytes.findFirst(data, offset + 1, end, separator, BACKSLASH)) {
       byte character = data[offset];
       if (character == separator || character == otherSeparator) {
         break;
@@ -67,8 +71,15 @@ final class TextCodec extends LineCodec {
   }
 
   @Override
-  protected void writeValue(ByteBuf output, byte[] value, boolean forceQuote) {
-    for (byte character : value) {
+  protected void writeValue(ByteBuf output, byte[] data, int start, int end, boolean forceQuote) {
+    for (int offset = start; offset < end; ) {
+      int specialOffset = SpecialBytes.findFirst(data, offset, end, delimiter, BACKSLASH);
+      output.writeBytes(data, offset, specialOffset - offset);
+      if (specialOffset == end) {
+        return;
+      }
+      byte character = data[specialOffset];
+      offset = specialOffset + 1;
       if (character >= '\b' && character <= '\r') {
         output.writeByte('\\').writeByte(CONTROL_LETTERS.charAt(character - '\b'));
       } else if (character == '\\' || character == delimiter) {

@@ -157,6 +157,39 @@ class CopyTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"-1,2026-01-01", "x,2026-01-01", "7,never", "7", "7,2026-01-01,extra", "7,\"open"})
+  void errorNamesTheLineOfTheInput(String invalidRow) {
+    String validRows =
+        IntStream.range(0, 40_000)
+            .mapToObj(buyer -> buyer + ",\"2026-01-01\n\"\n")
+            .collect(joining());
+    byte[] data = ("buyer,at\n" + validRows + invalidRow).getBytes(UTF_8);
+    assertThatThrownBy(() -> copyIn(connection, "orders (buyer, at) FROM STDIN CSV HEADER", data))
+        .hasMessageContaining("COPY orders, line 80002");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"shard_key = 'id'", "reference = true"})
+  void relativeTimeIsTheTransactionTime(String placement) throws SQLException, IOException {
+    Sql.executeSql(
+        connection,
+        "BEGIN",
+        "CREATE TABLE events (id int PRIMARY KEY, at timestamptz, note text, day date) WITH ("
+            + placement
+            + ")");
+    String rows =
+        IntStream.range(0, 50).mapToObj(id -> id + ",\"now\",now,Today\n").collect(joining());
+    copyIn(connection, "events FROM STDIN CSV", rows.getBytes(UTF_8));
+    long matchCount =
+        Sql.queryLong(
+            connection,
+            "SELECT count(*) FROM events WHERE (at, note, day) = (now(), 'now', current_date)");
+    Sql.executeSql(connection, "ROLLBACK");
+    assertThat(matchCount).isEqualTo(50);
+  }
+
   /** A row on the wrong shard would not conflict with an INSERT of its key. */
   private void assertNotesAreRouted() throws SQLException {
     schema.assertSameRows("SELECT * FROM notes ORDER BY key");
