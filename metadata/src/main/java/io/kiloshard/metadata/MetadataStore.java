@@ -2,6 +2,8 @@ package io.kiloshard.metadata;
 
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.json.Json;
 import io.kiloshard.core.routing.RoutingTable;
 import io.netty.util.NetUtil;
@@ -26,6 +28,11 @@ import org.apache.zookeeper.data.Stat;
 public final class MetadataStore implements AutoCloseable {
   private static final String ROOT = "/kiloshard/";
   private static final String ROUTING_PATH = "routing";
+
+  /**
+   * Below jute.maxbuffer, at which ZooKeeper drops the connection with all its pending requests.
+   */
+  private static final int MAX_RECORD_BYTES = 1_000_000;
 
   private final CuratorFramework client;
   private final List<CuratorCache> watches = new CopyOnWriteArrayList<>();
@@ -115,14 +122,14 @@ public final class MetadataStore implements AutoCloseable {
 
   /** Returns false if the record exists. */
   public boolean createRecord(String path, Object value) {
-    byte[] json = Json.encode(value);
+    byte[] json = encodeRecord(path, value);
     return runOperation(() -> client.create().creatingParentsIfNeeded().forPath(ROOT + path, json))
         .isPresent();
   }
 
   /** Returns false if the record is absent or no longer has {@code expectedVersion}. */
   public boolean replaceRecord(String path, Object value, int expectedVersion) {
-    byte[] json = Json.encode(value);
+    byte[] json = encodeRecord(path, value);
     return runOperation(
             () -> client.setData().withVersion(expectedVersion).forPath(ROOT + path, json))
         .isPresent();
@@ -203,5 +210,16 @@ public final class MetadataStore implements AutoCloseable {
     } catch (Exception e) {
       throw new MetadataException(String.valueOf(e.getMessage()));
     }
+  }
+
+  private static byte[] encodeRecord(String path, Object value) {
+    byte[] json = Json.encode(value);
+    if (json.length > MAX_RECORD_BYTES) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "metadata record %s of %d bytes exceeds the limit of %d"
+              .formatted(path, json.length, MAX_RECORD_BYTES));
+    }
+    return json;
   }
 }

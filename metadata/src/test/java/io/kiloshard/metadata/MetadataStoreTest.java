@@ -75,6 +75,16 @@ class MetadataStoreTest {
   }
 
   @Test
+  void storesTheLargestRecordAndNamesTheLimitForALargerOne() {
+    String largest = "x".repeat(999_998);
+    store.createRecord("large", largest);
+
+    assertThatThrownBy(() -> store.replaceRecord("large", largest + "x", 0))
+        .hasMessageContaining("exceeds the limit");
+    assertThat(store.readRecord("large", String.class)).contains(new Versioned<>(largest, 0));
+  }
+
+  @Test
   void transfersLeadershipWhenLeaderLeaves() {
     Election first = store.joinElection("test", "first", new CountDownLatch(1)::await);
     waitUntil("the first candidate leads", first::isLeader);
