@@ -30,11 +30,12 @@ final class PlacementRules {
           "a virtual generated column without a primary key of plain columns",
           "Declare the column STORED, or add a primary key that is not deferrable.");
     }
-    if (table.kind() == Kind.REFERENCE && !relation.hasImmediatePrimaryKey()) {
+    if (table.kind() == Kind.REFERENCE
+        && (!relation.hasImmediatePrimaryKey() || table.findPrimaryKey().isEmpty())) {
       throw createError(
           table,
           "a reference table without a primary key",
-          "Add a primary key that is not deferrable.");
+          "Add a B-tree primary key that is not deferrable.");
     }
     for (Relation.Attribute attribute : relation.attributes()) {
       // An unsharded table is no exception, since its bucket can move to a shard with other OIDs.

@@ -171,13 +171,21 @@ final class Transaction {
             new ShardRequest.Execute(
                 participant.shardId,
                 call,
-                settings,
+                getSavepointSettings(),
                 BucketSet.EMPTY,
                 catalogVersion,
                 participation,
                 client.allocateQueryId(),
                 0,
                 0));
+  }
+
+  /** A savepoint may begin the shard's transaction, and a rollback to it may undo READ ONLY. */
+  private SessionSettings getSavepointSettings() {
+    String name = "default_transaction_read_only";
+    return settings.getValues().containsKey(name)
+        ? settings.withValues(Map.of(name, "off"))
+        : settings;
   }
 
   private CompletableFuture<ShardReply> sendNow(

@@ -145,7 +145,9 @@ final class SelectInsert implements PreparedQuery {
             .toArray();
     for (int index = 0; index < items.size(); index++) {
       if (items.get(index).expression() instanceof Expression.Literal literal
-          && (literal.kind() == LiteralKind.STRING || literal.kind() == LiteralKind.NULL)) {
+          && (literal.kind() == LiteralKind.STRING
+              || literal.kind() == LiteralKind.ESCAPED_STRING
+              || literal.kind() == LiteralKind.NULL)) {
         if (starIndexes.length == 0 || index < starIndexes[0]) {
           literals.put(index, literal.span().getText(sql));
         } else if (index > starIndexes[starIndexes.length - 1]) {

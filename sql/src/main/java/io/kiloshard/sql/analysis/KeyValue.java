@@ -32,7 +32,7 @@ public sealed interface KeyValue {
             case STRING -> new Constant(literal.value());
             // The text of 007::text is not the text of its literal.
             case NUMBER -> kind == KeyKind.TEXT ? null : new Constant(literal.value());
-            case BOOLEAN, BIT_STRING -> null;
+            case BOOLEAN, BIT_STRING, ESCAPED_STRING -> null;
           };
       default -> null;
     };

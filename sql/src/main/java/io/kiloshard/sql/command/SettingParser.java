@@ -42,6 +42,9 @@ final class SettingParser {
     String name = parseKeywordName(cursor);
     if (name == null) {
       name = parseQualifiedName(cursor);
+      if (cursor.isAt("from", "current")) {
+        throw SqlException.unsupported("SET ... FROM CURRENT is not supported", "Give the value.");
+      }
       if (!cursor.acceptAny("to", "=") && !name.equals("role")) {
         throw cursor.createSyntaxError();
       }

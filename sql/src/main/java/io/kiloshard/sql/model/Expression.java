@@ -35,6 +35,8 @@ public sealed interface Expression {
 
   enum LiteralKind {
     STRING,
+    /** A string whose escapes only a shard can validate and decode. Its value is approximate. */
+    ESCAPED_STRING,
     NUMBER,
     BIT_STRING,
     BOOLEAN,

@@ -13,9 +13,13 @@ import io.kiloshard.sql.model.Query;
 import io.kiloshard.sql.model.Span;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /** Parses the operands of operators: constants, names, constructors, casts and subscripts. */
 final class OperandParser {
+  /** Numeric escapes can form invalid text, and the meaning of \v depends on the server version. */
+  private static final Pattern UNCERTAIN_ESCAPE = Pattern.compile("(?is)u&|e'.*\\\\[0-7xuv]");
+
   private final Parser parser;
   private final TokenCursor cursor;
 
@@ -67,7 +71,7 @@ final class OperandParser {
     Token token = cursor.peek();
     return switch (token.kind()) {
       case NUMBER -> parseLiteral(LiteralKind.NUMBER);
-      case STRING -> parseLiteral(LiteralKind.STRING);
+      case STRING -> parseString();
       case BIT_STRING -> parseLiteral(LiteralKind.BIT_STRING);
       case PARAMETER -> new Expression.Parameter(consumeSpan(), Integer.parseInt(token.value()));
       case WORD -> parseWord(token);
@@ -121,7 +125,7 @@ final class OperandParser {
     int firstIndex = cursor.getIndex();
     TypeName type = TypeName.parseElementType(parser);
     if (cursor.peek().kind() == TokenKind.STRING) {
-      Expression literal = parseLiteral(LiteralKind.STRING);
+      Expression literal = parseString();
       type.skipIntervalFields(parser);
       return type.createCast(parser.getSpanFrom(start), literal);
     }
@@ -188,6 +192,15 @@ final class OperandParser {
     return cursor.isAt("[")
         ? parseArrayElements(parser.getOffset())
         : parser.expressions.parseExpression();
+  }
+
+  private Expression parseString() {
+    Token token = cursor.peek();
+    String sql = cursor.getSql();
+    boolean needsShard =
+        sql.charAt(token.start()) != '\''
+            && UNCERTAIN_ESCAPE.matcher(sql).region(token.start(), token.end()).lookingAt();
+    return parseLiteral(needsShard ? LiteralKind.ESCAPED_STRING : LiteralKind.STRING);
   }
 
   private Expression parseLiteral(LiteralKind kind) {

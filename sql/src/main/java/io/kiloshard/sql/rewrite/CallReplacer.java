@@ -19,7 +19,9 @@ public interface CallReplacer {
     boolean isChanged = false;
     while (!cursor.isAtEnd()) {
       int start = cursor.peek().start();
-      cursor.accept("pg_catalog", ".");
+      if (cursor.peek().value().equals("pg_catalog") && cursor.peek(1).is(".")) {
+        cursor.setIndex(cursor.getIndex() + 2);
+      }
       String replacement = replacer.replaceCall(cursor.next(), cursor);
       if (replacement != null) {
         splicer.replace(new Span(start, cursor.getPreviousEnd()), replacement);

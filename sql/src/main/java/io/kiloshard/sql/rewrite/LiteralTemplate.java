@@ -122,7 +122,8 @@ public final class LiteralTemplate {
     }
     if (operand.end() < cast.span().end()) {
       visitValue(cast.operand());
-    } else if (List.of("timestamptz", "timestamp", "date", "uuid").contains(cast.typeName())) {
+    } else if (List.of("timestamptz", "timestamp", "date", "uuid").contains(cast.typeName())
+        && ((Literal) cast.operand()).kind() == LiteralKind.STRING) {
       String parameter = addParameter((Literal) cast.operand(), TypeOids.UNSPECIFIED);
       splicer.replace(cast.span(), parameter + "::" + cast.typeName());
     }

@@ -70,7 +70,9 @@ public final class TransactionTime {
     if (type != null && cursor.isAt("(")) {
       type += '(' + cursor.peek(1).value() + ')';
       cursor.skipBalanced();
-    } else if ((name.is("now") || name.is("transaction_timestamp")) && cursor.accept("(", ")")) {
+    } else if (name.isIdentifier()
+        && (name.value().equals("now") || name.value().equals("transaction_timestamp"))
+        && cursor.accept("(", ")")) {
       type = "timestamptz";
     } else if ((name.is("as") || name.is(".")) && cursor.peek().isIdentifier()) {
       cursor.next();

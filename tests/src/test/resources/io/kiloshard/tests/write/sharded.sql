@@ -54,3 +54,9 @@ INSERT INTO leases VALUES (3, NULL, '2')
 INSERT INTO leases SELECT 4, '6', '3'
 UPDATE leases SET length = '7' WHERE key = 2
 SELECT * FROM leases ORDER BY key
+
+CREATE TABLE escapes (key text, value text) WITH (shard_key = 'key')
+INSERT INTO escapes VALUES (E'a\vb', E'\303\251'), (U&'\0041', E'\x41\\')
+INSERT INTO escapes VALUES ('byte', E'\xff')
+INSERT INTO escapes VALUES ('surrogate', U&'\d800x')
+SELECT * FROM escapes WHERE key IN (E'a\vb', 'A', 'byte', 'surrogate') ORDER BY key
