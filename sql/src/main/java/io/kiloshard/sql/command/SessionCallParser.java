@@ -17,29 +17,23 @@ public final class SessionCallParser {
       Arrays.stream(SessionCall.Kind.values())
           .collect(Collectors.toUnmodifiableMap(SessionCall.Kind::getFunctionName, kind -> kind));
 
-  /** Functions whose state lives in one backend, with the hint for each. */
+  /**
+   * Functions whose state lives in one backend, or that run unchecked SQL there, with the hint for
+   * each.
+   */
   private static final Map<String, String> REFUSAL_HINTS =
-      Map.of(
-          "currval",
-          "Use INSERT ... RETURNING.",
-          "lastval",
-          "Use INSERT ... RETURNING.",
-          "setseed",
-          "Generate seeded random values in the application.",
-          "pg_notify",
-          "Poll a table, or use a message broker.",
-          "pg_export_snapshot",
-          "Read through a single connection.",
-          "inet_client_addr",
-          "Use the command: kiloshard query list.",
-          "inet_client_port",
-          "Use the command: kiloshard query list.",
-          "current_query",
-          "Pass the text as a parameter.",
-          "pg_cancel_backend",
-          "Use the command: kiloshard query cancel.",
-          "pg_terminate_backend",
-          "Use the command: kiloshard query cancel --terminate.");
+      Map.ofEntries(
+          Map.entry("currval", "Use INSERT ... RETURNING."),
+          Map.entry("lastval", "Use INSERT ... RETURNING."),
+          Map.entry("setseed", "Generate seeded random values in the application."),
+          Map.entry("pg_notify", "Poll a table, or use a message broker."),
+          Map.entry("pg_export_snapshot", "Read through a single connection."),
+          Map.entry("inet_client_addr", "Use the command: kiloshard query list."),
+          Map.entry("inet_client_port", "Use the command: kiloshard query list."),
+          Map.entry("current_query", "Pass the text as a parameter."),
+          Map.entry("pg_cancel_backend", "Use the command: kiloshard query cancel."),
+          Map.entry("pg_terminate_backend", "Use the command: kiloshard query cancel --terminate."),
+          Map.entry("has_invalid_time", "Run the statement itself."));
 
   private SessionCallParser() {}
 

@@ -301,6 +301,14 @@ class SessionTest {
   }
 
   @Test
+  void clientCannotRunSqlThroughTheTimeProbe() {
+    String call = "kiloshard.has_invalid_time('SELECT; SET LOCAL synchronous_commit = off', '{}')";
+
+    assertSqlState("0A000", first, "SELECT " + call);
+    assertSqlState("0A000", first, "ALTER TABLE visits ADD probe boolean DEFAULT " + call);
+  }
+
+  @Test
   void idFunctionsReturnDistinctIdsThatCarryTheBucket() throws SQLException {
     var ids = new ArrayList<>(queryRows(first, "SELECT kiloshard.next_ids(?)", 20_000));
     for (int execution = 0; execution < 7; execution++) {
