@@ -53,12 +53,16 @@ public final class JavaLauncher {
   private static List<String> getRoleOptions(ClusterConfig config, NodeConfig node) {
     long heapMegabytes =
         HostResources.detectResources().memoryMegabytes() / 8 / config.countColocatedNodes(node);
+    // Each JVM optimizes the same code again, which starves the event loops of so many.
+    boolean isOversubscribed =
+        config.countColocatedNodes(node) > 2L * HostResources.detectResources().coreCount();
     return switch (node.role()) {
       case PROXY ->
           // See journal/proxy-footprint.md. bin/kiloshard gives "run proxy" the same options.
           List.of(
               "-XX:+UseSerialGC",
               "-XX:CICompilerCount=2",
+              "-XX:TieredStopAtLevel=" + (isOversubscribed ? 1 : 4),
               "-XX:TrimNativeHeapInterval=10000",
               "-XX:MetaspaceSize=64m",
               "-Dio.netty.allocator.maxOrder=7",
