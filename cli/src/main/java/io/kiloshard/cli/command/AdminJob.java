@@ -12,6 +12,10 @@ import java.util.function.Predicate;
 /** Submits a request to the controllers and follows it. The job continues if the command ends. */
 final class AdminJob implements AutoCloseable {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+  /** A status queries every shard, which must not load the agents during a long job. */
+  private static final Duration POLL_INTERVAL_PER_SHARD = Duration.ofMillis(10);
+
   private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(1);
 
   private final ControllerClient controller;
@@ -74,7 +78,8 @@ final class AdminJob implements AutoCloseable {
         if (complete) {
           return status;
         }
-        Thread.sleep(POLL_INTERVAL);
+        Thread.sleep(
+            POLL_INTERVAL.plus(POLL_INTERVAL_PER_SHARD.multipliedBy(status.shards().size())));
       }
     }
   }

@@ -29,10 +29,14 @@ public final class MoveScheduler {
   /** A cancelled attempt can still reach its commit point, so ownership is polled when idle too. */
   private static final Duration IDLE_POLL_INTERVAL = Duration.ofSeconds(2);
 
+  /** A round queries every shard, so this bounds the rate of control requests during moves. */
+  private static final Duration POLL_INTERVAL_PER_SHARD = Duration.ofMillis(5);
+
   private final ClusterState state;
   private final AgentClient agents;
   private final int maxPairsPerShard;
   private final int defaultRowsPerSecond;
+  private long nextPollNanos = System.nanoTime();
   private long nextIdlePollNanos = System.nanoTime();
 
   public MoveScheduler(ClusterConfig config, ClusterState state, AgentClient agents) {
@@ -43,9 +47,9 @@ public final class MoveScheduler {
   }
 
   public void runRound() {
-    if (!state.getCachedPlan().hasWork()
-        && !state.hasCachedShard(ShardInfo.State.DRAINING)
-        && System.nanoTime() - nextIdlePollNanos < 0) {
+    boolean hasWork =
+        state.getCachedPlan().hasWork() || state.hasCachedShard(ShardInfo.State.DRAINING);
+    if (System.nanoTime() - (hasWork ? nextPollNanos : nextIdlePollNanos) < 0) {
       return;
     }
     // The plan is read first: a rebalance is requested after its new shards are in the table.
@@ -63,7 +67,8 @@ public final class MoveScheduler {
     boolean isIdle =
         !nextPlan.hasWork()
             && reports.values().stream().allMatch(report -> report.moves().isEmpty());
-    nextIdlePollNanos = System.nanoTime() + (isIdle ? IDLE_POLL_INTERVAL.toNanos() : 0);
+    nextPollNanos = System.nanoTime() + POLL_INTERVAL_PER_SHARD.toNanos() * table.shards().size();
+    nextIdlePollNanos = nextPollNanos + (isIdle ? IDLE_POLL_INTERVAL.toNanos() : 0);
   }
 
   private RoutingTable publishOwners(RoutingTable table, Map<Integer, BucketReport> reports) {
