@@ -35,6 +35,7 @@ final class Export {
   private final ShardRuntime runtime;
   private final OwnershipStore store;
   private final MovePeers peers;
+  private final CopyScheduler scheduler;
   private final Attempt attempt;
   private final Catalog catalog;
   private final SnapshotCopier copier;
@@ -42,13 +43,22 @@ final class Export {
   private @Nullable Thread interruptibleThread;
   private boolean cancelled;
 
-  Export(ShardRuntime runtime, OwnershipStore store, MovePeers peers, Attempt attempt) {
+  Export(
+      ShardRuntime runtime,
+      OwnershipStore store,
+      MovePeers peers,
+      CopyScheduler scheduler,
+      Attempt attempt) {
     this.runtime = runtime;
     this.store = store;
     this.peers = peers;
+    this.scheduler = scheduler;
     this.attempt = attempt;
     catalog = runtime.getCatalog();
-    copier = new SnapshotCopier(attempt.buckets());
+    copier =
+        new SnapshotCopier(
+            attempt.buckets(),
+            () -> Math.min(scheduler.getStreamsPerExport(), peers.fetchStreamCount(attempt)));
   }
 
   BucketReport.Progress getProgress() {
@@ -68,6 +78,10 @@ final class Export {
     }
   }
 
+  synchronized boolean isCancelled() {
+    return cancelled;
+  }
+
   private synchronized void setInterruptible(boolean interruptible) {
     if (cancelled) {
       throw new SqlException(SqlState.QUERY_CANCELED, "the move was cancelled");
@@ -77,6 +91,7 @@ final class Export {
 
   void moveBuckets() throws SQLException, InterruptedException, ExecutionException {
     setInterruptible(true);
+    scheduler.waitForAdmission();
     while (!peers.beginImport(attempt, catalog.version())) {
       Thread.sleep(50);
     }

@@ -57,6 +57,7 @@ final class ImportWriter implements AutoCloseable {
     return batchCount.get();
   }
 
+  /** The rows are durable only after {@link #flushCommits}. */
   void copyRows(String copySql, byte[] rows) throws SQLException {
     for (int attemptCount = 1; ; attemptCount++) {
       try {
@@ -76,7 +77,7 @@ final class ImportWriter implements AutoCloseable {
       throws SQLException {
     writeBatch(
         statement -> {
-          statement.execute("BEGIN");
+          statement.execute("BEGIN; SET LOCAL synchronous_commit = off");
           String restoreSql = "";
           if (dropsUnvalidatedConstraints) {
             restoreSql = queryStatements(statement, UnvalidatedConstraints.RESTORE_QUERY);
@@ -99,6 +100,11 @@ final class ImportWriter implements AutoCloseable {
 
   private static String queryStatements(Statement statement, String query) throws SQLException {
     return String.join(";", Queries.queryColumn(statement.getConnection(), String.class, query));
+  }
+
+  /** Makes all earlier batches durable, and replicated if the target has a standby. */
+  void flushCommits() throws SQLException {
+    writeBatch(statement -> statement.execute(recordBatchSql));
   }
 
   /** Runs statements in one round trip and one transaction. Each must affect exactly one row. */

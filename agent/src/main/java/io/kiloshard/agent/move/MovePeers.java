@@ -8,12 +8,14 @@ import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.RoutingTable;
 import io.kiloshard.core.routing.ShardNode;
+import io.kiloshard.core.rpc.Empty;
 import java.time.Duration;
 
 /** The calls between the two agents of a move. */
 final class MovePeers {
   static final String BEGIN_IMPORT = "move.begin_import";
   static final String CHECK_IMPORT = "move.check_import";
+  static final String GET_STREAM_COUNT = "move.get_stream_count";
   static final String ACTIVATE = "move.activate";
   static final String IS_ABANDONED = "move.is_abandoned";
 
@@ -45,6 +47,11 @@ final class MovePeers {
         TIMEOUT);
   }
 
+  /** Returns the copy streams that the target's host allows each import. */
+  double fetchStreamCount(Attempt attempt) {
+    return callAgent(attempt.targetShardId(), GET_STREAM_COUNT, new Empty(), Double.class, TIMEOUT);
+  }
+
   void checkImport(Attempt attempt, long batchCount) {
     callAgent(attempt.targetShardId(), CHECK_IMPORT, new CheckImport(attempt, batchCount), TIMEOUT);
   }
@@ -68,13 +75,18 @@ final class MovePeers {
   }
 
   private boolean callAgent(int shardId, String method, Object request, Duration timeout) {
+    return callAgent(shardId, method, request, Boolean.class, timeout);
+  }
+
+  private <T> T callAgent(
+      int shardId, String method, Object request, Class<T> replyType, Duration timeout) {
     return agent
         .getControlClient()
         .call(
             getPrimaryNode(shardId).agentAddress().toSocketAddress(),
             method,
             request,
-            Boolean.class,
+            replyType,
             timeout);
   }
 

@@ -37,6 +37,14 @@ public final class OwnershipStore {
     return ownership;
   }
 
+  /** Blocks until the shard has an import, an unconfirmed release or rows to delete. */
+  synchronized void waitForForeignBuckets() throws InterruptedException {
+    while (ownership.releases().isEmpty()
+        && ownership.getOwned().containsAll(ownership.present())) {
+      wait();
+    }
+  }
+
   /** Commits a transition and publishes it. */
   Ownership applyTransition(UnaryOperator<Ownership> transition) {
     Ownership next = commitTransition(transition);
@@ -53,6 +61,7 @@ public final class OwnershipStore {
         // A disk that lacks this commit is stale even if it has every write of a client.
         CommitMarker.commitMark(runtime);
         ownership = next;
+        notifyAll();
       }
     } catch (SQLException | RuntimeException e) {
       runtime.restart("cannot store the bucket states: " + e.getMessage());

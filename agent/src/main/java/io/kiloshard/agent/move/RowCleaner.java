@@ -12,19 +12,21 @@ import java.util.concurrent.TimeUnit;
 
 /** Deletes the rows of buckets that a shard has released or has failed to import. */
 final class RowCleaner {
-  private static final int PAGES_PER_STATEMENT = 512;
+  private static final int PAGES_PER_STATEMENT = 256;
 
   /** Further moves of the same rebalance usually follow, and then share one scan. */
   private static final long DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final ShardRuntime runtime;
   private final OwnershipStore store;
+  private final CopyScheduler scheduler;
   private volatile long earliestStartNanos = System.nanoTime();
   private volatile boolean importWaiting;
 
-  RowCleaner(ShardRuntime runtime, OwnershipStore store) {
+  RowCleaner(ShardRuntime runtime, OwnershipStore store, CopyScheduler scheduler) {
     this.runtime = runtime;
     this.store = store;
+    this.scheduler = scheduler;
   }
 
   void postponeDeletion() {
@@ -37,6 +39,7 @@ final class RowCleaner {
   }
 
   void deleteForeignRows() throws SQLException, InterruptedException {
+    store.waitForForeignBuckets();
     BucketSet buckets = store.getOwnership().getDeletable();
     if (buckets.isEmpty() || !importWaiting && System.nanoTime() - earliestStartNanos < 0) {
       return;
@@ -60,7 +63,7 @@ final class RowCleaner {
     importWaiting = false;
   }
 
-  private static void deleteRows(Connection connection, Table table, BucketSet buckets)
+  private void deleteRows(Connection connection, Table table, BucketSet buckets)
       throws SQLException, InterruptedException {
     String deleteSql = "DELETE " + BucketRows.formatSelection(table, buckets);
     long pageCount =
@@ -76,8 +79,7 @@ final class RowCleaner {
           deleteSql
               + " AND ctid >= '(%d,0)' AND ctid < '(%d,0)'"
                   .formatted(end - PAGES_PER_STATEMENT, end));
-      // Idling as long as the statement took slows the deletion further when the shard is busy.
-      TimeUnit.NANOSECONDS.sleep(System.nanoTime() - startNanos);
+      scheduler.sleepAfterDeletion(System.nanoTime() - startNanos);
     }
     // Covers the last range, and rows that a table rewrite has moved to earlier pages.
     Queries.execute(connection, deleteSql);

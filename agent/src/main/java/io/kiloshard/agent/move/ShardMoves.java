@@ -38,18 +38,21 @@ public final class ShardMoves {
   private final OwnershipStore store;
   private final MovePeers peers;
   private final RowCleaner cleaner;
+  private final CopyScheduler scheduler;
   private final Map<Attempt, Export> exports = new ConcurrentHashMap<>();
   private volatile @Nullable String lastError;
 
-  private ShardMoves(ShardRuntime runtime) throws SQLException {
+  private ShardMoves(ShardRuntime runtime, CopyScheduler scheduler) throws SQLException {
     this.runtime = runtime;
+    this.scheduler = scheduler;
     store = new OwnershipStore(runtime);
     peers = new MovePeers(runtime.getAgent());
-    cleaner = new RowCleaner(runtime, store);
+    cleaner = new RowCleaner(runtime, store, scheduler);
   }
 
   public static void install(AgentContext agent) {
-    agent.addActivationHook(runtime -> new ShardMoves(runtime).start());
+    var scheduler = new CopyScheduler(agent);
+    agent.addActivationHook(runtime -> new ShardMoves(runtime, scheduler).start());
     IntFunction<ShardMoves> shards =
         shardId -> agent.getShard(shardId).getService(ShardMoves.class);
     agent
@@ -70,6 +73,7 @@ public final class ShardMoves {
             MovePeers.BEGIN_IMPORT,
             MovePeers.BeginImport.class,
             request -> shards.apply(request.attempt().targetShardId()).beginImport(request))
+        .register(MovePeers.GET_STREAM_COUNT, Empty.class, _ -> scheduler.getStreamsPerImport())
         .register(
             MovePeers.CHECK_IMPORT,
             MovePeers.CheckImport.class,
@@ -85,6 +89,17 @@ public final class ShardMoves {
             MovePeers.IS_ABANDONED,
             Attempt.class,
             attempt -> shards.apply(attempt.sourceShardId()).isAbandoned(attempt));
+  }
+
+  int countCopyingExports() {
+    return (int)
+        exports.values().stream()
+            .filter(export -> export.getProgress().phase() != BucketReport.Phase.STARTING)
+            .count();
+  }
+
+  int countImports() {
+    return store.getOwnership().imports().size();
   }
 
   private void start() {
@@ -107,7 +122,7 @@ public final class ShardMoves {
         && request.targetShardId() != runtime.getShardId()) {
       var attempt =
           new Attempt(UUID.randomUUID(), runtime.getShardId(), request.targetShardId(), buckets);
-      var export = new Export(runtime, store, peers, attempt);
+      var export = new Export(runtime, store, peers, scheduler, attempt);
       export.setMaxRowsPerSecond(request.maxRowsPerSecond());
       exports.put(attempt, export);
       runtime.startThread("export", () -> runExport(attempt, export));
@@ -121,6 +136,9 @@ public final class ShardMoves {
       lastError = null;
 
     } catch (SQLException | InterruptedException | ExecutionException | RuntimeException e) {
+      if (export.isCancelled()) {
+        return;
+      }
       lastError = Objects.requireNonNullElse(e.getMessage(), e.toString());
       LOG.warn(
           "The move from {} to shard {} failed",
@@ -205,7 +223,8 @@ public final class ShardMoves {
   }
 
   /** Finishes what a lost message or a restart has interrupted, without the controller. */
-  private void resolveAttempts() {
+  private void resolveAttempts() throws InterruptedException {
+    store.waitForForeignBuckets();
     if (!exports.isEmpty()) {
       cleaner.postponeDeletion();
     }

@@ -8,13 +8,16 @@ import io.kiloshard.core.routing.BucketSet;
 import java.io.ByteArrayOutputStream;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.ArrayDeque;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.DoubleSupplier;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyOut;
 
@@ -23,16 +26,23 @@ final class SnapshotCopier {
   private static final int BATCH_BYTES = 512 * 1024;
 
   /** Index maintenance on the target is slower than the scan, so several batches load at once. */
-  private static final int MAX_CONCURRENT_BATCHES = 3;
+  private static final int MAX_CONCURRENT_BATCHES = 6;
 
   private final BucketSet buckets;
-  private final ArrayDeque<Future<?>> pendingBatches = new ArrayDeque<>();
+  private final DoubleSupplier streamLimit;
+  private final BlockingQueue<Future<Integer>> completedBatches =
+      new ArrayBlockingQueue<>(MAX_CONCURRENT_BATCHES);
   private final AtomicLong copiedRowCount = new AtomicLong();
   private volatile int maxRowsPerSecond;
   private long nextBatchNanos = System.nanoTime();
+  private long nextLimitNanos = System.nanoTime();
+  private double streamCount;
+  private int pendingBatchCount;
 
-  SnapshotCopier(BucketSet buckets) {
+  /** {@code streamLimit} returns a share of the {@link CopyBudget}. It may block. */
+  SnapshotCopier(BucketSet buckets, DoubleSupplier streamLimit) {
     this.buckets = buckets;
+    this.streamLimit = streamLimit;
   }
 
   long getCopiedRowCount() {
@@ -56,6 +66,7 @@ final class SnapshotCopier {
       }
       waitForBatches(0);
     }
+    writer.flushCommits();
   }
 
   private void copyTable(
@@ -80,21 +91,38 @@ final class SnapshotCopier {
     var batch = new ByteArrayOutputStream();
     byte[] row = rows.readFromCopy();
     while (row != null) {
+      updateStreamCount();
+      int concurrency = (int) Math.ceil(streamCount);
+      double dutyCycle = streamCount / concurrency;
       int rowCount = 0;
-      for (batch.reset(); row != null && batch.size() < BATCH_BYTES; row = rows.readFromCopy()) {
+      for (batch.reset();
+          row != null && batch.size() < BATCH_BYTES * dutyCycle;
+          row = rows.readFromCopy()) {
         batch.writeBytes(row);
         rowCount++;
       }
-      waitForBatches(MAX_CONCURRENT_BATCHES - 1);
+      waitForBatches(concurrency - 1);
       byte[] data = batch.toByteArray();
-      pendingBatches.add(
-          executor.submit(
+      pendingBatchCount++;
+      new ExecutorCompletionService<>(executor, completedBatches)
+          .submit(
               () -> {
+                long startNanos = System.nanoTime();
                 writer.copyRows(copyInSql, data);
+                long busyNanos =
+                    Math.min(System.nanoTime() - startNanos, CopyBudget.MAX_BUSY_NANOS);
+                TimeUnit.NANOSECONDS.sleep((long) (busyNanos * (1 / dutyCycle - 1)));
                 return data.length;
-              }));
+              });
       copiedRowCount.addAndGet(rowCount);
       throttle(rowCount);
+    }
+  }
+
+  private void updateStreamCount() {
+    if (System.nanoTime() - nextLimitNanos >= 0) {
+      streamCount = Math.min(streamLimit.getAsDouble(), MAX_CONCURRENT_BATCHES);
+      nextLimitNanos = System.nanoTime() + CopyBudget.SAMPLE_INTERVAL_NANOS;
     }
   }
 
@@ -111,8 +139,8 @@ final class SnapshotCopier {
   }
 
   private void waitForBatches(int maxPendingCount) throws InterruptedException, ExecutionException {
-    while (pendingBatches.size() > maxPendingCount) {
-      pendingBatches.remove().get();
+    for (; pendingBatchCount > maxPendingCount; pendingBatchCount--) {
+      completedBatches.take().get();
     }
   }
 }

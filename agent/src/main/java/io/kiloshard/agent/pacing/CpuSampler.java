@@ -11,7 +11,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Measures, on Linux, how busy the calling thread and the CPUs that it may run on are. */
-final class CpuSampler {
+public final class CpuSampler {
   private static final Path HOST_STATISTICS = Path.of("/proc/stat");
   private static final Path PROCESS_STATUS = Path.of("/proc/self/status");
   private static final Path THREAD_STATISTICS = Path.of("/proc/thread-self/schedstat");
@@ -33,20 +33,25 @@ final class CpuSampler {
   private CpuTime lastHostTime = new CpuTime(0, 0);
   private CpuTime lastThreadTime = new CpuTime(0, 0);
 
-  static boolean isSupported() {
+  public static boolean isSupported() {
     return Files.isReadable(HOST_STATISTICS);
   }
 
   /** Returns the higher of the two utilizations since the previous call, from 0 to 1. */
   double sampleUtilization() {
-    CpuTime hostTime = parseHostTime(readFile(HOST_STATISTICS), allowedCpus);
     var threadTime = new CpuTime(readRunnableNanos(), System.nanoTime());
     double utilization =
-        Math.max(
-            hostTime.computeUtilizationSince(lastHostTime),
-            threadTime.computeUtilizationSince(lastThreadTime));
-    lastHostTime = hostTime;
+        Math.max(sampleHostUtilization(), threadTime.computeUtilizationSince(lastThreadTime));
+
     lastThreadTime = threadTime;
+    return utilization;
+  }
+
+  /** Returns the utilization of the CPUs since the previous sample, from 0 to 1. */
+  public double sampleHostUtilization() {
+    CpuTime hostTime = parseHostTime(readFile(HOST_STATISTICS), allowedCpus);
+    double utilization = hostTime.computeUtilizationSince(lastHostTime);
+    lastHostTime = hostTime;
     return utilization;
   }
 

@@ -1,0 +1,86 @@
+package io.kiloshard.agent.move;
+
+import java.util.concurrent.TimeUnit;
+import java.util.function.DoubleSupplier;
+import java.util.function.LongSupplier;
+
+/**
+ * The number of copy streams that an agent's host has CPU for. It rises while the utilization is
+ * below the target and falls above it. A fraction is the share of the time that one stream may run.
+ * Thread-safe. See journal/move-throttle.md.
+ */
+final class CopyBudget {
+  static final long SAMPLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  /** Moves must finish on a saturated host too, because they are what relieves it. */
+  static final double MIN_STREAM_COUNT = 0.25;
+
+  static final double MAX_STREAM_COUNT = 8;
+
+  /** A statement that takes longer than this has waited for a lock, a connection or the disk. */
+  static final long MAX_BUSY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** Streams added per sample and unit of spare utilization. */
+  private static final double GAIN = 3;
+
+  /** A budget that has not been sampled for this long says nothing about the present load. */
+  private static final long EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** The stream time charged for an attempt's connections, replication slot and cutover. */
+  private static final long ATTEMPT_COST_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  private final double targetUtilization;
+  private final DoubleSupplier utilizationSampler;
+  private final LongSupplier nanoClock;
+  private double streamCount;
+  private long lastSampleNanos;
+  private long lastAttemptNanos;
+  private long nextDeletionNanos;
+
+  CopyBudget(double targetUtilization, DoubleSupplier utilizationSampler, LongSupplier nanoClock) {
+    this.targetUtilization = targetUtilization;
+    this.utilizationSampler = utilizationSampler;
+    this.nanoClock = nanoClock;
+    lastSampleNanos = nanoClock.getAsLong() - EXPIRY_NANOS;
+    lastAttemptNanos = lastSampleNanos;
+    nextDeletionNanos = lastSampleNanos;
+  }
+
+  synchronized double getStreamCount() {
+    long elapsedNanos = nanoClock.getAsLong() - lastSampleNanos;
+    if (elapsedNanos >= SAMPLE_INTERVAL_NANOS) {
+      lastSampleNanos += elapsedNanos;
+      double previous = elapsedNanos < EXPIRY_NANOS ? streamCount : MIN_STREAM_COUNT;
+      double change = GAIN * (targetUtilization - utilizationSampler.getAsDouble());
+      streamCount = Math.clamp(previous + change, MIN_STREAM_COUNT, MAX_STREAM_COUNT);
+    }
+    return targetUtilization < 1 ? streamCount : MAX_STREAM_COUNT;
+  }
+
+  /**
+   * Admits an attempt if it can have a stream of its own. Attempts that shared one would retain WAL
+   * for longer, and then all decode it at the same time.
+   */
+  synchronized boolean tryStartAttempt(int copyingCount) {
+    double available = getStreamCount();
+    long nowNanos = nanoClock.getAsLong();
+    if (copyingCount + 1 > Math.max(1, available)
+        || nowNanos - lastAttemptNanos < ATTEMPT_COST_NANOS / available) {
+      return false;
+    }
+    lastAttemptNanos = nowNanos;
+    return true;
+  }
+
+  /**
+   * Records a DELETE that has just ended, and returns the delay that keeps all of them in budget.
+   */
+  synchronized long chargeDeletion(long elapsedNanos) {
+    long busyNanos = Math.min(elapsedNanos, MAX_BUSY_NANOS);
+    long nowNanos = nanoClock.getAsLong();
+    long delayNanos =
+        Math.max(nextDeletionNanos - nowNanos, -busyNanos) + (long) (busyNanos / getStreamCount());
+    nextDeletionNanos = nowNanos + delayNanos;
+    return delayNanos;
+  }
+}
