@@ -9,10 +9,10 @@ tls:
   key_file: /etc/kiloshard/host.key
   ca_file: /etc/kiloshard/ca.crt
 
-users:
-  - {name: migrations, password: REPLACE, access: migration}
-  - {name: shop, password: REPLACE, access: application}
-  - {name: reports, password: REPLACE, access: read_only}
+users: # Each needs a password.
+  - {name: migrations, password: "", access: migration}
+  - {name: shop, password: "", access: application}
+  - {name: reports, password: "", access: read_only}
 
 settings:
   proxy_event_loops: 4

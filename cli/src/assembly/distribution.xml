@@ -23,6 +23,7 @@
       <includes>
         <include>README.md</include>
         <include>LICENSE</include>
+        <include>CHANGELOG.md</include>
         <include>bin/lib/toolchain.sh</include>
         <include>deploy/**</include>
         <include>docs/**</include>

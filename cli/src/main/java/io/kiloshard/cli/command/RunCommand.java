@@ -15,6 +15,7 @@ import io.kiloshard.proxy.ProxyServer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicReference;
@@ -33,8 +34,10 @@ final class RunCommand implements Callable<Integer> {
 
   @Mixin ClusterOptions options;
 
-  @Parameters(paramLabel = "ROLE", description = "One of: ${COMPLETION-CANDIDATES}.")
-  Role role;
+  @Parameters(
+      paramLabel = "ROLE",
+      description = "proxy, agent, shard, id-server, controller or metadata; or a node's name.")
+  String roleOrNodeName;
 
   @Option(
       names = "--node",
@@ -45,21 +48,43 @@ final class RunCommand implements Callable<Integer> {
   @Override
   public Integer call() throws Exception {
     ClusterConfig config = options.readConfig();
-    NodeConfig node = config.getNode(nodeName == null ? findOnlyLocalNode() : nodeName);
-    if (node.role() != role) {
-      throw new IllegalArgumentException(
-          "node %s has role %s, not %s".formatted(node.name(), node.role(), role));
-    }
-    if (role == Role.SHARD) {
+    NodeConfig node = selectNode(config);
+    if (node.role() == Role.SHARD) {
       return runPostgres(node);
     }
-    closeOnExit(startServer(config, node.name()));
+    closeOnExit(startServer(config, node.role(), node.name()));
     LOG.info("Started {}", node.name());
     Thread.sleep(Long.MAX_VALUE);
     return ExitCode.OK;
   }
 
-  private AutoCloseable startServer(ClusterConfig config, String name) throws Exception {
+  private NodeConfig selectNode(ClusterConfig config) throws IOException {
+    Role role =
+        Arrays.stream(Role.values())
+            .filter(
+                candidate -> candidate.name().equalsIgnoreCase(roleOrNodeName.replace('-', '_')))
+            .findAny()
+            .orElse(null);
+    if (role == null) {
+      return config
+          .findNode(roleOrNodeName)
+          .filter(_ -> nodeName == null)
+          .orElseThrow(
+              () ->
+                  new IllegalArgumentException(
+                      "'%s' is not one of the roles %s, or a node's name without --node"
+                          .formatted(roleOrNodeName, Arrays.toString(Role.values()))));
+    }
+    NodeConfig node = config.getNode(nodeName == null ? findOnlyLocalNode(role) : nodeName);
+    if (node.role() != role) {
+      throw new IllegalArgumentException(
+          "node %s has role %s, not %s".formatted(node.name(), node.role(), role));
+    }
+    return node;
+  }
+
+  private static AutoCloseable startServer(ClusterConfig config, Role role, String name)
+      throws Exception {
     return switch (role) {
       case AGENT -> AgentServer.start(config, name);
       case PROXY -> ProxyServer.start(config, name);
@@ -70,7 +95,7 @@ final class RunCommand implements Callable<Integer> {
     };
   }
 
-  private String findOnlyLocalNode() throws IOException {
+  private String findOnlyLocalNode(Role role) throws IOException {
     List<String> names =
         options.openCluster().getLocalNodes().stream()
             .filter(node -> node.role() == role)
@@ -78,7 +103,7 @@ final class RunCommand implements Callable<Integer> {
             .toList();
     if (names.size() != 1) {
       throw new IllegalArgumentException(
-          "this host has %d nodes with role %s %s; select one with --node"
+          "this host has %d nodes with role %s %s; run one by its name"
               .formatted(names.size(), role, names));
     }
     return names.getFirst();

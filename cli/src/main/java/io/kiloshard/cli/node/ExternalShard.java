@@ -3,6 +3,7 @@ package io.kiloshard.cli.node;
 import static io.kiloshard.core.config.ClusterConfig.DATABASE_NAME;
 import static io.kiloshard.core.config.ClusterConfig.SUPERUSER_NAME;
 
+import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.postgres.PostgresInstallation;
@@ -51,8 +52,8 @@ public final class ExternalShard {
   private ExternalShard() {}
 
   /**
-   * Logs in as the server's superuser {@code user}, checks the server, and creates the role that
-   * agents log in as.
+   * Logs in as the server's superuser {@code user}, checks the server, gives it the other shards'
+   * session defaults, and creates the role that agents log in as.
    *
    * @throws IllegalArgumentException listing every unmet requirement
    */
@@ -71,6 +72,11 @@ public final class ExternalShard {
       if (!violations.isEmpty()) {
         throw new IllegalArgumentException(
             "cannot attach " + address + ": " + String.join("; ", violations));
+      }
+      for (var entry : PostgresParameters.getSessionDefaults(config).entrySet()) {
+        statement.execute(
+            "ALTER DATABASE %s SET %s = %s"
+                .formatted(DATABASE_NAME, entry.getKey(), SqlText.quoteLiteral(entry.getValue())));
       }
       statement.execute(
           "DO $$ BEGIN CREATE ROLE "

@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.Collectors;
 import org.yaml.snakeyaml.error.MarkedYAMLException;
 
@@ -47,7 +48,7 @@ public final class ConfigFile {
   private ConfigFile() {}
 
   /**
-   * Reads {@code file}. A relative {@code data_directory} is resolved against the file's directory.
+   * Reads {@code file}. A relative path is resolved against the file's directory.
    *
    * @throws ConfigException with the line and key of the first invalid entry
    */
@@ -57,10 +58,9 @@ public final class ConfigFile {
       if (!(MAPPER.readTree(text) instanceof ObjectNode root)) {
         throw new ConfigException("", file + ":1: the file must contain a YAML mapping");
       }
-      JsonNode directory = root.path(DATA_DIRECTORY_KEY);
-      if (directory.isTextual()) {
-        Path resolved = file.toAbsolutePath().resolveSibling(directory.asText()).normalize();
-        root.put(DATA_DIRECTORY_KEY, resolved.toString());
+      resolvePath(root, DATA_DIRECTORY_KEY, file);
+      for (String key : List.of("certificate_file", "key_file", "ca_file")) {
+        resolvePath(root.path("tls"), key, file);
       }
       return MAPPER.treeToValue(root, ClusterConfig.class);
     } catch (JsonMappingException e) {
@@ -87,6 +87,14 @@ public final class ConfigFile {
       root.put(DATA_DIRECTORY_KEY, ".");
     }
     DurableFiles.writeAtomically(file, MAPPER.writeValueAsString(root));
+  }
+
+  private static void resolvePath(JsonNode section, String key, Path file) {
+    if (section instanceof ObjectNode entries && entries.path(key).isTextual()) {
+      entries.put(
+          key,
+          file.toAbsolutePath().resolveSibling(entries.path(key).asText()).normalize().toString());
+    }
   }
 
   private static String getPointer(JsonMappingException error) {

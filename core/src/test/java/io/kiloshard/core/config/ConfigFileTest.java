@@ -55,6 +55,15 @@ class ConfigFileTest {
   }
 
   @Test
+  void resolvesTlsFilesAgainstTheFilesDirectory() throws IOException {
+    ClusterConfig config =
+        parseConfig(
+            VALID_TEXT + "tls: {certificate_file: a.crt, key_file: a.key, ca_file: /ca.crt}");
+    assertThat(config.tls().keyFile()).isEqualTo(directory.resolve("a.key").toString());
+    assertThat(config.tls().caFile()).isEqualTo("/ca.crt");
+  }
+
+  @Test
   void acceptsByteOrderMarkAndCrlf() throws IOException {
     assertThat(parseConfig("\uFEFF" + VALID_TEXT.replace("\n", "\r\n\r\n")))
         .isEqualTo(parseConfig(VALID_TEXT));

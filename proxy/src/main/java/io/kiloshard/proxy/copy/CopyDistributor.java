@@ -31,6 +31,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
@@ -180,10 +181,27 @@ final class CopyDistributor {
       try {
         buckets[rowIndex] = routeRow(router, keyColumn, batch, values, rowIndex);
       } catch (SqlException error) {
-        throw CopyErrors.addLine(error, table, batch.lineNumbers()[rowIndex]);
+        throw CopyErrors.addLine(
+            findMissingField(batch, rowIndex).orElse(error), table, batch.lineNumbers()[rowIndex]);
       }
     }
     return buckets;
+  }
+
+  /** An empty line or another delimiter is the likelier cause of an invalid key. */
+  private Optional<SqlException> findMissingField(Batch batch, int rowIndex) {
+    return IntStream.range(0, plan.columns().size())
+        .filter(
+            index ->
+                codec instanceof LineCodec lines
+                    && lines.findFieldStart(
+                            batch.data(), batch.getStart(rowIndex), batch.getEnd(rowIndex), index)
+                        > batch.getEnd(rowIndex))
+        .mapToObj(
+            index ->
+                CopyCodec.createFormatError(
+                    "missing data for column \"" + plan.columns().get(index) + '"'))
+        .findFirst();
   }
 
   private int routeRow(

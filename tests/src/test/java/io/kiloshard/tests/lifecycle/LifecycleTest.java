@@ -14,6 +14,7 @@ import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.ConfigFile;
 import io.kiloshard.core.testing.TestPostgres;
 import io.kiloshard.tests.harness.CommandResult;
+import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -152,7 +153,8 @@ class LifecycleTest {
 
   @Test
   void attachesOperatorsServerOnlyIfSuitable() throws Exception {
-    try (TestPostgres postgres = TestPostgres.start("max_prepared_transactions = 0")) {
+    try (TestPostgres postgres =
+        TestPostgres.start("max_prepared_transactions = 0", "intervalstyle = iso_8601")) {
       String[] command = {
         "shard", "add", "--attach", postgres.getUrl(), "--name=external", "--agent=agent-0"
       };
@@ -172,9 +174,26 @@ class LifecycleTest {
 
       assertThat(cluster.getStatus().at("/shards/2/buckets")).hasSize(341);
       assertThat(hasAllRows()).isTrue();
+      try (Connection connection = cluster.openConnection()) {
+        executeSql(
+            connection,
+            "CREATE TABLE spans (id int) WITH (shard_key = 'id')",
+            "INSERT INTO spans SELECT generate_series(1, 50)");
+        assertThat(Sql.queryRows(connection, "SELECT interval '1 day'::text FROM spans"))
+            .containsOnly(List.of("1 day"));
+      }
       cluster.runCommand("shard", "remove", "external");
     }
     assertThat(hasAllRows()).isTrue();
+  }
+
+  @Test
+  void runsNodeByName() {
+    assertThat(cluster.tryCommand("run", "controller-0").errorOutput())
+        .contains(
+            "cannot listen on http_port " + cluster.getConfig().getNode("controller-0").httpPort());
+    assertThat(cluster.tryCommand("run", "controller-9").errorOutput())
+        .contains("is not one of the roles");
   }
 
   @Test

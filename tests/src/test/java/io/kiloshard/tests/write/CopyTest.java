@@ -120,6 +120,9 @@ class CopyTest {
                 copyIn(connection, "orders (buyer) FROM STDIN", (buyers + "-1\n").getBytes(UTF_8)))
         .hasMessageContaining("check constraint");
     assertThatThrownBy(
+            () -> copyIn(connection, "orders (buyer, at) FROM STDIN CSV", "\n".getBytes(UTF_8)))
+        .hasMessageContaining("missing data for column \"at\"");
+    assertThatThrownBy(
             () -> copyIn(connection, "orders (buyer) FROM STDIN", "1\nx\n".getBytes(UTF_8)))
         .hasMessageContaining("for type integer: \"x\"");
     assertThatThrownBy(
