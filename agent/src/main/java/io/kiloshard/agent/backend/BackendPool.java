@@ -47,10 +47,12 @@ public final class BackendPool {
     EXCLUSIVE
   }
 
-  private record Waiter(SessionSettings settings, CompletableFuture<Backend> lease) {}
+  private record Waiter(
+      SessionSettings settings, CompletableFuture<Backend> lease, long startNanos) {}
 
   private static final class Quota {
     final Queue<Waiter> waiters = new ArrayDeque<>();
+    final OverloadDetector overloadDetector = new OverloadDetector(System.nanoTime());
     int availableCount;
 
     Quota(int limit) {
@@ -86,7 +88,7 @@ public final class BackendPool {
   /** Leases a backend that has {@code settings}. Failing the future withdraws the request. */
   public CompletableFuture<Backend> acquireBackend(Purpose purpose, SessionSettings settings) {
     var lease = new CompletableFuture<Backend>();
-    quotas[purpose.ordinal()].waiters.add(new Waiter(settings, lease));
+    quotas[purpose.ordinal()].waiters.add(new Waiter(settings, lease, System.nanoTime()));
     serveWaiters();
     return lease;
   }
@@ -107,6 +109,15 @@ public final class BackendPool {
         .thenCompose(
             backend ->
                 backend.runCommands(commands).whenComplete((_, _) -> releaseReserved(backend)));
+  }
+
+  /** Whether a new request for {@code purpose} would only lengthen a standing queue. */
+  public boolean isOverloaded(Purpose purpose, long nowNanos) {
+    Quota quota = quotas[purpose.ordinal()];
+    Waiter oldest = quota.waiters.peek();
+    return oldest != null
+        && quota.overloadDetector.isOverloaded(
+            quota.waiters.size(), nowNanos - oldest.startNanos());
   }
 
   public boolean isExhausted(Purpose purpose) {
@@ -152,6 +163,7 @@ public final class BackendPool {
 
   private void endLease(Quota quota, Backend backend) {
     quota.availableCount++;
+    quota.overloadDetector.recordCompletion(quota.waiters.size(), System.nanoTime());
     backend.hasBeenLeased = true;
     addIdle(backend);
   }

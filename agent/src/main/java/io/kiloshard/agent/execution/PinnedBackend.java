@@ -74,6 +74,10 @@ final class PinnedBackend {
     if (lease != null) {
       return sendStatement(lease, statement, command, commands);
     }
+    if (shard.pool().isOverloaded(BackendPool.Purpose.EXCLUSIVE, statement.receivedNanos)) {
+      return createFailure(
+          shard.createOverloadError("has too many transactions waiting for a backend"));
+    }
     CompletableFuture<Backend> acquired =
         shard.pool().acquireBackend(BackendPool.Purpose.EXCLUSIVE, statement.request.settings());
     acquiring = true;

@@ -67,6 +67,11 @@ public final class ProxyConnection implements RpcHandler, PageSource {
     ShardExecutor executor = runtime == null ? null : runtime.getService(ShardExecutor.class);
     if (runtime == null || executor == null || !executor.admitsRequest(request)) {
       replySink.accept(UNAVAILABLE);
+      return;
+    }
+    ShardReply refusal = runtime.getService(StallDetector.class).findRefusal(request);
+    if (refusal != null) {
+      replySink.accept(refusal);
     } else {
       executor.handleRequest(
           this, request, reply -> sendUnderLease(runtime.getLease(), replySink, request, reply));

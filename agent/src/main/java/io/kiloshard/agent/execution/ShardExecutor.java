@@ -112,6 +112,7 @@ public final class ShardExecutor {
     runtime.putService(ShardExecutor.class, executor);
     runtime.putService(CommitCounter.class, commitCounter);
     CommitMarker.start(runtime, commitCounter);
+    StallDetector.install(runtime, resources.requests());
   }
 
   /** Passes exactly one reply to {@code replySink}. {@code origin} identifies the connection. */
@@ -279,7 +280,7 @@ public final class ShardExecutor {
     }
     shard.metrics().recordStatement(request.buckets());
     if (shard.requests().isFull()) {
-      replySink.accept(new Failed(createOverloadError("has too many pending requests")));
+      replySink.accept(new Failed(shard.createOverloadError("has too many pending requests")));
       return;
     }
     var statement =
@@ -308,7 +309,7 @@ public final class ShardExecutor {
     }
     StatementBatcher batcher = selectBatcher(statement);
     if (batcher.isOverloaded(statement.receivedNanos)) {
-      statement.abort(createOverloadError("is overloaded"));
+      statement.abort(shard.createOverloadError("is overloaded"));
     } else {
       batcher.addStatement(statement);
     }
@@ -362,7 +363,7 @@ public final class ShardExecutor {
         .forEach(
             request ->
                 request.abort(
-                    createOverloadError(
+                    shard.createOverloadError(
                         "did not run the statement within " + QUEUE_TIMEOUT_MILLIS + " ms")));
     shard.pool().removeExpired(nowNanos);
     shard.barrier().removeFinished();
@@ -373,11 +374,5 @@ public final class ShardExecutor {
     if (shard.commitCounter().isNearlyExhausted()) {
       shard.runtime().restart("the commit counter needs a new epoch");
     }
-  }
-
-  private SqlException createOverloadError(String condition) {
-    shard.metrics().rejectedStatements.increment();
-    return new SqlException(
-        SqlState.OVERLOADED, shard.runtime().getInfo().name() + " " + condition);
   }
 }

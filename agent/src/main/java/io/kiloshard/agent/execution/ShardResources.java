@@ -5,6 +5,7 @@ import io.kiloshard.agent.pacing.BatchPacer;
 import io.kiloshard.agent.page.WriteObserver;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
 import java.util.concurrent.CompletableFuture;
 
 /** What the batches and transactions of one shard runtime share. */
@@ -28,5 +29,11 @@ record ShardResources(
             runtime.restart(SqlException.from(failure).getMessage());
           }
         });
+  }
+
+  /** Counts a rejected statement and returns its error. */
+  SqlException createOverloadError(String condition) {
+    metrics.rejectedStatements.increment();
+    return new SqlException(SqlState.OVERLOADED, runtime.getInfo().name() + " " + condition);
   }
 }

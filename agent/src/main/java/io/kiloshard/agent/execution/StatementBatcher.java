@@ -2,6 +2,7 @@ package io.kiloshard.agent.execution;
 
 import io.kiloshard.agent.backend.Backend;
 import io.kiloshard.agent.backend.BackendPool;
+import io.kiloshard.agent.backend.OverloadDetector;
 import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.routing.BucketSet;

@@ -3,13 +3,17 @@ package io.kiloshard.agent.execution;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.agent.TestProxy;
+import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardReply.Failed;
 import io.kiloshard.core.shard.ShardStatement.Access;
+import io.kiloshard.core.testing.Polling;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -19,35 +23,70 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class OverloadTest extends AgentFixture {
+  private static final String UPDATE = "UPDATE items SET amount = amount + 1";
+
   @Test
-  void stalledShardRejectsExcessWritesAndAppliesOnlyTheAcknowledgedOnes() throws Exception {
+  void blockedShardRejectsExcessWritesAndAppliesOnlyTheAcknowledgedOnes() throws Exception {
     proxy.runWrite("INSERT INTO items VALUES (1)");
-    String pids = listServerPids();
     List<CompletableFuture<ShardReply>> replies;
-    sendSignal("STOP", pids);
-    try {
-      CompletableFuture<ShardReply> read = proxy.sendStatement(null, Access.READ, "SELECT 1");
-      replies =
-          IntStream.range(0, 10_000)
-              .mapToObj(
-                  _ ->
-                      proxy.sendStatement(
-                          null, Access.BATCHED_WRITE, "UPDATE items SET amount = amount + 1"))
-              .toList();
+    try (Connection blocker = agent.getPostgres().openConnection()) {
+      Queries.execute(blocker, "BEGIN; LOCK TABLE items");
+      replies = sendUpdates(10_000);
 
       assertThat(((Failed) replies.getLast().join()).error())
           .hasMessage("shard-0 has too many pending requests");
-      assertThat(TestProxy.awaitText(read)).isEqualTo(SqlState.OVERLOADED);
+      assertThat(TestProxy.awaitText(replies.get(8000))).isEqualTo(SqlState.OVERLOADED);
+    }
+
+    Map<String, Long> counts = countReplies(replies);
+    assertThat(counts.keySet()).isSubsetOf("UPDATE 1", SqlState.OVERLOADED);
+    assertThat(proxy.runRead("SELECT amount FROM items"))
+        .isEqualTo(counts.getOrDefault("UPDATE 1", 0L).toString());
+  }
+
+  @Test
+  void stalledShardAnswersEveryRequestAndNeverAppliesARefusedWrite() throws Exception {
+    proxy.runWrite("INSERT INTO items VALUES (1)");
+    long epoch = agent.getRuntime().getEpoch();
+    String pids = listServerPids();
+    Map<String, Long> counts;
+    sendSignal("STOP", pids);
+    try {
+      CompletableFuture<ShardReply> read = proxy.sendStatement(null, Access.READ, "SELECT 1");
+      var replies = new ArrayList<>(sendUpdates(1000));
+      for (int index = 0; index < 8; index++) {
+        replies.add(proxy.sendStatement(TestProxy.createTransaction(), Access.WRITE, UPDATE));
+      }
+      counts = countReplies(replies);
+      assertThat(TestProxy.awaitText(read)).isEqualTo("UNAVAILABLE");
     } finally {
       sendSignal("CONT", pids);
     }
 
-    Map<String, Long> counts =
-        replies.stream()
-            .collect(Collectors.groupingBy(TestProxy::awaitText, Collectors.counting()));
-    assertThat(counts.keySet()).isSubsetOf("UPDATE 1", SqlState.OVERLOADED);
-    assertThat(proxy.runRead("SELECT amount FROM items"))
-        .isEqualTo(counts.getOrDefault("UPDATE 1", 0L).toString());
+    agent.waitForEpochAfter(epoch);
+    assertThat(counts.keySet()).contains("UNAVAILABLE").isSubsetOf("UNAVAILABLE", "08007", "40001");
+    assertThat(Long.parseLong(proxy.runRead("SELECT amount FROM items")))
+        .isLessThanOrEqualTo(counts.getOrDefault("08007", 0L));
+  }
+
+  @Test
+  void standingQueueForBackendsRejectsNewStatementsAtOnce() {
+    var replies = new ArrayList<CompletableFuture<ShardReply>>();
+    Polling.waitUntil(
+        "a statement is rejected without waiting",
+        () -> {
+          for (long count = replies.stream().filter(reply -> !reply.isDone()).count();
+              count < 400;
+              count++) {
+            replies.add(proxy.sendStatement(null, Access.WRITE, "SELECT pg_sleep(0.03)"));
+          }
+          return replies.stream()
+              .anyMatch(
+                  reply ->
+                      reply.getNow(null) instanceof Failed failed
+                          && failed.error().getMessage().endsWith("waiting for a backend"));
+        });
+    assertThat(countReplies(replies).keySet()).containsOnly("", SqlState.OVERLOADED);
   }
 
   @Test
@@ -61,6 +100,17 @@ class OverloadTest extends AgentFixture {
                 .getRuntime()
                 .<Integer>callOnLoop(() -> ShardExecutor.countRecentRequests(agent.getContext())))
         .isZero();
+  }
+
+  private List<CompletableFuture<ShardReply>> sendUpdates(int count) {
+    return IntStream.range(0, count)
+        .mapToObj(_ -> proxy.sendStatement(null, Access.BATCHED_WRITE, UPDATE))
+        .toList();
+  }
+
+  private static Map<String, Long> countReplies(List<CompletableFuture<ShardReply>> replies) {
+    return replies.stream()
+        .collect(Collectors.groupingBy(TestProxy::awaitText, Collectors.counting()));
   }
 
   /** Tolerates a process that has exited, such as an autovacuum worker. */

@@ -10,6 +10,7 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.io.IOException;
 import java.net.ProtocolException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -91,6 +92,11 @@ final class RpcChannel extends ByteToMessageDecoder {
 
   boolean isOpen() {
     return closeReason == null && channel.isActive();
+  }
+
+  Duration getSilence() {
+    return Duration.ofMillis(
+        ticksSinceRead < READ_TIMEOUT_TICKS ? 0 : (long) ticksSinceRead * TICK_MILLIS);
   }
 
   boolean isWritable() {

@@ -9,6 +9,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -114,6 +115,11 @@ public final class RpcConnection {
   /** Returns false while {@link #call} rejects requests because the queues are full. */
   public boolean isWritable() {
     return channel.isWritable() && pendingCalls.size() < MAX_PENDING_CALLS;
+  }
+
+  /** Returns the heartbeat timeout if that has closed this connection, and otherwise zero. */
+  public Duration getSilence() {
+    return channel.getSilence();
   }
 
   public void close() {

@@ -38,7 +38,9 @@ final class AgentConnection {
   private final ArrayDeque<QueuedRequest> queue = new ArrayDeque<>();
   private ShardRequestCodec codec = new ShardRequestCodec();
   private @Nullable RpcConnection connection;
+  private AgentLoad load = new AgentLoad(this::sendProbe);
   private boolean connecting;
+  private long attemptStartNanos;
   private boolean failureLogged;
   private long nextAttemptNanos = System.nanoTime();
 
@@ -51,14 +53,23 @@ final class AgentConnection {
   CompletableFuture<ShardReply> send(ShardRequest request) {
     RpcConnection current = connection;
     if (current != null && current.isOpen()) {
-      return current
-          .call(
+      CompletableFuture<ShardReply> reply =
+          current.call(
               ShardRequest.FRAME_TYPE,
               output -> codec.encodeRequest(output, request),
-              ShardReplyCodec::decodeReply)
-          .exceptionally(failure -> convertFailure(current, SqlException.from(failure)));
+              ShardReplyCodec::decodeReply);
+      AgentLoad currentLoad = load;
+      currentLoad.startRequest(reply);
+      return reply.handle(
+          (received, failure) -> {
+            currentLoad.finishRequest();
+            return failure == null ? received : convertFailure(current, SqlException.from(failure));
+          });
     }
-    if (System.nanoTime() - nextAttemptNanos < 0) {
+    long nowNanos = System.nanoTime();
+    if (nowNanos - nextAttemptNanos < 0
+        || (connecting
+            && nowNanos - attemptStartNanos > TimeUnit.MILLISECONDS.toNanos(MAX_QUEUE_MILLIS))) {
       return CompletableFuture.completedFuture(UNREACHABLE);
     }
     if (queue.isEmpty()) {
@@ -68,10 +79,29 @@ final class AgentConnection {
     queue.add(new QueuedRequest(request, reply));
     if (!connecting) {
       connecting = true;
+      attemptStartNanos = nowNanos;
       RpcConnection.connect(loop, address.toSocketAddress(), security)
           .whenCompleteAsync(this::finishConnecting, loop);
     }
     return reply;
+  }
+
+  boolean isOpen() {
+    return connection != null && connection.isOpen();
+  }
+
+  AgentLoad getLoad() {
+    return load;
+  }
+
+  /** Returns for how long the agent had been silent when the connection closed, or else 0. */
+  long getSilenceNanos() {
+    return connection == null ? 0 : connection.getSilence().toNanos();
+  }
+
+  /** No shard has this ID, so the agent refuses the request without any work. */
+  private CompletableFuture<?> sendProbe() {
+    return send(new ShardRequest.GetTopology(-1));
   }
 
   private void rejectQueuedRequests() {
@@ -88,6 +118,7 @@ final class AgentConnection {
     connecting = false;
     connection = opened;
     codec = new ShardRequestCodec();
+    load = new AgentLoad(this::sendProbe);
     nextAttemptNanos = System.nanoTime() + RECONNECT_INTERVAL_NANOS;
     for (int remaining = queue.size(); remaining > 0; remaining--) {
       QueuedRequest queued = queue.remove();

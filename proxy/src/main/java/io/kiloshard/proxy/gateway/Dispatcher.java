@@ -173,6 +173,9 @@ final class Dispatcher {
       int shardId,
       boolean writes,
       Function<@Nullable Participation, ShardRequest> requestFactory) {
+    if (isRejectable() && !client.admitsStatement(shardId)) {
+      rejectStatement(shardId);
+    }
     if (statement.cancellation != null) {
       return CompletableFuture.failedFuture(statement.cancellation);
     }
@@ -189,6 +192,36 @@ final class Dispatcher {
               statement.transactionWriteCount -= reply instanceof NotExecuted ? writeCount : 0;
               return reply;
             });
+  }
+
+  /** Fails all parts of a scatter before they are sent if one of their shards is overloaded. */
+  void checkOverload(BucketSet buckets) {
+    for (Assignment part : client.getView().getRouting().assignBuckets(buckets)) {
+      int shardId = part.shardId();
+      if (isRejectable()
+          && !(client.getLoadShedder().admitsScatter(shardId) && client.admitsStatement(shardId))) {
+        rejectStatement(shardId);
+      }
+    }
+  }
+
+  void recordPartError(int shardId, SqlException error) {
+    if (statement.cancellation == null
+        && error.hasSqlState(SqlState.OVERLOADED)
+        && statement.transactionWriteCount == 0) {
+      client.getLoadShedder().recordRejectedScatter(shardId);
+    }
+  }
+
+  /** A later rejection would waste the work that the statement or its transaction has done. */
+  private boolean isRejectable() {
+    return statement.contactedShardIds.isEmpty()
+        && statement.cancellation == null
+        && (transaction == null || !transaction.hasWritten());
+  }
+
+  private void rejectStatement(int shardId) {
+    statement.cancellation = LoadShedder.createOverloadError("shard " + shardId + " or its agent");
   }
 
   /** Completes when the request may be sent again, or fails with the client's error. */
@@ -251,8 +284,7 @@ final class Dispatcher {
       throw new StaleCatalogException();
     }
     client.refreshTopologyInBackground();
-    // During a long outage, waiting would only occupy every client connection.
-    if (!retryState.allowRetry() || client.getOutageNanos(shardId) > RetryState.TIMEOUT_NANOS) {
+    if (!retryState.allowRetry() || !client.permitsWaiting(statement, shardId)) {
       ShardInfo shard = client.getView().getRouting().findShard(shardId);
       throw new SqlException(
               SqlState.UNAVAILABLE,

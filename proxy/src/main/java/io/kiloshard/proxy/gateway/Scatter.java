@@ -40,6 +40,7 @@ final class Scatter {
       BucketSet buckets,
       Function<BucketSet, ShardCall> callFactory) {
     var scatter = new Scatter(view, dispatcher, callFactory);
+    dispatcher.checkOverload(buckets);
     scatter.sendParts(buckets);
     scatter.finishPart();
     return scatter.completion;
@@ -54,6 +55,7 @@ final class Scatter {
       PageCall call,
       int rowCount) {
     var scatter = new Scatter(view, dispatcher, callFactory);
+    dispatcher.checkOverload(buckets);
     for (ShardGroup group : view.getRouting().assignToAgents(buckets)) {
       scatter.sendPart(
           new Assignment(group.getAssignments().getFirst().shardId(), group.getBuckets()),
@@ -79,7 +81,7 @@ final class Scatter {
         .whenComplete(
             (result, failure) -> {
               if (failure != null) {
-                recordError(SqlException.from(failure));
+                recordError(part, SqlException.from(failure));
               } else if (result.isPresent()) {
                 results.add(new ShardResult(part.shardId(), part.buckets(), result.get()));
               } else if (error == null) {
@@ -89,7 +91,8 @@ final class Scatter {
             });
   }
 
-  private void recordError(SqlException partError) {
+  private void recordError(Assignment part, SqlException partError) {
+    dispatcher.recordPartError(part.shardId(), partError);
     // A stale catalog leads to a retry, which must not hide another part's error.
     if (error == null || error instanceof StaleCatalogException) {
       error = partError;

@@ -51,6 +51,11 @@ public final class SessionGateway extends RoutingGateway {
         .forEach(shardId -> client.send(new ShardRequest.Cancel(shardId, statement.queryId)));
   }
 
+  /** Fails with 53300 if the proxy is too busy to start another transaction. */
+  public void admitTransaction() {
+    client.getLoadShedder().admitTransaction();
+  }
+
   public boolean isInTransaction() {
     return transaction != null;
   }

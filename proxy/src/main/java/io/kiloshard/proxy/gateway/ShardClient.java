@@ -30,6 +30,9 @@ public final class ShardClient implements ShardTransport {
   /** Failures further apart than this belong to different outages. */
   private static final long OUTAGE_GAP_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  private static final long SHARD_RESTART_NANOS = TimeUnit.SECONDS.toNanos(3);
+  private static final long AGENT_RESTART_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   private final EventLoop loop;
   private final ClusterView view;
   private final RpcSecurity security;
@@ -42,6 +45,7 @@ public final class ShardClient implements ShardTransport {
   /** Its owner takes the Describes that this event loop diverts from the home shard. */
   private final int alternateBucket = ThreadLocalRandom.current().nextInt(Buckets.COUNT);
 
+  private final LoadShedder loadShedder;
   private long nextRefreshNanos = System.nanoTime();
   private long lastQueryId;
 
@@ -49,6 +53,12 @@ public final class ShardClient implements ShardTransport {
     this.loop = loop;
     this.view = view;
     this.security = security;
+    loadShedder =
+        new LoadShedder(
+            loop,
+            nowNanos ->
+                List.copyOf(connections.values())
+                    .forEach(agent -> agent.getLoad().probeIfSlow(nowNanos)));
   }
 
   /** Completes once some shard has supplied the catalog. It may be called from any thread. */
@@ -98,6 +108,24 @@ public final class ShardClient implements ShardTransport {
             routing.getOwner(Buckets.HOME_BUCKET),
             routing.getOwner(alternateBucket)),
         sender);
+  }
+
+  public LoadShedder getLoadShedder() {
+    return loadShedder;
+  }
+
+  /** Returns false if the agent of the shard is too busy for another statement. */
+  boolean admitsStatement(int shardId) {
+    Endpoint endpoint = findEndpoint(shardId);
+    return endpoint == null
+        || loadShedder.admitsRequest(endpoint.agents.get(endpoint.agentIndex).getLoad());
+  }
+
+  boolean permitsWaiting(StatementState statement, int shardId) {
+    Endpoint endpoint = findEndpoint(shardId);
+    return endpoint == null
+        || loadShedder.permitsWaiting(
+            statement, endpoint.getOutageNanos(), endpoint.getExpectedOutageNanos());
   }
 
   long allocateQueryId() {
@@ -182,6 +210,8 @@ public final class ShardClient implements ShardTransport {
     private boolean unavailable;
     private long outageStartNanos;
     private long lastFailureNanos;
+    private boolean agentWasSilent;
+    private boolean agentHasExited;
 
     Endpoint(ShardInfo shard) {
       this.shard = shard;
@@ -213,6 +243,26 @@ public final class ShardClient implements ShardTransport {
           : -1;
     }
 
+    /** Returns how long the failover or restart that can end this outage takes. */
+    long getExpectedOutageNanos() {
+      if (agents.size() > 1) {
+        return RetryState.TIMEOUT_NANOS;
+      }
+      return agentHasExited ? AGENT_RESTART_NANOS : SHARD_RESTART_NANOS;
+    }
+
+    private void recordFailure(AgentConnection agent) {
+      long now = System.nanoTime();
+      if (getOutageNanos() < 0) {
+        outageStartNanos = now - agent.getSilenceNanos();
+        agentWasSilent = outageStartNanos != now;
+        agentHasExited = false;
+      }
+      agentHasExited |= !agentWasSilent && !agent.isOpen();
+      lastFailureNanos = now;
+      unavailable = true;
+    }
+
     private ShardReply recordReply(int usedIndex, ShardReply reply) {
       if (reply instanceof ShardReply.Completed completed) {
         unavailable = false;
@@ -222,10 +272,7 @@ public final class ShardClient implements ShardTransport {
         }
       } else if (reply instanceof ShardReply.NotExecuted refusal
           && refusal.reason() == ShardReply.Reason.UNAVAILABLE) {
-        long now = System.nanoTime();
-        outageStartNanos = getOutageNanos() < 0 ? now : outageStartNanos;
-        lastFailureNanos = now;
-        unavailable = true;
+        recordFailure(agents.get(usedIndex));
         agentIndex = (usedIndex + 1) % agents.size();
       }
       return reply;

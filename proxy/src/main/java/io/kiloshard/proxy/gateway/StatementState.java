@@ -20,6 +20,9 @@ final class StatementState {
   /** Writes in a transaction that were executed or are in flight. */
   int transactionWriteCount;
 
+  /** Whether it is among the few that wait for a shard whose outage has lasted. */
+  boolean mayWaitLong;
+
   @Nullable SqlException cancellation;
 
   private List<SqlException> previousNotices = List.of();

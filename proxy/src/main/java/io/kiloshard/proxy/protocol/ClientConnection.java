@@ -6,6 +6,7 @@ import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.pgwire.server.BackendMessages;
 import io.kiloshard.proxy.gateway.Futures;
+import io.kiloshard.proxy.gateway.LoadShedder;
 import io.kiloshard.proxy.session.Session;
 import io.kiloshard.proxy.session.SessionClient;
 import io.kiloshard.proxy.session.SessionServices;
@@ -259,7 +260,13 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
       isBusy = true;
       CompletableFuture<Void> handled = dispatchMessage(parts.protocol(), message);
       if (!handled.isDone()) {
-        handled.whenComplete((_, failure) -> resumeAfter(parts.protocol(), message, failure));
+        LoadShedder shedder = services.shardClient().getLoadShedder();
+        shedder.addBusySessions(1);
+        handled.whenComplete(
+            (_, failure) -> {
+              shedder.addBusySessions(-1);
+              resumeAfter(parts.protocol(), message, failure);
+            });
         return;
       }
       handled.join();

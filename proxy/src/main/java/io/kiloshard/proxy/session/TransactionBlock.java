@@ -44,6 +44,7 @@ public final class TransactionBlock {
   private String isolationLevel = "";
   private boolean isReadOnly;
   private boolean hasRunQuery;
+  private boolean isAdmitted;
 
   /** Zero until the transaction starts or an autocommit statement asks for it. */
   private long startMicros;
@@ -97,6 +98,11 @@ public final class TransactionBlock {
       throw new SqlException(
           SqlState.IN_FAILED_TRANSACTION,
           "current transaction is aborted, commands ignored until end of transaction block");
+    }
+    // A session call may release a lock, and a command may end a transaction.
+    if (!isAdmitted && command == null && text.sessionCalls().isEmpty()) {
+      gateway.admitTransaction();
+      isAdmitted = true;
     }
   }
 
@@ -249,6 +255,7 @@ public final class TransactionBlock {
     isolationLevel = settings.getCurrentValues().getDefaultIsolationLevel();
     isReadOnly = settings.getCurrentValues().isReadOnlyByDefault();
     hasRunQuery = false;
+    isAdmitted = false;
     startMicros = 0;
   }
 

@@ -1,4 +1,4 @@
-package io.kiloshard.agent.execution;
+package io.kiloshard.agent.backend;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,12 +1,12 @@
-package io.kiloshard.agent.execution;
+package io.kiloshard.agent.backend;
 
 import java.util.concurrent.TimeUnit;
 
 /**
- * Recognizes a queue that stays long although batches complete. A burst or a stalled shard is not
+ * Recognizes a queue that stays long although work completes. A burst or a stalled shard is not
  * overload: those requests should wait, for instance for a failover. See journal/overload.md.
  */
-final class OverloadDetector {
+public final class OverloadDetector {
   private static final int LONG_QUEUE_LENGTH = 256;
   private static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -14,12 +14,12 @@ final class OverloadDetector {
   private long lastCompletionNanos;
   private long backlogStartNanos;
 
-  OverloadDetector(long nowNanos) {
+  public OverloadDetector(long nowNanos) {
     lastCompletionNanos = nowNanos;
     backlogStartNanos = nowNanos;
   }
 
-  void recordCompletion(int queueLength, long nowNanos) {
+  public void recordCompletion(int queueLength, long nowNanos) {
     if (queueLength < LONG_QUEUE_LENGTH / 4 || nowNanos - lastCompletionNanos > INTERVAL_NANOS) {
       backlogStartNanos = nowNanos;
     }
@@ -27,7 +27,7 @@ final class OverloadDetector {
   }
 
   /** Whether to reject a new statement, given how long the oldest queued one has waited. */
-  boolean isOverloaded(int queueLength, long oldestDelayNanos) {
+  public boolean isOverloaded(int queueLength, long oldestDelayNanos) {
     return queueLength >= LONG_QUEUE_LENGTH
         && oldestDelayNanos > MAX_DELAY_NANOS
         && lastCompletionNanos - backlogStartNanos > INTERVAL_NANOS;

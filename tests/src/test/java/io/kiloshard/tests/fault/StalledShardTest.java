@@ -1,0 +1,95 @@
+package io.kiloshard.tests.fault;
+
+import static io.kiloshard.core.testing.Polling.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kiloshard.tests.harness.Sql;
+import io.kiloshard.tests.harness.TestCluster;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Every client writes to both shards in turn, so a stalled shard soon has all of them waiting. */
+class StalledShardTest {
+  private static final int CLIENT_COUNT = 16;
+  private static final int KEY_COUNT = 1000;
+
+  /** If each failure took a 5 s timeout, this many would not fit into the polling timeout. */
+  private static final int EXPECTED_COUNT = 500;
+
+  private final AtomicLong keySequence = new AtomicLong();
+  private final AtomicLong acknowledgedCount = new AtomicLong();
+  private final AtomicLong refusedCount = new AtomicLong();
+  private final AtomicLong unknownCount = new AtomicLong();
+  private final Set<String> errorClasses = ConcurrentHashMap.newKeySet();
+  private volatile boolean stopped;
+
+  @Test
+  void clientsKeepUsingTheOtherShardWhileAShardOrItsAgentIsPaused() throws Exception {
+    try (var cluster = TestCluster.builder().withShards(2).withProxies(1).start();
+        Connection connection = cluster.openConnection();
+        var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      Sql.executeSql(
+          connection,
+          "CREATE TABLE counters (id bigint PRIMARY KEY, value int) WITH (shard_key = 'id')",
+          "INSERT INTO counters SELECT generate_series(0, " + KEY_COUNT + "), 0");
+      List<Future<Void>> clients =
+          Stream.generate(() -> executor.submit(() -> runClient(cluster)))
+              .limit(CLIENT_COUNT)
+              .toList();
+      try {
+        for (String nodeName : List.of("shard-0", "agent-0")) {
+          waitForIncrease("writes succeed", acknowledgedCount);
+          cluster.pauseNode(nodeName);
+          waitForIncrease("writes that need " + nodeName + " are refused", refusedCount);
+          waitForIncrease("writes that do not need " + nodeName + " succeed", acknowledgedCount);
+          cluster.resumeNode(nodeName);
+          waitUntil("both shards serve", () -> sumCounters(connection) > 0);
+        }
+      } finally {
+        stopped = true;
+      }
+      for (Future<Void> client : clients) {
+        client.get();
+      }
+
+      assertThat(errorClasses).isSubsetOf("08", "53");
+      assertThat(sumCounters(connection) - acknowledgedCount.get())
+          .isBetween(0L, unknownCount.get());
+    }
+  }
+
+  private Void runClient(TestCluster cluster) throws SQLException {
+    try (Connection connection = cluster.openConnection()) {
+      while (!stopped) {
+        try {
+          acknowledgedCount.addAndGet(
+              Sql.executeUpdate(
+                  connection,
+                  "UPDATE counters SET value = value + 1 WHERE id = ?",
+                  keySequence.incrementAndGet() % KEY_COUNT));
+        } catch (SQLException e) {
+          errorClasses.add(e.getSQLState().substring(0, 2));
+          (e.getSQLState().startsWith("08") ? unknownCount : refusedCount).incrementAndGet();
+        }
+      }
+    }
+    return null;
+  }
+
+  private static long sumCounters(Connection connection) throws SQLException {
+    return Sql.queryLong(connection, "SELECT sum(value) FROM counters");
+  }
+
+  private static void waitForIncrease(String description, AtomicLong counter) {
+    long expected = counter.get() + EXPECTED_COUNT;
+    waitUntil(description, () -> counter.get() >= expected);
+  }
+}
