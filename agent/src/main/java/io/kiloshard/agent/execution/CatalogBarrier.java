@@ -8,12 +8,10 @@ import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.shard.ShardReply;
 import java.util.ArrayDeque;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,19 +87,10 @@ final class CatalogBarrier {
       return false;
     }
     boolean sameMembers = admitted.shardIds().equals(current.shardIds());
-    String sql = normalizeText(statement.profile.statement.sql());
-    return Stream.concat(admitted.tables().stream(), current.tables().stream())
-        .filter(table -> sql.contains(normalizeText(table.name().name())) || sql.contains("u&"))
-        .anyMatch(
-            table ->
-                !admitted.findTable(table.name()).equals(current.findTable(table.name()))
-                    || !sameMembers
-                        && table.kind() == Table.Kind.REFERENCE
-                        && statement.mayWrite());
-  }
-
-  private static String normalizeText(String text) {
-    return text.replace("\"", "").toLowerCase(Locale.ROOT);
+    return admitted.namesChangedTable(
+        statement.profile.statement.sql(),
+        current,
+        table -> !sameMembers && table.kind() == Table.Kind.REFERENCE && statement.mayWrite());
   }
 
   private void notifyIfDrained() {

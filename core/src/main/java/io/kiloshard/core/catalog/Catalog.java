@@ -3,7 +3,10 @@ package io.kiloshard.core.catalog;
 import io.kiloshard.core.json.Json;
 import io.kiloshard.core.routing.BucketSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +51,23 @@ public record Catalog(
    */
   public long getRequestVersion(BucketSet buckets) {
     return buckets.isEmpty() ? version : schemaVersion;
+  }
+
+  /**
+   * Whether {@code sql} may name a table that differs in {@code other} or matches {@code filter}.
+   */
+  public boolean namesChangedTable(String sql, Catalog other, Predicate<Table> filter) {
+    String text = normalizeText(sql);
+    return Stream.concat(tables.stream(), other.tables.stream())
+        .filter(table -> text.contains(normalizeText(table.name().name())) || text.contains("u&"))
+        .anyMatch(
+            table ->
+                !findTable(table.name()).equals(other.findTable(table.name()))
+                    || filter.test(table));
+  }
+
+  private static String normalizeText(String text) {
+    return text.replace("\"", "").toLowerCase(Locale.ROOT);
   }
 
   public Optional<Table> findTable(TableName name) {

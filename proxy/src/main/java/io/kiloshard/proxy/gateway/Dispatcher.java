@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.gateway;
 
+import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.error.StaleCatalogException;
@@ -22,6 +23,7 @@ import io.kiloshard.core.shard.ShardRequest.Participation;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.ShardStatement.Access;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -38,6 +40,8 @@ final class Dispatcher {
   private final @Nullable Transaction transaction;
   private final SessionSettings settings;
   private final RetryState retryState = new RetryState();
+  private @Nullable ShardCall lastCall;
+  private @Nullable Catalog compatibleCatalog;
 
   Dispatcher(SessionGateway session, @Nullable Transaction transaction, SessionSettings settings) {
     this.session = session;
@@ -77,6 +81,7 @@ final class Dispatcher {
 
   private CompletableFuture<Optional<Result>> executeIn(
       @Nullable Transaction owner, int shardId, BucketSet buckets, ShardCall call) {
+    lastCall = call;
     boolean writes = call.statement().access() != Access.READ;
     return send(
             owner,
@@ -272,7 +277,28 @@ final class Dispatcher {
   }
 
   private long getRequestVersion(BucketSet buckets) {
-    return statement.catalogs.newest().getRequestVersion(buckets);
+    return Objects.requireNonNullElse(compatibleCatalog, statement.catalogs.newest())
+        .getRequestVersion(buckets);
+  }
+
+  /**
+   * A statement that has written or read COPY data cannot be planned again, but unrelated DDL need
+   * not fail it.
+   */
+  private boolean tryAdoptCatalog() {
+    Catalog planned = statement.catalogs.newest();
+    Catalog newest = client.getView().getCatalog();
+    if (lastCall == null
+        || (statement.transactionWriteCount == 0
+            && lastCall.copyData() == null
+            && !statement.spansCatalogs)
+        || !planned.shardIds().equals(newest.shardIds())
+        || planned.namesChangedTable(lastCall.statement().sql(), newest, _ -> false)) {
+      return false;
+    }
+    statement.spansCatalogs = true;
+    compatibleCatalog = newest;
+    return true;
   }
 
   private boolean isCatalogStale(BucketSet buckets) {
@@ -280,7 +306,7 @@ final class Dispatcher {
   }
 
   private CompletableFuture<Void> waitForShard(int shardId, BucketSet buckets) {
-    if (isCatalogStale(buckets)) {
+    if (isCatalogStale(buckets) && !tryAdoptCatalog()) {
       throw new StaleCatalogException();
     }
     client.refreshTopologyInBackground();

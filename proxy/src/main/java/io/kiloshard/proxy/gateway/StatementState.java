@@ -20,6 +20,9 @@ final class StatementState {
   /** Writes in a transaction that were executed or are in flight. */
   int transactionWriteCount;
 
+  /** Set once a request has continued under a newer catalog, so the statement cannot run again. */
+  boolean spansCatalogs;
+
   /** Whether it is among the few that wait for a shard whose outage has lasted. */
   boolean mayWaitLong;
 

@@ -145,6 +145,30 @@ class DdlTest {
   }
 
   @Test
+  void shouldNotFailATransactionOnSeveralShardsBecauseAnotherTableChanges() throws Exception {
+    try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      Future<?> changes =
+          executor.submit(
+              () -> {
+                for (int index = 0; index < 10; index++) {
+                  Sql.executeSql(second, "CREATE TABLE unrelated (k int)", "DROP TABLE unrelated");
+                }
+                return null;
+              });
+      while (!changes.isDone()) {
+        Sql.executeSql(
+            first,
+            "BEGIN",
+            "UPDATE orders SET code = code",
+            "INSERT INTO countries VALUES (2)",
+            "ROLLBACK");
+      }
+      changes.get();
+    }
+    assertThat(queryEachShard("SELECT count(*) FROM countries WHERE id = 2")).containsOnly("0");
+  }
+
+  @Test
   void shouldPublishOrDiscardAConcurrentIndexOnEveryShard() throws SQLException {
     Sql.executeSql(
         first,
