@@ -43,6 +43,7 @@ final class MoveLoad implements AutoCloseable {
   private final AtomicLong lastId = new AtomicLong(STATIC_ROW_COUNT);
   private final AtomicLong expectedRowCount = new AtomicLong(STATIC_ROW_COUNT);
   private final AtomicLong expectedTotal = new AtomicLong();
+  private final AtomicLong maxWriteNanos = new AtomicLong();
   private volatile boolean stopped;
 
   MoveLoad(TestCluster cluster) throws SQLException {
@@ -70,11 +71,20 @@ final class MoveLoad implements AutoCloseable {
   void start(boolean useAllShards) {
     for (int index = 0; index < WRITER_COUNT; index++) {
       var random = new Random(index);
-      startWorker(connection -> writeRow(connection, random, useAllShards));
+      startWorker(
+          connection -> {
+            long startNanos = System.nanoTime();
+            writeRow(connection, random, useAllShards);
+            maxWriteNanos.accumulateAndGet(System.nanoTime() - startNanos, Math::max);
+          });
     }
     if (useAllShards) {
       startWorker(MoveLoad::scanStaticRows);
     }
+  }
+
+  long getMaxWriteNanos() {
+    return maxWriteNanos.get();
   }
 
   private void startWorker(Step step) {

@@ -18,8 +18,10 @@ import io.kiloshard.core.testing.Polling;
 import io.kiloshard.core.testing.TestPostgres;
 import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
+import io.kiloshard.tests.harness.TimeBounds;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -27,6 +29,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -39,6 +42,8 @@ class MoveUnderLoadTest {
   private static TestCluster cluster;
   private static ControlClient client;
   private static RoutingTable routing;
+
+  @RegisterExtension final TimeBounds timeBounds = new TimeBounds();
 
   @BeforeAll
   static void startCluster() {
@@ -88,7 +93,7 @@ class MoveUnderLoadTest {
       for (int moveIndex = 0; moveIndex < 12; moveIndex++) {
         moveBucket((findOwner() + 1 + moveIndex / 4 % 2) % SHARD_COUNT);
       }
-      load.stopAndVerify();
+      verifyLoad(load);
     }
   }
 
@@ -103,7 +108,7 @@ class MoveUnderLoadTest {
       moveBucket(targetShardId);
 
       assertThatThrownBy(blocker::commit).hasFieldOrPropertyWithValue("SQLState", "40001");
-      load.stopAndVerify();
+      verifyLoad(load);
     }
   }
 
@@ -118,8 +123,13 @@ class MoveUnderLoadTest {
       startMove(targetShardId, 0);
       cluster.waitUntilReady();
       moveBucket(targetShardId);
-      load.stopAndVerify();
+      verifyLoad(load);
     }
+  }
+
+  private void verifyLoad(MoveLoad load) throws Exception {
+    load.stopAndVerify();
+    timeBounds.checkBound("slowest write", load.getMaxWriteNanos(), Duration.ofSeconds(2));
   }
 
   private static int startSlowMove() {

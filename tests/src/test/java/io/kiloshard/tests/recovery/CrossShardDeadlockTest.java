@@ -6,16 +6,22 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
+import io.kiloshard.tests.harness.TimeBounds;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Phaser;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CrossShardDeadlockTest {
+  @RegisterExtension final TimeBounds timeBounds = new TimeBounds();
+
+  private volatile long cycleStartNanos;
   private final TestCluster cluster = TestCluster.getShared();
 
   @ParameterizedTest
@@ -66,11 +72,13 @@ class CrossShardDeadlockTest {
       connection.setAutoCommit(false);
       Sql.executeUpdate(connection, update, firstKey);
       allLocked.arriveAndAwaitAdvance();
+      cycleStartNanos = System.nanoTime();
       Sql.executeUpdate(connection, update, secondKey);
       connection.commit();
       return "committed";
     } catch (SQLException e) {
       allLocked.forceTermination();
+      timeBounds.checkBound("deadlock", System.nanoTime() - cycleStartNanos, Duration.ofSeconds(2));
       return e.getSQLState();
     }
   }

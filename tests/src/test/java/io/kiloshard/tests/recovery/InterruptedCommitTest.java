@@ -23,9 +23,11 @@ import io.kiloshard.proxy.gateway.ShardClient;
 import io.kiloshard.proxy.gateway.ShardTransport;
 import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
+import io.kiloshard.tests.harness.TimeBounds;
 import io.netty.channel.EventLoopGroup;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -33,12 +35,15 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs the proxy's commit coordinator against real agents, and stops it before a chosen step. */
 class InterruptedCommitTest {
   private static final int ROW_COUNT = 40;
+
+  @RegisterExtension final TimeBounds timeBounds = new TimeBounds();
 
   private final TestCluster cluster = TestCluster.getShared();
   private final EventLoopGroup group = Transport.createEventLoopGroup("coordinator", 1);
@@ -131,9 +136,12 @@ class InterruptedCommitTest {
 
   /** The update waits for the row locks of every unfinished part. */
   private long countHeldRowsAfterRecovery() throws SQLException {
+    long startNanos = System.nanoTime();
     waitUntil(
         "all locks are released",
         () -> Sql.executeUpdate(connection, "UPDATE interrupted SET held = held") == ROW_COUNT);
+    timeBounds.checkBound(
+        "orphaned transaction", System.nanoTime() - startNanos, Duration.ofSeconds(5));
     return countHeldRows();
   }
 
