@@ -61,6 +61,12 @@ STABLE STRICT SET search_path = pg_catalog SET datestyle = ISO SET intervalstyle
 SET extra_float_digits = 3 SET quote_all_identifiers = off
 RETURN pg_get_expr(expression, relation);
 
+-- The same for a view's query.
+CREATE FUNCTION kiloshard.format_view(relation oid) RETURNS text
+STABLE STRICT SET search_path = pg_catalog SET datestyle = ISO SET intervalstyle = postgres
+SET extra_float_digits = 3 SET quote_all_identifiers = off
+RETURN rtrim(pg_get_viewdef(relation), ';');
+
 -- A shard key's bucket. The planner inlines these.
 CREATE FUNCTION kiloshard.get_bucket(key bigint) RETURNS integer
 IMMUTABLE PARALLEL SAFE RETURN hashint8extended(key, 0) & 1023;

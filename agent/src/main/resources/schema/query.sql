@@ -43,7 +43,7 @@ RETURN coalesce(substring(relation::text FROM '^pg_toast\.pg_toast_(\d+)')::oid:
 -- This shard's sizes. The proxy sums them, and passes the result to the functions below.
 CREATE FUNCTION kiloshard.measure_sizes() RETURNS jsonb
 RETURN (
-  SELECT jsonb_build_object('bytes', jsonb_object_agg(key, byte_count))
+  SELECT jsonb_build_object('sums', jsonb_object_agg(key, byte_count))
     FROM (SELECT measure || ' ' || kiloshard.identify_relation(c.oid), byte_count
             FROM pg_class c,
                  LATERAL (SELECT fork, pg_relation_size(c.oid, fork)
@@ -54,29 +54,66 @@ RETURN (
           UNION ALL SELECT 'database', pg_database_size(current_database())) s(key, byte_count)
    WHERE byte_count IS NOT NULL);
 
-CREATE FUNCTION kiloshard.find_size(sizes jsonb, measure text, relation regclass) RETURNS bigint
-STABLE RETURN (sizes -> 'bytes' ->> (measure || ' ' || kiloshard.identify_relation(relation)))::bigint;
+CREATE FUNCTION kiloshard.find_sum(sizes jsonb, measure text, relation regclass) RETURNS bigint
+STABLE RETURN (sizes -> 'sums' ->> (measure || ' ' || kiloshard.identify_relation(relation)))::bigint;
 
 -- System relations and other databases keep this shard's size.
 CREATE FUNCTION kiloshard.pg_relation_size(sizes jsonb, relation regclass, fork text = 'main')
 RETURNS bigint
-RETURN coalesce(kiloshard.find_size(sizes, fork, relation), pg_relation_size(relation, fork));
+RETURN coalesce(kiloshard.find_sum(sizes, fork, relation), pg_relation_size(relation, fork));
 
 CREATE FUNCTION kiloshard.pg_table_size(sizes jsonb, relation regclass) RETURNS bigint
-RETURN coalesce(kiloshard.find_size(sizes, 'table', relation), pg_table_size(relation));
+RETURN coalesce(kiloshard.find_sum(sizes, 'table', relation), pg_table_size(relation));
 
 CREATE FUNCTION kiloshard.pg_indexes_size(sizes jsonb, relation regclass) RETURNS bigint
-RETURN coalesce(kiloshard.find_size(sizes, 'indexes', relation), pg_indexes_size(relation));
+RETURN coalesce(kiloshard.find_sum(sizes, 'indexes', relation), pg_indexes_size(relation));
 
 CREATE FUNCTION kiloshard.pg_total_relation_size(sizes jsonb, relation regclass) RETURNS bigint
 RETURN kiloshard.pg_table_size(sizes, relation) + kiloshard.pg_indexes_size(sizes, relation);
 
 CREATE FUNCTION kiloshard.pg_database_size(sizes jsonb, database_name name) RETURNS bigint
-RETURN CASE WHEN database_name = current_database() THEN (sizes -> 'bytes' ->> 'database')::bigint
+RETURN CASE WHEN database_name = current_database() THEN (sizes -> 'sums' ->> 'database')::bigint
             ELSE pg_database_size(database_name) END;
 
 CREATE FUNCTION kiloshard.pg_database_size(sizes jsonb, database_oid oid) RETURNS bigint
 RETURN (SELECT kiloshard.pg_database_size(sizes, datname) FROM pg_database WHERE oid = database_oid);
+
+-- This shard's row estimates and counters, in the same form as its sizes.
+CREATE FUNCTION kiloshard.measure_statistics() RETURNS jsonb
+RETURN (
+  SELECT jsonb_build_object('sums', coalesce(jsonb_object_agg(key || ' ' || name, value::bigint), '{}'))
+    FROM (SELECT relid, to_jsonb(s) FROM pg_stat_user_tables s
+          UNION ALL SELECT relid, to_jsonb(s) FROM pg_statio_user_tables s
+          UNION ALL SELECT indexrelid, to_jsonb(s) FROM pg_stat_user_indexes s
+          UNION ALL SELECT indexrelid, to_jsonb(s) FROM pg_statio_user_indexes s
+          UNION ALL SELECT oid, jsonb_build_object('reltuples', nullif(reltuples, -1)::bigint,
+                                                   'relpages', relpages)
+                      FROM pg_class WHERE oid >= 16384) r(relation, counters),
+         kiloshard.identify_relation(relation) name, jsonb_each(counters)
+   WHERE jsonb_typeof(value) = 'number');
+
+-- Returns the rows of the statistics view whose row type is that of template.
+CREATE FUNCTION kiloshard.pg_stat_sums(template anyelement, sums jsonb) RETURNS SETOF anyelement
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  IF pg_typeof(template)::text !~ '^pg_stat' THEN
+    RAISE wrong_object_type USING MESSAGE = 'template must have the type of a statistics view';
+  END IF;
+  RETURN QUERY EXECUTE format($query$
+    SELECT summed.* FROM %s s, to_jsonb(s) fields, jsonb_populate_record(s, (
+      SELECT jsonb_strip_nulls(jsonb_object_agg(key, $1 -> 'sums' -> (key || ' ' || name)))
+        FROM kiloshard.identify_relation(coalesce(fields ->> 'indexrelid', fields ->> 'relid')::oid) name,
+             jsonb_object_keys(fields) key)) summed $query$, pg_typeof(template)) USING sums;
+END
+$$;
+
+CREATE FUNCTION kiloshard.reltuples(sums jsonb, relation oid) RETURNS real STABLE STRICT
+RETURN coalesce(kiloshard.find_sum(sums, 'reltuples', relation),
+                (SELECT reltuples FROM pg_class WHERE oid = relation));
+
+CREATE FUNCTION kiloshard.relpages(sums jsonb, relation oid) RETURNS integer STABLE STRICT
+RETURN least(coalesce(kiloshard.find_sum(sums, 'relpages', relation),
+                      (SELECT relpages FROM pg_class WHERE oid = relation)), 2147483647);
 
 -- Tests whether a type is, or is built from, a built-in type whose name matches name_pattern.
 CREATE FUNCTION kiloshard.contains_type(root regtype, name_pattern text) RETURNS boolean STABLE

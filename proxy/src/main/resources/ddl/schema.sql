@@ -26,7 +26,7 @@ WITH index_key AS (
 ), relation AS (
   SELECT c.oid::int8,
          json_build_object('schema', n.nspname, 'name', c.relname) AS name,
-         CASE WHEN c.relkind IN ('v', 'm') THEN 'a view'
+         CASE WHEN c.relkind = 'm' THEN 'a materialized view'
               WHEN c.relkind = 'f' THEN 'a foreign table'
               WHEN c.relkind = 'p' THEN 'a partitioned table'
               WHEN c.relhassubclass THEN 'table inheritance'
@@ -109,10 +109,17 @@ WITH index_key AS (
             GROUP BY f.conname, tn.nspname, t.relname) AS foreign_keys
     FROM pg_catalog.pg_class c
     JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace
-   WHERE c.oid >= 16384 AND n.nspname <> 'kiloshard' AND c.relkind IN ('r', 'p', 'v', 'm', 'f')
+   WHERE c.oid >= 16384 AND n.nspname <> 'kiloshard' AND c.relkind IN ('r', 'p', 'm', 'f')
    ORDER BY n.nspname, c.relname
 )
 SELECT json_build_object('relations', coalesce(json_agg(relation), '[]'),
+                         'views', ARRAY(
+                           SELECT json_build_object(
+                                    'name', json_build_object('schema', nspname, 'name', relname),
+                                    'query', kiloshard.format_view(c.oid))
+                             FROM pg_catalog.pg_class c
+                             JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace
+                            WHERE c.oid >= 16384 AND nspname <> 'kiloshard' AND relkind = 'v'),
                          'target_oid', coalesce(to_regclass($1)::oid::int8, 0),
                          'parent_oid', coalesce(to_regclass($2)::oid::int8, 0))
   FROM relation

@@ -22,7 +22,8 @@ public record Catalog(
     long version,
     long schemaVersion,
     List<Integer> shardIds,
-    List<Table> tables) {
+    List<Table> tables,
+    List<View> views) {
   public static final int FORMAT_VERSION = 1;
 
   public Catalog {
@@ -31,18 +32,23 @@ public record Catalog(
     schemaVersion = schemaVersion == 0 ? version : schemaVersion;
     shardIds = shardIds.stream().sorted().toList();
     tables = List.copyOf(tables);
+    views = views == null ? List.of() : List.copyOf(views);
   }
 
   public static Catalog createInitial(List<Integer> shardIds) {
-    return new Catalog(FORMAT_VERSION, 1, 1, shardIds, List.of());
+    return new Catalog(FORMAT_VERSION, 1, 1, shardIds, List.of(), List.of());
   }
 
   public Catalog changeSchema(List<Table> newTables) {
-    return new Catalog(formatVersion, version + 1, version + 1, shardIds, newTables);
+    return new Catalog(formatVersion, version + 1, version + 1, shardIds, newTables, views);
+  }
+
+  public Catalog withViews(List<View> newViews) {
+    return new Catalog(formatVersion, version, schemaVersion, shardIds, tables, newViews);
   }
 
   public Catalog changeMembers(List<Integer> newShardIds) {
-    return new Catalog(formatVersion, version + 1, schemaVersion, newShardIds, tables);
+    return new Catalog(formatVersion, version + 1, schemaVersion, newShardIds, tables, views);
   }
 
   /**
@@ -77,9 +83,24 @@ public record Catalog(
   /** Resolves a name as PostgreSQL does: in {@code schema} if given, else along the search path. */
   public Optional<Table> resolveTable(
       @Nullable String schema, String name, List<String> searchPath) {
+    return resolveName(schema, name, searchPath).flatMap(this::findTable);
+  }
+
+  public Optional<View> resolveView(@Nullable String schema, String name, List<String> searchPath) {
+    return resolveName(schema, name, searchPath).flatMap(this::findView);
+  }
+
+  private Optional<View> findView(TableName name) {
+    return views.stream().filter(view -> view.name().equals(name)).findAny();
+  }
+
+  private Optional<TableName> resolveName(
+      @Nullable String schema, String name, List<String> searchPath) {
     return (schema == null ? searchPath : List.of(schema))
         .stream()
-            .flatMap(candidate -> findTable(new TableName(candidate, name)).stream())
+            .map(candidate -> new TableName(candidate, name))
+            .filter(
+                candidate -> findTable(candidate).isPresent() || findView(candidate).isPresent())
             .findFirst();
   }
 }

@@ -1,5 +1,9 @@
 package io.kiloshard.core.catalog;
 
+import static java.util.stream.Collectors.joining;
+
+import java.util.stream.Stream;
+
 /** Quotes names and values for generated SQL. */
 public final class SqlText {
   private SqlText() {}
@@ -12,5 +16,11 @@ public final class SqlText {
   public static String quoteLiteral(String value) {
     String quoted = "'" + value.replace("'", "''") + "'";
     return value.indexOf('\\') < 0 ? quoted : "E" + quoted.replace("\\", "\\\\");
+  }
+
+  /** Returns the quoted names in parentheses, or an empty string if there are none. */
+  public static String formatColumnList(Stream<String> names) {
+    String list = names.map(SqlText::quoteIdentifier).collect(joining(", "));
+    return list.isEmpty() ? "" : '(' + list + ')';
   }
 }

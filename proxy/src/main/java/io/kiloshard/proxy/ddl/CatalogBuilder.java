@@ -11,6 +11,7 @@ import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.sql.ddl.DdlStatement;
 import io.kiloshard.sql.ddl.Placement;
+import io.kiloshard.sql.rewrite.ViewExpander;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -38,7 +39,11 @@ final class CatalogBuilder {
 
   /** Returns the next catalog, which is valid if {@link #getRowChecks} pass. */
   Catalog buildCatalog() {
-    Catalog next = catalog.changeSchema(after.relations().stream().map(this::buildTable).toList());
+    Catalog next =
+        catalog
+            .changeSchema(after.relations().stream().map(this::buildTable).toList())
+            .withViews(after.views());
+    next.views().forEach(view -> ViewExpander.checkSupported(view, next));
     after.relations().forEach(relation -> PlacementRules.checkRelation(next, relation));
     ClockRules.createLiteralCheck(change.sql()).ifPresent(rowChecks::add);
     return next;

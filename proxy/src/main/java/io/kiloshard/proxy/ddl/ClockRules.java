@@ -19,7 +19,8 @@ final class ClockRules {
       SELECT EXISTS (
         SELECT FROM (SELECT xmin, adbin::text FROM pg_catalog.pg_attrdef
            UNION ALL SELECT xmin, conbin::text FROM pg_catalog.pg_constraint
-           UNION ALL SELECT xmin, typdefaultbin::text FROM pg_catalog.pg_type
+           UNION ALL SELECT xmin, ev_action::text FROM pg_catalog.pg_rewrite
+                     UNION ALL SELECT xmin, typdefaultbin::text FROM pg_catalog.pg_type
            UNION ALL SELECT xmin, concat(indexprs, indpred) FROM pg_catalog.pg_index) e(writer, tree)
          WHERE age(writer) <= 0 AND tree ~ ':consttype (1082|1083|1114|1184|1266|3908|3910|3912) ')
       """;

@@ -1,6 +1,7 @@
 package io.kiloshard.proxy.ddl;
 
 import io.kiloshard.core.catalog.TableName;
+import io.kiloshard.core.catalog.View;
 import io.kiloshard.core.json.Json;
 import io.kiloshard.sql.ddl.DdlStatement;
 import io.kiloshard.sql.ddl.Placement;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param targetOid the table that the statement names, or 0
  * @param parentOid the table that its parent option names, or 0
  */
-record ShardSchema(List<Relation> relations, long targetOid, long parentOid) {
+record ShardSchema(List<Relation> relations, List<View> views, long targetOid, long parentOid) {
   private static final String QUERY = loadQuery();
 
   static CompletableFuture<ShardSchema> read(

@@ -3,7 +3,7 @@ package io.kiloshard.proxy.insert;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.shard.Description;
-import io.kiloshard.proxy.query.LongStatements;
+import io.kiloshard.proxy.query.PlanningTasks;
 import io.kiloshard.proxy.query.PreparedQuery;
 import io.kiloshard.proxy.query.QueryContext;
 import io.kiloshard.proxy.query.QueryEngine;
@@ -50,7 +50,7 @@ public final class InsertEngine {
           "this VALUES list for table " + table.name() + " is not supported across shards",
           "Use INSERT ... SELECT.");
     }
-    return LongStatements.runTask(
+    return PlanningTasks.runOffLoopIfLong(
         context,
         analysis.sql(),
         () -> new ValuesInsert(engine, analysis, table, description, false));

@@ -10,7 +10,7 @@ import io.kiloshard.core.shard.Result;
 import io.kiloshard.pgwire.server.BackendMessages;
 import io.kiloshard.proxy.gateway.Futures;
 import io.kiloshard.proxy.merge.Results;
-import io.kiloshard.proxy.query.LongStatements;
+import io.kiloshard.proxy.query.PlanningTasks;
 import io.kiloshard.proxy.session.ClientStatement;
 import io.kiloshard.proxy.session.Portal;
 import io.kiloshard.proxy.session.Session;
@@ -158,7 +158,7 @@ final class QueryProtocol {
 
   private CompletableFuture<Void> executeQuery(String sql) {
     session.getStatements().removeStatement("");
-    return LongStatements.runTask(session, sql, () -> StatementText.parseQuery(sql))
+    return PlanningTasks.runOffLoopIfLong(session, sql, () -> StatementText.parseQuery(sql))
         .thenCompose(statements -> executeStatements(sql, statements));
   }
 
@@ -230,7 +230,7 @@ final class QueryProtocol {
       session.getStatements().removeStatement("");
     }
     activity.startStatement(parse.sql());
-    return LongStatements.runTask(
+    return PlanningTasks.runOffLoopIfLong(
             session, parse.sql(), () -> StatementText.parseStatement(parse.sql()))
         .thenCompose(text -> session.prepareStatement(text, parse.parameterTypes()))
         .thenAccept(

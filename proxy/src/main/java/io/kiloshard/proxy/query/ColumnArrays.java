@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.query;
 
+import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.pgwire.value.DataRows;
 import io.kiloshard.sql.plan.ResultColumn;
@@ -64,5 +65,26 @@ final class ColumnArrays {
     }
     rowCount = 0;
     byteCount = 0;
+  }
+
+  /** Moves the arrays to the end of a copy of {@code parameters}. */
+  Parameters appendTo(Parameters parameters) {
+    byte[][] values = new byte[arrays.length][];
+    drainArrays(values, 0);
+    Parameters extended = parameters;
+    for (byte[] value : values) {
+      extended = extended.appendValue(Parameters.BINARY_FORMAT, value);
+    }
+    return extended;
+  }
+
+  /** Returns the formats in which a shard must send the rows. */
+  static short[] getResultFormats(List<ResultColumn> columns) {
+    short[] formats = new short[columns.size()];
+    for (int index = 0; index < formats.length; index++) {
+      formats[index] =
+          columns.get(index).isBinary() ? Parameters.BINARY_FORMAT : Parameters.TEXT_FORMAT;
+    }
+    return formats;
   }
 }

@@ -154,7 +154,8 @@ final class PlanExecution {
 
   private CompletableFuture<RowBatch> readCandidates(
       Intermediate candidates, BucketSet buckets, long rowCount) {
-    Parameters arguments = createArguments(candidates.step(), getResultFormats(candidates));
+    Parameters arguments =
+        createArguments(candidates.step(), ColumnArrays.getResultFormats(candidates.columns()));
     return query
         .getScatterPlan(candidates.step())
         .execute(chooseGateway(), buckets, arguments, 0, rowCount)
@@ -194,7 +195,8 @@ final class PlanExecution {
         plan.readsPrefix()
             && intermediate.firstParameterIndex() == clientParameters.values().length;
     var rows = new ColumnArrays(intermediate.columns());
-    return executeStep(intermediate.step(), getResultFormats(intermediate), isPrefix)
+    return executeStep(
+            intermediate.step(), ColumnArrays.getResultFormats(intermediate.columns()), isPrefix)
         .thenCompose(
             result ->
                 Results.consumeBatches(result, batch -> appendBatch(intermediate, rows, batch)))
@@ -221,7 +223,7 @@ final class PlanExecution {
       return CompletableFuture.allOf();
     }
     rows.drainArrays(values, intermediate.firstParameterIndex());
-    return executeStep(combiner, getResultFormats(intermediate), false)
+    return executeStep(combiner, ColumnArrays.getResultFormats(intermediate.columns()), false)
         .thenCompose(
             result ->
                 Results.consumeBatches(
@@ -233,16 +235,5 @@ final class PlanExecution {
                           : failedFuture(query.getMemory().createLimitError());
                     }))
         .thenAccept(_ -> {});
-  }
-
-  private static short[] getResultFormats(Intermediate intermediate) {
-    short[] resultFormats = new short[intermediate.columns().size()];
-    for (int index = 0; index < resultFormats.length; index++) {
-      resultFormats[index] =
-          intermediate.columns().get(index).isBinary()
-              ? Parameters.BINARY_FORMAT
-              : Parameters.TEXT_FORMAT;
-    }
-    return resultFormats;
   }
 }

@@ -3,6 +3,7 @@ package io.kiloshard.proxy.query;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.config.ClusterConfig;
@@ -29,16 +30,20 @@ import io.kiloshard.sql.model.Statement;
 import io.kiloshard.sql.paging.KeysetRewrite;
 import io.kiloshard.sql.parser.ExplainCommand;
 import io.kiloshard.sql.parser.Parser;
+import io.kiloshard.sql.plan.StagedWritePlanner;
 import io.kiloshard.sql.plan.WriteGuard;
 import io.kiloshard.sql.rewrite.LiteralTemplate;
 import io.kiloshard.sql.rewrite.NowLiterals;
 import io.kiloshard.sql.rewrite.RelativeWords;
 import io.kiloshard.sql.rewrite.SizeFunctions;
+import io.kiloshard.sql.rewrite.StatisticsRelations;
 import io.kiloshard.sql.rewrite.TransactionTime;
+import io.kiloshard.sql.rewrite.ViewExpander;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -87,7 +92,7 @@ public final class QueryEngine {
   /** Runs {@code stage}, which uses only {@code key}, and then the step that it has chosen. */
   private CompletableFuture<PreparedQuery> runStage(
       QueryContext context, PlanCache.Key key, Supplier<NextStep> stage) {
-    return LongStatements.runTask(context, key.sql(), stage)
+    return PlanningTasks.runOffLoopIfLong(context, key.sql(), stage)
         .exceptionally(
             failure ->
                 () ->
@@ -113,17 +118,27 @@ public final class QueryEngine {
     }
     Statement statement = Parser.parseStatement(sql, tokens);
     int parameterCount = Math.max(types.length, Lexer.findParameters(tokens).length());
-    if (NowLiterals.containsLiteral(tokens)) {
+    if (mayNeedNames(key.catalog(), tokens)) {
       Analysis analysis =
           Analysis.analyzeStatement(sql, statement, key.catalog(), key.searchPath());
-      String replacedSql = NowLiterals.replaceLiterals(sql, statement, findTarget(analysis));
+      String replacedSql =
+          Objects.requireNonNullElseGet(
+              ViewExpander.expandViews(analysis),
+              () -> NowLiterals.replaceLiterals(sql, statement, findTarget(analysis)));
       if (!replacedSql.equals(sql)) {
         return () -> prepareRewritten(context, key, replacedSql, types);
+      }
+      String summedSql = StatisticsRelations.replaceReferences(analysis, parameterCount + 1);
+      if (summedSql != null) {
+        return () ->
+            prepareRewritten(context, key, summedSql, types)
+                .thenApply(ShardSumQuery::bindStatistics);
       }
     }
     String sizedSql = SizeFunctions.replaceCalls(sql, tokens, parameterCount + 1);
     if (sizedSql != null) {
-      return () -> prepareRewritten(context, key, sizedSql, types).thenApply(SizeQuery::new);
+      return () ->
+          prepareRewritten(context, key, sizedSql, types).thenApply(ShardSumQuery::bindSizes);
     }
     LiteralTemplate template =
         parameterCount == 0 ? LiteralTemplate.extractLiterals(sql, statement) : null;
@@ -142,6 +157,16 @@ public final class QueryEngine {
                               () -> planAndCache(context, key, tokens, statement, parameterCount)));
     }
     return planAndCache(context, key, tokens, statement, parameterCount);
+  }
+
+  /**
+   * Tests whether a rewrite that needs resolved names may apply. Most statements avoid that
+   * analysis.
+   */
+  private static boolean mayNeedNames(Catalog catalog, List<Token> tokens) {
+    return !catalog.views().isEmpty()
+        || NowLiterals.containsLiteral(tokens)
+        || StatisticsRelations.isMentioned(tokens);
   }
 
   private NextStep planAndCache(
@@ -200,6 +225,12 @@ public final class QueryEngine {
   private NextStep planStatement(QueryContext context, PlanCache.Key key, Statement statement) {
     Analysis original =
         Analysis.analyzeStatement(key.sql(), statement, key.catalog(), key.searchPath());
+    if (StagedWritePlanner.isApplicable(original)) {
+      return () ->
+          describeStatement(context, key.sql(), key.parameterTypes())
+              .thenCompose(
+                  description -> StagedWrite.prepare(this, context, original, description, memory));
+    }
     Table target = findTarget(original);
     String expandedSql = target == null ? null : expandDefaults(key.sql(), statement, target);
     if (expandedSql != null) {
@@ -251,7 +282,7 @@ public final class QueryEngine {
         && analysis.root().getSubtreeSources().stream().anyMatch(Source::isDistributed)) {
       return InsertEngine.prepare(this, context, analysis, target, description);
     }
-    return LongStatements.runTask(
+    return PlanningTasks.runOffLoopIfLong(
         context,
         analysis.sql(),
         () ->

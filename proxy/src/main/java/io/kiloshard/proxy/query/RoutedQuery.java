@@ -137,14 +137,13 @@ final class RoutedQuery implements PreparedQuery {
       return completedFuture(planned);
     }
     var describer = new ShardDescriber(detachGateway(context.getGateway()));
-    return CompletableFuture.supplyAsync(
+    return PlanningTasks.runOffLoop(
+            context,
             () ->
                 new DistributedQuery(
                     DistributedPlanner.planStatement(analysis, description, describer),
                     memory,
-                    CacheablePagePlanner.planPage(analysis, description.parameterTypes())),
-            Thread::startVirtualThread)
-        .whenCompleteAsync(
-            (query, _) -> distributedQuery = query, context.getGateway().getEventLoop());
+                    CacheablePagePlanner.planPage(analysis, description.parameterTypes())))
+        .whenComplete((query, _) -> distributedQuery = query);
   }
 }

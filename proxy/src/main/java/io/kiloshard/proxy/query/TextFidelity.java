@@ -6,6 +6,7 @@ import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.sql.plan.DistributedPlan;
 import io.kiloshard.sql.plan.Intermediate;
 import io.kiloshard.sql.plan.ResultColumn;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
@@ -22,30 +23,31 @@ final class TextFidelity {
   private TextFidelity() {}
 
   static void checkPlan(DistributedPlan plan, SessionSettings settings) {
-    if (plan.intermediates().isEmpty()) {
-      return;
+    for (Intermediate intermediate : plan.intermediates()) {
+      checkColumns(intermediate.columns(), settings);
     }
+  }
+
+  static void checkColumns(List<ResultColumn> columns, SessionSettings settings) {
     Map<String, String> values = settings.getValues();
     String floatDigits = values.getOrDefault("extra_float_digits", "1");
     if (floatDigits.equals("0") || floatDigits.startsWith("-")) {
-      refuseTypes(plan, FLOAT_CONTAINERS, "extra_float_digits", "1");
+      refuseTypes(columns, FLOAT_CONTAINERS, "extra_float_digits", "1");
     }
     // The other styles print a time zone abbreviation, which can be ambiguous.
     if (!values.getOrDefault("datestyle", "ISO").toUpperCase(Locale.ROOT).contains("ISO")) {
-      refuseTypes(plan, TIMESTAMPTZ_CONTAINERS, "DateStyle", "ISO");
+      refuseTypes(columns, TIMESTAMPTZ_CONTAINERS, "DateStyle", "ISO");
     }
   }
 
   private static void refuseTypes(
-      DistributedPlan plan, Set<Integer> typeOids, String settingName, String exactValue) {
-    for (Intermediate intermediate : plan.intermediates()) {
-      for (ResultColumn column : intermediate.columns()) {
-        if (typeOids.contains(column.typeOid()) || TypeOids.isUserDefined(column.typeOid())) {
-          throw SqlException.unsupported(
-              "passing values of type %s between shards is not supported with this session's %s"
-                  .formatted(column.typeName(), settingName),
-              "Run SET %s = %s.".formatted(settingName, exactValue));
-        }
+      List<ResultColumn> columns, Set<Integer> typeOids, String settingName, String exactValue) {
+    for (ResultColumn column : columns) {
+      if (typeOids.contains(column.typeOid()) || TypeOids.isUserDefined(column.typeOid())) {
+        throw SqlException.unsupported(
+            "passing values of type %s between shards is not supported with this session's %s"
+                .formatted(column.typeName(), settingName),
+            "Run SET %s = %s.".formatted(settingName, exactValue));
       }
     }
   }

@@ -57,6 +57,8 @@ final class FromBinder {
     }
     Source source = block.addSource(reference);
     source.table = table;
+    source.view =
+        binder.catalog.resolveView(schema, names.getLast(), binder.searchPath).orElse(null);
     source.isHome = table == null || table.kind() == Table.Kind.UNSHARDED;
     if (reference.isSampled()) {
       block.markNondeterministic();

@@ -6,6 +6,7 @@ import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TypeOids;
+import io.kiloshard.core.catalog.View;
 import io.kiloshard.sql.model.Expression;
 import io.kiloshard.sql.model.FromItem;
 import java.util.ArrayDeque;
@@ -47,6 +48,7 @@ public final class Source {
   final Set<Source> leaders = new LinkedHashSet<>();
 
   @Nullable Table table;
+  @Nullable View view;
   @Nullable Block subquery;
   boolean isHome;
   boolean isNullable;
@@ -54,6 +56,14 @@ public final class Source {
   Source(Block block, FromItem item) {
     this.block = block;
     this.item = item;
+  }
+
+  public Block getBlock() {
+    return block;
+  }
+
+  public @Nullable View getView() {
+    return view;
   }
 
   public FromItem getItem() {

@@ -138,18 +138,28 @@ public final class DdlParser {
   }
 
   private DdlStatement parseOtherObject(String command) {
+    cursor.accept("or", "replace");
     if (cursor.isAtAny(
-        "table", "index", "sequence", "schema", "type", "domain", "extension", "statistics")) {
+            "table",
+            "view",
+            "index",
+            "sequence",
+            "schema",
+            "type",
+            "domain",
+            "extension",
+            "statistics")
+        || cursor.isAt("recursive", "view")
+        || cursor.isAt("default", "privileges")) {
       return new SchemaChange(sql);
     }
-    cursor.accept("or", "replace");
     String objectKind = cursor.expectIdentifier();
     if (cursor.isAtAny("table", "view", "sequence", "trigger")) {
       objectKind += " " + cursor.next().value();
     }
     throw SqlException.unsupported(
         command + " " + objectKind.toUpperCase(Locale.ROOT) + " is not supported across shards",
-        "Use permanent tables, indexes, sequences, schemas, types and domains, and keep other logic in the application.");
+        "Use permanent tables, views, indexes, sequences, schemas, types and domains, and keep other logic in the application.");
   }
 
   private DdlStatement parseCreateTable() {

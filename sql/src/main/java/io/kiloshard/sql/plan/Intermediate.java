@@ -29,6 +29,10 @@ public record Intermediate(
 
   /** Returns an entry for FROM that yields the rows in order, with their types and collations. */
   String formatRelation() {
+    return formatRelation(columns, firstParameterIndex);
+  }
+
+  static String formatRelation(List<ResultColumn> columns, int firstParameterIndex) {
     var values = new StringJoiner(", ");
     var arrays = new StringJoiner(", ");
     var names = new StringJoiner(", ");

@@ -96,11 +96,7 @@ final class PlanBuilder {
   /** Numbers the parameters that carry the result of {@code step}, without scheduling the step. */
   Intermediate allocateParameters(Step step) {
     List<ResultColumn> columns = describeColumns(step);
-    if (columns.stream().anyMatch(column -> column.typeName().matches("record(\\[])?"))) {
-      throw SqlException.unsupported(
-          "an anonymous row value cannot be passed between shards",
-          "Select, group and sort by the row's fields as separate columns.");
-    }
+    checkTransferable(columns);
     if (parameterTypes.length + columns.size() > MAX_PARAMETER_COUNT) {
       throw new SqlException(
           SqlState.STATEMENT_TOO_COMPLEX,
@@ -114,6 +110,14 @@ final class PlanBuilder {
                 IntStream.of(parameterTypes), columns.stream().mapToInt(ResultColumn::getArrayType))
             .toArray();
     return intermediate;
+  }
+
+  static void checkTransferable(List<ResultColumn> columns) {
+    if (columns.stream().anyMatch(column -> column.typeName().matches("record(\\[])?"))) {
+      throw SqlException.unsupported(
+          "an anonymous row value cannot be passed between shards",
+          "Select, group and sort by the row's fields as separate columns.");
+    }
   }
 
   /** Refuses a scatter that reads OIDs from an earlier step, which ran on another shard. */

@@ -1,10 +1,10 @@
 package io.kiloshard.sql.plan;
 
+import static io.kiloshard.core.catalog.SqlText.formatColumnList;
 import static io.kiloshard.core.catalog.SqlText.quoteIdentifier;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
-import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.sql.analysis.Block;
 import io.kiloshard.sql.analysis.Block.Trait;
@@ -193,10 +193,5 @@ record StepWriter(QueryPlanner planner, Anchor anchor, int filterParameter, Stri
           select != null ? select.whereEnd() : ((Modification) block.getStatement()).whereEnd();
       splicer.insert(offset, " WHERE " + filter);
     }
-  }
-
-  private static String formatColumnList(Stream<String> names) {
-    String list = names.map(SqlText::quoteIdentifier).collect(joining(", "));
-    return list.isEmpty() ? "" : '(' + list + ')';
   }
 }

@@ -69,7 +69,9 @@ class DdlTest {
         "CREATE TABLE t (k int8) WITH (shard_key = 'k', parent = 'orders')",
         "CREATE TABLE t (k int) PARTITION BY RANGE (k)",
         "CREATE TABLE t () INHERITS (plain)",
-        "CREATE SCHEMA s CREATE VIEW v AS SELECT * FROM public.orders"
+        "CREATE MATERIALIZED VIEW v AS SELECT 1",
+        "CREATE VIEW v AS SELECT date 'today'",
+        "CREATE VIEW v AS SELECT lo_get(1)"
       })
   void shouldRefuseAndLeaveEveryShardUnchanged(String sql) throws SQLException {
     String fingerprint =

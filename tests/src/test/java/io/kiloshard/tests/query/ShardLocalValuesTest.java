@@ -188,4 +188,24 @@ class ShardLocalValuesTest {
     }
     assertThat(Sql.queryLong(connection, sql)).isPositive().isEqualTo(expectedBytes);
   }
+
+  @Test
+  void statisticsAreSumsOverAllShards() throws SQLException {
+    Sql.executeSql(
+        connection,
+        "CREATE TABLE counted (id int PRIMARY KEY) WITH (shard_key = 'id')",
+        "INSERT INTO counted SELECT id FROM samples",
+        "ANALYZE counted");
+
+    assertThat(
+            Sql.queryRows(
+                connection,
+                "SELECT reltuples, c.reltuples::int, relpages > 1 FROM pg_class c WHERE oid = 'counted'::regclass"))
+        .containsExactly(List.of("200", "200", "t"));
+    assertThat(
+            Sql.queryLong(
+                connection,
+                "SELECT analyze_count FROM pg_stat_user_tables WHERE relid = 'counted'::regclass"))
+        .isEqualTo(cluster.getStatus().get("shards").size());
+  }
 }

@@ -1,0 +1,165 @@
+package io.kiloshard.sql.plan;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
+
+import io.kiloshard.core.catalog.Table;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.sql.analysis.Analysis;
+import io.kiloshard.sql.analysis.Block;
+import io.kiloshard.sql.analysis.BucketConstraint;
+import io.kiloshard.sql.analysis.Source;
+import io.kiloshard.sql.insert.RenumberedSql;
+import io.kiloshard.sql.insert.SqlTemplate;
+import io.kiloshard.sql.model.CommonTable;
+import io.kiloshard.sql.model.FromItem;
+import io.kiloshard.sql.model.Insert;
+import io.kiloshard.sql.model.Modification;
+import io.kiloshard.sql.model.Query;
+import io.kiloshard.sql.model.SelectItem;
+import io.kiloshard.sql.model.Span;
+import io.kiloshard.sql.model.Splicer;
+import io.kiloshard.sql.model.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Splits a statement with writes inside WITH into one statement for each entry and one for the
+ * rest. In PostgreSQL no part sees another's changes, so this is exact only if no part uses a table
+ * that an earlier one has changed.
+ */
+public final class StagedWritePlanner {
+  /** A statement whose result {@code columns} become the next array parameters. */
+  public record Stage(RenumberedSql sql, List<ResultColumn> columns) {}
+
+  /** The types are those of the client's parameters, then of each stage's arrays. */
+  public record Plan(List<Stage> stages, RenumberedSql lastSql, int[] parameterTypes) {}
+
+  private StagedWritePlanner() {}
+
+  /** Tests whether the statement can be split, and cannot run unchanged in one bucket. */
+  public static boolean isApplicable(Analysis analysis) {
+    List<Block> nestedWrites =
+        analysis.writes().stream().filter(write -> write != analysis.root()).toList();
+    return !nestedWrites.isEmpty()
+        && !runsInOneBucket(analysis)
+        && analysis.root().getStatement().with().stream()
+            .noneMatch(entry -> entry.isRecursive() || !entry.body().with().isEmpty())
+        && nestedWrites.stream().allMatch(write -> isIndependent(analysis, write));
+  }
+
+  public static Plan planStages(Analysis analysis, int[] clientTypes, ColumnDescriber describer) {
+    String sql = analysis.sql();
+    Statement root = analysis.root().getStatement();
+    var splicer = new Splicer(sql);
+    var stages = new ArrayList<Stage>();
+    int[] types = clientTypes;
+    int lastWriteStart =
+        analysis.writes().stream()
+            .filter(write -> write != analysis.root())
+            .mapToInt(write -> write.getStatement().span().start())
+            .max()
+            .orElseThrow();
+    for (CommonTable entry : root.with()) {
+      if (entry.span().start() > lastWriteStart) {
+        break;
+      }
+      String prefix = splicer.render(new Span(root.span().start(), entry.span().start())) + ' ';
+      var probe = new SqlTemplate(prefix + formatOutputQuery(analysis, entry.body())).renderSql();
+      List<ResultColumn> columns =
+          describer.describeColumns(
+              ShardStatement.of(ShardStatement.Access.READ, probe.sql(), probe.selectTypes(types)));
+      if (columns.isEmpty() && entry.body() instanceof Query) {
+        throw SqlException.unsupported(
+            "a WITH query without columns is not supported before a write",
+            "Select at least one column.");
+      }
+      PlanBuilder.checkTransferable(columns);
+      stages.add(
+          new Stage(
+              new SqlTemplate(prefix + entry.body().span().getText(sql)).renderSql(), columns));
+      splicer.replace(
+          entry.bodySpan(),
+          columns.isEmpty()
+              ? "(SELECT)"
+              : "(SELECT %s FROM %s)"
+                  .formatted(
+                      Intermediate.formatSelectList(
+                          columns.stream().map(ResultColumn::name).toList(),
+                          Intermediate::formatColumn),
+                      Intermediate.formatRelation(columns, types.length)));
+      types =
+          IntStream.concat(
+                  IntStream.of(types), columns.stream().mapToInt(ResultColumn::getArrayType))
+              .toArray();
+    }
+    return new Plan(stages, new SqlTemplate(splicer.render(root.span())).renderSql(), types);
+  }
+
+  private static boolean runsInOneBucket(Analysis analysis) {
+    BucketConstraint buckets = Route.planRoute(analysis).buckets();
+    return (buckets instanceof BucketConstraint.Key || buckets instanceof BucketConstraint.Home)
+        && analysis.writes().stream()
+            .map(write -> write.getSources().getFirst())
+            .allMatch(target -> target.isHome() || target.isDistributed());
+  }
+
+  private static boolean isIndependent(Analysis analysis, Block write) {
+    Table table = write.getSources().getFirst().getTable();
+    if (table == null) {
+      return false;
+    }
+    boolean cascades =
+        table.hasCascades()
+            && !(write.getStatement() instanceof Insert insert
+                && insert.getAssignments().isEmpty());
+    return analysis.root().getSubtreeSources().stream()
+        .filter(
+            source ->
+                source.getTable() != null
+                    && source.getItem().span().start() >= write.getStatement().span().end())
+        .noneMatch(
+            source ->
+                table.equals(source.getTable())
+                    ? cascades || !isPlainInsertTarget(source)
+                    : cascades);
+  }
+
+  private static boolean isPlainInsertTarget(Source source) {
+    return source.getBlock().getStatement() instanceof Insert insert && insert.onConflict() == null;
+  }
+
+  /** Returns a query with the columns of {@code body}, since a write cannot be a subquery. */
+  private static String formatOutputQuery(Analysis analysis, Statement body) {
+    return switch (body) {
+      case Query query -> query.span().getText(analysis.sql());
+      case Insert insert -> formatReturningQuery(analysis, insert, insert.returning(), List.of());
+      case Modification modification ->
+          formatReturningQuery(
+              analysis, modification, modification.returning(), modification.from());
+    };
+  }
+
+  private static String formatReturningQuery(
+      Analysis analysis, Statement write, List<SelectItem> returning, List<FromItem> from) {
+    Source target =
+        analysis.writes().stream()
+            .filter(block -> block.getStatement().span().equals(write.span()))
+            .findAny()
+            .orElseThrow()
+            .getSources()
+            .getFirst();
+    return "SELECT %s FROM %s AS %s%s"
+        .formatted(
+            returning.stream()
+                .map(item -> item.span().getText(analysis.sql()))
+                .collect(joining(", ")),
+            requireNonNull(target.getTable()).name().toSql(),
+            target.getQualifier(),
+            from.stream()
+                .map(item -> ", " + item.span().getText(analysis.sql()))
+                .collect(joining()));
+  }
+}
