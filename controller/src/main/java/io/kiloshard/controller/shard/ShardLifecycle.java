@@ -18,6 +18,7 @@ import io.kiloshard.core.rpc.Empty;
 import io.kiloshard.core.shard.InitializeShard;
 import io.kiloshard.core.shard.PreparedName;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -62,26 +63,47 @@ public final class ShardLifecycle {
       initializations.put(shard, initializeShard(table, shard));
     }
     Set<Integer> readyShardIds = new HashSet<>();
-    SqlException failure = null;
+    List<Integer> joiningShardIds = new ArrayList<>();
+    List<SqlException> failures = new ArrayList<>();
     for (var initialization : initializations.entrySet()) {
       int shardId = initialization.getKey().id();
       try {
         initialization.getValue().join();
         // A founding shard owns buckets and is a member from the start.
-        if (table.getBuckets(shardId).isEmpty()) {
-          changeMembership(MembershipChange.ADD_METHOD, shardId, table);
-        }
-        readyShardIds.add(shardId);
+        (table.getBuckets(shardId).isEmpty() ? joiningShardIds : readyShardIds).add(shardId);
       } catch (RuntimeException e) {
-        failure = SqlException.from(e);
+        failures.add(SqlException.from(e));
       }
+    }
+    if (!joiningShardIds.isEmpty()) {
+      readyShardIds.addAll(joinShards(joiningShardIds, table, failures));
     }
     state.changeShardStates(
         ShardInfo.State.CREATING,
         ShardInfo.State.ACTIVE,
         (_, shard) -> readyShardIds.contains(shard.id()));
-    if (failure != null) {
-      throw failure;
+    if (!failures.isEmpty()) {
+      throw failures.getLast();
+    }
+  }
+
+  /**
+   * Returns the shards that joined. Each catalog change briefly holds every shard's statements, so
+   * they join together, and one at a time only if that fails.
+   */
+  private List<Integer> joinShards(
+      List<Integer> shardIds, RoutingTable table, List<SqlException> failures) {
+    try {
+      changeMembership(MembershipChange.ADD_METHOD, shardIds, table);
+      return shardIds;
+    } catch (SqlException e) {
+      if (shardIds.size() == 1) {
+        failures.add(e);
+        return List.of();
+      }
+      return shardIds.stream()
+          .flatMap(shardId -> joinShards(List.of(shardId), table, failures).stream())
+          .toList();
     }
   }
 
@@ -92,7 +114,7 @@ public final class ShardLifecycle {
     RoutingTable table = state.readTable();
     for (ShardInfo shard : ClusterState.listShards(table, ShardInfo.State.DRAINING)) {
       if (table.getBuckets(shard.id()).isEmpty() && isDrained(table, shard.id())) {
-        changeMembership(MembershipChange.REMOVE_METHOD, shard.id(), table);
+        changeMembership(MembershipChange.REMOVE_METHOD, List.of(shard.id()), table);
         // The catalog change aborts any move that a deposed leader started after the first check.
         if (isDrained(table, shard.id()) && !mayHoldNeededDecision(table, shard.id())) {
           state.updateTable(current -> current.withoutShard(shard.id()));
@@ -140,14 +162,14 @@ public final class ShardLifecycle {
   }
 
   /** After a failure, the next call uses the next proxy. */
-  private void changeMembership(String method, int shardId, RoutingTable table) {
+  private void changeMembership(String method, List<Integer> shardIds, RoutingTable table) {
     List<NodeConfig> proxies = config.getNodes(Role.PROXY);
     NodeConfig proxy = proxies.get(Math.floorMod(proxyIndex.get(), proxies.size()));
     try {
       client.call(
           proxy.getRpcAddress(),
           method,
-          new MembershipChange(shardId, table),
+          new MembershipChange(shardIds, table),
           MembershipChange.Reply.class,
           MEMBERSHIP_TIMEOUT);
     } catch (SqlException e) {

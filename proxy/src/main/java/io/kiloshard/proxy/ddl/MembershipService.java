@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
-/** Serves the controller's requests to add a shard to the catalog's members or to remove one. */
+/** Serves the controller's requests to add shards to the catalog's members or to remove them. */
 public final class MembershipService {
   private final ClusterConfig config;
   private final DdlEngine engine;
@@ -60,7 +60,7 @@ public final class MembershipService {
                   gateway,
                   settings,
                   (access, catalog) ->
-                      applyChange(access, catalog, change.shardId(), member)
+                      applyChange(access, catalog, change.shardIds(), member)
                           .thenApply(_ -> Result.ofCommand("")));
             },
             client.getEventLoop())
@@ -70,14 +70,17 @@ public final class MembershipService {
   }
 
   private static CompletableFuture<Void> applyChange(
-      CatalogAccess access, Catalog catalog, int shardId, boolean member) {
-    if (catalog.shardIds().contains(shardId) == member) {
+      CatalogAccess access, Catalog catalog, List<Integer> shardIds, boolean member) {
+    List<Integer> changedIds =
+        shardIds.stream().filter(id -> catalog.shardIds().contains(id) != member).toList();
+    if (changedIds.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
     if (member) {
-      return new ShardJoiner(access, catalog, shardId).joinShard();
+      return ShardJoiner.joinShards(access, catalog, changedIds);
     }
-    List<Integer> remaining = catalog.shardIds().stream().filter(id -> id != shardId).toList();
+    List<Integer> remaining =
+        catalog.shardIds().stream().filter(id -> !changedIds.contains(id)).toList();
     return access.storeCatalog(catalog.shardIds(), catalog.changeMembers(remaining));
   }
 }

@@ -22,24 +22,31 @@ final class ShardJoiner {
   private final int sourceShardId;
   private final int newShardId;
 
-  ShardJoiner(CatalogAccess access, Catalog catalog, int newShardId) {
+  private ShardJoiner(CatalogAccess access, Catalog catalog, int newShardId) {
     this.access = access;
     this.catalog = catalog;
     this.newShardId = newShardId;
     sourceShardId = catalog.shardIds().getFirst();
   }
 
-  CompletableFuture<Void> joinShard() {
+  /** Makes all of {@code newShardIds} members with one catalog version. */
+  static CompletableFuture<Void> joinShards(
+      CatalogAccess access, Catalog catalog, List<Integer> newShardIds) {
+    List<ShardJoiner> joiners =
+        newShardIds.stream().map(shardId -> new ShardJoiner(access, catalog, shardId)).toList();
+    List<Integer> shardIds =
+        Stream.concat(catalog.shardIds().stream(), newShardIds.stream()).toList();
+    return Futures.mapConcurrently(
+            joiners, joiner -> joiner.copyRoles().thenCompose(_ -> joiner.replayLog()))
+        .thenCompose(_ -> Futures.mapConcurrently(joiners, ShardJoiner::copyReferenceTables))
+        .thenCompose(_ -> access.storeCatalog(shardIds, catalog.changeMembers(shardIds)));
+  }
+
+  private CompletableFuture<Void> copyReferenceTables() {
     List<Table> referenceTables =
         catalog.tables().stream().filter(table -> table.kind() == Table.Kind.REFERENCE).toList();
-    List<Integer> shardIds =
-        Stream.concat(catalog.shardIds().stream(), Stream.of(newShardId)).toList();
-    return copyRoles()
-        .thenCompose(_ -> replayLog())
-        .thenCompose(
-            _ ->
-                access.execute(
-                    newShardId, "SELECT kiloshard.suspend_foreign_keys($1)", access.token()))
+    return access
+        .execute(newShardId, "SELECT kiloshard.suspend_foreign_keys($1)", access.token())
         // Every writer needs the source's copy, so these locks hold writes until the shard is a
         // member.
         .thenCompose(
@@ -49,8 +56,7 @@ final class ShardJoiner {
                     table ->
                         access.execute(
                             sourceShardId, "LOCK " + table.name().toSql() + " IN SHARE MODE")))
-        .thenCompose(_ -> copyTables(referenceTables))
-        .thenCompose(_ -> access.storeCatalog(shardIds, catalog.changeMembers(shardIds)));
+        .thenCompose(_ -> copyTables(referenceTables));
   }
 
   /** The log can name a user who has since left the configuration. */

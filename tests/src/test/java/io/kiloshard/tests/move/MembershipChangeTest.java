@@ -26,15 +26,17 @@ class MembershipChangeTest {
       CopyIn copy =
           connection.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY events FROM STDIN");
 
-      cluster.runCommand("shard", "add");
+      cluster.runCommand("shard", "add", "--count=2");
 
       byte[] rows = "1\n2\n3\n4\n5\n6\n".getBytes(UTF_8);
       copy.writeToCopy(rows, 0, rows.length);
       assertThat(copy.endCopy()).isEqualTo(6);
       Sql.executeUpdate(connection, "INSERT INTO regions VALUES (?)", 2);
       assertThat(Sql.queryLong(connection, "SELECT count(*) FROM events")).isEqualTo(6);
-      try (Connection addedShard = cluster.openShardConnection("shard-2")) {
+      try (Connection addedShard = cluster.openShardConnection("shard-3")) {
         assertThat(Sql.queryLong(addedShard, "SELECT count(*) FROM public.regions")).isEqualTo(2);
+        // The initial version, two tables, and one change for both shards.
+        assertThat(Sql.queryLong(addedShard, "SELECT version FROM kiloshard.catalog")).isEqualTo(4);
       }
     }
   }

@@ -2,10 +2,14 @@ package io.kiloshard.tests.workload;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kiloshard.bench.check.Audit;
+import io.kiloshard.bench.data.Endpoint;
 import io.kiloshard.bench.run.OperationClass;
 import io.kiloshard.tests.harness.CommandResult;
 import io.kiloshard.tests.harness.TestCluster;
+import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -15,10 +19,10 @@ class WorkloadVariantsTest {
   private static final String CLIENTS = " --warm-up=0 --duration=2 --connections=8";
 
   @Test
-  void answersEveryOperationClassCorrectly() {
+  void answersEveryOperationClassCorrectly() throws SQLException {
     List<String> weights = Stream.of(OperationClass.values()).map(name -> name + "=1").toList();
     String runCommand = "run --mix=" + String.join(",", weights) + DATASET + CLIENTS;
-    try (TestCluster cluster = TestCluster.builder().withShards(3).start()) {
+    try (TestCluster cluster = TestCluster.builder().withShards(3).withProxies(2).start()) {
       runBench(cluster, "load" + DATASET);
 
       assertThat(runBench(cluster, runCommand)).contains(" 0 errors, 0 wrong answers");
@@ -27,6 +31,11 @@ class WorkloadVariantsTest {
       assertThat(runBench(cluster, "ids --batches" + CLIENTS)).contains("next_id_batch");
       assertThat(runBench(cluster, "deep-page --page=300 --explain" + DATASET))
           .contains("Shards: 3");
+
+      List<Endpoint> endpoints = cluster.getUrls().stream().map(Endpoint::parse).toList();
+      Map<Audit.Total, Long> totals = Audit.readTotals(endpoints.getFirst());
+      cluster.stopNode("proxy-0");
+      assertThat(Audit.waitForTotals(endpoints)).isEqualTo(totals);
     }
   }
 
