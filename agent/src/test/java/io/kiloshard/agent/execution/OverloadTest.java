@@ -31,7 +31,10 @@ class OverloadTest extends AgentFixture {
     List<CompletableFuture<ShardReply>> replies;
     try (Connection blocker = agent.getPostgres().openConnection()) {
       Queries.execute(blocker, "BEGIN; LOCK TABLE items");
-      replies = sendUpdates(10_000);
+      replies =
+          IntStream.range(0, 10_000)
+              .mapToObj(_ -> proxy.sendStatement(null, Access.BATCHED_WRITE, UPDATE))
+              .toList();
 
       assertThat(((Failed) replies.getLast().join()).error())
           .hasMessage("shard-0 has too many pending requests");
@@ -46,27 +49,32 @@ class OverloadTest extends AgentFixture {
 
   @Test
   void stalledShardAnswersEveryRequestAndNeverAppliesARefusedWrite() throws Exception {
-    proxy.runWrite("INSERT INTO items VALUES (1)");
     long epoch = agent.getRuntime().getEpoch();
     String pids = listServerPids();
-    Map<String, Long> counts;
+    List<String> outcomes;
     sendSignal("STOP", pids);
     try {
       CompletableFuture<ShardReply> read = proxy.sendStatement(null, Access.READ, "SELECT 1");
-      var replies = new ArrayList<>(sendUpdates(1000));
-      for (int index = 0; index < 8; index++) {
-        replies.add(proxy.sendStatement(TestProxy.createTransaction(), Access.WRITE, UPDATE));
+      var replies = new ArrayList<CompletableFuture<ShardReply>>();
+      for (int id = 0; id < 1000; id++) {
+        replies.add(
+            proxy.sendStatement(
+                id % 100 == 0 ? TestProxy.createTransaction() : null,
+                Access.BATCHED_WRITE,
+                "INSERT INTO items VALUES (" + id + ")"));
       }
-      counts = countReplies(replies);
+      outcomes = replies.stream().map(TestProxy::awaitText).toList();
       assertThat(TestProxy.awaitText(read)).isEqualTo("UNAVAILABLE");
     } finally {
       sendSignal("CONT", pids);
     }
 
     agent.waitForEpochAfter(epoch);
-    assertThat(counts.keySet()).contains("UNAVAILABLE").isSubsetOf("UNAVAILABLE", "08007", "40001");
-    assertThat(Long.parseLong(proxy.runRead("SELECT amount FROM items")))
-        .isLessThanOrEqualTo(counts.getOrDefault("08007", 0L));
+    assertThat(outcomes).contains("UNAVAILABLE").isSubsetOf("UNAVAILABLE", "08007", "40001");
+    try (Connection connection = agent.getPostgres().openConnection()) {
+      assertThat(Queries.queryColumn(connection, Integer.class, "SELECT id FROM items"))
+          .allMatch(id -> outcomes.get(id).equals("08007"));
+    }
   }
 
   @Test
@@ -100,12 +108,6 @@ class OverloadTest extends AgentFixture {
                 .getRuntime()
                 .<Integer>callOnLoop(() -> ShardExecutor.countRecentRequests(agent.getContext())))
         .isZero();
-  }
-
-  private List<CompletableFuture<ShardReply>> sendUpdates(int count) {
-    return IntStream.range(0, count)
-        .mapToObj(_ -> proxy.sendStatement(null, Access.BATCHED_WRITE, UPDATE))
-        .toList();
   }
 
   private static Map<String, Long> countReplies(List<CompletableFuture<ShardReply>> replies) {
