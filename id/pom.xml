@@ -38,9 +38,9 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <!-- Pauses of the load generator would count as latency of the ID service. -->
+          <!-- Collections and deoptimizations in the load generator would count as latency. -->
           <argLine>--enable-native-access=ALL-UNNAMED -XX:+UseZGC -XX:+PerfDisableSharedMem
-            -Dio.netty.leakDetection.level=disabled</argLine>
+            -XX:TieredStopAtLevel=1 -Xms1g -Dio.netty.leakDetection.level=disabled</argLine>
         </configuration>
       </plugin>
     </plugins>

@@ -20,8 +20,8 @@ import org.HdrHistogram.Recorder;
 
 /** Open-loop load of one row ID per network request, checked for order in real time. */
 final class IdLoad implements AutoCloseable {
-  /** Few enough that a loop keeps up while its code is deoptimized after a new kind of fault. */
-  private static final int MAX_IDS_PER_SECOND_PER_LOOP = 25_000;
+  /** Leaves a loop the capacity to catch up after a delay. */
+  private static final int MAX_IDS_PER_SECOND_PER_LOOP = 50_000;
 
   private static final int CLIENTS_PER_LOOP = 8;
   private static final int MAX_BURST = 500;

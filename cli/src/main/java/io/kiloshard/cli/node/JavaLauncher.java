@@ -70,7 +70,10 @@ public final class JavaLauncher {
               "-Xmx" + Math.clamp(heapMegabytes, 96, 2048) + "m");
       case AGENT ->
           List.of("-XX:+UseG1GC", "-Xms256m", "-Xmx" + Math.clamp(heapMegabytes, 512, 4096) + "m");
-      case ID_SERVER -> List.of("-XX:+UseSerialGC", "-Xms64m", "-Xmx256m");
+      case ID_SERVER ->
+          // Optimized code is discarded at the first fault, just as load rises. See
+          // journal/id-scheme.md.
+          List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-Xms64m", "-Xmx256m");
       case CONTROLLER, METADATA, SHARD -> CONTROL_PATH_OPTIONS;
     };
   }
