@@ -81,7 +81,9 @@ public final class ControllerServer implements AutoCloseable {
     new AdminService(state).registerMethods(methods);
     RpcServer.start(
         group, node.getListenAddress(node.rpcPort()), RpcSecurity.from(config), methods);
-    election = store.joinElection("controller", node.name(), this::runAsLeader);
+    // This process owns the address now, so any other candidate with it has exited.
+    election =
+        store.joinElection("controller", node.host() + ":" + node.rpcPort(), this::runAsLeader);
     metrics.setReadinessCheck(
         () -> state.getCachedTable().filter(ClusterState::isFounded).isPresent());
   }

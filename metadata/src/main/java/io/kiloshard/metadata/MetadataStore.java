@@ -176,9 +176,12 @@ public final class MetadataStore implements AutoCloseable {
         .orElseThrow(() -> new MetadataException("the clock record changed concurrently"));
   }
 
-  /** Returns at once, and runs {@code task} whenever {@code nodeName} leads the election. */
-  public Election joinElection(String electionName, String nodeName, Election.LeaderTask task) {
-    return new Election(client, ROOT + "elections/" + electionName, nodeName, task);
+  /**
+   * Returns at once, and runs {@code task} whenever this candidate leads the election. It displaces
+   * an earlier candidate with the same {@code candidateId}, which must have exited.
+   */
+  public Election joinElection(String electionName, String candidateId, Election.LeaderTask task) {
+    return new Election(client, ROOT + "elections/" + electionName, candidateId, task);
   }
 
   @Override

@@ -12,6 +12,23 @@ import org.junit.jupiter.api.io.TempDir;
 /** The clients retry no operation, so Curator's recipes alone must recover from an outage. */
 class SessionExpiryTest {
   @Test
+  void restartedCandidateLeadsWithoutWaitingForItsOldSession(@TempDir Path directory)
+      throws Exception {
+    try (var ensemble = new TestEnsemble(directory, 1)) {
+      ensemble.startMembers(0);
+      try (MetadataStore oldStore = ensemble.connectStore();
+          MetadataStore newStore = ensemble.connectStore();
+          Election old = oldStore.joinElection("test", "node", new CountDownLatch(1)::await)) {
+        waitUntil("the old process leads", old::isLeader);
+        try (Election restarted =
+            newStore.joinElection("test", "node", new CountDownLatch(1)::await)) {
+          waitUntil("the new process leads", restarted::isLeader);
+        }
+      }
+    }
+  }
+
+  @Test
   void electionAndWatchResumeAfterEachOutage(@TempDir Path directory) throws Exception {
     try (var ensemble = new TestEnsemble(directory, 1)) {
       ensemble.startMembers(0);

@@ -169,6 +169,18 @@ class FailoverTest {
     load.verifyProgress("switchover");
   }
 
+  @Test
+  @Tag("long")
+  void failsOverWhenBothControllersAreKilledWithThePrimary() throws Exception {
+    startCluster(1);
+
+    for (String primary : List.of(FIRST, SECOND, FIRST)) {
+      List.of("controller-0", "controller-1", primary).forEach(cluster::killNode);
+      load.verifyProgress("killed controllers and primary");
+      waitUntil("the standby is promotable", () -> !getShardStatus().get("degraded").asBoolean());
+    }
+  }
+
   /** Restarts {@code nodeNames}, primary first, from a checkpoint with an overflowed snapshot. */
   private void crashDuringSubtransactions(List<String> nodeNames) throws Exception {
     try (var connection = cluster.openConnection()) {
