@@ -43,9 +43,23 @@ guess that no client would reach it in those few milliseconds. On an overloaded 
 order.
 
 A lease that expires would close the gap, but would also stop every server seconds after ZooKeeper
-does. `SuccessionFence` instead detects the pause itself, and makes a successor at another address
-wait out a pause that is too short to detect. A restart at the same address does not wait, because
-owning the port proves that the old process is gone. The runs below predate this change.
+does. The second design (commit `330dd5c`) detected the pause instead. That left a server that keeps
+running while it is cut off from ZooKeeper: it cannot tell that from an outage of ZooKeeper, and used up
+its segment below its successor's IDs.
+
+| Option | Why not |
+|---|---|
+| The successor waits for the old process to answer | A dead host never does, and that is the usual reason for a replacement |
+| The successor takes an unused number | There are 8 |
+| Proxies discard lower IDs | Kept, but a proxy that has not seen the successor knows nothing |
+| The other ID servers are witnesses | Chosen |
+
+A server needs a confirmation every 3 s from ZooKeeper or from *any one* witness, and a successor tells
+*all* of them. The asymmetry favors the frequent case, an outage of ZooKeeper, over the rare one. The
+ceiling record lists the witnesses that are still to be told, so a successor that crashes passes the duty
+on. A restarted witness confirms nothing until it has read ZooKeeper. A restart at the same address does
+not wait, because owning the port proves that the old process is gone. `SuccessionSimulationTest` checks
+the order across rival processes for 1,000 seeds.
 
 ## Latency through faults
 

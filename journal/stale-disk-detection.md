@@ -8,33 +8,57 @@ to tell whether it has that commit. The mark has to cost almost nothing, since e
 
 ## Options
 
-These were reasoned about; only the last was built.
-
-| Mark | Why not |
+| Mark | Result |
 |---|---|
-| WAL position | The checkpoint and the agent's own writes at start-up overtake a few lost commits |
-| A sequence | PostgreSQL logs 32 values ahead, so a copy of a running server hides up to 32 commits |
-| A counter row updated in each commit | One more heap update and WAL record per commit, and its version chain grows for as long as a move's snapshot is open |
-| Transaction ID, relative to the agent epoch | Chosen: PostgreSQL assigns and logs it anyway, and reading it is one trivial statement per batch |
+| WAL position | Not built. Start-up WAL overtakes a few lost commits, and a server that has started twice no longer knows where its recovery ended |
+| A counter row updated in each commit | Not built. Its version chain grows for as long as a move's snapshot is open |
+| `setval` with a number from the agent | Not built. Two backends can store their numbers in the wrong order, and a healthy disk then looks old |
+| Transaction ID | The first design, up to commit `df37593`. It is free, but missed two cases, see below |
+| A sequence that takes 33 values for each commit | Chosen |
 
-The counter is `epoch << 32 | (xid - first xid of the epoch)`. Each activation stores its epoch and
-first transaction ID. A disk has a commit if it knows the epoch and began the next one at a higher
-transaction ID. Later writes cannot hide the loss, because that boundary never moves.
+A transaction gets its ID at its first write. A copy taken after that knows the ID although it lacks the
+commit, and only a marker transaction, up to 2 s later, told the difference. Automatic `ANALYZE` on a
+restored server also uses transaction IDs, and so hid as many lost commits.
+
+A sequence had been rejected because PostgreSQL logs it 32 values ahead, so a crashed copy seems to have 32
+more commits than it has. With `CACHE 33`, every fetch writes its own WAL record, and 32 is less than one
+mark. Nothing else uses the sequence, and the mark is the last statement before the commit. `COMMIT
+PREPARED` gets its mark from a transaction that is rolled back just before it, which waits for no flush.
+
+The backend's cache must be empty at the next mark. These are the median times of a two-statement
+transaction through a Unix socket with `fsync` off, in µs. Each cell has three alternating runs of 5,000
+on a busy host, sorted, so compare the lowest.
+
+| Last statement | Runs |
+|---|---|
+| `pg_current_xact_id_if_assigned()` | 25, 73, 136 |
+| `setval` | 27, 27, 41 |
+| A function with `DISCARD SEQUENCES` and one `nextval` | 29, 32, 131 |
+| 33 `nextval` calls in one expression | 35, 35, 79 |
+| A function with a loop of 33 (chosen) | 37, 39, 143 |
+| 33 calls over `generate_series` | 38, 42, 83 |
+
+`DISCARD SEQUENCES` would also drop the caches of users' sequences at every commit. The plain expression
+needs a grant on the sequence to clients. The chosen form costs about 12 µs for each commit, which a batch
+shares.
+
+The counter is `epoch << 32 | marks since the epoch began`. Each activation stores its epoch and the
+position of the sequence. A disk has a mark if it knows the epoch and began the next one at or above
+it. Later writes cannot hide the loss, because that boundary never moves.
+
+## A copy that ends inside a commit
+
+A copy can hold a mark without the commit record that follows it, for instance while a deferred
+constraint waits for a lock. One number cannot name the last commit exactly, because concurrent commits
+reach the WAL in another order than their marks. The agent therefore also remembers its last 256
+transaction IDs and asks a returning disk for their status. Those IDs cannot have been reused, since the
+mark's WAL record carries them. The next mark passes this knowledge on to the other witnesses, and
+`CommitMarker` makes one when writes stop.
 
 ## Wrong guesses
 
 - **Epochs that count by one.** Stop, copy, start (epoch 6), write, stop, restore, start: the
   restored disk issues epoch 6 again, and its new commits overtake the lost ones. An epoch is now at
   least the seconds since 2025, so the lost epoch stays unknown to that disk.
-- **Taking the boundary after fencing.** It has to come after fencing when an earlier agent could
-  still commit, but that uses two transaction IDs and hides the loss of exactly one commit. After a
-  server restart no earlier agent has a backend, so the first transaction ID is the boundary there.
-  `ShardRestartTest` loses one commit.
-
-## Remaining limits
-
-The witnesses are the agent's memory, its file, its ZooKeeper record (each at most about a second
-behind) and every proxy that saw the reply. A loss goes unnoticed if all witnesses of it are lost,
-if every lost commit belongs to a transaction that had already written when the copy was taken and
-the shard failed before the next marker (see [history-checker.md](history-checker.md)), or
-if automatic `ANALYZE` uses as many transaction IDs as were lost before the agent connects.
+- **That the agent's file was tested.** The test agent kept its files inside the data directory, so
+  restoring the old disk restored the witness too. The first test that restarted the agent showed it.
