@@ -151,16 +151,6 @@ public final class MetadataStore implements AutoCloseable {
     }
   }
 
-  /** Returns false if the record is absent. */
-  public boolean deleteRecord(String path) {
-    return runOperation(
-            () -> {
-              client.delete().forPath(ROOT + path);
-              return path;
-            })
-        .isPresent();
-  }
-
   /** Returns the ZooKeeper leader's wall clock, which it stamps on every write. */
   public long readLeaderClockMillis() {
     var stat = new Stat();

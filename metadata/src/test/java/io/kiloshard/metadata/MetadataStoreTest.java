@@ -45,8 +45,6 @@ class MetadataStoreTest {
     assertThat(store.replaceRecord("jobs/a", "third", 0)).isTrue();
     assertThat(store.replaceRecord("jobs/a", "third", 0)).isFalse();
     assertThat(store.listRecords("jobs")).containsExactly("a");
-    assertThat(store.deleteRecord("jobs/a")).isTrue();
-    assertThat(store.readRecord("jobs/a", String.class)).isEmpty();
   }
 
   @Test

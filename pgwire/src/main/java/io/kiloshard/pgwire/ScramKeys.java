@@ -3,12 +3,11 @@ package io.kiloshard.pgwire;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.ongres.saslprep.SASLprep;
+import io.kiloshard.core.crypto.Hmac;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
-import javax.crypto.Mac;
 import javax.crypto.SecretKeyFactory;
 import javax.crypto.spec.PBEKeySpec;
-import javax.crypto.spec.SecretKeySpec;
 
 /** The keys that SCRAM-SHA-256 (RFC 5802, RFC 7677) derives from a password. */
 public record ScramKeys(byte[] salt, int iterationCount, byte[] saltedPassword) {
@@ -42,10 +41,8 @@ public record ScramKeys(byte[] salt, int iterationCount, byte[] saltedPassword) 
     return computeHmac(computeHmac(saltedPassword, "Server Key"), transcript);
   }
 
-  private static byte[] computeHmac(byte[] key, String message) throws GeneralSecurityException {
-    Mac mac = Mac.getInstance("HmacSHA256");
-    mac.init(new SecretKeySpec(key, mac.getAlgorithm()));
-    return mac.doFinal(message.getBytes(UTF_8));
+  private static byte[] computeHmac(byte[] key, String message) {
+    return Hmac.computeHmac(key, message.getBytes(UTF_8));
   }
 
   /** As PostgreSQL does, this uses the password unchanged if SASLprep rejects it. */

@@ -161,7 +161,7 @@ final class Export {
       return runtime.awaitOnLoop(
           () ->
               Objects.requireNonNull(hold)
-                  .drained()
+                  .awaitDrain()
                   .handle((_, failure) -> failure == null)
                   .completeOnTimeout(false, timeoutMillis, TimeUnit.MILLISECONDS));
     }

@@ -254,7 +254,7 @@ public final class BucketGate {
     }
 
     /** Completes once nothing writes or locks the buckets. Fails if the hold is lifted before. */
-    public CompletableFuture<Void> drained() {
+    public CompletableFuture<Void> awaitDrain() {
       return drained;
     }
 

@@ -261,7 +261,7 @@ class CutoverSimulation implements Cutover.Steps {
   @Override
   public boolean waitForDrain(long timeoutMillis) {
     interleaveEvents();
-    return hold.drained().state() == Future.State.SUCCESS;
+    return hold.awaitDrain().state() == Future.State.SUCCESS;
   }
 
   @Override

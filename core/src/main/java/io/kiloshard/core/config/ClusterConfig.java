@@ -4,13 +4,13 @@ import static io.kiloshard.core.config.ConfigException.checkPresent;
 import static io.kiloshard.core.config.ConfigException.checkValue;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.kiloshard.core.crypto.Hmac;
 import io.kiloshard.core.routing.Address;
 import io.kiloshard.core.routing.RoutingTable;
 import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.core.routing.ShardNode;
 import java.net.URLEncoder;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -20,8 +20,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.stream.Collectors;
-import javax.crypto.Mac;
-import javax.crypto.spec.SecretKeySpec;
 
 /**
  * The configuration that every node of a cluster shares. Its shard nodes found the cluster; after
@@ -164,13 +162,8 @@ public record ClusterConfig(
 
   /** Returns 64 hexadecimal digits that reveal neither the secret nor another purpose's value. */
   public String deriveSecret(String purpose) {
-    try {
-      Mac mac = Mac.getInstance("HmacSHA256");
-      mac.init(new SecretKeySpec(secret.getBytes(UTF_8), "HmacSHA256"));
-      return HexFormat.of().formatHex(mac.doFinal(purpose.getBytes(UTF_8)));
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("HmacSHA256 is unavailable", e);
-    }
+    return HexFormat.of()
+        .formatHex(Hmac.computeHmac(secret.getBytes(UTF_8), purpose.getBytes(UTF_8)));
   }
 
   /** Returns the password of a PostgreSQL role on the shards: a user's or the superuser's. */

@@ -4,7 +4,6 @@ import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.net.Transport;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.group.ChannelGroup;
@@ -60,17 +59,11 @@ public final class RpcServer implements AutoCloseable {
                 .addLast(new RpcPeer(socket, security, methods, handlerFactory).getChannel());
           }
         };
-    ChannelFuture bound =
-        Transport.createServerBootstrap(group)
-            .childHandler(initializer)
-            .bind(address.getHostString(), address.getPort())
-            .awaitUninterruptibly();
-    if (!bound.isSuccess()) {
-      throw new IllegalStateException(
-          "cannot listen on " + address + ": " + bound.cause().getMessage(), bound.cause());
-    }
-    channels.add(bound.channel());
-    return new RpcServer(channels, (InetSocketAddress) bound.channel().localAddress());
+    Channel serverChannel =
+        Transport.bindServer(
+            Transport.createServerBootstrap(group).childHandler(initializer), address);
+    channels.add(serverChannel);
+    return new RpcServer(channels, (InetSocketAddress) serverChannel.localAddress());
   }
 
   public InetSocketAddress getAddress() {

@@ -16,7 +16,7 @@ interface CopyCodec {
     void acceptRow(int start, int end);
   }
 
-  static CopyCodec create(CopyOptions options, int serverMajorVersion) {
+  static CopyCodec createCodec(CopyOptions options, int serverMajorVersion) {
     return switch (options.format()) {
       case TEXT -> new TextCodec(options);
       case CSV -> new CsvCodec(options, serverMajorVersion);

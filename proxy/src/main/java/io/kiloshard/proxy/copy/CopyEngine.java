@@ -22,7 +22,7 @@ public final class CopyEngine {
 
   private CopyEngine() {}
 
-  public static CompletableFuture<PreparedQuery> prepare(
+  public static CompletableFuture<PreparedQuery> prepareCopy(
       QueryEngine engine, QueryContext context, String sql) {
     CopyStatement copy;
     try {

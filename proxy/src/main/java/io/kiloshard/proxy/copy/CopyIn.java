@@ -65,7 +65,7 @@ record CopyIn(QueryEngine engine, Table table, List<String> columns, CopyOptions
     Execution(CopyIn plan, QueryContext context) {
       this.plan = plan;
       this.context = context;
-      codec = CopyCodec.create(plan.options, context.getServerMajorVersion());
+      codec = CopyCodec.createCodec(plan.options, context.getServerMajorVersion());
       long shardCount = context.getGateway().getCatalog().shardIds().size();
       reader =
           new CopyReader(

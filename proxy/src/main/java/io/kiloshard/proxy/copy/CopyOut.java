@@ -29,7 +29,7 @@ final class CopyOut implements PreparedQuery {
   CopyOut(PreparedQuery source, CopyOptions options, int serverMajorVersion) {
     this.source = source;
     this.options = options;
-    codec = CopyCodec.create(options, serverMajorVersion);
+    codec = CopyCodec.createCodec(options, serverMajorVersion);
     List<Description.Field> fields = source.getDescription().fields();
     if (fields == null || source.getDescription().parameterTypes().length > 0) {
       throw SqlException.unsupported(

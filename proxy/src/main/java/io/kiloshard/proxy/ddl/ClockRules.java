@@ -11,7 +11,7 @@ import java.util.regex.Pattern;
 /** Finds schema changes in which each shard would store the time of its own clock. */
 final class ClockRules {
   private static final Pattern RELATIVE_TIME =
-      Pattern.compile("(?i)[^a-z]*(now|today|tomorrow|yesterday)[^a-z]*");
+      Pattern.compile("(?i)[^a-z]*(now|today|tomorrow|yesterday)([^a-z].{0,40})?");
 
   /** Finds a date or time constant in the expressions that this transaction has stored. */
   private static final String STORED_CONSTANT_QUERY =

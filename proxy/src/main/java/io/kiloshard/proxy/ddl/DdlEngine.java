@@ -46,7 +46,7 @@ public final class DdlEngine {
   }
 
   public PreparedQuery prepare(String sql) {
-    DdlStatement statement = DdlParser.parse(sql);
+    DdlStatement statement = DdlParser.parseDdl(sql);
     return new PreparedQuery() {
       @Override
       public Description getDescription() {

@@ -26,7 +26,7 @@ record DdlLogEntry(
     Json.checkFormatVersion("a DDL log entry", formatVersion, FORMAT_VERSION);
   }
 
-  static DdlLogEntry create(
+  static DdlLogEntry createEntry(
       long catalogVersion, SessionSettings settings, List<String> statements) {
     var recorded = new TreeMap<>(settings.getValues());
     recorded.keySet().retainAll(RECORDED_SETTINGS);

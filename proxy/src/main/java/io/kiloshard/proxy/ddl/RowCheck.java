@@ -33,7 +33,7 @@ record RowCheck(String sql, @Nullable String expectedValue, SqlException error) 
         error);
   }
 
-  CompletableFuture<Void> verify(CatalogAccess access, List<Integer> shardIds) {
+  CompletableFuture<Void> verifyRows(CatalogAccess access, List<Integer> shardIds) {
     return Futures.mapConcurrently(shardIds, shardId -> access.queryValue(shardId, sql))
         .thenAccept(
             values -> {

@@ -48,11 +48,11 @@ final class SchemaChanger {
   CompletableFuture<Result> applyChange(
       DdlStatement.SchemaChange change, List<String> replayStatements) {
     int firstShardId = catalog.shardIds().getFirst();
-    CompletableFuture<ShardSchema> before = ShardSchema.read(access, firstShardId, change);
+    CompletableFuture<ShardSchema> before = ShardSchema.readSchema(access, firstShardId, change);
     CompletableFuture<List<Result>> results =
         before.thenCompose(schema -> executeOnMembers(fixTime(change.sql(), schema)));
     return results
-        .thenCompose(_ -> ShardSchema.read(access, firstShardId, change))
+        .thenCompose(_ -> ShardSchema.readSchema(access, firstShardId, change))
         .thenCompose(
             after ->
                 storeNextCatalog(
@@ -98,15 +98,15 @@ final class SchemaChanger {
     List<String> identityStatements = builder.listIdentityStatements();
     List<String> statements =
         Stream.concat(replayStatements.stream(), identityStatements.stream()).toList();
-    DdlLogEntry entry = DdlLogEntry.create(next.version(), context.getSettings(), statements);
+    DdlLogEntry entry = DdlLogEntry.createEntry(next.version(), context.getSettings(), statements);
     List<Integer> loggingShardIds = statements.isEmpty() ? List.of() : next.shardIds();
     return Futures.runSequentially(
-            builder.getRowChecks(), check -> check.verify(access, next.shardIds()))
+            builder.getRowChecks(), check -> check.verifyRows(access, next.shardIds()))
         .thenCompose(
             _ ->
                 statements.isEmpty()
                     ? CompletableFuture.allOf()
-                    : OWNER_CHECK.verify(access, next.shardIds().subList(0, 1)))
+                    : OWNER_CHECK.verifyRows(access, next.shardIds().subList(0, 1)))
         .thenCompose(_ -> Futures.runSequentially(identityStatements, this::executeOnMembers))
         .thenCompose(
             _ ->

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 record ShardSchema(List<Relation> relations, List<View> views, long targetOid, long parentOid) {
   private static final String QUERY = loadQuery();
 
-  static CompletableFuture<ShardSchema> read(
+  static CompletableFuture<ShardSchema> readSchema(
       CatalogAccess access, int shardId, DdlStatement.SchemaChange change) {
     Placement placement = change.placement();
     return access

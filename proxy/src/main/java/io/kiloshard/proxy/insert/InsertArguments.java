@@ -37,6 +37,11 @@ public record InsertArguments(int[] types, Parameters parameters) {
     parameters.values()[index] = value;
   }
 
+  void setUntypedValue(int index, byte[] text) {
+    setValue(index, TypeOids.UNSPECIFIED, text);
+    parameters.formats()[index] = Parameters.TEXT_FORMAT;
+  }
+
   void setIds(int firstIndex, long[] ids) {
     for (int index = 0; index < ids.length; index++) {
       parameters.values()[firstIndex + index] =

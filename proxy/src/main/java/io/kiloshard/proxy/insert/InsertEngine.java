@@ -30,7 +30,7 @@ public final class InsertEngine {
    *
    * @param description the statement's description by a shard, which also proves that it is valid
    */
-  public static CompletableFuture<PreparedQuery> prepare(
+  public static CompletableFuture<PreparedQuery> prepareInsert(
       QueryEngine engine,
       QueryContext context,
       Analysis analysis,
@@ -40,7 +40,7 @@ public final class InsertEngine {
     checkSupported(analysis, insert);
     List<ValuesRow> rows = InsertDefaults.findValuesRows(insert);
     if (rows == null) {
-      return SelectInsert.prepare(engine, context, analysis.sql(), insert, description);
+      return SelectInsert.prepareInsert(engine, context, analysis.sql(), insert, description);
     }
     if (table.kind() == Table.Kind.REFERENCE
         || rows.stream()

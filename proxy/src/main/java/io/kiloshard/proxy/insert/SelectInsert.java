@@ -21,11 +21,14 @@ import io.kiloshard.sql.model.Expression.LiteralKind;
 import io.kiloshard.sql.model.Insert;
 import io.kiloshard.sql.model.QueryBody;
 import io.kiloshard.sql.model.SelectItem;
+import io.kiloshard.sql.rewrite.RelativeWords;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -48,6 +51,9 @@ final class SelectInsert implements PreparedQuery {
 
   /** The text of the untyped literals, by column index. */
   private final Map<Integer, String> literals = new HashMap<>();
+
+  /** Literals such as 'today' become untyped parameters, as each repetition would need a probe. */
+  private final Set<Integer> untypedColumnIndexes;
 
   private final int rowsPerChunk;
   private final boolean updatesOnConflict;
@@ -78,11 +84,17 @@ final class SelectInsert implements PreparedQuery {
     if (requireNonNull(insert.source()).body() instanceof QueryBody.Select select) {
       findLiterals(sql, select.items());
     }
+    untypedColumnIndexes =
+        literals.entrySet().stream()
+            .filter(entry -> RelativeWords.containsWord(entry.getValue()))
+            .map(Map.Entry::getKey)
+            .collect(Collectors.toSet());
+    literals.keySet().removeAll(untypedColumnIndexes);
     rowsPerChunk = VALUES_PER_CHUNK / columnTypes.length;
     updatesOnConflict = insert.onConflict() != null && !insert.onConflict().assignments().isEmpty();
   }
 
-  static CompletableFuture<PreparedQuery> prepare(
+  static CompletableFuture<PreparedQuery> prepareInsert(
       QueryEngine engine,
       QueryContext context,
       String sql,
@@ -221,7 +233,11 @@ final class SelectInsert implements PreparedQuery {
               pendingRows.size() * columnTypes.length);
       for (byte[][] row : pendingRows) {
         for (int columnIndex = 0; columnIndex < row.length; columnIndex++, index++) {
-          arguments.setValue(index, columnTypes[columnIndex], row[columnIndex]);
+          if (untypedColumnIndexes.contains(columnIndex)) {
+            arguments.setUntypedValue(index, row[columnIndex]);
+          } else {
+            arguments.setValue(index, columnTypes[columnIndex], row[columnIndex]);
+          }
         }
       }
       RenumberedSql chunk = renderChunk(pendingRows.size());

@@ -11,12 +11,10 @@ import io.kiloshard.proxy.session.SessionServices;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.function.Function;
 
@@ -65,18 +63,12 @@ public final class SqlListener {
                     new ClientConnection(channel, context, services.apply(channel.eventLoop())));
           }
         };
-    InetSocketAddress address = node.getListenAddress(node.port());
-    ChannelFuture bound =
-        Transport.createServerBootstrap(group)
-            .childOption(ChannelOption.SO_KEEPALIVE, true)
-            .childHandler(initializer)
-            .bind(address)
-            .awaitUninterruptibly();
-    if (!bound.isSuccess()) {
-      throw new IllegalStateException(
-          "cannot listen on " + address + ": " + bound.cause().getMessage(), bound.cause());
-    }
-    serverChannel = bound.channel();
+    serverChannel =
+        Transport.bindServer(
+            Transport.createServerBootstrap(group)
+                .childOption(ChannelOption.SO_KEEPALIVE, true)
+                .childHandler(initializer),
+            node.getListenAddress(node.port()));
   }
 
   /** Stops accepting connections, and waits up to {@code timeout} for transactions to end. */

@@ -23,7 +23,7 @@ record StagedWrite(
     StagedWritePlanner.Plan plan,
     IntermediateMemory memory)
     implements PreparedQuery {
-  static CompletableFuture<PreparedQuery> prepare(
+  static CompletableFuture<PreparedQuery> prepareStages(
       QueryEngine engine,
       QueryContext context,
       Analysis analysis,

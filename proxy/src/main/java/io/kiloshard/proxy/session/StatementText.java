@@ -59,13 +59,13 @@ public record StatementText(
   }
 
   private static StatementText classifyStatement(String sql, List<Token> tokens) {
-    Command command = CommandParser.parse(sql, tokens);
+    Command command = CommandParser.parseSessionCommand(sql, tokens);
     return command != null
         ? new StatementText(sql, command, List.of(), false, false)
         : new StatementText(
             sql,
             null,
-            SessionCallParser.parse(sql, tokens),
+            SessionCallParser.parseSessionCalls(sql, tokens),
             SettingCalls.mayReadProxySetting(tokens),
             DdlEngine.isDdl(tokens));
   }

@@ -1,9 +1,12 @@
 package io.kiloshard.sql.analysis;
 
 import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.catalog.Table;
+import io.kiloshard.sql.model.Query;
 import io.kiloshard.sql.model.Statement;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A statement with its names resolved and its tables restricted to buckets.
@@ -45,5 +48,10 @@ public record Analysis(
 
   public boolean hasFeature(Feature feature) {
     return features.contains(feature);
+  }
+
+  /** Returns the table that the outermost statement writes, or null for a query. */
+  public @Nullable Table findTarget() {
+    return root.getStatement() instanceof Query ? null : root.getSources().getFirst().getTable();
   }
 }

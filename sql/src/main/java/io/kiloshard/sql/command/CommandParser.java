@@ -13,7 +13,7 @@ public final class CommandParser {
   private CommandParser() {}
 
   /** Parses one statement. Returns null if it is not a {@link Command}. */
-  public static @Nullable Command parse(String sql, List<Token> tokens) {
+  public static @Nullable Command parseSessionCommand(String sql, List<Token> tokens) {
     if (tokens.isEmpty()) {
       return new Command.NoOperation("");
     }

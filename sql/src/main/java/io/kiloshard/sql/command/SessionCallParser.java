@@ -38,7 +38,7 @@ public final class SessionCallParser {
   private SessionCallParser() {}
 
   /** Returns the select list, or an empty list if the statement is one for the shards. */
-  public static List<SessionCall> parse(String sql, List<Token> tokens) {
+  public static List<SessionCall> parseSessionCalls(String sql, List<Token> tokens) {
     boolean isParsed = false;
     for (int index = 1; index < tokens.size() - 1; index++) {
       if (!isCandidateCall(tokens, index)) {

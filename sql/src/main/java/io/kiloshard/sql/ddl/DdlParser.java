@@ -48,7 +48,7 @@ public final class DdlParser {
         && COMMANDS.contains(tokens.getFirst().value());
   }
 
-  public static DdlStatement parse(String sql) {
+  public static DdlStatement parseDdl(String sql) {
     return new DdlParser(sql).parseStatement();
   }
 
@@ -112,7 +112,7 @@ public final class DdlParser {
       return null;
     }
     DdlStatement localIndex =
-        parse(
+        parseDdl(
             sql.substring(0, clauseStart)
                 + options.formatRemainingClause()
                 + sql.substring(scan.getPreviousEnd()));

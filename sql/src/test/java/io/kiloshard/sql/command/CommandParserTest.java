@@ -75,7 +75,7 @@ class CommandParserTest {
 
   private static List<?> parseStatement(String sql) {
     List<Token> tokens = Lexer.tokenize(sql);
-    Command command = CommandParser.parse(sql, tokens);
-    return command == null ? SessionCallParser.parse(sql, tokens) : List.of(command);
+    Command command = CommandParser.parseSessionCommand(sql, tokens);
+    return command == null ? SessionCallParser.parseSessionCalls(sql, tokens) : List.of(command);
   }
 }

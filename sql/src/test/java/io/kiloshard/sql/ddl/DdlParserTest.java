@@ -14,7 +14,7 @@ class DdlParserTest {
   @Test
   void shouldRemoveOnlyPlacementOptions() {
     assertThat(
-            DdlParser.parse(
+            DdlParser.parseDdl(
                 "CREATE TABLE s.T (a int, UNIQUE (a) WITH (fillfactor = 50)) WITH (SHARD_KEY = 'a', fillfactor=90)"))
         .isEqualTo(
             new SchemaChange(
@@ -28,7 +28,7 @@ class DdlParserTest {
   void shouldFindConvertedColumns() {
     var change =
         (SchemaChange)
-            DdlParser.parse(
+            DdlParser.parseDdl(
                 "ALTER TABLE t ALTER a TYPE numeric(9, 2), ALTER COLUMN b TYPE int8 USING coalesce(b, 1), ADD c int");
     assertThat(change.convertedColumns()).containsExactly("b");
   }
@@ -37,7 +37,7 @@ class DdlParserTest {
   void shouldListOnlyPlainIndexColumns() {
     var index =
         (DdlStatement.ConcurrentIndex)
-            DdlParser.parse(
+            DdlParser.parseDdl(
                 "CREATE UNIQUE INDEX CONCURRENTLY ON t USING btree (a DESC, lower(b), (c + 1)) INCLUDE (d)");
     assertThat(index.columns()).containsExactly("a");
   }
@@ -56,7 +56,7 @@ class DdlParserTest {
         "CREATE TABLE t (a int | 42601"
       })
   void shouldRejectStatement(String sql, String expectedSqlState) {
-    assertThatThrownBy(() -> DdlParser.parse(sql))
+    assertThatThrownBy(() -> DdlParser.parseDdl(sql))
         .isInstanceOfSatisfying(
             SqlException.class,
             error -> assertThat(error.getSqlState()).isEqualTo(expectedSqlState));

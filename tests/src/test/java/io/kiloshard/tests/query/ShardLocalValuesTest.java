@@ -136,6 +136,7 @@ class ShardLocalValuesTest {
       strings = {
         "ALTER TABLE samples ALTER at SET DEFAULT 'now'",
         "ALTER TABLE samples ADD CHECK (at > 'yesterday')",
+        "ALTER TABLE samples ALTER at SET DEFAULT 'tomorrow 9:00 am'",
         "ALTER TABLE samples ADD seen_at stamp",
         "ALTER TABLE samples ADD seen_at timestamptz DEFAULT statement_timestamp()"
       })
@@ -151,6 +152,13 @@ class ShardLocalValuesTest {
     assertThat(Sql.queryString(connection, "INSERT INTO words VALUES (1, 'now') RETURNING word"))
         .isEqualTo("now");
     assertThat(Sql.queryString(connection, "SELECT 'now' AS date")).isEqualTo("now");
+    Sql.executeSql(
+        connection, "CREATE TYPE due AS ENUM ('today')", "ALTER TABLE words ADD due due");
+    assertThat(
+            Sql.executeUpdate(
+                connection,
+                "INSERT INTO words SELECT n, 'now', 'today' FROM generate_series(1, 1000) n"))
+        .isEqualTo(1000);
   }
 
   @Test

@@ -1,0 +1,253 @@
+package io.kiloshard.proxy.query;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.kiloshard.core.catalog.Table;
+import io.kiloshard.core.catalog.TypeOids;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.proxy.copy.CopyEngine;
+import io.kiloshard.proxy.index.IndexedWrite;
+import io.kiloshard.proxy.paging.KeysetQuery;
+import io.kiloshard.sql.analysis.Analysis;
+import io.kiloshard.sql.insert.InsertDefaults;
+import io.kiloshard.sql.lexer.Lexer;
+import io.kiloshard.sql.lexer.Token;
+import io.kiloshard.sql.model.Insert;
+import io.kiloshard.sql.model.Statement;
+import io.kiloshard.sql.paging.KeysetRewrite;
+import io.kiloshard.sql.parser.ExplainCommand;
+import io.kiloshard.sql.parser.Parser;
+import io.kiloshard.sql.plan.StagedWritePlanner;
+import io.kiloshard.sql.plan.WriteGuard;
+import io.kiloshard.sql.rewrite.LiteralTemplate;
+import io.kiloshard.sql.rewrite.NowLiterals;
+import io.kiloshard.sql.rewrite.RelativeWords;
+import io.kiloshard.sql.rewrite.SizeFunctions;
+import io.kiloshard.sql.rewrite.StatisticsRelations;
+import io.kiloshard.sql.rewrite.TransactionTime;
+import io.kiloshard.sql.rewrite.ViewExpander;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies the first rewrite that one uncached statement needs, and prepares the result. A statement
+ * that needs none is planned. A method that returns a {@link NextStep} may run off the event loop,
+ * so it uses no session state.
+ */
+final class StatementRewriter {
+  /** The rest of the preparation, which starts on the session's event loop. */
+  private interface NextStep {
+    CompletableFuture<PreparedQuery> start();
+  }
+
+  private record Parsed(List<Token> tokens, Statement statement, int parameterCount) {}
+
+  private final QueryEngine engine;
+  private final QueryContext context;
+  private final PlanCache.Key key;
+  private final String sql;
+  private final int[] types;
+
+  StatementRewriter(QueryEngine engine, QueryContext context, PlanCache.Key key) {
+    this.engine = engine;
+    this.context = context;
+    this.key = key;
+    sql = key.sql();
+    types = key.parameterTypes();
+  }
+
+  CompletableFuture<PreparedQuery> prepareStatement() {
+    return runStage(this::parseStatement);
+  }
+
+  private CompletableFuture<PreparedQuery> runStage(Supplier<NextStep> stage) {
+    return PlanningTasks.runOffLoopIfLong(context, sql, stage)
+        .exceptionally(
+            failure ->
+                () ->
+                    failure.getCause() instanceof SqlException refusal
+                        ? confirmRefusal(refusal)
+                        : failedFuture(failure))
+        .thenCompose(NextStep::start);
+  }
+
+  private NextStep parseStatement() {
+    List<Token> tokens = Lexer.tokenize(sql);
+    ExplainCommand explain = ExplainCommand.parseCommand(sql, tokens);
+    if (explain != null) {
+      return () ->
+          engine
+              .prepare(context, explain.statement(), types)
+              .thenApply(query -> new ExplainQuery(query, explain.analyzes()));
+    }
+    if (!tokens.isEmpty() && tokens.getFirst().is("copy")) {
+      return () -> CopyEngine.prepareCopy(engine, context, sql);
+    }
+    return rewriteNames(
+        new Parsed(
+            tokens,
+            Parser.parseStatement(sql, tokens),
+            Math.max(types.length, Lexer.findParameters(tokens).length())));
+  }
+
+  /** Applies the rewrites that need resolved names. Most statements avoid that analysis. */
+  private NextStep rewriteNames(Parsed parsed) {
+    if (key.catalog().views().isEmpty()
+        && !NowLiterals.containsLiteral(parsed.tokens)
+        && !StatisticsRelations.isMentioned(parsed.tokens)) {
+      return rewriteValues(parsed);
+    }
+    Analysis analysis = analyzeStatement(sql, parsed.statement);
+    String replacedSql =
+        Objects.requireNonNullElseGet(
+            ViewExpander.expandViews(analysis),
+            () -> NowLiterals.replaceLiterals(sql, parsed.statement, analysis.findTarget()));
+    if (!replacedSql.equals(sql)) {
+      return () -> prepareRewritten(replacedSql, types);
+    }
+    String summedSql = StatisticsRelations.replaceReferences(analysis, parsed.parameterCount + 1);
+    return summedSql == null
+        ? rewriteValues(parsed)
+        : () -> prepareRewritten(summedSql, types).thenApply(ShardSumQuery::bindStatistics);
+  }
+
+  private NextStep rewriteValues(Parsed parsed) {
+    String sizedSql = SizeFunctions.replaceCalls(sql, parsed.tokens, parsed.parameterCount + 1);
+    if (sizedSql != null) {
+      return () -> prepareRewritten(sizedSql, types).thenApply(ShardSumQuery::bindSizes);
+    }
+    LiteralTemplate template =
+        parsed.parameterCount == 0 ? LiteralTemplate.extractLiterals(sql, parsed.statement) : null;
+    if (template == null) {
+      return resolveRelativeTimes(parsed);
+    }
+    return () ->
+        prepareRewritten(template.getSql(), template.getParameterTypes())
+            .thenCompose(
+                query ->
+                    LiteralTemplate.isEquivalent(
+                            parsed.statement,
+                            query.getDescription().parameterTypes(),
+                            key.catalog())
+                        ? completedFuture(BoundQuery.bindLiterals(query, template.getParameters()))
+                        : runStage(() -> resolveRelativeTimes(parsed)));
+  }
+
+  /** A statement is cached under its own text only if it has no relative time. */
+  private NextStep resolveRelativeTimes(Parsed parsed) {
+    Map<Integer, Integer> timeCasts = NowLiterals.findTimeCastParameters(parsed.tokens);
+    NextStep planning = rewriteTimeCalls(parsed);
+    NextStep caching =
+        () ->
+            planning
+                .start()
+                .thenApply(
+                    query -> engine.storePlan(key, RelativeTimeQuery.wrapQuery(query, timeCasts)));
+    var words = new RelativeWords(sql, parsed.tokens);
+    if (words.countWords() == 0) {
+      return caching;
+    }
+    return () ->
+        new RelativeTimeResolver(context)
+            .resolveLiterals(words, Arrays.copyOf(types, parsed.parameterCount))
+            .thenCompose(
+                resolvedSql ->
+                    resolvedSql.equals(sql)
+                        ? caching.start()
+                        : prepareRewritten(resolvedSql, types));
+  }
+
+  private NextStep rewriteTimeCalls(Parsed parsed) {
+    String timedSql = TransactionTime.replaceCalls(sql, parsed.tokens, parsed.parameterCount + 1);
+    if (timedSql != null) {
+      int[] timedTypes = Arrays.copyOf(types, parsed.parameterCount + 1);
+      timedTypes[parsed.parameterCount] = TypeOids.TIMESTAMPTZ;
+      return () ->
+          prepareRewritten(timedSql, timedTypes).thenApply(BoundQuery::bindTransactionTime);
+    }
+    NextStep planning = planStatement(parsed.statement);
+    KeysetRewrite keyset = KeysetRewrite.rewriteStatement(sql, parsed.statement);
+    return keyset == null
+        ? planning
+        : () ->
+            planning
+                .start()
+                .thenCompose(query -> KeysetQuery.prepare(engine, context, query, keyset));
+  }
+
+  private NextStep planStatement(Statement statement) {
+    Analysis original = analyzeStatement(sql, statement);
+    if (StagedWritePlanner.isApplicable(original)) {
+      return () -> engine.planStagedWrite(context, original, types);
+    }
+    Table target = original.findTarget();
+    String expandedSql = target == null ? null : expandDefaults(statement, target);
+    if (expandedSql != null) {
+      return () -> prepareRewritten(expandedSql, types);
+    }
+    String guardedSql = WriteGuard.guardWrites(original);
+    Analysis analysis =
+        guardedSql.equals(sql)
+            ? original
+            : analyzeStatement(guardedSql, Parser.parseStatement(guardedSql));
+    return () ->
+        engine
+            .planQuery(context, analysis, types)
+            .thenCompose(query -> IndexedWrite.addMaintenance(engine, context, analysis, query));
+  }
+
+  private @Nullable String expandDefaults(Statement write, Table target) {
+    String expandedSql = TransactionTime.expandAssignedDefaults(sql, write, target);
+    return expandedSql == null && write instanceof Insert insert
+        ? InsertDefaults.expandDefaults(sql, insert, target)
+        : expandedSql;
+  }
+
+  private Analysis analyzeStatement(String text, Statement statement) {
+    return Analysis.analyzeStatement(text, statement, key.catalog(), key.searchPath());
+  }
+
+  /**
+   * An error's position refers to the rewritten text, so the client's own text is described to get
+   * the same error again. In a transaction block that is impossible, as the first error aborts it.
+   */
+  private CompletableFuture<PreparedQuery> prepareRewritten(
+      String rewrittenSql, int[] parameterTypes) {
+    return engine
+        .prepare(context, rewrittenSql, parameterTypes)
+        .exceptionallyCompose(
+            failure -> {
+              var fields = new LinkedHashMap<>(SqlException.from(failure).getFields());
+              if (fields.remove('P') == null) {
+                return failedFuture(failure);
+              }
+              var error = new SqlException(fields);
+              return context.isInTransactionBlock() ? failedFuture(error) : confirmRefusal(error);
+            });
+  }
+
+  /**
+   * Lets a shard judge the statement before it is refused. That reveals a stale catalog, and gives
+   * an invalid statement PostgreSQL's own error.
+   */
+  private CompletableFuture<PreparedQuery> confirmRefusal(SqlException refusal) {
+    if (refusal.hasSqlState(SqlState.STATEMENT_TOO_COMPLEX)) {
+      return failedFuture(refusal);
+    }
+    SqlException error =
+        refusal.hasSqlState(SqlState.SYNTAX_ERROR)
+            ? SqlException.unsupported(
+                refusal.getMessage().replace("syntax error", "unsupported syntax"),
+                "See docs/sql.md for the supported statements.")
+            : refusal;
+    return QueryEngine.describeStatement(context, sql, types).thenCompose(_ -> failedFuture(error));
+  }
+}
