@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -43,6 +44,9 @@ class FullDiskTest {
       exec "$JAVA" %s up
       """
           .formatted(Main.class.getName());
+
+  /** Lets a node try to restart while its disk is still full. */
+  private static final Duration RESTART_PERIOD = Duration.ofSeconds(4);
 
   private final List<String> acknowledgedIds = new ArrayList<>();
   private final Set<String> refusedNumbers = new HashSet<>();
@@ -106,6 +110,7 @@ class FullDiskTest {
           return false;
         });
     assertThat(cluster.readLog("shard-0")).contains(NO_SPACE);
+    Thread.sleep(RESTART_PERIOD);
 
     Files.delete(getFillerFile("shard-0"));
 
@@ -118,6 +123,8 @@ class FullDiskTest {
   void metadataMemberRejoinsTheQuorumOnceSpaceIsFree() throws Exception {
     fillDisk("metadata-0");
     waitUntil("the member cannot write", () -> cluster.readLog("metadata-0").contains(NO_SPACE));
+    cluster.killNode("metadata-0");
+    Thread.sleep(RESTART_PERIOD);
     insertRows();
 
     Files.delete(getFillerFile("metadata-0"));
