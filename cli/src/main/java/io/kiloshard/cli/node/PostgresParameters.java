@@ -5,6 +5,7 @@ import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Setting;
 import java.util.Locale;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
@@ -86,7 +87,11 @@ final class PostgresParameters {
         "shared_buffers", Math.clamp(host.memoryMegabytes() / 4 / shardCount, 16, 2048) + "MB");
     parameters.put("max_wal_size", Math.clamp(16_384 / shardCount, 64, 2048) + "MB");
     parameters.put("min_wal_size", "32MB");
-    parameters.put("checkpoint_timeout", "15min");
+    // Shards start together and fill at the same rate, so equal periods would make all of them
+    // analyze and checkpoint at once. See journal/tail-latency.md.
+    double jitter = new SplittableRandom(node.name().hashCode()).nextDouble(0.6, 1.4);
+    parameters.put("checkpoint_timeout", Math.round(900 * jitter) + "s");
+    parameters.put("autovacuum_naptime", Math.round(60 * jitter) + "s");
     // The agent sizes its batches from the block read time.
     parameters.put("track_io_timing", "on");
     // Compilation takes longer than a typical statement.
