@@ -6,7 +6,7 @@ readonly BUILDS_DIRECTORY=$TOOLCHAIN_DIRECTORY/builds
 
 hash_sources() (
   cd "$KILOSHARD_HOME" || exit
-  find pom.xml ./*/pom.xml ./*/src/main -type f -print0 | LC_ALL=C sort -z | xargs -0 sha1sum |
+  find bin/lib/jvm pom.xml ./*/pom.xml ./*/src/main -type f -print0 | LC_ALL=C sort -z | xargs -0 sha1sum |
     sha1sum | cut -c1-16
 )
 

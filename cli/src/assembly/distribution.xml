@@ -25,6 +25,7 @@
         <include>LICENSE</include>
         <include>CHANGELOG.md</include>
         <include>bin/lib/toolchain.sh</include>
+        <include>bin/lib/jvm/*</include>
         <include>deploy/**</include>
         <include>docs/**</include>
       </includes>

@@ -1,24 +1,23 @@
 package io.kiloshard.cli.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Builds the commands of child JVMs, which use this process's JDK and class path. */
 public final class JavaLauncher {
   private static final String MAIN_CLASS = "io.kiloshard.cli.Main";
   private static final Pattern WHITESPACE = Pattern.compile("\\s+");
-  private static final List<String> COMMON_OPTIONS =
-      List.of(
-          "--enable-native-access=ALL-UNNAMED",
-          "--sun-misc-unsafe-memory-access=allow",
-          "-XX:+ExitOnOutOfMemoryError",
-          "-Dio.netty.leakDetection.level=disabled",
-          // Writes to the memory-mapped statistics file can block a safepoint on a busy disk.
-          "-XX:+PerfDisableSharedMem");
   private static final List<String> CONTROL_PATH_OPTIONS =
       List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-Xms32m", "-Xmx512m");
 
@@ -56,26 +55,35 @@ public final class JavaLauncher {
     // Each JVM optimizes the same code again, which starves the event loops of so many.
     boolean isOversubscribed =
         config.countColocatedNodes(node) > 2L * HostResources.detectResources().coreCount();
+    // A proxy's pauses depend on its statements in progress, so a larger generation makes them
+    // rarer.
+    long youngMegabytes = Math.clamp(heapMegabytes / 8, 16, 256);
     return switch (node.role()) {
       case PROXY ->
-          // See journal/proxy-footprint.md. bin/kiloshard gives "run proxy" the same options.
-          List.of(
-              "-XX:+UseSerialGC",
-              "-XX:CICompilerCount=2",
+          readOptions(
+              "proxy",
               "-XX:TieredStopAtLevel=" + (isOversubscribed ? 1 : 4),
-              "-XX:TrimNativeHeapInterval=10000",
-              "-XX:MetaspaceSize=64m",
-              "-Dio.netty.allocator.maxOrder=7",
-              "-Xms48m",
+              isOversubscribed ? "-XX:-UseTransparentHugePages" : "-XX:+UseTransparentHugePages",
+              "-Xmn" + youngMegabytes + "m",
+              "-Xms" + (youngMegabytes + 32) + "m",
               "-Xmx" + Math.clamp(heapMegabytes, 96, 2048) + "m");
-      case AGENT ->
-          List.of("-XX:+UseG1GC", "-Xms256m", "-Xmx" + Math.clamp(heapMegabytes, 512, 4096) + "m");
-      case ID_SERVER ->
-          // Optimized code is discarded at the first fault, just as load rises. See
-          // journal/id-scheme.md.
-          List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-Xms64m", "-Xmx256m");
+      case AGENT -> readOptions("agent", "-Xmx" + Math.clamp(heapMegabytes, 512, 4096) + "m");
+      case ID_SERVER -> readOptions("id-server");
       case CONTROLLER, METADATA, SHARD -> CONTROL_PATH_OPTIONS;
     };
+  }
+
+  /** Returns the options in bin/lib/jvm, which bin/kiloshard also reads, and {@code overrides}. */
+  private static List<String> readOptions(String name, String... overrides) {
+    try (InputStream input =
+        requireNonNull(JavaLauncher.class.getResourceAsStream("/jvm/" + name + ".options"))) {
+      return Stream.concat(
+              new String(input.readAllBytes(), UTF_8).lines().filter(line -> line.startsWith("-")),
+              Stream.of(overrides))
+          .toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** A later option overrides an earlier one, except that the JVM rejects two collectors. */
@@ -90,7 +98,7 @@ public final class JavaLauncher {
   private static ProcessBuilder prepareProcess(List<String> options, String... arguments) {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(COMMON_OPTIONS);
+    command.addAll(readOptions("common"));
     command.addAll(options);
     command.add(MAIN_CLASS);
     command.addAll(List.of(arguments));
