@@ -92,10 +92,14 @@ BEGIN
 END
 $$;
 
+-- Part of every cross-shard commit, so it avoids a SET clause and the call of check_token.
 CREATE FUNCTION kiloshard.record_decision(token text, transaction_id uuid) RETURNS void
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+LANGUAGE plpgsql SECURITY DEFINER AS $$
 BEGIN
-  PERFORM kiloshard.check_token(token);
-  INSERT INTO kiloshard.decisions VALUES (transaction_id);
+  INSERT INTO kiloshard.decisions SELECT transaction_id FROM kiloshard.shard
+   WHERE token_hash OPERATOR(pg_catalog.=) pg_catalog.sha256(pg_catalog.convert_to(token, 'UTF8'));
+  IF NOT FOUND THEN
+    RAISE insufficient_privilege USING MESSAGE = 'permission denied for schema kiloshard';
+  END IF;
 END
 $$;
