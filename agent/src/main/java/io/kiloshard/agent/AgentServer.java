@@ -5,7 +5,6 @@ import io.kiloshard.agent.execution.ProxyConnection;
 import io.kiloshard.agent.execution.ShardExecutor;
 import io.kiloshard.agent.move.ShardMoves;
 import io.kiloshard.agent.pacing.BatchPacer;
-import io.kiloshard.agent.pacing.WakeupCoalescer;
 import io.kiloshard.agent.page.PageService;
 import io.kiloshard.agent.recovery.Recovery;
 import io.kiloshard.agent.replication.ReplicatedPrimary;
@@ -106,9 +105,8 @@ public final class AgentServer implements AutoCloseable {
         BatchPacer.start(
             context.getConfig(),
             context.getEventLoop(),
-            () -> ShardExecutor.countRecentRequests(context));
-    WakeupCoalescer.start(
-        context.getEventLoop(), pacer, context.getConfig().getInt(Setting.BATCH_POLL_PERCENT));
+            () -> ShardExecutor.measureDemand(context));
+
     context.addActivationHook(
         runtime -> ShardExecutor.install(runtime, witness, pacer, pages.getCache()));
     ReplicatedPrimary.install(context);

@@ -53,7 +53,7 @@ public final class TestProxy implements AutoCloseable {
 
   public static Participation createTransaction() {
     return new Participation(
-        new TransactionId(1, LAST_ID.incrementAndGet()), Isolation.READ_COMMITTED, true);
+        new TransactionId(1, LAST_ID.incrementAndGet()), Isolation.READ_COMMITTED, true, false);
   }
 
   /** Summarizes a reply as its rows, its command tag, its SQLSTATE or its reason. */

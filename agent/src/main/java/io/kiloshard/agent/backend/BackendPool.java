@@ -13,6 +13,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 
 /**
@@ -43,6 +44,11 @@ public final class BackendPool {
     RESERVED,
     /** Runs one batch of short statements. */
     SHARED,
+    /**
+     * As {@link #EXCLUSIVE}, with whose leases it is counted, for a transaction that uses other
+     * shards. Its limit is higher, or new transactions could fill two pools and deadlock.
+     */
+    JOINING,
     /** Belongs to one transaction, or to one statement that may wait or be slow. */
     EXCLUSIVE
   }
@@ -53,10 +59,16 @@ public final class BackendPool {
   private static final class Quota {
     final Queue<Waiter> waiters = new ArrayDeque<>();
     final OverloadDetector overloadDetector = new OverloadDetector(System.nanoTime());
-    int availableCount;
+    final int limit;
+    final AtomicInteger leaseCount;
 
-    Quota(int limit) {
-      availableCount = limit;
+    Quota(int limit, AtomicInteger leaseCount) {
+      this.limit = limit;
+      this.leaseCount = leaseCount;
+    }
+
+    boolean isExhausted() {
+      return leaseCount.get() >= limit;
     }
   }
 
@@ -77,11 +89,15 @@ public final class BackendPool {
     maxOpenCount = maxConnections * (100 - CONTROL_CONNECTION_PERCENT) / 100;
     int reservedCount = Math.min(MAX_RESERVED_COUNT, maxOpenCount / 8);
     int sharedCount = Math.min(MAX_SHARED_COUNT, maxOpenCount / 4);
+    int exclusiveCount = maxOpenCount - reservedCount - sharedCount;
+    var transactionCount = new AtomicInteger();
     quotas =
         new Quota[] {
-          new Quota(reservedCount),
-          new Quota(sharedCount),
-          new Quota(maxOpenCount - reservedCount - sharedCount)
+          new Quota(reservedCount, new AtomicInteger()),
+          new Quota(sharedCount, new AtomicInteger()),
+          // Batches rarely need half of their limit, and can wait for each other.
+          new Quota(exclusiveCount + sharedCount / 2, transactionCount),
+          new Quota(exclusiveCount, transactionCount)
         };
   }
 
@@ -121,7 +137,7 @@ public final class BackendPool {
   }
 
   public boolean isExhausted(Purpose purpose) {
-    return quotas[purpose.ordinal()].availableCount == 0;
+    return quotas[purpose.ordinal()].isExhausted();
   }
 
   public int getOpenCount() {
@@ -162,7 +178,7 @@ public final class BackendPool {
   }
 
   private void endLease(Quota quota, Backend backend) {
-    quota.availableCount++;
+    quota.leaseCount.decrementAndGet();
     quota.overloadDetector.recordCompletion(quota.waiters.size(), System.nanoTime());
     backend.hasBeenLeased = true;
     addIdle(backend);
@@ -176,7 +192,7 @@ public final class BackendPool {
 
   private void serveWaiters() {
     for (Quota quota : quotas) {
-      while (!closed && quota.availableCount > 0 && !quota.waiters.isEmpty()) {
+      while (!closed && !quota.isExhausted() && !quota.waiters.isEmpty()) {
         Waiter waiter = quota.waiters.element();
         if (waiter.lease().isDone()) {
           quota.waiters.remove();
@@ -189,7 +205,7 @@ public final class BackendPool {
           }
           break;
         }
-        quota.availableCount--;
+        quota.leaseCount.incrementAndGet();
         grantLease(quota, quota.waiters.remove(), idleBackends.remove(index));
       }
     }

@@ -32,6 +32,12 @@ final class PendingStatement extends PendingRequest {
   BucketGate.@Nullable Ticket ticket;
   boolean needsFilter;
 
+  /** The start of the wait that the queue timeout applies to. */
+  long waitStartNanos = receivedNanos;
+
+  /** Lets the next statement of a {@link HotBucketQueue} run. */
+  @Nullable Runnable turnRelease;
+
   PendingStatement(
       RequestRegistry registry,
       Object origin,
@@ -104,6 +110,9 @@ final class PendingStatement extends PendingRequest {
   void releaseResources() {
     if (ticket != null) {
       ticket.release();
+    }
+    if (turnRelease != null) {
+      turnRelease.run();
     }
   }
 

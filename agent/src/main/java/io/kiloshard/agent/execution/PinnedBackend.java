@@ -2,6 +2,7 @@ package io.kiloshard.agent.execution;
 
 import io.kiloshard.agent.backend.Backend;
 import io.kiloshard.agent.backend.BackendPool;
+import io.kiloshard.agent.backend.BackendPool.Purpose;
 import io.kiloshard.agent.backend.Command;
 import io.kiloshard.agent.backend.Outcome;
 import io.kiloshard.core.error.SqlException;
@@ -48,6 +49,7 @@ final class PinnedBackend {
 
   private final ShardResources shard;
   private @Nullable Lease lease;
+  private Purpose purpose = Purpose.EXCLUSIVE;
   private boolean acquiring;
   private boolean needsReset;
 
@@ -60,7 +62,7 @@ final class PinnedBackend {
   }
 
   boolean isWaitingForPool() {
-    return acquiring && shard.pool().isExhausted(BackendPool.Purpose.EXCLUSIVE);
+    return acquiring && shard.pool().isExhausted(purpose);
   }
 
   /** Returns the settings that select this backend again, if the transaction has begun. */
@@ -74,12 +76,17 @@ final class PinnedBackend {
     if (lease != null) {
       return sendStatement(lease, statement, command, commands);
     }
-    if (shard.pool().isOverloaded(BackendPool.Purpose.EXCLUSIVE, statement.receivedNanos)) {
+    Participation participation = statement.request.transaction();
+    purpose =
+        participation != null && participation.usesOtherShards()
+            ? Purpose.JOINING
+            : Purpose.EXCLUSIVE;
+    if (shard.pool().isOverloaded(purpose, statement.receivedNanos)) {
       return createFailure(
           shard.createOverloadError("has too many transactions waiting for a backend"));
     }
     CompletableFuture<Backend> acquired =
-        shard.pool().acquireBackend(BackendPool.Purpose.EXCLUSIVE, statement.request.settings());
+        shard.pool().acquireBackend(purpose, statement.request.settings());
     acquiring = true;
     statement.abortHandler = () -> acquired.completeExceptionally(statement.abortError);
     return acquired
@@ -92,7 +99,6 @@ final class PinnedBackend {
               }
               lease =
                   new Lease(backend, new TransactionSettings(backend.getSettings()), new Portals());
-              Participation participation = statement.request.transaction();
               if (participation != null) {
                 commands.add(
                     new Command(BEGIN_BY_ISOLATION.get(participation.isolation().ordinal())));
@@ -163,7 +169,7 @@ final class PinnedBackend {
     if (needsReset) {
       idle = idle.thenCompose(_ -> backend.resetSession());
     }
-    return idle.thenRun(() -> shard.pool().releaseBackend(BackendPool.Purpose.EXCLUSIVE, backend));
+    return idle.thenRun(() -> shard.pool().releaseBackend(purpose, backend));
   }
 
   private ShardReply createCommitReply(String commandTag, Command mark) {

@@ -78,6 +78,14 @@ public final class ProxyConnection implements RpcHandler, PageSource {
     }
   }
 
+  @Override
+  public void expediteBatches(int shardId) {
+    ShardRuntime runtime = agent.findShard(shardId);
+    if (runtime != null) {
+      runtime.getService(ShardExecutor.class).expediteBatches();
+    }
+  }
+
   /** Holds {@code reply} while another node may have become the shard's primary. */
   private void sendUnderLease(
       ReadLease lease, Consumer<ShardReply> replySink, ShardRequest request, ShardReply reply) {

@@ -98,6 +98,7 @@ public final class ShardExecutor {
             commitCounter,
             witness,
             new RequestRegistry(),
+            new HotBucketQueue(),
             metrics,
             BatchSizer.start(runtime, metrics),
             pacer,
@@ -186,23 +187,35 @@ public final class ShardExecutor {
   }
 
   /**
-   * Returns the number of recent requests without a reply, on all shards of {@code agent}. Older
-   * ones wait for a lock or a stalled shard, so they do not indicate that batches would fill.
+   * Measures all shards of {@code agent}. Old requests wait for a lock or a stalled shard, so they
+   * do not indicate that batches would fill.
    */
-  public static int countRecentRequests(AgentContext agent) {
+  public static BatchPacer.Demand measureDemand(AgentContext agent) {
     long cutoffNanos =
         System.nanoTime()
             - TimeUnit.MILLISECONDS.toNanos(StatementBatcher.STATEMENT_TIMEOUT_MILLIS);
-    return agent.listShards().stream()
-        .mapToInt(
-            runtime ->
-                runtime
-                    .getService(ShardExecutor.class)
-                    .shard
-                    .requests()
-                    .findRequests(request -> request.receivedNanos - cutoffNanos > 0)
-                    .size())
-        .sum();
+    List<ShardResources> shards =
+        agent.listShards().stream()
+            .map(runtime -> runtime.getService(ShardExecutor.class).shard)
+            .toList();
+    return new BatchPacer.Demand(
+        shards.stream()
+            .mapToInt(
+                shard ->
+                    shard
+                        .requests()
+                        .findRequests(request -> request.receivedNanos - cutoffNanos > 0)
+                        .size())
+            .sum(),
+        shards.stream()
+            .mapToLong(shard -> shard.metrics().getStatementCount())
+            .average()
+            .orElse(0));
+  }
+
+  void expediteBatches() {
+    readBatchers.values().forEach(StatementBatcher::expediteBatch);
+    writeBatchers.values().forEach(StatementBatcher::expediteBatch);
   }
 
   /** Ends the statements and open transactions of a connection that has closed. */
@@ -357,14 +370,16 @@ public final class ShardExecutor {
         .requests()
         .findRequests(
             request ->
-                request instanceof PendingStatement
-                    && !request.running
-                    && request.receivedNanos - deadlineNanos < 0)
+                request instanceof PendingStatement statement
+                    && !statement.running
+                    && statement.waitStartNanos - deadlineNanos < 0)
         .forEach(
             request ->
                 request.abort(
                     shard.createOverloadError(
                         "did not run the statement within " + QUEUE_TIMEOUT_MILLIS + " ms")));
+    transactions.findLongTransactions(nowNanos);
+    shard.hotBuckets().removeExpired(nowNanos);
     shard.pool().removeExpired(nowNanos);
     shard.barrier().removeFinished();
     for (var batchers : List.of(readBatchers.values(), writeBatchers.values())) {

@@ -16,6 +16,7 @@ record ShardResources(
     CommitCounter commitCounter,
     CommitWitness witness,
     RequestRegistry requests,
+    HotBucketQueue hotBuckets,
     ShardMetrics metrics,
     BatchSizer sizer,
     BatchPacer pacer,

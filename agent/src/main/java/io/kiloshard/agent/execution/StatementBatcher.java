@@ -57,6 +57,7 @@ final class StatementBatcher {
   private long lastSendNanos = System.nanoTime() - TimeUnit.SECONDS.toNanos(1);
   private long lastDurationNanos;
   private boolean dispatchPending;
+  private boolean isExpedited;
   private @Nullable ScheduledFuture<?> timer;
   private long timerDeadlineNanos;
 
@@ -75,6 +76,12 @@ final class StatementBatcher {
   void addStatement(PendingStatement statement) {
     queue.add(statement);
     scheduleDispatch(statement.receivedNanos);
+  }
+
+  /** Sends the queued statements without pacing. */
+  void expediteBatch() {
+    isExpedited = !queue.isEmpty();
+    scheduleDispatch(System.nanoTime());
   }
 
   boolean isOverloaded(long nowNanos) {
@@ -100,9 +107,14 @@ final class StatementBatcher {
     if (dispatchPending || queue.isEmpty() || runningCount >= shard.sizer().getConcurrency()) {
       return;
     }
-    long gapNanos = shard.pacer().getIntervalNanos() + runningCount * SPILL_DELAY_NANOS;
-    long deadlineNanos = lastSendNanos + gapNanos;
-    if (gapNanos == 0 || queue.size() >= nextBatchLimit || deadlineNanos - nowNanos <= 0) {
+    long slotNanos =
+        isExpedited
+            ? lastSendNanos
+            : shard.pacer().findNextSlotNanos(shard.runtime().getShardId(), lastSendNanos);
+    long deadlineNanos = slotNanos + runningCount * SPILL_DELAY_NANOS;
+    if (deadlineNanos == lastSendNanos
+        || queue.size() >= nextBatchLimit
+        || deadlineNanos - nowNanos <= 0) {
       // The task runs after the event loop has read every ready socket.
       dispatchPending = true;
       shard.runtime().getEventLoop().execute(dispatchTask);
@@ -160,6 +172,7 @@ final class StatementBatcher {
 
   private void sendBatch(Backend backend) {
     dispatchPending = false;
+    isExpedited = false;
     Batch batch = takeBatch();
     if (batch.getCommands().isEmpty()) {
       shard.pool().releaseBackend(BackendPool.Purpose.SHARED, backend);

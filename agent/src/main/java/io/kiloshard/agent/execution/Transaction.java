@@ -16,6 +16,7 @@ import io.kiloshard.core.shard.ShardReply.Failed;
 import io.kiloshard.core.shard.ShardReply.NotExecuted;
 import io.kiloshard.core.shard.ShardReply.Reason;
 import io.kiloshard.core.shard.ShardRequest.Fetch;
+import io.kiloshard.core.shard.ShardRequest.Participation;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.ShardStatement.Access;
 import io.kiloshard.core.shard.TransactionId;
@@ -50,6 +51,7 @@ final class Transaction {
 
   final TransactionId id;
   final Object origin;
+  final long startNanos = System.nanoTime();
 
   private final ShardResources shard;
   private final PinnedBackend backend;
@@ -101,12 +103,14 @@ final class Transaction {
     }
   }
 
-  void executeStatement(PendingStatement statement) {
+  void executeStatement(PendingStatement statement, Participation participation) {
+    var admission = new Admission(shard, statement, ticket, () -> runStatement(statement));
+    Runnable admit = () -> admission.admitStatement(changesCatalog);
     enqueueOpenRequest(
         statement,
-        () ->
-            new Admission(shard, statement, ticket, () -> runStatement(statement))
-                .admitStatement(changesCatalog));
+        participation.mayBegin() && !participation.usesOtherShards()
+            ? () -> shard.hotBuckets().runInTurn(statement, admit)
+            : admit);
   }
 
   /** Runs an admitted autocommit statement as the whole transaction. */

@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /**
@@ -38,12 +39,16 @@ final class TransactionTable implements TransactionControl {
       Command.createStatement("SELECT kiloshard.record_decision($1, $2)");
   private static final ShardStatement SELECT_DECISION =
       Command.createStatement("SELECT FROM kiloshard.decisions WHERE transaction_id = $1");
+  private static final long LONG_TRANSACTION_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final String COMMIT_TAG = "COMMIT";
   private static final String ROLLBACK_TAG = "ROLLBACK";
 
   private final ShardResources shard;
   private final String token;
   private final Map<TransactionId, Transaction> transactions = new HashMap<>();
+
+  /** Lets the periodic recovery tasks skip the event loop, which would pay for waking them. */
+  private volatile boolean hasLongTransaction;
 
   TransactionTable(ShardResources shard) {
     this.shard = shard;
@@ -58,19 +63,26 @@ final class TransactionTable implements TransactionControl {
     return transactions.containsKey(id);
   }
 
+  void findLongTransactions(long nowNanos) {
+    hasLongTransaction =
+        transactions.values().stream()
+            .anyMatch(transaction -> nowNanos - transaction.startNanos > LONG_TRANSACTION_NANOS);
+  }
+
   void inheritPrepared(PreparedName name) {
+    hasLongTransaction = true;
     createTransaction(name.transactionId(), this).inheritPrepared(name);
   }
 
   void executeStatement(PendingStatement statement, Participation participation) {
     Transaction transaction = transactions.get(participation.id());
     if (transaction != null) {
-      transaction.executeStatement(statement);
+      transaction.executeStatement(statement, participation);
     } else if (participation.mayBegin()) {
       transaction = createTransaction(participation.id(), statement.origin);
       transaction.registerAtGate(
           participation.isolation() != Isolation.READ_COMMITTED, BucketSet.EMPTY);
-      transaction.executeStatement(statement);
+      transaction.executeStatement(statement, participation);
     } else {
       statement.fail(Transaction.createUnknownError());
     }
@@ -138,8 +150,15 @@ final class TransactionTable implements TransactionControl {
   }
 
   @Override
+  public boolean hasLongTransaction() {
+    return hasLongTransaction;
+  }
+
+  @Override
   public List<BackendUse> listBackends() {
-    return describeTransactions(transaction -> transaction.describeBackend(System.nanoTime()));
+    return hasLongTransaction
+        ? describeTransactions(transaction -> transaction.describeBackend(System.nanoTime()))
+        : List.of();
   }
 
   @Override

@@ -4,7 +4,7 @@ import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.Setting;
 import io.netty.channel.EventLoop;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 
 /**
  * Decides the shortest time between two batches of one queue. Waking a backend costs more CPU than
@@ -23,13 +23,31 @@ public final class BatchPacer {
    * The interval is at most the time that PostgreSQL needs for the other statements in progress.
    * Otherwise an unrelated CPU load would throttle a client that sends one statement at a time.
    */
-  private static final long STATEMENT_COST_NANOS = TimeUnit.MICROSECONDS.toNanos(60);
+  private static final long STATEMENT_COST_NANOS = TimeUnit.MICROSECONDS.toNanos(120);
+
+  private static final int UNPACED_COUNT = 16;
+
+  /** A larger batch saves little more, so a busy shard gets a shorter interval. */
+  private static final int FULL_BATCH_SIZE = 20;
+
+  /**
+   * What the agent's shards are asked to do.
+   *
+   * @param statementsPerShard the mean number of statements that a shard has ever received
+   */
+  public record Demand(int pendingCount, double statementsPerShard) {}
+
+  /** Multiples of this spread any arithmetic progression of shard IDs evenly over the interval. */
+  private static final double GOLDEN_RATIO = (1 + Math.sqrt(5)) / 2;
 
   private final long maxIntervalNanos;
   private final double targetUtilization;
   private double intervalFraction;
   private double averagePendingCount;
+  private double lastStatementsPerShard;
+  private double averageSampleCount;
   private long intervalNanos;
+  private long cycleStartNanos;
 
   BatchPacer(long maxIntervalNanos, double targetUtilization) {
     this.maxIntervalNanos = maxIntervalNanos;
@@ -40,20 +58,45 @@ public final class BatchPacer {
     return intervalNanos;
   }
 
-  void recordSample(double utilization, int pendingCount) {
+  /**
+   * Returns when the batch after one at {@code lastSendNanos} is due. Each shard has a fixed slot
+   * in the interval. Otherwise any stall would synchronize the shards, and their batches would
+   * compete for the CPUs from then on.
+   */
+  public long findNextSlotNanos(int shardId, long lastSendNanos) {
+    if (intervalNanos == 0) {
+      return lastSendNanos;
+    }
+    long slotNanos = cycleStartNanos + (long) (shardId * GOLDEN_RATIO * intervalNanos);
+    long earliestNanos = lastSendNanos + intervalNanos / 4;
+    return earliestNanos + Math.floorMod(slotNanos - earliestNanos, intervalNanos);
+  }
+
+  void recordSample(double utilization, Demand demand, long nowNanos) {
+    double cyclePhase = (double) (nowNanos - cycleStartNanos) / Math.max(1, intervalNanos) % 1;
     double excess = utilization - targetUtilization;
     intervalFraction =
         Math.clamp(intervalFraction + excess * (excess > 0 ? RISE_GAIN : FALL_GAIN), 0, 1);
-    averagePendingCount += (pendingCount - averagePendingCount) / 4;
+    averagePendingCount += (demand.pendingCount() - averagePendingCount) / 4;
+    // A shard that restarts makes the count fall.
+    double sampleCount = Math.max(0, demand.statementsPerShard() - lastStatementsPerShard);
+    lastStatementsPerShard = demand.statementsPerShard();
+    averageSampleCount += (sampleCount - averageSampleCount) / 4;
+    double fillNanos =
+        FULL_BATCH_SIZE
+            * TimeUnit.MILLISECONDS.toNanos(SAMPLE_INTERVAL_MILLIS)
+            / averageSampleCount;
     intervalNanos =
         Math.clamp(
-            (long) ((averagePendingCount - 1) * STATEMENT_COST_NANOS),
+            (long)
+                Math.min((averagePendingCount - UNPACED_COUNT) * STATEMENT_COST_NANOS, fillNanos),
             0,
             (long) (intervalFraction * maxIntervalNanos));
+    cycleStartNanos = nowNanos - (long) (cyclePhase * intervalNanos);
   }
 
   /** Creates a pacer that samples the load for as long as {@code loop} runs. */
-  public static BatchPacer start(ClusterConfig config, EventLoop loop, IntSupplier pendingCount) {
+  public static BatchPacer start(ClusterConfig config, EventLoop loop, Supplier<Demand> demand) {
     var pacer =
         new BatchPacer(
             TimeUnit.MICROSECONDS.toNanos(config.getLong(Setting.BATCH_MAX_INTERVAL_MICROS)),
@@ -61,7 +104,7 @@ public final class BatchPacer {
     if (CpuSampler.isSupported()) {
       var sampler = new CpuSampler();
       loop.scheduleWithFixedDelay(
-          () -> pacer.recordSample(sampler.sampleUtilization(), pendingCount.getAsInt()),
+          () -> pacer.recordSample(sampler.sampleUtilization(), demand.get(), System.nanoTime()),
           0,
           SAMPLE_INTERVAL_MILLIS,
           TimeUnit.MILLISECONDS);

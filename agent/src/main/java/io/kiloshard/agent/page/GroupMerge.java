@@ -1,11 +1,11 @@
 package io.kiloshard.agent.page;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.kiloshard.core.shard.FetchSizes;
 import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.pgwire.value.MergeHeap;
-import io.kiloshard.pgwire.value.RowBatchBuilder;
 import io.kiloshard.pgwire.value.RowComparator;
-import io.kiloshard.pgwire.value.RowCursor;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
@@ -89,46 +89,47 @@ final class GroupMerge {
         .thenAccept(rows -> batches[shardIndex] = rows);
   }
 
+  /**
+   * Searches the position of each fetched row, so that the known rows between them are not read.
+   */
   private CompletableFuture<SortedRows> mergeRows() {
-    int knownSourceIndex = batches.length;
-    var heap = new MergeHeap(comparator, batches.length + 1);
-    heap.addBatch(knownSourceIndex, known.rows());
+    var heap = new MergeHeap(comparator, batches.length);
     for (int index = 0; index < batches.length; index++) {
       heap.addBatch(index, batches[index]);
     }
-    var output = new RowBatchBuilder();
+    byte[][] rows = new byte[maxRowCount][];
     short[] shardIndexes = new short[maxRowCount];
     int rowCount = 0;
     int knownCount = 0;
-    while (rowCount < maxRowCount && !heap.isEmpty() && known.coversRows(knownCount + 1)) {
-      RowCursor row = heap.peekRow();
-      int sourceIndex = row.getSourceIndex();
-      row.copyRow(output);
-      shardIndexes[rowCount++] =
-          sourceIndex == knownSourceIndex
-              ? known.shardIndexes()[knownCount++]
-              : (short) sourceIndex;
-      if (!heap.removeRow()
-          && sourceIndex != knownSourceIndex
-          && batches[sourceIndex].rowCount() == limits[sourceIndex]) {
+    while (true) {
+      int knownEnd =
+          heap.isEmpty()
+              ? known.rows().length
+              : known.findRowIndex(knownCount, heap.peekRow(), false);
+      int copyCount = Math.min(knownEnd - knownCount, maxRowCount - rowCount);
+      System.arraycopy(known.rows(), knownCount, rows, rowCount, copyCount);
+      System.arraycopy(known.shardIndexes(), knownCount, shardIndexes, rowCount, copyCount);
+      knownCount += copyCount;
+      rowCount += copyCount;
+      if (rowCount == maxRowCount || heap.isEmpty() || !known.coversRows(knownCount + 1)) {
+        boolean isComplete =
+            heap.isEmpty() && known.isComplete() && knownCount == known.rows().length;
+        return completedFuture(SortedRows.copyOf(rows, shardIndexes, rowCount, isComplete));
+      }
+      int shardIndex = heap.peekRow().getSourceIndex();
+      rows[rowCount] = heap.peekRow().copyRow();
+      shardIndexes[rowCount++] = (short) shardIndex;
+      if (!heap.removeRow() && batches[shardIndex].rowCount() == limits[shardIndex]) {
         return rowCount < minRowCount
-            ? refillShard(sourceIndex)
-            : createResult(output, shardIndexes, false);
+            ? refillShard(shardIndex)
+            : completedFuture(SortedRows.copyOf(rows, shardIndexes, rowCount, false));
       }
     }
-    return createResult(output, shardIndexes, heap.isEmpty() && known.isComplete());
   }
 
   private CompletableFuture<SortedRows> refillShard(int shardIndex) {
     limits[shardIndex] =
         (int) FetchSizes.roundLimit(Math.min(limits[shardIndex] * REFILL_FACTOR, maxRowCount));
     return readShard(shardIndex).thenCompose(_ -> mergeRows());
-  }
-
-  private static CompletableFuture<SortedRows> createResult(
-      RowBatchBuilder output, short[] shardIndexes, boolean isComplete) {
-    RowBatch rows = output.buildCompact();
-    return CompletableFuture.completedFuture(
-        new SortedRows(rows, Arrays.copyOf(shardIndexes, rows.rowCount()), isComplete));
   }
 }

@@ -51,6 +51,7 @@ public final class PageCache {
     private final long[] writeCounts;
     private @Nullable Snapshot snapshot;
     private long byteCount;
+    private long rowBytes;
     private boolean isEvicted;
 
     /** How many rows readers have needed, with a margin. */
@@ -136,9 +137,10 @@ public final class PageCache {
 
   void storeSnapshot(Entry entry, Snapshot snapshot) {
     if (!entry.isEvicted) {
-      int oldBytes = entry.snapshot == null ? 0 : entry.snapshot.rows().rows().length();
+      long oldBytes = entry.rowBytes;
       entry.snapshot = snapshot;
-      resizeEntry(entry, snapshot.rows().rows().length() - oldBytes);
+      entry.rowBytes = snapshot.rows().estimateHeapBytes();
+      resizeEntry(entry, entry.rowBytes - oldBytes);
     }
   }
 

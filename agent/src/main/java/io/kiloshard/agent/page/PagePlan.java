@@ -40,7 +40,7 @@ final class PagePlan {
   }
 
   /** Returns the number of sorted {@code rows} that the keyset condition removes. */
-  int countRowsBeforePage(RowBatch rows, PageCall.Lookup lookup) {
+  int countRowsBeforePage(SortedRows rows, PageCall.Lookup lookup) {
     byte[][] cursor = lookup.cursor();
     if (cursor.length == 0) {
       return 0;
@@ -49,9 +49,8 @@ final class PagePlan {
     for (int index = 0; index < cursor.length; index++) {
       cursorRow[sortKeys.get(index).columnIndex()] = cursor[index];
     }
-    return comparators
-        .get(cursor.length)
-        .countRowsBefore(
-            rows, RowBatch.encodeRows(List.<byte[][]>of(cursorRow)), !lookup.includesCursor());
+    RowBatch bound = RowBatch.encodeRows(List.<byte[][]>of(cursorRow));
+    return rows.findRowIndex(
+        0, comparators.get(cursor.length).createCursor(bound), !lookup.includesCursor());
   }
 }

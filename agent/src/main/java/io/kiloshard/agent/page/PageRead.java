@@ -36,6 +36,7 @@ final class PageRead {
   private final ReadPage request;
   private final List<Assignment> assignments;
   private @Nullable ShardReply refusal;
+  private boolean isFirstRound = true;
   private int queryCount;
   private int fetchedRowCount;
   private long fetchedBytes;
@@ -60,6 +61,7 @@ final class PageRead {
         prefix == null || lookup == null || !cache.isEnabled()
             ? readFromShards()
             : readThroughCache(prefix, lookup);
+    isFirstRound = false;
     return page.handle(
         (rows, failure) -> {
           if (failure == null) {
@@ -75,7 +77,7 @@ final class PageRead {
             request.rowCount(),
             request.rowCount())
         .readAllShards()
-        .thenApply(SortedRows::rows);
+        .thenApply(rows -> rows.copyRows(0, request.rowCount()));
   }
 
   private CompletableFuture<RowBatch> readThroughCache(
@@ -89,7 +91,7 @@ final class PageRead {
             request.catalogVersion());
     PageCache.Entry found = cache.findEntry(lookup.partitionHash(), key);
     PageCache.Snapshot snapshot = found == null ? null : found.getSnapshot();
-    int start = snapshot == null ? 0 : plan.countRowsBeforePage(snapshot.rows().rows(), lookup);
+    int start = snapshot == null ? 0 : plan.countRowsBeforePage(snapshot.rows(), lookup);
     int end = start + request.rowCount();
     boolean isCovered = snapshot != null && snapshot.rows().coversRows(end);
     // A cursor beyond the known rows may be at any depth.
@@ -126,7 +128,7 @@ final class PageRead {
     return current.thenCompose(
         rows -> {
           cache.storeSnapshot(entry, new PageCache.Snapshot(rows, versions));
-          return slicePage(rows, plan.countRowsBeforePage(rows.rows(), lookup));
+          return slicePage(rows, plan.countRowsBeforePage(rows, lookup));
         });
   }
 
@@ -146,7 +148,7 @@ final class PageRead {
   private CompletableFuture<RowBatch> slicePage(SortedRows known, int start) {
     int end = start + request.rowCount();
     return known.coversRows(end)
-        ? completedFuture(known.rows().sliceRows(start, Math.min(end, known.rows().rowCount())))
+        ? completedFuture(known.copyRows(start, request.rowCount()))
         : readFromShards();
   }
 
@@ -229,6 +231,10 @@ final class PageRead {
             rows.cancel(false);
           }
         });
+    if (!isFirstRound) {
+      // The page has already waited for one paced batch.
+      source.expediteBatches(shard.shardId());
+    }
     return rows;
   }
 }

@@ -13,4 +13,7 @@ public interface PageSource {
   boolean canServeReads(int shardId, BucketSet buckets, long catalogVersion, long commitCounter);
 
   void dispatchRequest(ShardRequest request, Consumer<ShardReply> replySink);
+
+  /** Makes the shard's queued statements skip their wait for a larger batch. */
+  void expediteBatches(int shardId);
 }

@@ -2,6 +2,7 @@ package io.kiloshard.agent.page;
 
 import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.pgwire.value.RowBatchBuilder;
+import io.kiloshard.pgwire.value.RowCursor;
 import java.util.Arrays;
 import java.util.BitSet;
 
@@ -9,15 +10,19 @@ import java.util.BitSet;
  * The first rows of a sorted query over a group of shards. No row that is absent sorts before the
  * last one. Immutable.
  *
+ * @param rows one DataRow message each, so that a refresh shares the rows that it keeps
  * @param shardIndexes for each row, the index in the group of the shard that it came from
  * @param isComplete whether the query has no further rows
  */
-record SortedRows(RowBatch rows, short[] shardIndexes, boolean isComplete) {
-  static final SortedRows NONE = new SortedRows(RowBatch.EMPTY, new short[0], true);
+record SortedRows(byte[][] rows, short[] shardIndexes, boolean isComplete) {
+  static final SortedRows NONE = new SortedRows(new byte[0][], new short[0], true);
+
+  /** An array's header and padding, its reference and its shard index. */
+  private static final int ROW_OVERHEAD_BYTES = 32;
 
   /** Tests whether the first {@code rowCount} rows of the query are known. */
   boolean coversRows(int rowCount) {
-    return isComplete || rowCount <= rows.rowCount();
+    return isComplete || rowCount <= rows.length;
   }
 
   int countRows(int shardIndex) {
@@ -28,19 +33,60 @@ record SortedRows(RowBatch rows, short[] shardIndexes, boolean isComplete) {
     return count;
   }
 
+  /** Returns the index of the first row that does not precede {@code bound}. */
+  int findRowIndex(int startIndex, RowCursor bound, boolean skipsEqualRows) {
+    int low = startIndex;
+    int high = rows.length;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      int order = bound.compareKeys(rows[middle]);
+      if (order > 0 || order == 0 && skipsEqualRows) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  long estimateHeapBytes() {
+    return countBytes(0, rows.length) + (long) ROW_OVERHEAD_BYTES * rows.length;
+  }
+
+  /** Copies up to {@code maxRowCount} rows into one batch. */
+  RowBatch copyRows(int startIndex, int maxRowCount) {
+    int endIndex = Math.min(startIndex + maxRowCount, rows.length);
+    var output = new RowBatchBuilder(countBytes(startIndex, endIndex));
+    for (int index = startIndex; index < endIndex; index++) {
+      output.appendRow(rows[index], 0);
+    }
+    return output.build();
+  }
+
   /** Returns the first rows of the query over the remaining shards. */
   SortedRows withoutShards(BitSet removedIndexes) {
-    var kept = new RowBatchBuilder(rows.length());
-    short[] keptIndexes = new short[shardIndexes.length];
+    byte[][] keptRows = new byte[rows.length][];
+    short[] keptIndexes = new short[rows.length];
     int keptCount = 0;
-    int rowOffset = rows.offset();
-    for (short shardIndex : shardIndexes) {
-      if (!removedIndexes.get(shardIndex)) {
-        kept.appendRow(rows.data(), rowOffset);
-        keptIndexes[keptCount++] = shardIndex;
+    for (int index = 0; index < rows.length; index++) {
+      if (!removedIndexes.get(shardIndexes[index])) {
+        keptRows[keptCount] = rows[index];
+        keptIndexes[keptCount++] = shardIndexes[index];
       }
-      rowOffset = rows.getRowEnd(rowOffset);
     }
-    return new SortedRows(kept.build(), Arrays.copyOf(keptIndexes, keptCount), isComplete);
+    return copyOf(keptRows, keptIndexes, keptCount, isComplete);
+  }
+
+  static SortedRows copyOf(byte[][] rows, short[] shardIndexes, int rowCount, boolean isComplete) {
+    return new SortedRows(
+        Arrays.copyOf(rows, rowCount), Arrays.copyOf(shardIndexes, rowCount), isComplete);
+  }
+
+  private int countBytes(int startIndex, int endIndex) {
+    int byteCount = 0;
+    for (int index = startIndex; index < endIndex; index++) {
+      byteCount += rows[index].length;
+    }
+    return byteCount;
   }
 }

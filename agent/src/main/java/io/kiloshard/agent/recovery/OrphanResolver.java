@@ -41,6 +41,9 @@ final class OrphanResolver {
 
   /** Starts one task per orphan, so that an unreachable decision shard delays only its own. */
   void resolveOrphans() {
+    if (!transactions.hasLongTransaction()) {
+      return;
+    }
     for (PreparedTransaction prepared : transactions.listPrepared()) {
       if ((prepared.age().compareTo(ORPHAN_AGE) >= 0 || inheritedNames.contains(prepared.name()))
           && resolving.add(prepared.name())) {

@@ -21,7 +21,11 @@ public interface TransactionControl {
   /** A prepared transaction. The age of an inherited one counts from the activation. */
   record PreparedTransaction(PreparedName name, Duration age) {}
 
+  /** Returns no backend unless some transaction is old enough to be part of a deadlock. */
   List<BackendUse> listBackends();
+
+  /** Whether some transaction has lasted longer than a typical one. Does not block. */
+  boolean hasLongTransaction();
 
   List<PreparedTransaction> listPrepared();
 

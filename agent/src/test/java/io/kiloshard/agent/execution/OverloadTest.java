@@ -106,7 +106,8 @@ class OverloadTest extends AgentFixture {
     assertThat(
             agent
                 .getRuntime()
-                .<Integer>callOnLoop(() -> ShardExecutor.countRecentRequests(agent.getContext())))
+                .<Integer>callOnLoop(
+                    () -> ShardExecutor.measureDemand(agent.getContext()).pendingCount()))
         .isZero();
   }
 

@@ -10,6 +10,7 @@ import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.json.Json;
+import io.kiloshard.core.shard.Isolation;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardReply.Completed;
@@ -119,6 +120,19 @@ class TransactionTest extends AgentFixture {
     assertThat(proxy.runRead("SELECT id FROM items")).isEqualTo("1");
     proxy.runStep(holder, Step.ROLLBACK_PREPARED);
     assertThat(waiters).map(TestProxy::awaitText).containsOnly("UPDATE 1");
+  }
+
+  @Test
+  void transactionOfAnotherShardJoinsAFullPool() {
+    for (int index = 0; index < EXCLUSIVE_BACKEND_COUNT; index++) {
+      proxy.runWrite(createTransaction(), "INSERT INTO items VALUES (" + index + ")");
+    }
+    var queued =
+        proxy.sendStatement(createTransaction(), Access.WRITE, "INSERT INTO items VALUES (-1)");
+    var joining = new Participation(createTransaction().id(), Isolation.READ_COMMITTED, true, true);
+
+    assertThat(proxy.runWrite(joining, "INSERT INTO items VALUES (-2)")).isEqualTo("INSERT 0 1");
+    assertThat(queued).isNotDone();
   }
 
   @Test

@@ -1,13 +1,17 @@
 package io.kiloshard.agent.pacing;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class BatchPacerTest {
   private static final long MAX_INTERVAL_NANOS = 4_000_000;
 
   private final BatchPacer pacer = new BatchPacer(MAX_INTERVAL_NANOS, 0.7);
+  private int statementsPerSample = 10;
+  private int statementCount;
 
   @Test
   void intervalFollowsCpuUtilization() {
@@ -36,9 +40,33 @@ class BatchPacerTest {
         .isEqualTo(new CpuSampler.CpuTime(53, 200));
   }
 
+  @Test
+  void busyShardWaitsOnlyUntilABatchIsFull() {
+    statementsPerSample = 2000;
+
+    assertThat(recordSamples(1, 1000)).isCloseTo(1_000_000, withinPercentage(1));
+  }
+
+  @Test
+  void shardsThatSentTogetherSpreadOverTheInterval() {
+    recordSamples(1, 1000);
+
+    long[] slots =
+        IntStream.range(0, 32)
+            .mapToLong(index -> pacer.findNextSlotNanos(2 * index, 0))
+            .sorted()
+            .toArray();
+
+    for (int index = 1; index < slots.length; index++) {
+      assertThat(slots[index] - slots[index - 1])
+          .isBetween(MAX_INTERVAL_NANOS / 100, MAX_INTERVAL_NANOS / 10);
+    }
+  }
+
   private long recordSamples(double utilization, int pendingCount) {
     for (int index = 0; index < 20; index++) {
-      pacer.recordSample(utilization, pendingCount);
+      statementCount += statementsPerSample;
+      pacer.recordSample(utilization, new BatchPacer.Demand(pendingCount, statementCount), 0);
     }
     return pacer.getIntervalNanos();
   }

@@ -159,7 +159,7 @@ class PageServiceTest {
           random.nextBoolean()
               ? null
               : new ShardRequest.Participation(
-                  new TransactionId(0, key), Isolation.READ_COMMITTED, true);
+                  new TransactionId(0, key), Isolation.READ_COMMITTED, true, false);
       WriteScope scope =
           key % 10 == 9
               ? null
@@ -243,6 +243,9 @@ class PageServiceTest {
         int shardId, BucketSet buckets, long catalogVersion, long commitCounter) {
       return servesReads;
     }
+
+    @Override
+    public void expediteBatches(int shardId) {}
 
     @Override
     public void dispatchRequest(ShardRequest request, Consumer<ShardReply> replySink) {

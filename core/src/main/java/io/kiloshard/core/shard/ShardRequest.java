@@ -18,8 +18,10 @@ public sealed interface ShardRequest {
    *
    * @param mayBegin true until the proxy knows that the shard has begun the transaction. When it is
    *     false and the agent does not know the transaction, the request fails with 40001
+   * @param usesOtherShards whether the transaction may hold backends or locks on other shards
    */
-  record Participation(TransactionId id, Isolation isolation, boolean mayBegin) {}
+  record Participation(
+      TransactionId id, Isolation isolation, boolean mayBegin, boolean usesOtherShards) {}
 
   /**
    * Runs a statement. Without a transaction the reply is the whole result, after the commit.

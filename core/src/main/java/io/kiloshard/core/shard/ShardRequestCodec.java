@@ -191,14 +191,20 @@ public final class ShardRequestCodec {
     output.writeBoolean(participation != null);
     if (participation != null) {
       writeTransactionId(output, participation.id());
-      output.writeByte(participation.isolation().ordinal()).writeBoolean(participation.mayBegin());
+      output
+          .writeByte(participation.isolation().ordinal())
+          .writeBoolean(participation.mayBegin())
+          .writeBoolean(participation.usesOtherShards());
     }
   }
 
   private static @Nullable Participation readParticipation(ByteBuf input) {
     return input.readBoolean()
         ? new Participation(
-            readTransactionId(input), ISOLATIONS[input.readByte()], input.readBoolean())
+            readTransactionId(input),
+            ISOLATIONS[input.readByte()],
+            input.readBoolean(),
+            input.readBoolean())
         : null;
   }
 

@@ -46,7 +46,8 @@ class ShardRequestCodecTest {
 
   private static Execute createRequest(String sql) {
     var participation =
-        new ShardRequest.Participation(new TransactionId(5, -6), Isolation.SERIALIZABLE, true);
+        new ShardRequest.Participation(
+            new TransactionId(5, -6), Isolation.SERIALIZABLE, true, true);
     return new Execute(
         3,
         ShardCall.ofText(ShardStatement.Access.READ, sql, "naïve", null),

@@ -42,6 +42,11 @@ public final class RowComparator {
     return count;
   }
 
+  /** Returns a cursor at the first of {@code rows}, which must exist. */
+  public RowCursor createCursor(RowBatch rows) {
+    return new RowCursor(this, 0, rows);
+  }
+
   public int getKeyCount() {
     return keys.length;
   }

@@ -1,6 +1,7 @@
 package io.kiloshard.pgwire.value;
 
 import io.kiloshard.core.shard.RowBatch;
+import java.util.Arrays;
 
 /** A position in one sorted batch. It starts at the first row, which must exist. */
 public final class RowCursor {
@@ -28,6 +29,17 @@ public final class RowCursor {
   /** Compares the sort keys of the two current rows. */
   public int compareKeys(RowCursor other) {
     return comparator.compare(data, keyOffsets, other.data, other.keyOffsets);
+  }
+
+  /** Compares the sort keys of the current row with those of one DataRow message. */
+  public int compareKeys(byte[] row) {
+    int[] rowKeyOffsets = new int[keyOffsets.length];
+    comparator.locateKeys(row, 0, rowKeyOffsets);
+    return comparator.compare(data, keyOffsets, row, rowKeyOffsets);
+  }
+
+  public byte[] copyRow() {
+    return Arrays.copyOfRange(data, rowOffset, DataRows.getRowEnd(data, rowOffset));
   }
 
   public void copyRow(RowBatchBuilder output) {

@@ -198,7 +198,9 @@ final class Transaction {
       return CompletableFuture.completedFuture(new ShardReply.Failed(terminalError));
     }
     return client
-        .send(requestFactory.apply(new Participation(id, isolation, !participant.begun)))
+        .send(
+            requestFactory.apply(
+                new Participation(id, isolation, !participant.begun, participants.size() > 1)))
         .thenApply(
             reply -> {
               participant.begun |= !(reply instanceof ShardReply.NotExecuted);

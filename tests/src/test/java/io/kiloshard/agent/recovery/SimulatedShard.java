@@ -48,6 +48,11 @@ final class SimulatedShard implements TransactionControl {
   }
 
   @Override
+  public boolean hasLongTransaction() {
+    return true;
+  }
+
+  @Override
   public List<BackendUse> listBackends() {
     return List.of();
   }

@@ -121,7 +121,7 @@ class InterruptedCommitTest {
               new SessionSettings(cluster.getUser().name(), Map.of()),
               routing.getBuckets(shardId),
               client.getView().getCatalog().version(),
-              new ShardRequest.Participation(id, Isolation.READ_COMMITTED, true),
+              new ShardRequest.Participation(id, Isolation.READ_COMMITTED, true, false),
               0,
               1000,
               0);
