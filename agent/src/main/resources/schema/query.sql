@@ -14,13 +14,14 @@ BEGIN
 END
 $$;
 
--- Identity functions that give the transaction's start time, a parameter, its original column name.
+-- Identity functions that give a start time, a parameter, its original column name.
 DO $$
 DECLARE
   function_name text;
 BEGIN
   FOREACH function_name IN ARRAY ARRAY['now', 'transaction_timestamp', 'current_timestamp',
-                                       'localtimestamp', 'current_date', 'current_time', 'localtime']
+                                       'localtimestamp', 'current_date', 'current_time', 'localtime',
+                                       'statement_timestamp']
   LOOP
     EXECUTE format('CREATE FUNCTION kiloshard.%I(anyelement) RETURNS anyelement
                     LANGUAGE sql IMMUTABLE PARALLEL SAFE AS ''SELECT $1''', function_name);

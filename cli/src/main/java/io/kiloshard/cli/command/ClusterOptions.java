@@ -78,6 +78,9 @@ final class ClusterOptions {
               + " does not exist"
               + (configFile == null ? "; 'kiloshard up' creates a cluster" : ""));
     }
+    if (Files.isDirectory(file)) {
+      throw new IOException(file + " is a directory; did you mean --data-dir?");
+    }
     return file;
   }
 }

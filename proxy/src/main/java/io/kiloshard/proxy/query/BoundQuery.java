@@ -4,10 +4,13 @@ import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
 import java.nio.ByteBuffer;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.ToLongFunction;
 
 /** A statement whose last parameters the proxy supplies, and which the client does not see. */
 final class BoundQuery implements PreparedQuery {
@@ -37,11 +40,27 @@ final class BoundQuery implements PreparedQuery {
 
   /** Supplies the start time of the transaction as the last parameter of {@code query}. */
   static PreparedQuery bindTransactionTime(PreparedQuery query) {
+    return bindTime(query, QueryContext::getTransactionStartMicros);
+  }
+
+  /** The same for the start time of the statement. */
+  static PreparedQuery bindStatementTime(PreparedQuery query) {
+    return bindTime(
+        query,
+        context ->
+            Math.max(
+                context.getTransactionStartMicros(),
+                context.isInTransactionBlock()
+                    ? ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now())
+                    : 0));
+  }
+
+  private static PreparedQuery bindTime(PreparedQuery query, ToLongFunction<QueryContext> clock) {
     return new BoundQuery(
         query,
         query.getDescription().parameterTypes().length - 1,
         (context, parameters) -> {
-          long micros = context.getTransactionStartMicros() - POSTGRES_EPOCH_MICROS;
+          long micros = clock.applyAsLong(context) - POSTGRES_EPOCH_MICROS;
           return parameters.appendValue(
               Parameters.BINARY_FORMAT, ByteBuffer.allocate(Long.BYTES).putLong(micros).array());
         });

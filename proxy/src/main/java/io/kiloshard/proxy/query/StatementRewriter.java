@@ -168,10 +168,12 @@ final class StatementRewriter {
   private NextStep rewriteTimeCalls(Parsed parsed) {
     String timedSql = TransactionTime.replaceCalls(sql, parsed.tokens, parsed.parameterCount + 1);
     if (timedSql != null) {
-      int[] timedTypes = Arrays.copyOf(types, parsed.parameterCount + 1);
-      timedTypes[parsed.parameterCount] = TypeOids.TIMESTAMPTZ;
-      return () ->
-          prepareRewritten(timedSql, timedTypes).thenApply(BoundQuery::bindTransactionTime);
+      return () -> prepareWithTime(timedSql, parsed).thenApply(BoundQuery::bindTransactionTime);
+    }
+    String stampedSql =
+        TransactionTime.replaceStatementTime(sql, parsed.tokens, parsed.parameterCount + 1);
+    if (stampedSql != null) {
+      return () -> prepareWithTime(stampedSql, parsed).thenApply(BoundQuery::bindStatementTime);
     }
     NextStep planning = planStatement(parsed.statement);
     KeysetRewrite keyset = KeysetRewrite.rewriteStatement(sql, parsed.statement);
@@ -181,6 +183,12 @@ final class StatementRewriter {
             planning
                 .start()
                 .thenCompose(query -> KeysetQuery.prepare(engine, context, query, keyset));
+  }
+
+  private CompletableFuture<PreparedQuery> prepareWithTime(String timedSql, Parsed parsed) {
+    int[] timedTypes = Arrays.copyOf(types, parsed.parameterCount + 1);
+    timedTypes[parsed.parameterCount] = TypeOids.TIMESTAMPTZ;
+    return prepareRewritten(timedSql, timedTypes);
   }
 
   private NextStep planStatement(Statement statement) {

@@ -39,7 +39,7 @@ public final class Functions {
           "pg_(?!sleep)\\w+|to_reg\\w+|has_\\w+_privilege|current_setting|format_type|\\w+_description");
 
   private static final Pattern SHARD_LOCAL =
-      Pattern.compile("statement_timestamp|pg_backend_pid|txid_\\w+|pg_current_\\w+");
+      Pattern.compile("pg_backend_pid|txid_\\w+|pg_current_\\w+");
 
   /** Backends are shared between clients, so nothing may outlive a transaction in one. */
   private static final Pattern SESSION_STATE =

@@ -22,6 +22,7 @@ public final class DdlParser {
       Set.of(
           "create",
           "alter",
+          "do",
           "drop",
           "comment",
           "grant",
@@ -69,6 +70,7 @@ public final class DdlParser {
     return switch (command) {
       case "CREATE" -> parseCreate();
       case "ALTER" -> cursor.accept("table") ? parseAlterTable() : parseOtherObject(command);
+      case "DO" -> DoBlockParser.parseBlock(cursor);
       case "DROP" -> parseDrop();
       case "TRUNCATE" -> new DdlStatement.Truncate(sql);
       case "LOCK" -> new DdlStatement.Lock(sql);

@@ -70,8 +70,8 @@ public final class DistributedPlanner {
     }
     if (analysis.hasFeature(Feature.SHARD_LOCAL_VALUE)) {
       throw SqlException.unsupported(
-          "ctid, tableoid, statement_timestamp() and transaction or process IDs are not supported across shards",
-          "Identify rows by their primary key, and use now() for the time.");
+          "ctid, tableoid and transaction or process IDs are not supported across shards",
+          "Identify rows by their primary key.");
     }
     if (analysis.hasFeature(Feature.AMBIGUOUS_NAMES)) {
       throw SqlException.unsupported(

@@ -65,6 +65,18 @@ public final class TransactionTime {
     return CallReplacer.replaceAll(sql, tokens, (name, cursor) -> replaceCall(name, cursor, time));
   }
 
+  /** Replaces {@code statement_timestamp()} by a parameter. Returns null if there is no call. */
+  public static @Nullable String replaceStatementTime(
+      String sql, List<Token> tokens, int parameterNumber) {
+    return CallReplacer.replaceAll(
+        sql,
+        tokens,
+        (name, cursor) ->
+            name.is("statement_timestamp") && cursor.accept("(", ")")
+                ? "kiloshard.statement_timestamp($" + parameterNumber + "::timestamptz)"
+                : null);
+  }
+
   private static @Nullable String replaceCall(Token name, TokenCursor cursor, String time) {
     String type = name.kind() == TokenKind.WORD ? KEYWORD_TYPES.get(name.value()) : null;
     if (type != null && cursor.isAt("(")) {

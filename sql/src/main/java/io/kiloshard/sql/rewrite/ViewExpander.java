@@ -2,18 +2,22 @@ package io.kiloshard.sql.rewrite;
 
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.SqlText;
+import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.catalog.View;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.sql.analysis.Analysis;
 import io.kiloshard.sql.analysis.Block;
 import io.kiloshard.sql.analysis.Source;
+import io.kiloshard.sql.lexer.TokenCursor;
 import io.kiloshard.sql.model.FromItem;
 import io.kiloshard.sql.model.QueryBody;
 import io.kiloshard.sql.model.Span;
 import io.kiloshard.sql.model.Splicer;
 import io.kiloshard.sql.parser.Parser;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Replaces views by their queries, so that the planner sees the tables that they read. */
@@ -38,7 +42,35 @@ public final class ViewExpander {
         replaceRelation(splicer, source, view.query());
       }
     }
-    return expandedSpans.isEmpty() ? null : splicer.render(new Span(0, analysis.sql().length()));
+    if (expandedSpans.isEmpty()) {
+      return null;
+    }
+    removeColumnSchemas(splicer, analysis);
+    return splicer.render(new Span(0, analysis.sql().length()));
+  }
+
+  /** ORMs write {@code schema.view.column}, but a subquery's alias has no schema. */
+  private static void removeColumnSchemas(Splicer splicer, Analysis analysis) {
+    var viewsByVisibleName = new HashMap<String, Optional<TableName>>();
+    for (Source source : analysis.root().getSubtreeSources()) {
+      FromItem.Alias alias = source.getItem().alias();
+      if (alias != null) {
+        viewsByVisibleName.put(alias.name(), Optional.empty());
+      } else if (source.getItem() instanceof FromItem.TableReference reference) {
+        viewsByVisibleName.merge(
+            reference.getVisibleName(),
+            Optional.ofNullable(source.getView()).map(View::name),
+            (first, second) -> first.equals(second) ? first : Optional.empty());
+      }
+    }
+    for (var cursor = new TokenCursor(analysis.sql()); !cursor.isAtEnd(); cursor.next()) {
+      var name = new TableName(cursor.peek().value(), cursor.peek(2).value());
+      if (cursor.peek(1).is(".")
+          && cursor.peek(3).is(".")
+          && Optional.of(name).equals(viewsByVisibleName.get(name.name()))) {
+        splicer.replace(new Span(cursor.peek().start(), cursor.peek(2).start()), "");
+      }
+    }
   }
 
   /** Throws 0A000 for a view that no statement could read. */

@@ -48,7 +48,7 @@ class DdlParserTest {
       value = {
         "CREATE UNLOGGED TABLE t (a int) | 0A000",
         "CREATE TABLE t AS SELECT 1 | 0A000",
-        "CREATE OR REPLACE VIEW v AS SELECT 1 | 0A000",
+        "CREATE MATERIALIZED VIEW v AS SELECT 1 | 0A000",
         "ALTER SYSTEM SET fsync = off | 0A000",
         "CREATE TABLE t (a int) WITH (reference = maybe) | 22023",
         "CREATE TABLE t (a int) WITH (reference, shard_key = a) | 22023",

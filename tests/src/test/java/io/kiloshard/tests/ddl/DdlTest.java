@@ -70,6 +70,9 @@ class DdlTest {
         "CREATE TABLE t (k int) PARTITION BY RANGE (k)",
         "CREATE TABLE t () INHERITS (plain)",
         "CREATE MATERIALIZED VIEW v AS SELECT 1",
+        "DO 'BEGIN DELETE FROM orders; END'",
+        "DO 'BEGIN CREATE SCHEMA s; DELETE FROM orders; EXCEPTION WHEN duplicate_schema THEN NULL; END'",
+        "DO $$BEGIN CREATE TABLE s (a text DEFAULT set_config('a.b', 'c', false)); EXCEPTION WHEN duplicate_table THEN NULL; END$$",
         "CREATE VIEW v AS SELECT date 'today'",
         "CREATE VIEW v AS SELECT lo_get(1)"
       })

@@ -216,4 +216,23 @@ class ShardLocalValuesTest {
                 "SELECT analyze_count FROM pg_stat_user_tables WHERE relid = 'counted'::regclass"))
         .isEqualTo(cluster.getStatus().get("shards").size());
   }
+
+  @Test
+  void statementTimestampHasOneValueForEachStatement() throws SQLException {
+    String sql =
+        "SELECT DISTINCT statement_timestamp() > now(), statement_timestamp() FROM samples";
+    assertThat(Sql.queryRows(connection, sql)).extracting(List::getFirst).containsExactly("f");
+    Sql.executeSql(connection, "BEGIN", sql);
+    List<List<String>> laterRows = Sql.queryRows(connection, sql);
+    Sql.executeSql(connection, "COMMIT");
+    assertThat(laterRows).extracting(List::getFirst).containsExactly("t");
+  }
+
+  @Test
+  void idempotentDoBlockDefinesTheTypeOnEveryShard() throws SQLException {
+    String block =
+        "DO $$ BEGIN CREATE TYPE mood AS ENUM ('calm'); EXCEPTION WHEN duplicate_object THEN null; END $$";
+    Sql.executeSql(connection, block, block);
+    assertThat(Sql.queryRows(connection, "SELECT 'calm'::mood FROM samples")).hasSize(200);
+  }
 }

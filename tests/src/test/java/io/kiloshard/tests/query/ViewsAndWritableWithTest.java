@@ -39,7 +39,7 @@ class ViewsAndWritableWithTest {
   @ValueSource(
       strings = {
         "TABLE totals ORDER BY 1",
-        "SELECT sum(total), bool_and(is_recent) FROM expanded.active",
+        "SELECT sum(expanded.active.total), bool_and(is_recent) FROM expanded.active",
         "SELECT b FROM ONLY totals t(a, b) WHERE a = 7",
         "WITH a AS (TABLE active) SELECT count(*) FROM a JOIN a b USING (id) JOIN posts ON author = id",
         "WITH totals AS (SELECT 1) SELECT * FROM totals, active ORDER BY id"

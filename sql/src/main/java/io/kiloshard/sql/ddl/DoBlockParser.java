@@ -1,0 +1,74 @@
+package io.kiloshard.sql.ddl;
+
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.sql.command.SessionCallParser;
+import io.kiloshard.sql.lexer.Lexer;
+import io.kiloshard.sql.lexer.Token;
+import io.kiloshard.sql.lexer.TokenCursor;
+import io.kiloshard.sql.lexer.TokenKind;
+import io.kiloshard.sql.rewrite.RelativeWords;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Accepts the DO block with which migration tools make one schema statement idempotent: {@code
+ * BEGIN statement; EXCEPTION WHEN duplicate_object THEN NULL; END}. It has the same outcome on
+ * every shard.
+ */
+final class DoBlockParser {
+  private DoBlockParser() {}
+
+  /** Parses what follows the keyword DO. */
+  static DdlStatement parseBlock(TokenCursor outer) {
+    if (outer.peek().kind() != TokenKind.STRING) {
+      throw createError();
+    }
+    String body = outer.next().value();
+    outer.accept("language", "plpgsql");
+    outer.accept(";");
+    var cursor = new TokenCursor(body);
+    if (!outer.isAtEnd() || !cursor.accept("begin") || !cursor.isAtAny("create", "alter")) {
+      throw createError();
+    }
+    int start = cursor.peek().start();
+    while (!cursor.isAtEnd() && !cursor.isAt(";")) {
+      cursor.next();
+    }
+    String sql = body.substring(start, cursor.getPreviousEnd());
+    if (acceptHandler(cursor)
+        && !readsLocalState(sql)
+        && DdlParser.parseDdl(sql) instanceof DdlStatement.SchemaChange change
+        && change.sql().equals(sql)
+        && change.placement() == null
+        && change.convertedColumns().isEmpty()) {
+      return new DdlStatement.SchemaChange(outer.getSql(), change.table(), null, Set.of());
+    }
+    throw createError();
+  }
+
+  private static boolean acceptHandler(TokenCursor cursor) {
+    boolean isValid = cursor.accept(";", "exception", "when");
+    do {
+      isValid &=
+          cursor.acceptAny(
+              "duplicate_object", "duplicate_column", "duplicate_table", "duplicate_schema");
+    } while (cursor.accept("or"));
+    isValid &= cursor.accept("then", "null", ";", "end");
+    cursor.accept(";");
+    return isValid && cursor.isAtEnd();
+  }
+
+  /** The checks of a plain schema statement do not look inside the block's string. */
+  private static boolean readsLocalState(String sql) {
+    List<Token> tokens = Lexer.tokenize(sql);
+    return !SessionCallParser.parseSessionCalls(sql, tokens).isEmpty()
+        || new RelativeWords(sql, tokens).countWords() > 0
+        || tokens.stream().anyMatch(token -> token.value().equals("current_setting"));
+  }
+
+  private static SqlException createError() {
+    return SqlException.unsupported(
+        "DO is supported only around one plain CREATE or ALTER statement whose duplicate_object error it ignores",
+        "Run the statements of the block from the application.");
+  }
+}
