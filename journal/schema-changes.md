@@ -34,3 +34,11 @@ commits by itself.
 
 Locking one out for the other would block a migration for the length of a move. Instead a move notes
 the catalog version, and restarts if it has changed at the cutover. The price is a repeated copy.
+
+## 40001 from DDL on another table
+
+Every request carries the catalog version, and a statement with a stale one is planned again. That is
+impossible once one shard has run its part inside the client's transaction. With 18 schema changes a
+second on unrelated tables, 6% of transactions with a multi-shard UPDATE and 32% of those with a
+multi-shard INSERT and a reference write got 40001. Such a request now continues under the new version if
+it names no changed table, which is the rule that agents already apply to running statements.
