@@ -14,6 +14,7 @@ import io.kiloshard.agent.schema.ShardSchema;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Setting;
+import io.kiloshard.core.cpu.LoopPinner;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.metrics.MetricsServer;
@@ -107,8 +108,11 @@ public final class AgentServer implements AutoCloseable {
             context.getEventLoop(),
             () -> ShardExecutor.measureDemand(context));
 
+    LoopPinner pinner =
+        LoopPinner.start(
+            context.getEventLoop(), context.getConfig().getBoolean(Setting.PIN_BUSY_EVENT_LOOPS));
     context.addActivationHook(
-        runtime -> ShardExecutor.install(runtime, witness, pacer, pages.getCache()));
+        runtime -> ShardExecutor.install(runtime, witness, pacer, pinner, pages.getCache()));
     ReplicatedPrimary.install(context);
     ShardMoves.install(context);
 

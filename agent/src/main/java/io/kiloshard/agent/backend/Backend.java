@@ -24,6 +24,7 @@ public final class Backend {
 
   long idleSinceNanos;
   boolean hasBeenLeased;
+  final BackendAffinity affinity;
 
   private final Channel channel;
   private final int pid;
@@ -51,6 +52,7 @@ public final class Backend {
       Consumer<String> lossListener) {
     this.channel = channel;
     this.pid = pid;
+    affinity = new BackendAffinity(channel, pid);
     this.cancelSender = cancelSender;
     this.lossListener = lossListener;
     settings = new SessionSettings(user, Map.of());

@@ -1,6 +1,7 @@
 package io.kiloshard.agent.backend;
 
 import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.cpu.LoopPinner;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.SessionSettings;
@@ -73,6 +74,7 @@ public final class BackendPool {
   }
 
   private final Function<String, CompletableFuture<Backend>> connector;
+  private final LoopPinner pinner;
   private final Quota[] quotas;
   private final int maxOpenCount;
   private final Set<Backend> openBackends = new HashSet<>();
@@ -84,8 +86,12 @@ public final class BackendPool {
   private boolean closed;
 
   /** Creates an empty pool. {@code connector} logs in as the given user. */
-  public BackendPool(Function<String, CompletableFuture<Backend>> connector, int maxConnections) {
+  public BackendPool(
+      Function<String, CompletableFuture<Backend>> connector,
+      int maxConnections,
+      LoopPinner pinner) {
     this.connector = connector;
+    this.pinner = pinner;
     maxOpenCount = maxConnections * (100 - CONTROL_CONNECTION_PERCENT) / 100;
     int reservedCount = Math.min(MAX_RESERVED_COUNT, maxOpenCount / 8);
     int sharedCount = Math.min(MAX_SHARED_COUNT, maxOpenCount / 4);
@@ -237,6 +243,7 @@ public final class BackendPool {
   }
 
   private void grantLease(Quota quota, Waiter waiter, Backend backend) {
+    backend.affinity.excludeCpu(pinner.getCpu());
     if (backend.getSettings().equals(waiter.settings())) {
       waiter.lease().complete(backend);
       return;

@@ -11,6 +11,7 @@ import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.agent.runtime.TransactionControl;
 import io.kiloshard.core.config.Setting;
+import io.kiloshard.core.cpu.LoopPinner;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.BucketSet;
@@ -73,12 +74,17 @@ public final class ShardExecutor {
 
   /** Loads the shard's state and registers its services. Blocks the caller. */
   public static void install(
-      ShardRuntime runtime, CommitWitness witness, BatchPacer pacer, PageCache pageCache)
+      ShardRuntime runtime,
+      CommitWitness witness,
+      BatchPacer pacer,
+      LoopPinner pinner,
+      PageCache pageCache)
       throws SQLException {
     var pool =
         new BackendPool(
             new BackendConnector(runtime)::connect,
-            runtime.getAgent().getConfig().getInt(Setting.SHARD_MAX_CONNECTIONS));
+            runtime.getAgent().getConfig().getInt(Setting.SHARD_MAX_CONNECTIONS),
+            pinner);
     CommitCounter commitCounter =
         runtime.withConnection(connection -> CommitCounter.load(connection, runtime.getEpoch()));
     witness.checkShard(runtime, commitCounter);

@@ -3,6 +3,7 @@ package io.kiloshard.agent.pacing;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import java.util.BitSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -34,7 +35,7 @@ class BatchPacerTest {
         cpu1 10 1 2 70 7 3 4 3 0 0
         cpu32 30 0 0 70 0 0 0 0 0 0
         """;
-    var allowedCpus = CpuSampler.parseAllowedCpus("Cpus_allowed:\t1,00000002\n");
+    var allowedCpus = BitSet.valueOf(new long[] {1L << 32 | 1L << 1});
 
     assertThat(CpuSampler.parseHostTime(statistics, allowedCpus))
         .isEqualTo(new CpuSampler.CpuTime(53, 200));

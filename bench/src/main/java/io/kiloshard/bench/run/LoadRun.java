@@ -5,6 +5,7 @@ import io.kiloshard.bench.check.IdLog;
 import io.kiloshard.bench.check.Ledger;
 import io.kiloshard.bench.data.Dataset;
 import io.kiloshard.bench.data.Endpoint;
+import io.kiloshard.core.cpu.LoopPinner;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.net.Transport;
 import io.kiloshard.pgwire.client.ClientConnector;
@@ -39,6 +40,9 @@ public final class LoadRun implements AutoCloseable {
     this.cpuMeter = cpuMeter;
     var ledger = new Ledger(dataset);
     loops = Transport.createEventLoopGroup("generator", options.threadCount());
+    loops.forEach(
+        loop ->
+            LoopPinner.start(loop, options.threadCount() <= RunOptions.getDefaultThreadCount()));
     generators =
         Stream.generate(() -> new Generator(loops.next(), options, ledger, audit))
             .limit(options.threadCount())

@@ -48,6 +48,8 @@ public enum Setting {
    * Whether local shards run as SCHED_BATCH, so that a woken backend does not preempt its agent.
    */
   SHARD_BATCH_SCHEDULING(true),
+  /** Whether a busy event loop of an agent or a proxy stays on one CPU. */
+  PIN_BUSY_EVENT_LOOPS(true),
   /** Whether batched statements are planned with the page costs of cached data. */
   BATCH_CACHED_PAGE_COSTS(true),
   /** Longest time that an agent on a busy host lets statements accumulate into one batch. */

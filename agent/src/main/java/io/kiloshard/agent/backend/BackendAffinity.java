@@ -1,0 +1,55 @@
+package io.kiloshard.agent.backend;
+
+import io.kiloshard.core.cpu.CpuAffinity;
+import io.kiloshard.core.cpu.LoopPinner;
+import io.netty.channel.Channel;
+import io.netty.channel.epoll.EpollDomainSocketChannel;
+import java.io.IOException;
+import java.util.BitSet;
+import java.util.Optional;
+
+/**
+ * Keeps a local backend off the CPU of the event loop that wakes it. See journal/cpu-affinity.md.
+ */
+final class BackendAffinity {
+  private final Channel channel;
+  private final int pid;
+  private int excludedCpu = LoopPinner.NO_CPU;
+
+  BackendAffinity(Channel channel, int pid) {
+    this.channel = channel;
+    this.pid = pid;
+  }
+
+  void excludeCpu(int cpu) {
+    if (cpu == excludedCpu) {
+      return;
+    }
+    excludedCpu = cpu;
+    findServerPid()
+        .ifPresent(
+            serverPid -> {
+              BitSet cpus = CpuAffinity.getCpus(serverPid);
+              if (cpu != LoopPinner.NO_CPU) {
+                cpus.clear(cpu);
+              }
+              CpuAffinity.setCpus(pid, cpus);
+            });
+  }
+
+  /** Is empty unless the backend's PID is valid here, and not one of another host or namespace. */
+  private Optional<Integer> findServerPid() {
+    if (!(channel instanceof EpollDomainSocketChannel socket)) {
+      return Optional.empty();
+    }
+    try {
+      int peerPid = socket.peerCredentials().pid();
+      return ProcessHandle.of(pid)
+          .flatMap(ProcessHandle::parent)
+          .filter(parent -> parent.pid() == peerPid)
+          .map(_ -> peerPid);
+    } catch (IOException closed) {
+      return Optional.empty();
+    }
+  }
+}
