@@ -23,6 +23,8 @@ final class HotBucketQueue {
   /** The same while the queue advances. PostgreSQL does not serve a row's waiters in order. */
   private static final long MAX_TURN_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+  private static final long MAX_BACKLOG_NANOS = TimeUnit.SECONDS.toNanos(3);
+
   private record Waiter(PendingStatement statement, Runnable action) {}
 
   private final Map<BucketSet, BucketQueue> queues = new HashMap<>();
@@ -40,6 +42,14 @@ final class HotBucketQueue {
     BucketQueue queue = queues.computeIfAbsent(buckets, _ -> new BucketQueue());
     queue.waiters.add(new Waiter(statement, action));
     queue.startWaiters();
+  }
+
+  /** Whether the queue for {@code buckets} advances, but more slowly than it grows. */
+  boolean isOverloaded(BucketSet buckets) {
+    BucketQueue queue = queues.get(buckets);
+    Waiter oldest = queue == null ? null : queue.waiters.peek();
+    return oldest != null
+        && oldest.statement().waitStartNanos - oldest.statement().receivedNanos > MAX_BACKLOG_NANOS;
   }
 
   void removeExpired(long nowNanos) {

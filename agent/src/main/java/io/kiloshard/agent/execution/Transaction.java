@@ -109,8 +109,16 @@ final class Transaction {
     enqueueOpenRequest(
         statement,
         participation.mayBegin() && !participation.usesOtherShards()
-            ? () -> shard.hotBuckets().runInTurn(statement, admit)
+            ? () -> runInTurn(statement, admit)
             : admit);
+  }
+
+  private void runInTurn(PendingStatement statement, Runnable action) {
+    if (statement.mayWrite() && shard.hotBuckets().isOverloaded(statement.request.buckets())) {
+      statement.fail(shard.createOverloadError("has too many transactions waiting for one bucket"));
+    } else {
+      shard.hotBuckets().runInTurn(statement, action);
+    }
   }
 
   /** Runs an admitted autocommit statement as the whole transaction. */
