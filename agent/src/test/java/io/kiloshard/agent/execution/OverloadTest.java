@@ -78,6 +78,39 @@ class OverloadTest extends AgentFixture {
   }
 
   @Test
+  void shardWhoseCommitsHangRefusesWritesAndServesReads() throws SQLException {
+    try (Connection connection = agent.getPostgres().openConnection()) {
+      // A commit waits for an absent standby as it would for a stalled disk.
+      Queries.execute(connection, "ALTER SYSTEM SET synchronous_standby_names = 'absent'");
+      Queries.execute(connection, "SELECT pg_reload_conf()");
+      var replies = new ArrayList<CompletableFuture<ShardReply>>();
+      try {
+        Polling.waitUntil(
+            "a write is refused",
+            () -> {
+              replies.add(
+                  proxy.sendStatement(
+                      null,
+                      Access.BATCHED_WRITE,
+                      "INSERT INTO items VALUES (" + replies.size() + ")"));
+              return replies.stream()
+                  .anyMatch(
+                      reply ->
+                          reply.getNow(null) instanceof Failed failed
+                              && failed.error().hasSqlState(SqlState.UNAVAILABLE));
+            });
+        assertThat(proxy.runRead("SELECT 1")).isEqualTo("1");
+      } finally {
+        Queries.execute(connection, "ALTER SYSTEM RESET synchronous_standby_names");
+        Queries.execute(connection, "SELECT pg_reload_conf()");
+      }
+      long acknowledgedCount = countReplies(replies).get("INSERT 0 1");
+      assertThat(proxy.runRead("SELECT count(*) FROM items"))
+          .isEqualTo(Long.toString(acknowledgedCount));
+    }
+  }
+
+  @Test
   void standingQueueForBackendsRejectsNewStatementsAtOnce() {
     var replies = new ArrayList<CompletableFuture<ShardReply>>();
     Polling.waitUntil(
