@@ -97,7 +97,7 @@ def start_kiloshard(directory, options, launcher=KILOSHARD):
             role = node["role"] if node["role"] in ("proxy", "agent", "shard") else "other"
             pids_by_role.setdefault(role, []).append(node["pid"])
         yield System(status["urls"], pids_by_role, format_url_arguments(status["urls"]),
-                     connection_count=512, thread_count=max(1, CORE_COUNT // 4))
+                     connection_count=64 * CORE_COUNT, thread_count=max(1, CORE_COUNT // 4))
     finally:
         subprocess.run([launcher, "down", data_argument], check=False)
 

@@ -127,8 +127,12 @@ public final class ShardExecutor {
     RequestRegistry requests = shard.requests();
     switch (request) {
       case Execute execute ->
-          executeStatement(
-              origin, execute, false, shard.writes().observeStatement(execute, replySink));
+          shard
+              .writes()
+              .observeStatement(
+                  execute,
+                  replySink,
+                  (observed, sink) -> executeStatement(origin, observed, false, sink));
       case ShardRequest.ReadPage _ ->
           throw new IllegalArgumentException("ReadPage is not a request for one shard");
       case Describe describe ->

@@ -21,9 +21,9 @@ import org.jspecify.annotations.Nullable;
 /** One page request. It queries only the shards whose cached rows are not current. */
 final class PageRead {
   /** Pages that end after this many rows of the group are read from the shards. */
-  private static final int MAX_CACHED_ROWS = 256;
+  private static final int MAX_CACHED_ROWS = 1024;
 
-  /** An entry holds this multiple of the rows that a page needs, for the pages that follow. */
+  /** A listing holds this multiple of the rows that a page needs, for the pages that follow. */
   private static final int READ_AHEAD_FACTOR = 3;
 
   private static final int MAX_FETCHED_BYTES = 2 << 20;
@@ -83,14 +83,17 @@ final class PageRead {
   private CompletableFuture<RowBatch> readThroughCache(
       PageQuery.Prefix prefix, PageCall.Lookup lookup) {
     var key =
-        new PageCache.Key(
+        new Listing.Key(
             prefix,
             lookup.parameters(),
             request.settings(),
             request.group(),
             request.catalogVersion());
-    PageCache.Entry found = cache.findEntry(lookup.partitionHash(), key);
-    PageCache.Snapshot snapshot = found == null ? null : found.getSnapshot();
+    Listing found = cache.findListing(lookup.partitionHash(), key);
+    if (found != null && found.applyChanges(plan.getComparator())) {
+      cache.updateSize(found);
+    }
+    Listing.Snapshot snapshot = found == null ? null : found.getSnapshot();
     int start = snapshot == null ? 0 : plan.countRowsBeforePage(snapshot.rows(), lookup);
     int end = start + request.rowCount();
     boolean isCovered = snapshot != null && snapshot.rows().coversRows(end);
@@ -104,10 +107,13 @@ final class PageRead {
       }
       return readFromShards();
     }
-    PageCache.Entry entry = found != null ? found : cache.createEntry(lookup.partitionHash(), key);
-    long[] versions = cache.readVersions(entry);
+    Listing listing = found != null ? found : cache.createListing(lookup, key);
+    if (listing.format != null) {
+      cache.captures.recordRead(listing.format, assignments.size());
+    }
+    long[] versions = cache.readVersions(listing);
     GroupMerge.ShardReader reader =
-        shareQueries(createReader(prefix.statement(), lookup.parameters()), entry, versions);
+        shareQueries(createReader(prefix.statement(), lookup.parameters()), listing, versions);
     CompletableFuture<SortedRows> current;
     if (snapshot != null && isCovered) {
       BitSet staleIndexes = findStaleShards(snapshot.versions(), versions);
@@ -116,20 +122,24 @@ final class PageRead {
       }
       // Each refresh costs in proportion to the depth, which therefore decays after a deep read.
       int neededCount = Math.min(start + request.rowCount() * READ_AHEAD_FACTOR, MAX_CACHED_ROWS);
-      entry.maxRowCount = Math.max(neededCount, entry.maxRowCount - 1);
+      listing.maxRowCount = Math.max(neededCount, listing.maxRowCount - 1);
       current =
-          createMerge(reader, entry.maxRowCount, entry.maxRowCount)
+          createMerge(reader, listing.maxRowCount, listing.maxRowCount)
               .refreshShards(snapshot.rows(), staleIndexes);
     } else {
-      entry.maxRowCount =
-          Math.clamp((long) end * READ_AHEAD_FACTOR, entry.maxRowCount, MAX_CACHED_ROWS);
-      current = createMerge(reader, end, entry.maxRowCount).readAllShards();
+      listing.maxRowCount =
+          Math.clamp((long) end * READ_AHEAD_FACTOR, listing.maxRowCount, MAX_CACHED_ROWS);
+      current = createMerge(reader, end, listing.maxRowCount).readAllShards();
     }
-    return current.thenCompose(
-        rows -> {
-          cache.storeSnapshot(entry, new PageCache.Snapshot(rows, versions));
-          return slicePage(rows, plan.countRowsBeforePage(rows, lookup));
-        });
+    listing.refreshCount++;
+    return current
+        .whenComplete((_, _) -> listing.refreshCount--)
+        .thenCompose(
+            rows -> {
+              listing.setSnapshot(new Listing.Snapshot(rows, versions));
+              cache.updateSize(listing);
+              return slicePage(rows, plan.countRowsBeforePage(rows, lookup));
+            });
   }
 
   /** A shard that cannot serve reads counts as stale, so that its query reports the reason. */
@@ -166,9 +176,9 @@ final class PageRead {
    * Without sharing, every reader of a busy partition would repeat the query for the same write.
    */
   private GroupMerge.ShardReader shareQueries(
-      GroupMerge.ShardReader reader, PageCache.Entry entry, long[] versions) {
+      GroupMerge.ShardReader reader, Listing listing, long[] versions) {
     return (shardIndex, limit) -> {
-      PageCache.PendingQuery pending = entry.pendingQueries[shardIndex];
+      Listing.PendingQuery pending = listing.pendingQueries[shardIndex];
       if (pending != null
           && pending.version() >= versions[shardIndex]
           && pending.limit() >= limit
@@ -179,15 +189,14 @@ final class PageRead {
             .exceptionallyCompose(_ -> reader.readRows(shardIndex, limit));
       }
       var started =
-          new PageCache.PendingQuery(
-              versions[shardIndex], limit, reader.readRows(shardIndex, limit));
-      entry.pendingQueries[shardIndex] = started;
+          new Listing.PendingQuery(versions[shardIndex], limit, reader.readRows(shardIndex, limit));
+      listing.pendingQueries[shardIndex] = started;
       return started
           .rows()
           .whenComplete(
               (_, _) -> {
-                if (started.equals(entry.pendingQueries[shardIndex])) {
-                  entry.pendingQueries[shardIndex] = null;
+                if (started.equals(listing.pendingQueries[shardIndex])) {
+                  listing.pendingQueries[shardIndex] = null;
                 }
               });
     };

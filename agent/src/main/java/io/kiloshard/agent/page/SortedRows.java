@@ -2,6 +2,7 @@ package io.kiloshard.agent.page;
 
 import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.pgwire.value.RowBatchBuilder;
+import io.kiloshard.pgwire.value.RowComparator;
 import io.kiloshard.pgwire.value.RowCursor;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -61,6 +62,24 @@ record SortedRows(byte[][] rows, short[] shardIndexes, boolean isComplete) {
       output.appendRow(rows[index], 0);
     }
     return output.build();
+  }
+
+  /** Adds {@code row}, or replaces the one with its sort key, which must be unique. */
+  SortedRows withRow(byte[] row, int shardIndex, RowComparator comparator, int maxRowCount) {
+    RowCursor cursor = comparator.createCursor(new RowBatch(row, 0, row.length, 1));
+    int index = findRowIndex(0, cursor, false);
+    if (!coversRows(index + 1)) {
+      return this;
+    }
+    int tailStart = index < rows.length && cursor.compareKeys(rows[index]) == 0 ? index + 1 : index;
+    int fullCount = index + 1 + rows.length - tailStart;
+    int rowCount = Math.max(Math.min(fullCount, maxRowCount), index + 1);
+    SortedRows result = copyOf(rows, shardIndexes, rowCount, isComplete && rowCount == fullCount);
+    result.rows[index] = row;
+    result.shardIndexes[index] = (short) shardIndex;
+    System.arraycopy(rows, tailStart, result.rows, index + 1, rowCount - index - 1);
+    System.arraycopy(shardIndexes, tailStart, result.shardIndexes, index + 1, rowCount - index - 1);
+    return result;
   }
 
   /** Returns the first rows of the query over the remaining shards. */

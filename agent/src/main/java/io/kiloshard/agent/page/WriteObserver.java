@@ -16,16 +16,21 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Invalidates cached pages for the writes of one shard runtime, after each commit and before its
- * acknowledgement. Confined to the event loop.
+ * Updates or invalidates cached pages for the writes of one shard runtime, after each commit and
+ * before its acknowledgement. Confined to the event loop.
  */
 public final class WriteObserver {
   /** A transaction with more invalidations than this invalidates the whole shard. */
   private static final int MAX_DEFERRED_COUNT = 1024;
+
+  /** A write in progress. With a {@code format}, its rows end with the columns of that format. */
+  private record Write(Execute request, @Nullable RowFormat format, long startTime) {}
 
   private final PageCache cache;
   private final int shardId;
@@ -38,12 +43,21 @@ public final class WriteObserver {
     this.schemaVersion = schemaVersion;
   }
 
-  /** Returns the sink to which the statement's reply must go instead of {@code replySink}. */
-  public Consumer<ShardReply> observeStatement(Execute request, Consumer<ShardReply> replySink) {
+  /** Gives {@code executor} the request to run and the sink for its reply. */
+  public void observeStatement(
+      Execute request,
+      Consumer<ShardReply> replySink,
+      BiConsumer<Execute, Consumer<ShardReply>> executor) {
     Access access = request.call().statement().access();
-    return access == Access.READ || access == Access.TRANSACTION_CONTROL
-        ? replySink
-        : reply -> replySink.accept(observeReply(request, reply));
+    if (access == Access.READ || access == Access.TRANSACTION_CONTROL) {
+      executor.accept(request, replySink);
+      return;
+    }
+    RowCaptures.CapturingWrite capturing = cache.captures.extendWrite(request);
+    var write = new Write(request, capturing == null ? null : capturing.format(), cache.getClock());
+    executor.accept(
+        capturing == null ? request : request.withCall(capturing.call()),
+        reply -> replySink.accept(observeReply(write, reply)));
   }
 
   /** Registers a prepared transaction whose statements are unknown. */
@@ -64,7 +78,8 @@ public final class WriteObserver {
     cache.invalidateShard(shardId);
   }
 
-  private ShardReply observeReply(Execute request, ShardReply reply) {
+  private ShardReply observeReply(Write write, ShardReply reply) {
+    Execute request = write.request();
     if (reply instanceof ShardReply.NotExecuted
         || reply instanceof ShardReply.Failed failed && !failed.isOutcomeUnknown()) {
       return reply;
@@ -87,30 +102,47 @@ public final class WriteObserver {
               SqlState.PROGRAM_LIMIT_EXCEEDED,
               "a write by unique key matched more than " + WriteScope.MAX_LISTED_ROWS + " rows"));
     }
-    RowBatch visibleRows = extractPartitions(scope, completed.rows(), atCommit);
+    RowBatch visibleRows = extractPartitions(write, scope, completed.rows(), atCommit);
     return new Completed(
         visibleRows, completed.commandTag(), 0, completed.notices(), completed.commitCounter());
   }
 
-  /** Invalidates each row's partitions, and returns the rows that the client asked for. */
-  private RowBatch extractPartitions(WriteScope scope, RowBatch rows, Consumer<Runnable> atCommit) {
-    var visibleRows = new RowBatchBuilder(rows.length());
+  /** Records each row in its partitions, and returns the rows that the client asked for. */
+  private RowBatch extractPartitions(
+      Write write, WriteScope scope, RowBatch rows, Consumer<Runnable> atCommit) {
+    var visibleRows = new RowBatchBuilder(scope.returnsRows() ? rows.length() : 0);
     byte[] data = rows.data();
+    RowFormat format = write.format();
     for (int offset = rows.offset();
         offset < rows.offset() + rows.length();
         offset = rows.getRowEnd(offset)) {
-      int columnIndex = DataRows.getColumnCount(data, offset) - scope.partitionColumns().size();
+      int capturedStart =
+          DataRows.getColumnCount(data, offset)
+              - (format == null ? 0 : format.resultFormats().size());
+      int visibleCount = capturedStart - scope.partitionColumns().size();
       if (scope.returnsRows()) {
-        visibleRows.appendRow(data, offset, columnIndex);
+        visibleRows.appendRow(data, offset, visibleCount);
       }
-      for (WriteScope.PartitionColumn column : scope.partitionColumns()) {
-        byte[] value = DataRows.copyValue(data, offset, columnIndex++);
+      for (int index = 0; index < scope.partitionColumns().size(); index++) {
+        byte[] value = DataRows.copyValue(data, offset, visibleCount + index);
         // No equality selects a row by NULL.
-        if (value != null) {
-          long hash =
-              PartitionHashes.hashValue(column, column.typeOid(), true, value).orElseThrow();
-          atCommit.accept(() -> cache.invalidatePartition(shardId, hash));
+        if (value == null) {
+          continue;
         }
+        WriteScope.PartitionColumn column = scope.partitionColumns().get(index);
+        long hash = PartitionHashes.hashValue(column, column.typeOid(), true, value).orElseThrow();
+        WrittenRow row =
+            format != null
+                    && format.projection().partitionIndex() == index
+                    && cache.captures.acceptRow(format, rows.getRowEnd(offset) - offset)
+                ? new WrittenRow(
+                    format,
+                    write.request().buckets(),
+                    value,
+                    DataRows.copyLastColumns(data, offset, capturedStart),
+                    write.startTime())
+                : null;
+        atCommit.accept(() -> cache.recordWrite(shardId, hash, row));
       }
     }
     return visibleRows.build();

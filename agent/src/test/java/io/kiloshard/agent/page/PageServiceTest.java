@@ -25,15 +25,16 @@ import io.kiloshard.pgwire.value.PartitionHashes;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Random;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -48,7 +49,10 @@ class PageServiceTest {
       new PageQuery(
           ShardStatement.of(Access.READ, "page"),
           List.of(new SortKey(0, TypeOids.INT8, false, false)),
-          new PageQuery.Prefix(ShardStatement.of(Access.READ, "prefix"), TABLE));
+          new PageQuery.Prefix(
+              ShardStatement.of(Access.READ, "prefix"),
+              TABLE,
+              new PageQuery.Projection(List.of("key", "value"), List.of("key"), 0)));
   private static final int PARTITION_COUNT = 3;
   private static final long NO_CURSOR = -1;
 
@@ -61,9 +65,12 @@ class PageServiceTest {
             1 + random.nextInt(12),
             random.nextBoolean() ? 3_000 : 1 << 20,
             random.nextInt(1 << random.nextInt(12)));
+    int keyCount = 2 << random.nextInt(11);
     for (int step = 0; step < 2_000; step++) {
       switch (random.nextInt(20)) {
-        case 0 -> simulation.startWrite(random.nextInt(1_500));
+        case 0, 2 ->
+            simulation.startWrite(
+                random.nextInt(keyCount), random.nextInt(4) == 0, random.nextInt(4) == 0);
         case 1 ->
             simulation.startRead(
                 random.nextInt(PARTITION_COUNT),
@@ -85,8 +92,12 @@ class PageServiceTest {
     assertThat(simulation.countQueriesOfRead(0, NO_CURSOR)).isZero();
     assertThat(simulation.countQueriesOfRead(0, 19 * PARTITION_COUNT)).isZero();
 
-    simulation.startWrite(0);
-    simulation.startWrite(1);
+    simulation.startWrite(0, false, false);
+    simulation.runAllEvents();
+    assertThat(simulation.countQueriesOfRead(0, NO_CURSOR)).isZero();
+
+    simulation.startWrite(0, true, false);
+    simulation.startWrite(1, true, false);
     simulation.runAllEvents();
     assertThat(simulation.countQueriesOfRead(0, NO_CURSOR)).isEqualTo(1);
 
@@ -95,15 +106,18 @@ class PageServiceTest {
     assertThat(simulation.violations).isEmpty();
   }
 
-  /** A row is one key, whose remainder by the partition count is its partition. */
+  /**
+   * A row is a key and a value. The remainder of the key by the partition count is its partition.
+   */
   private static final class Simulation implements PageSource {
     private final Random random;
     private final ShardGroup group;
     private final PageService service;
     private final List<WriteObserver> observers;
     private final List<Runnable> events = new ArrayList<>();
-    private final TreeMap<Long, Integer> shardByCommittedKey = new TreeMap<>();
-    private final Set<Long> keysInFlight = new HashSet<>();
+    private final TreeMap<Long, Long> committedRows = new TreeMap<>();
+    private final Map<Long, Integer> shardByKey = new HashMap<>();
+    private final List<Long> keysInFlight = new ArrayList<>();
     private final List<Long> writtenKeys = new ArrayList<>();
     final List<String> violations = new ArrayList<>();
     int pendingReadCount;
@@ -124,7 +138,8 @@ class PageServiceTest {
               .toList();
       boolean isSkewed = random.nextInt(4) == 0;
       for (long key = 0; key < rowCount; key++) {
-        shardByCommittedKey.put(key, isSkewed && key % 7 > 0 ? 0 : random.nextInt(shardCount));
+        committedRows.put(key, 0L);
+        shardByKey.put(key, isSkewed && key % 7 > 0 ? 0 : random.nextInt(shardCount));
       }
     }
 
@@ -147,48 +162,81 @@ class PageServiceTest {
       return queryCount;
     }
 
-    /** Deletes the key if it exists, and inserts it otherwise. */
-    void startWrite(long key) {
-      if (!keysInFlight.add(key)) {
-        return;
-      }
+    /** Writes of one key may overlap, and be acknowledged in another order than they commit. */
+    void startWrite(long key, boolean isDelete, boolean inTransaction) {
+      keysInFlight.add(key);
       writtenKeys.add(key);
-      int shardId = shardByCommittedKey.getOrDefault(key, random.nextInt(observers.size()));
+      long value = writtenKeys.size();
+      int shardId = shardByKey.computeIfAbsent(key, _ -> random.nextInt(observers.size()));
       WriteObserver observer = observers.get(shardId);
       var transaction =
-          random.nextBoolean()
-              ? null
-              : new ShardRequest.Participation(
-                  new TransactionId(0, key), Isolation.READ_COMMITTED, true, false);
+          new ShardRequest.Participation(
+              new TransactionId(0, value), Isolation.READ_COMMITTED, true, false);
       WriteScope scope =
-          key % 10 == 9
-              ? null
-              : new WriteScope(List.of(TABLE), key % 10 == 8 ? List.of() : List.of(COLUMN), false);
+          switch ((int) value % 20) {
+            case 18 -> null;
+            case 19 -> new WriteScope(List.of(TABLE), List.of(), false, null);
+            default ->
+                new WriteScope(
+                    List.of(TABLE),
+                    List.of(COLUMN),
+                    false,
+                    isDelete ? null : new WriteScope.Target("t", List.of("value")));
+          };
       var call =
           new ShardCall(
               new ShardStatement("write", null, new int[0], Access.WRITE, scope), Parameters.EMPTY);
       var request =
           new ShardRequest.Execute(
-              shardId, call, SETTINGS, BucketSet.EMPTY, 1, transaction, 0, 0, 0);
-      Runnable reply =
-          () ->
-              observer
-                  .observeStatement(request, _ -> {})
-                  .accept(createReply(List.of(key % PARTITION_COUNT)));
-      if (transaction != null) {
-        reply.run();
-      }
-      Runnable acknowledge =
-          transaction == null ? reply : () -> observer.endTransaction(transaction.id());
+              shardId,
+              call,
+              SETTINGS,
+              BucketSet.of(isListed(key) ? shardId : observers.size()),
+              1,
+              inTransaction ? transaction : null,
+              0,
+              0,
+              0);
+      observer.observeStatement(
+          request,
+          _ -> {},
+          (observed, replySink) -> {
+            List<Long> row =
+                List.of(key % PARTITION_COUNT, key, value)
+                    .subList(0, observed.equals(request) ? 1 : 3);
+            Runnable reply = () -> replySink.accept(createReply(List.of(row)));
+            if (inTransaction) {
+              reply.run();
+            }
+            scheduleCommit(
+                key,
+                isDelete ? null : value,
+                inTransaction ? () -> observer.endTransaction(transaction.id()) : reply);
+          });
+    }
+
+    private void scheduleCommit(Long key, Long value, Runnable acknowledge) {
       events.add(
           () -> {
-            shardByCommittedKey.compute(key, (_, owner) -> owner == null ? shardId : null);
+            committedRows.compute(key, (_, _) -> value);
             events.add(
                 () -> {
                   acknowledge.run();
                   keysInFlight.remove(key);
                 });
           });
+    }
+
+    /** The other keys are in a bucket that the readers do not ask this agent for. */
+    private static boolean isListed(long key) {
+      return key % 11 != 10;
+    }
+
+    private static Stream<List<Long>> selectRows(
+        NavigableMap<Long, Long> rows, long partition, long cursor) {
+      return rows.tailMap(cursor, false).entrySet().stream()
+          .filter(row -> row.getKey() % PARTITION_COUNT == partition && isListed(row.getKey()))
+          .map(row -> List.of(row.getKey(), row.getValue()));
     }
 
     /** Apart from the keys that are written meanwhile, the page must equal the committed rows. */
@@ -200,6 +248,7 @@ class PageServiceTest {
           new PageCall.Lookup(
               createParameters(partition, NO_CURSOR),
               hash,
+              encodeLong(partition),
               cursor == NO_CURSOR ? new byte[0][] : new byte[][] {encodeLong(cursor)},
               false);
       var request =
@@ -220,17 +269,19 @@ class PageServiceTest {
           request,
           reply -> {
             unstableKeys.addAll(writtenKeys.subList(firstWriteIndex, writtenKeys.size()));
-            List<Long> page =
+            List<List<Long>> page =
                 ((ShardReply.Page) reply)
-                    .rows().decodeRows().stream().map(row -> DataRows.getLong(row[0], 0)).toList();
-            var expected = new TreeSet<>(shardByCommittedKey.keySet());
-            expected.removeAll(unstableKeys);
-            page.stream().filter(unstableKeys::contains).forEach(expected::add);
-            List<Long> expectedPage =
-                expected.tailSet(cursor, false).stream()
-                    .filter(key -> key % PARTITION_COUNT == partition)
-                    .limit(rowCount)
-                    .toList();
+                    .rows().decodeRows().stream()
+                        .map(
+                            row -> Stream.of(row).map(value -> DataRows.getLong(value, 0)).toList())
+                        .toList();
+            var expected = new TreeMap<>(committedRows);
+            expected.keySet().removeAll(unstableKeys);
+            page.stream()
+                .filter(row -> unstableKeys.contains(row.getFirst()))
+                .forEach(row -> expected.put(row.getFirst(), row.getLast()));
+            List<List<Long>> expectedPage =
+                selectRows(expected, partition, cursor).limit(rowCount).toList();
             if (!page.equals(expectedPage)) {
               violations.add(page + " instead of " + expectedPage);
             }
@@ -256,24 +307,22 @@ class PageServiceTest {
       int limit = Integer.parseInt(call.statement().sql().replaceAll("\\D", ""));
       events.add(
           () -> {
-            List<Long> keys =
-                shardByCommittedKey.tailMap(cursor, false).entrySet().stream()
-                    .filter(
-                        row ->
-                            row.getValue() == request.shardId()
-                                && row.getKey() % PARTITION_COUNT == partition)
-                    .map(Map.Entry::getKey)
+            List<List<Long>> rows =
+                selectRows(committedRows, partition, cursor)
+                    .filter(row -> shardByKey.get(row.getFirst()) == request.shardId())
                     .limit(limit)
                     .toList();
-            events.add(() -> replySink.accept(createReply(keys)));
+            events.add(() -> replySink.accept(createReply(rows)));
           });
     }
   }
 
-  private static ShardReply createReply(List<Long> values) {
+  private static ShardReply createReply(List<List<Long>> rows) {
     return new ShardReply.Completed(
         RowBatch.encodeRows(
-            values.stream().map(value -> new byte[][] {encodeLong(value)}).toList()),
+            rows.stream()
+                .map(row -> row.stream().map(PageServiceTest::encodeLong).toArray(byte[][]::new))
+                .toList()),
         "",
         0,
         List.of(),

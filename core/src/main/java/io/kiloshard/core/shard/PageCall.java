@@ -12,9 +12,14 @@ public record PageCall(PageQuery query, Parameters parameters, @Nullable Lookup 
    * Where the page lies in the rows of the query's prefix.
    *
    * @param parameters the arguments of the prefix statement
+   * @param partitionValue in the binary format of its column, or null if that is unknown
    * @param cursor the binary values of the leading sort keys at which the page starts, if any
    * @param includesCursor whether rows that equal the cursor belong to the page
    */
   public record Lookup(
-      Parameters parameters, long partitionHash, byte[][] cursor, boolean includesCursor) {}
+      Parameters parameters,
+      long partitionHash,
+      byte @Nullable [] partitionValue,
+      byte[][] cursor,
+      boolean includesCursor) {}
 }

@@ -15,6 +15,16 @@ public record PageQuery(ShardStatement statement, List<SortKey> sortKeys, @Nulla
    * The query without its keyset condition, so that all pages of one listing share its first rows.
    * Its result depends only on its parameters and on the rows of one partition of {@code table}. A
    * partition is the set of rows with one value in one column, such as a merchant's orders.
+   *
+   * @param projection null unless the query lists its whole partition by a unique sort key
    */
-  public record Prefix(ShardStatement statement, TableName table) {}
+  public record Prefix(
+      ShardStatement statement, TableName table, @Nullable Projection projection) {}
+
+  /**
+   * The table columns that a prefix returns, of which the last are {@code sortColumns}.
+   *
+   * @param partitionIndex the index of its column in {@link WriteScope#partitionColumns}
+   */
+  public record Projection(List<String> columns, List<String> sortColumns, int partitionIndex) {}
 }

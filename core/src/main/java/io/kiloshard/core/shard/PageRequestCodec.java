@@ -56,7 +56,8 @@ final class PageRequestCodec {
 
   private static void writeLookup(ByteBuf output, PageCall.Lookup lookup) {
     lookup.parameters().writeTo(output);
-    WireValues.writeValues(output.writeLong(lookup.partitionHash()), lookup.cursor());
+    WireValues.writeBytes(output.writeLong(lookup.partitionHash()), lookup.partitionValue());
+    WireValues.writeValues(output, lookup.cursor());
     output.writeBoolean(lookup.includesCursor());
   }
 
@@ -64,6 +65,7 @@ final class PageRequestCodec {
     return new PageCall.Lookup(
         WireValues.readParameters(input),
         input.readLong(),
+        WireValues.readNullableBytes(input),
         WireValues.readValues(input),
         input.readBoolean());
   }
@@ -85,6 +87,7 @@ final class PageRequestCodec {
         (_, prefix) -> {
           ShardRequestCodec.writeStatement(output, prefix.statement());
           WireValues.writeTableName(output, prefix.table());
+          WireValues.writeOptional(output, prefix.projection(), PageRequestCodec::writeProjection);
         });
   }
 
@@ -104,7 +107,22 @@ final class PageRequestCodec {
                 input,
                 _ ->
                     new PageQuery.Prefix(
-                        ShardRequestCodec.readStatement(input), WireValues.readTableName(input)))));
+                        ShardRequestCodec.readStatement(input),
+                        WireValues.readTableName(input),
+                        WireValues.readOptional(input, PageRequestCodec::readProjection)))));
+  }
+
+  private static void writeProjection(ByteBuf output, PageQuery.Projection projection) {
+    WireValues.writeList(output, projection.columns(), WireValues::writeString);
+    WireValues.writeList(output, projection.sortColumns(), WireValues::writeString);
+    output.writeInt(projection.partitionIndex());
+  }
+
+  private static PageQuery.Projection readProjection(ByteBuf input) {
+    return new PageQuery.Projection(
+        WireValues.readList(input, WireValues::readString),
+        WireValues.readList(input, WireValues::readString),
+        input.readInt());
   }
 
   private static void writeGroup(ByteBuf output, ShardGroup group) {

@@ -41,7 +41,20 @@ public sealed interface ShardRequest {
       long queryId,
       int holdBudgetMillis,
       long commitCounter)
-      implements ShardRequest {}
+      implements ShardRequest {
+    public Execute withCall(ShardCall newCall) {
+      return new Execute(
+          shardId,
+          newCall,
+          settings,
+          buckets,
+          catalogVersion,
+          transaction,
+          queryId,
+          holdBudgetMillis,
+          commitCounter);
+    }
+  }
 
   /**
    * Asks an agent for the first {@code rowCount} rows of a sorted query over several of its shards,

@@ -156,6 +156,13 @@ public final class ShardRequestCodec {
         scope.partitionColumns(),
         (_, column) -> output.writeInt(column.seed()).writeInt(column.typeOid()));
     output.writeBoolean(scope.returnsRows());
+    WireValues.writeOptional(
+        output,
+        scope.target(),
+        (_, target) -> {
+          WireValues.writeString(output, target.qualifier());
+          WireValues.writeList(output, target.assignedColumns(), WireValues::writeString);
+        });
   }
 
   private static WriteScope readScope(ByteBuf input) {
@@ -163,7 +170,13 @@ public final class ShardRequestCodec {
         WireValues.readList(input, WireValues::readTableName),
         WireValues.readList(
             input, _ -> new WriteScope.PartitionColumn(input.readInt(), input.readInt())),
-        input.readBoolean());
+        input.readBoolean(),
+        WireValues.readOptional(
+            input,
+            _ ->
+                new WriteScope.Target(
+                    WireValues.readString(input),
+                    WireValues.readList(input, WireValues::readString))));
   }
 
   private static void writeSettings(ByteBuf output, SessionSettings settings) {

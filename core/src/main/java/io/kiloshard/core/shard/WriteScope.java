@@ -11,9 +11,16 @@ import org.jspecify.annotations.Nullable;
  * @param partitionColumns if not empty, the statement returns every row that it changes, with these
  *     as additional last columns in binary format. The agent removes them from the reply
  * @param returnsRows whether the client's own statement has RETURNING
+ * @param target null unless the statement ends with a RETURNING list that sees its new rows
  */
 public record WriteScope(
-    List<TableName> tables, List<PartitionColumn> partitionColumns, boolean returnsRows) {
+    List<TableName> tables,
+    List<PartitionColumn> partitionColumns,
+    boolean returnsRows,
+    @Nullable Target target) {
+  /** How the statement names the written table, and which columns of existing rows it assigns. */
+  public record Target(String qualifier, List<String> assignedColumns) {}
+
   /** A statement that lists its partitions changes at most this many rows, so one reply has all. */
   public static final int MAX_LISTED_ROWS = 64;
 
@@ -31,6 +38,6 @@ public record WriteScope(
   public static @Nullable WriteScope ofTables(List<Table> tables) {
     return tables.stream().anyMatch(Table::hasCascades)
         ? null
-        : new WriteScope(tables.stream().map(Table::name).toList(), List.of(), true);
+        : new WriteScope(tables.stream().map(Table::name).toList(), List.of(), true, null);
   }
 }

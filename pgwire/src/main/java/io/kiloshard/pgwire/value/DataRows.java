@@ -68,4 +68,15 @@ public final class DataRows {
   private static VarHandle createView(Class<?> arrayClass) {
     return MethodHandles.byteArrayViewVarHandle(arrayClass, ByteOrder.BIG_ENDIAN);
   }
+
+  /** Returns a DataRow message with the row's columns from {@code startIndex} on. */
+  public static byte[] copyLastColumns(byte[] data, int rowOffset, int startIndex) {
+    byte[] row =
+        Arrays.copyOfRange(
+            data,
+            findColumn(data, rowOffset, startIndex) - HEADER_BYTES,
+            getRowEnd(data, rowOffset));
+    writeHeader(row, 0, row.length, getColumnCount(data, rowOffset) - startIndex);
+    return row;
+  }
 }

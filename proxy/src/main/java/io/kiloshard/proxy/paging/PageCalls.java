@@ -34,7 +34,9 @@ final class PageCalls {
         cacheable == null
             ? null
             : new PageQuery.Prefix(
-                cacheable.prefixQuery().appendSql(orderBy), cacheable.table().name());
+                cacheable.prefixQuery().appendSql(orderBy),
+                cacheable.table().name(),
+                cacheable.projection());
     query = new PageQuery(unsortedQuery.appendSql(orderBy), List.copyOf(sortKeys), prefix);
   }
 
@@ -49,11 +51,7 @@ final class PageCalls {
       return null;
     }
     PageCall.Lookup lookup = createLookup(cacheable, parameters);
-    byte[] value =
-        convertValue(
-            new BucketResolver(query.statement().parameterTypes(), parameters),
-            cacheable.partitionValue(),
-            cacheable.partitionColumn().typeOid());
+    byte[] value = lookup == null ? null : lookup.partitionValue();
     return lookup == null || value == null
         ? null
         : new IndexedPageSearch.EntryQuery(
@@ -96,7 +94,12 @@ final class PageCalls {
     Parameters prefixParameters = page.prefixSql().selectParameters(parameters);
     return hash.isEmpty() || mayDependOnClock(page.prefixQuery().parameterTypes(), prefixParameters)
         ? null
-        : new PageCall.Lookup(prefixParameters, hash.getAsLong(), cursor, page.includesCursor());
+        : new PageCall.Lookup(
+            prefixParameters,
+            hash.getAsLong(),
+            convertValue(values, partition, page.partitionColumn().typeOid()),
+            cursor,
+            page.includesCursor());
   }
 
   private static boolean mayDependOnClock(int[] types, Parameters parameters) {

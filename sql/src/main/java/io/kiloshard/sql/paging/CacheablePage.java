@@ -1,12 +1,14 @@
 package io.kiloshard.sql.paging;
 
 import io.kiloshard.core.catalog.Table;
+import io.kiloshard.core.shard.PageQuery;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.WriteScope.PartitionColumn;
 import io.kiloshard.sql.analysis.KeyValue;
 import io.kiloshard.sql.insert.RenumberedSql;
 import java.util.List;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A sorted query that agents can answer from the cached first rows of one partition, and that a
@@ -26,7 +28,8 @@ public record CacheablePage(
     PartitionColumn partitionColumn,
     KeyValue partitionValue,
     List<KeyValue> cursor,
-    boolean includesCursor) {
+    boolean includesCursor,
+    PageQuery.@Nullable Projection projection) {
   private static final Pattern RELATIVE_TIME =
       Pattern.compile("(?<![a-z])(now|today|tomorrow|yesterday)", Pattern.CASE_INSENSITIVE);
 

@@ -7,6 +7,7 @@ import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TypeOids;
+import io.kiloshard.core.shard.PageQuery;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.sql.analysis.Analysis;
 import io.kiloshard.sql.analysis.Block;
@@ -124,7 +125,30 @@ public final class CacheablePagePlanner {
         Invalidation.describeColumn(table, partitionColumn),
         partitionValue,
         cursor,
-        includesCursor);
+        includesCursor,
+        findProjection(columns, partitionColumn));
+  }
+
+  /** Returns null unless an agent can tell from a written row alone where it belongs. */
+  private PageQuery.@Nullable Projection findProjection(
+      List<Column> columns, Column partitionColumn) {
+    List<Column> sortColumns = columns.subList(block.getOutputs().size(), columns.size());
+    List<String> keyNames =
+        Stream.concat(sortColumns.stream().filter(Column::notNull), Stream.of(partitionColumn))
+            .map(Column::name)
+            .toList();
+    if (filters.size() > 1
+        || requireNonNull(Comparison.matchExpression(filters.getFirst())).columns().size() > 1
+        || sortColumns.stream()
+            .anyMatch(column -> column.generation() == Column.Generation.COMPUTED)
+        || table.indexes().stream()
+            .noneMatch(index -> index.unique() && keyNames.containsAll(index.getColumnNames()))) {
+      return null;
+    }
+    return new PageQuery.Projection(
+        columns.stream().map(Column::name).toList(),
+        sortColumns.stream().map(Column::name).toList(),
+        Invalidation.listPartitionColumns(table).indexOf(partitionColumn));
   }
 
   /** Accepts a condition that removes exactly the rows before some position in the sort order. */

@@ -77,7 +77,8 @@ public record Invalidation(
         new WriteScope(
             tableScope.tables(),
             columns.stream().map(column -> describeColumn(table, column)).toList(),
-            visibleColumnCount > 0),
+            visibleColumnCount > 0,
+            describeTarget(analysis.root(), qualifier)),
         columns.stream()
             .map(column -> qualifier + '.' + SqlText.quoteIdentifier(column.name()))
             .collect(joining(", ", visibleColumnCount > 0 ? ", " : " RETURNING ", "")),
@@ -118,6 +119,15 @@ public record Invalidation(
 
   static PartitionColumn describeColumn(Table table, Column column) {
     return new PartitionColumn((table.name() + "." + column.name()).hashCode(), column.typeOid());
+  }
+
+  private static WriteScope.@Nullable Target describeTarget(Block write, String qualifier) {
+    List<String> assignedColumns =
+        write.getStatement().getAssignments().stream()
+            .flatMap(assignment -> assignment.columns().stream())
+            .toList();
+    boolean isDelete = write.getStatement() instanceof Modification && assignedColumns.isEmpty();
+    return isDelete ? null : new WriteScope.Target(qualifier, assignedColumns);
   }
 
   /** Many integers can equal one floating-point value. */

@@ -13,6 +13,7 @@ import java.time.OffsetDateTime;
 import java.util.List;
 import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
@@ -81,6 +82,47 @@ class PageCacheTest {
     schema.executeOnBoth(write);
 
     assertPagesAreCurrent();
+  }
+
+  @Test
+  void writtenRowsEnterCachedPagesWithoutAQuery() throws SQLException {
+    // The two topics have the same hash.
+    schema.executeOnBoth(
+        "CREATE TABLE posts (id int PRIMARY KEY, topic text, rank int NOT NULL, score real) WITH (shard_key = 'id')",
+        "CREATE INDEX ON posts (topic, rank, id)",
+        "INSERT INTO posts SELECT n, (ARRAY['Aa', 'BB'])[1 + n % 2], n, 0 FROM generate_series(1, 900) n");
+    String page = "SELECT score, id FROM posts WHERE topic = 'Aa' ORDER BY rank, id LIMIT 5";
+    List<String> pages =
+        List.of(
+            page,
+            page.replace("Aa", "BB"),
+            page.replace("ORDER", "AND score < 1 ORDER"),
+            page.replace("score, id", "*"),
+            page.replace("rank, id", "rank"));
+    List<String> appliedWrites =
+        List.of(
+            "INSERT INTO posts VALUES (-1, 'Aa', -1, 1.5)",
+            "INSERT INTO posts AS p VALUES (2, 'Aa', 9) ON CONFLICT (id) DO UPDATE SET score = 2",
+            "UPDATE posts p SET score = NULL WHERE id = 4",
+            "UPDATE posts SET score = 3 WHERE id = 900");
+    List<String> invalidatingWrites =
+        List.of(
+            "INSERT INTO posts VALUES (-2, 'BB', -2, 0)",
+            "UPDATE posts SET rank = -3 WHERE id = 6",
+            "DELETE FROM posts WHERE id = 2");
+    schema.assertSameRows(page);
+
+    for (String write :
+        Stream.concat(appliedWrites.stream(), invalidatingWrites.stream()).toList()) {
+      schema.assertSameRows(write + " RETURNING rank");
+
+      assertThat(Sql.countRowsFromShards(schema.getClusterConnection(), page) == 0)
+          .as(write)
+          .isEqualTo(appliedWrites.contains(write));
+      for (String query : pages) {
+        schema.assertSameRows(query);
+      }
+    }
   }
 
   @Test

@@ -1,0 +1,162 @@
+package io.kiloshard.agent.page;
+
+import io.kiloshard.core.shard.PageQuery;
+import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.core.shard.RowBatch;
+import io.kiloshard.core.shard.SessionSettings;
+import io.kiloshard.core.shard.ShardGroup;
+import io.kiloshard.pgwire.value.RowComparator;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One query's cached rows. Its version on a shard is the cache's clock at the last write that can
+ * have affected it. It receives no writes after its eviction. Confined to the event loop.
+ */
+final class Listing {
+  private static final int OVERHEAD_BYTES = 768;
+  private static final int CHANGE_OVERHEAD_BYTES = 64;
+  private static final int MAX_CHANGE_COUNT = 128;
+
+  /** Everything other than the stored rows that decides the result of a prefix query. */
+  record Key(
+      PageQuery.Prefix prefix,
+      Parameters parameters,
+      SessionSettings settings,
+      ShardGroup group,
+      long catalogVersion) {
+    boolean matchesKey(Key other) {
+      return catalogVersion == other.catalogVersion
+          && prefix.equals(other.prefix)
+          && settings.equals(other.settings)
+          && group.equals(other.group)
+          && Arrays.equals(parameters.formats(), other.parameters.formats())
+          && Arrays.deepEquals(parameters.values(), other.parameters.values())
+          && Arrays.equals(parameters.resultFormats(), other.parameters.resultFormats());
+    }
+  }
+
+  /** Rows, and for each shard of the group the version at or after which it was read. */
+  record Snapshot(SortedRows rows, long[] versions) {}
+
+  /** A query that concurrent readers of the same version share. */
+  record PendingQuery(long version, int limit, CompletableFuture<RowBatch> rows) {}
+
+  /** The only difference between two versions of a shard's rows. */
+  private record Change(int shardIndex, long oldVersion, long newVersion, byte[] row) {}
+
+  final Key key;
+
+  /** Null unless written rows can be applied. */
+  final @Nullable RowFormat format;
+
+  /** For each shard, the time of the last write to the partition, or of the listing's creation. */
+  final long[] writeTimes;
+
+  /** The newest query of each shard, while it is in flight. */
+  final @Nullable PendingQuery[] pendingQueries;
+
+  /** How many rows readers have needed, with a margin. */
+  int maxRowCount;
+
+  /** The readers that will store a snapshot. */
+  int refreshCount;
+
+  long chargedBytes;
+  boolean isEvicted;
+
+  private final byte @Nullable [] partitionValue;
+  private final Queue<Change> changes = new ArrayDeque<>(1);
+  private @Nullable Snapshot snapshot;
+
+  /** The size without the snapshot. */
+  private long ownBytes;
+
+  Listing(Key key, byte @Nullable [] partitionValue, long creationTime) {
+    this.key = key;
+    this.partitionValue = partitionValue;
+    format = createFormat(key);
+    writeTimes = new long[key.group().getAssignments().size()];
+    Arrays.fill(writeTimes, creationTime);
+    pendingQueries = new PendingQuery[writeTimes.length];
+    ownBytes =
+        OVERHEAD_BYTES
+            + 3L * Long.BYTES * writeTimes.length
+            + key.prefix().statement().sql().length();
+    for (byte[] value : key.parameters().values()) {
+      ownBytes += value == null ? 0 : 2L * value.length;
+    }
+  }
+
+  long estimateHeapBytes() {
+    return ownBytes + (snapshot == null ? 0 : snapshot.rows().estimateHeapBytes());
+  }
+
+  @Nullable Snapshot getSnapshot() {
+    return snapshot;
+  }
+
+  void setSnapshot(Snapshot newSnapshot) {
+    snapshot = newSnapshot;
+  }
+
+  /**
+   * Keeps {@code row} if it leads from one version to the other, and returns the added bytes. A
+   * write that overlapped another may have committed in either order, so it only invalidates.
+   */
+  long addChange(int shardIndex, long oldVersion, long newVersion, WrittenRow row) {
+    if (oldVersion > row.startTime()
+        || !row.format().equals(format)
+        || !Arrays.equals(row.partitionValue(), partitionValue)) {
+      return 0;
+    }
+    long oldBytes = ownBytes;
+    changes.add(new Change(shardIndex, oldVersion, newVersion, row.data()));
+    ownBytes += CHANGE_OVERHEAD_BYTES + row.data().length;
+    removeChanges(MAX_CHANGE_COUNT);
+    return ownBytes - oldBytes;
+  }
+
+  /** Brings the snapshot as far as the kept changes reach. Returns false if there are none. */
+  boolean applyChanges(RowComparator comparator) {
+    if (snapshot == null || changes.isEmpty()) {
+      return false;
+    }
+    SortedRows rows = snapshot.rows();
+    long[] versions = snapshot.versions().clone();
+    for (Change change : changes) {
+      if (versions[change.shardIndex()] == change.oldVersion()) {
+        versions[change.shardIndex()] = change.newVersion();
+        rows = rows.withRow(change.row(), change.shardIndex(), comparator, maxRowCount);
+      }
+    }
+    snapshot = new Snapshot(rows, versions);
+    // A refresh in progress stores the versions from its start, and needs the changes again.
+    removeChanges(refreshCount == 0 ? 0 : MAX_CHANGE_COUNT);
+    return true;
+  }
+
+  private void removeChanges(int remainingCount) {
+    while (changes.size() > remainingCount) {
+      ownBytes -= CHANGE_OVERHEAD_BYTES + changes.remove().row().length;
+    }
+  }
+
+  private static @Nullable RowFormat createFormat(Key key) {
+    PageQuery.Projection projection = key.prefix().projection();
+    return projection == null
+        ? null
+        : new RowFormat(
+            key.prefix().table(),
+            projection,
+            IntStream.range(0, projection.columns().size())
+                .mapToObj(key.parameters()::getResultFormat)
+                .toList(),
+            key.settings(),
+            key.catalogVersion());
+  }
+}

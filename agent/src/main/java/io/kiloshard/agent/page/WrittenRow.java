@@ -1,0 +1,13 @@
+package io.kiloshard.agent.page;
+
+import io.kiloshard.core.routing.BucketSet;
+
+/**
+ * The new version of a row, as a committed write returned it.
+ *
+ * @param buckets those of the write. A reader with stale routing may list only others
+ * @param data one DataRow message
+ * @param startTime the cache's clock before the write was sent
+ */
+record WrittenRow(
+    RowFormat format, BucketSet buckets, byte[] partitionValue, byte[] data, long startTime) {}
