@@ -35,7 +35,7 @@ Each was reproduced before its fix unless the row says otherwise, and each has a
 | A reset custom parameter is undefined again | It stays defined for the life of the backend | Other sessions read `''` instead of NULL (already known) | The pool matches backends by their defined names |
 | The list of set-returning functions is complete | `hstore`, `pgcrypto` and `tablefunc` add some | Two rows got the same generated ID | Compared with `pg_proc` |
 | `current_setting` has a literal argument, and no default calls it | | It returned the agent's `application_name` | The proxy passes its values; such a default is refused |
-| `now` is never quoted | `"now"()` is the same function | It read the shard's clock | Quoted names are rewritten too |
+| `now` and `statement_timestamp` are never quoted | `"now"()` is the same function | It read the shard's clock | Quoted names are rewritten too |
 | PL/pgSQL's `EXECUTE 'PREPARE …'` runs nothing | The string may hold several statements | A client could run unchecked SQL through `kiloshard.has_invalid_time` | Clients cannot call it |
 | A read needs no pinned backend | `pg_current_xact_id()` assigns an ID | Two IDs in one transaction (from reading) | The call pins |
 | Batched writes cannot observe their shared commit | They share `xmin` | Optimistic locking by `xmin` could miss an update (from reading) | A statement that names it runs alone |
@@ -50,6 +50,7 @@ Each was reproduced before its fix unless the row says otherwise, and each has a
 | ZooKeeper | A record above `jute.maxbuffer` closes the connection without naming the size (from reading) | `54000` at 1,000,000 bytes |
 | PostgreSQL 18 | UPDATE and DELETE fail if a published table's replica identity has an unpublished generated column | Stored columns are published. A virtual one needs a primary key |
 | PostgreSQL 18 | A `WITHOUT OVERLAPS` key on a reference table gave `XX000` at the first write | Refused by CREATE TABLE (no test) |
+| Views | `security_barrier` was ignored, so a condition ran on a row that the view hides | Refused |
 | Protocol | Binary COPY sent its signature in a message of its own | It shares the first row's message |
 | Protocol | Parse, Describe and Flush started the idle-in-transaction timeout | Only a transaction or a portal does |
 | Protocol | An error's position counted from its statement | It counts from the query |
@@ -65,6 +66,10 @@ Each was reproduced before its fix unless the row says otherwise, and each has a
 - The proxy accepts a few statements that PostgreSQL rejects: EXECUTE arguments that need an explicit cast,
   a cursor over a writing WITH query, and COPY with a default that is too long for its column, which it
   truncates.
+- A view accepts and ignores TABLESAMPLE. A WITH query named like a system table replaces that table
+  inside a view.
+- A write inside WITH checks foreign keys before the next part runs, evaluates an unreferenced query
+  before it, and cannot return version 18's `old` and `new`. Each gives an error that PostgreSQL does not.
 - `application_name` shows `?` for each non-ASCII character, where version 18 shows hexadecimal escapes.
 - [clients.md](../docs/clients.md) states the limits on cached and uncommitted sequence values.
 

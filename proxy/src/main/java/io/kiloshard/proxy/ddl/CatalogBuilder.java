@@ -46,7 +46,22 @@ final class CatalogBuilder {
     next.views().forEach(view -> ViewExpander.checkSupported(view, next));
     after.relations().forEach(relation -> PlacementRules.checkRelation(next, relation));
     ClockRules.createLiteralCheck(change.sql()).ifPresent(rowChecks::add);
+    if (!next.views().isEmpty()) {
+      rowChecks.add(createBarrierCheck());
+    }
     return next;
+  }
+
+  /** A view's query is merged into the statement, whose conditions may then be evaluated first. */
+  private static RowCheck createBarrierCheck() {
+    return new RowCheck(
+        "SELECT EXISTS (SELECT FROM pg_catalog.pg_class, pg_options_to_table(reloptions)"
+            + " WHERE oid >= 16384 AND relkind = 'v' AND CASE option_name"
+            + " WHEN 'security_barrier' THEN option_value::boolean END)",
+        "f",
+        SqlException.unsupported(
+            "a view with security_barrier is not supported",
+            "Remove the option. A view's reader needs the privileges on its tables."));
   }
 
   List<RowCheck> getRowChecks() {

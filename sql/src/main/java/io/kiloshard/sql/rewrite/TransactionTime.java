@@ -72,7 +72,9 @@ public final class TransactionTime {
         sql,
         tokens,
         (name, cursor) ->
-            name.is("statement_timestamp") && cursor.accept("(", ")")
+            name.isIdentifier()
+                    && name.value().equals("statement_timestamp")
+                    && cursor.accept("(", ")")
                 ? "kiloshard.statement_timestamp($" + parameterNumber + "::timestamptz)"
                 : null);
   }

@@ -220,7 +220,8 @@ class ShardLocalValuesTest {
   @Test
   void statementTimestampHasOneValueForEachStatement() throws SQLException {
     String sql =
-        "SELECT DISTINCT statement_timestamp() > now(), statement_timestamp() FROM samples";
+        "SELECT DISTINCT statement_timestamp() > now(), statement_timestamp(),"
+            + " \"statement_timestamp\"() FROM samples";
     assertThat(Sql.queryRows(connection, sql)).extracting(List::getFirst).containsExactly("f");
     Sql.executeSql(connection, "BEGIN", sql);
     List<List<String>> laterRows = Sql.queryRows(connection, sql);

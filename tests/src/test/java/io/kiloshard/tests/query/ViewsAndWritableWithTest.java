@@ -103,4 +103,12 @@ class ViewsAndWritableWithTest {
   void refusesWhatWouldSeeItsOwnChangesOrWriteThroughAView(String sql) {
     Sql.assertSqlState("0A000", schema.getClusterConnection(), sql);
   }
+
+  @Test
+  void refusesASecurityBarrierInsteadOfIgnoringIt() {
+    Sql.assertSqlState(
+        "0A000",
+        schema.getClusterConnection(),
+        "CREATE VIEW guarded WITH (security_barrier) AS TABLE users");
+  }
 }
