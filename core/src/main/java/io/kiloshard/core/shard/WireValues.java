@@ -92,8 +92,9 @@ final class WireValues {
   }
 
   static int[] readInts(ByteBuf input) {
-    int[] values = new int[input.readInt()];
-    Arrays.setAll(values, index -> input.readInt());
+    ByteBuf elements = input.readSlice(Math.multiplyExact(input.readInt(), Integer.BYTES));
+    int[] values = new int[elements.readableBytes() / Integer.BYTES];
+    Arrays.setAll(values, index -> elements.readInt());
     return values;
   }
 

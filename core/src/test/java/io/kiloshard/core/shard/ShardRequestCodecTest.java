@@ -1,13 +1,22 @@
 package io.kiloshard.core.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatRuntimeException;
 
+import com.sun.management.ThreadMXBean;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.json.Json;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.ShardRequest.Execute;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import java.lang.management.ManagementFactory;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 class ShardRequestCodecTest {
@@ -42,6 +51,47 @@ class ShardRequestCodecTest {
     var decoder = new ShardRequestCodec();
     assertThat(decoder.decodeRequest(first)).usingRecursiveComparison().isEqualTo(request);
     assertThat(decoder.decodeRequest(second)).usingRecursiveComparison().isEqualTo(request);
+  }
+
+  @Test
+  void shouldDecodeOrRejectMutatedMessagesWithoutLargeAllocations() {
+    // Loading the JSON decoder, which topology replies use, would count as an allocation.
+    assertThatRuntimeException()
+        .isThrownBy(() -> Json.decode(new byte[0], ShardReply.Topology.class));
+    ByteBuf request = Unpooled.buffer();
+    new ShardRequestCodec().encodeRequest(request, createRequest("SELECT $1, $2"));
+    decodeMutations(request, input -> new ShardRequestCodec().decodeRequest(input));
+    for (ShardReply reply :
+        List.of(
+            ShardReply.Completed.ofCommand("COMMIT", 1),
+            new ShardReply.Described(Description.NO_DATA),
+            new ShardReply.Failed(new SqlException(SqlState.OVERLOADED, "overloaded")),
+            new ShardReply.NotExecuted(ShardReply.Reason.UNAVAILABLE))) {
+      ByteBuf encoded = Unpooled.buffer();
+      ShardReplyCodec.encodeReply(encoded, reply);
+      decodeMutations(encoded, ShardReplyCodec::decodeReply);
+    }
+  }
+
+  /** A RuntimeException closes one connection, whereas an OutOfMemoryError ends the process. */
+  private static void decodeMutations(ByteBuf message, Consumer<ByteBuf> decoder) {
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    var random = new Random(1);
+    int rejectedCount = 0;
+    for (int index = 0; index < 10_000; index++) {
+      byte[] bytes = ByteBufUtil.getBytes(message);
+      random
+          .ints(1 + random.nextInt(3), 0, bytes.length)
+          .forEach(offset -> bytes[offset] = (byte) random.nextInt());
+      long startBytes = threads.getCurrentThreadAllocatedBytes();
+      try {
+        decoder.accept(Unpooled.wrappedBuffer(bytes));
+      } catch (RuntimeException e) {
+        rejectedCount++;
+      }
+      assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(8 << 20);
+    }
+    assertThat(rejectedCount).isPositive();
   }
 
   private static Execute createRequest(String sql) {
