@@ -38,9 +38,11 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <!-- Collections and deoptimizations in the load generator would count as latency. -->
-          <argLine>--enable-native-access=ALL-UNNAMED -XX:+UseZGC -XX:+PerfDisableSharedMem
-            -XX:TieredStopAtLevel=1 -Xms1g -Dio.netty.leakDetection.level=disabled</argLine>
+          <!-- The load generator's collections, page faults and deoptimizations count as latency. -->
+          <argLine>--enable-native-access=ALL-UNNAMED -Dio.netty.leakDetection.level=disabled
+            -XX:+UseParallelGC -XX:ParallelGCThreads=4 -Xms384m -Xmn192m -XX:+AlwaysPreTouch
+            -XX:MetaspaceSize=128m -XX:ReservedCodeCacheSize=240m -XX:TieredStopAtLevel=1
+            -XX:+PerfDisableSharedMem</argLine>
         </configuration>
       </plugin>
     </plugins>

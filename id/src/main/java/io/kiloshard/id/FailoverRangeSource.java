@@ -7,11 +7,13 @@ import io.kiloshard.core.rpc.RpcSecurity;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
 import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,24 +21,29 @@ import org.jspecify.annotations.Nullable;
  * and the other ranges are discarded. Confined to one event loop.
  */
 final class FailoverRangeSource implements RangeSource {
-  private static final long HEDGE_DELAY_MILLIS = 3;
+  /** Silence is counted in ticks, so that a busy or paused client does not blame a server. */
+  private static final int HEDGE_TICK_COUNT = 3;
+
+  private static final long TICK_MILLIS = 1;
   private static final long RETRY_DELAY_MILLIS = 10;
+  private static final long FAILURE_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   private final EventLoop loop;
-  private final List<ReconnectingConnection> servers;
+  private final List<Server> servers;
   private final long[] highestPositions = new long[Ids.MAX_SERVER_COUNT];
-  private final long[] replyCounts;
   private int preferredIndex;
 
   FailoverRangeSource(EventLoop loop, List<InetSocketAddress> addresses, RpcSecurity security) {
     this.loop = loop;
-    this.servers =
-        addresses.stream()
-            .map(address -> new ReconnectingConnection(loop, address, security))
+    servers =
+        IntStream.range(0, addresses.size())
+            .mapToObj(
+                index ->
+                    new Server(
+                        index, new ReconnectingConnection(loop, addresses.get(index), security)))
             .toList();
-    this.replyCounts = new long[servers.size()];
-    this.preferredIndex = ThreadLocalRandom.current().nextInt(servers.size());
+    preferredIndex = ThreadLocalRandom.current().nextInt(servers.size());
   }
 
   @Override
@@ -46,6 +53,70 @@ final class FailoverRangeSource implements RangeSource {
     return request.result;
   }
 
+  /** A request that has asked one server, and asks the next if that one fails or is silent. */
+  private static final class Attempt {
+    final Request request;
+    final long startTick;
+    boolean hasEnded;
+
+    Attempt(Request request, long startTick) {
+      this.request = request;
+      this.startTick = startTick;
+    }
+  }
+
+  private final class Server {
+    private final int index;
+    private final ReconnectingConnection connection;
+
+    /** Bounded by the requests in flight, since a server replies in order. */
+    private final Queue<Attempt> attempts = new ArrayDeque<>();
+
+    private long tickCount;
+    private int silentTickCount;
+    private long backoffEndNanos = System.nanoTime();
+
+    Server(int index, ReconnectingConnection connection) {
+      this.index = index;
+      this.connection = connection;
+    }
+
+    Attempt addAttempt(Request request) {
+      if (attempts.isEmpty()) {
+        silentTickCount = 0;
+        scheduleTick();
+      }
+      var attempt = new Attempt(request, tickCount);
+      attempts.add(attempt);
+      return attempt;
+    }
+
+    private void scheduleTick() {
+      loop.schedule(this::checkAttempts, TICK_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    /** A server that is slow rather than silent only loses new requests; hedging would add load. */
+    private void checkAttempts() {
+      while (!attempts.isEmpty() && attempts.element().hasEnded) {
+        attempts.remove();
+      }
+      if (attempts.isEmpty()) {
+        return;
+      }
+      if (++tickCount - attempts.element().startTick >= HEDGE_TICK_COUNT
+          && preferredIndex == index) {
+        preferredIndex = (index + 1) % servers.size();
+      }
+      if (++silentTickCount < HEDGE_TICK_COUNT) {
+        scheduleTick();
+        return;
+      }
+      List<Attempt> unanswered = List.copyOf(attempts);
+      attempts.clear();
+      unanswered.forEach(attempt -> attempt.request.continueAfter(attempt));
+    }
+  }
+
   private final class Request {
     private final CompletableFuture<IdRange> result = new CompletableFuture<>();
     private final long startNanos = System.nanoTime();
@@ -53,10 +124,8 @@ final class FailoverRangeSource implements RangeSource {
     private final Ids.Kind kind;
     private final int count;
     private int attemptCount;
-    private int slowServerMask;
     private int pendingServerMask;
     private String lastFailure = "no reply";
-    private @Nullable Future<?> nextAttempt;
 
     Request(Ids.Kind kind, int count) {
       this.kind = kind;
@@ -64,24 +133,54 @@ final class FailoverRangeSource implements RangeSource {
     }
 
     void startAttempt() {
-      if (attemptCount > servers.size() && System.nanoTime() - startNanos > TIMEOUT_NANOS) {
+      if (result.isDone()) {
+        return;
+      }
+      if (attemptCount > 2 * servers.size() && System.nanoTime() - startNanos > TIMEOUT_NANOS) {
         result.completeExceptionally(
             new SqlException(
                 SqlState.UNAVAILABLE, "the ID service is unavailable: " + lastFailure));
         return;
       }
-      int serverIndex = (firstIndex + attemptCount++) % servers.size();
-      scheduleHedge(serverIndex);
-      if ((pendingServerMask & 1 << serverIndex) == 0) {
-        pendingServerMask |= 1 << serverIndex;
-        servers
-            .get(serverIndex)
+      Server server = chooseServer();
+      if ((pendingServerMask & 1 << server.index) != 0) {
+        scheduleRetry();
+      } else {
+        Attempt attempt = server.addAttempt(this);
+        pendingServerMask |= 1 << server.index;
+        server
+            .connection
             .call(
                 IdServer.ALLOCATE_FRAME_TYPE,
                 out -> out.writeByte(kind.ordinal()).writeInt(count),
                 this::decodeRange)
-            .whenComplete((range, failure) -> handleReply(serverIndex, range, failure));
+            .whenComplete((range, failure) -> handleReply(server, attempt, range, failure));
       }
+    }
+
+    void continueAfter(Attempt attempt) {
+      if (attempt.hasEnded) {
+        return;
+      }
+      attempt.hasEnded = true;
+      if (attemptCount < 2 * servers.size()) {
+        startAttempt();
+      } else {
+        scheduleRetry();
+      }
+    }
+
+    private void scheduleRetry() {
+      loop.schedule(this::startAttempt, RETRY_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    /** The first pass over the servers skips those that have just failed. */
+    private Server chooseServer() {
+      Server server;
+      do {
+        server = servers.get((firstIndex + attemptCount++) % servers.size());
+      } while (attemptCount <= servers.size() && startNanos - server.backoffEndNanos < 0);
+      return server;
     }
 
     private IdRange decodeRange(ByteBuf in) {
@@ -95,53 +194,21 @@ final class FailoverRangeSource implements RangeSource {
       return new IdRange(serverNumber, kind, position, count);
     }
 
-    private void handleReply(int serverIndex, IdRange range, @Nullable Throwable failure) {
-      pendingServerMask &= ~(1 << serverIndex);
-      replyCounts[serverIndex]++;
-      if (result.isDone()) {
+    private void handleReply(
+        Server server, Attempt attempt, IdRange range, @Nullable Throwable failure) {
+      pendingServerMask &= ~(1 << server.index);
+      server.silentTickCount = 0;
+      if (failure != null) {
+        lastFailure = SqlException.from(failure).getMessage();
+        server.backoffEndNanos = System.nanoTime() + FAILURE_BACKOFF_NANOS;
+        continueAfter(attempt);
         return;
       }
-      if (nextAttempt != null) {
-        nextAttempt.cancel(false);
+      if (attemptCount > 1 && !attempt.hasEnded && !result.isDone()) {
+        preferredIndex = server.index;
       }
-      if (failure == null) {
-        if ((slowServerMask & 1 << serverIndex) == 0) {
-          preferredIndex = serverIndex;
-        }
-        result.complete(range);
-      } else {
-        lastFailure = SqlException.from(failure).getMessage();
-        scheduleAttempt(attemptCount < servers.size() ? 0 : RETRY_DELAY_MILLIS);
-      }
-    }
-
-    /** Hedging against a server that is busy rather than silent would multiply an overload. */
-    private void scheduleHedge(int serverIndex) {
-      long replyCount = replyCounts[serverIndex];
-      Runnable check =
-          () -> {
-            avoidServer(serverIndex);
-            if (replyCounts[serverIndex] > replyCount) {
-              scheduleHedge(serverIndex);
-            } else {
-              startAttempt();
-            }
-          };
-      nextAttempt = loop.schedule(check, HEDGE_DELAY_MILLIS, TimeUnit.MILLISECONDS);
-    }
-
-    /**
-     * New requests leave a server that answers slowly, such as one whose code is not compiled yet.
-     */
-    private void avoidServer(int serverIndex) {
-      slowServerMask |= 1 << serverIndex;
-      if (preferredIndex == serverIndex) {
-        preferredIndex = (serverIndex + 1) % servers.size();
-      }
-    }
-
-    private void scheduleAttempt(long delayMillis) {
-      nextAttempt = loop.schedule(this::startAttempt, delayMillis, TimeUnit.MILLISECONDS);
+      attempt.hasEnded = true;
+      result.complete(range);
     }
   }
 }

@@ -6,6 +6,8 @@ import io.kiloshard.core.testing.Polling;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -15,7 +17,7 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLongArray;
-import java.util.stream.LongStream;
+import java.util.stream.IntStream;
 import org.HdrHistogram.Recorder;
 
 /** Open-loop load of one row ID per network request, checked for order in real time. */
@@ -57,7 +59,7 @@ final class IdLoad implements AutoCloseable {
       worker.clients.addAll(
           Collections.nCopies(
               CLIENTS_PER_LOOP, new FailoverRangeSource(loop, addresses, security)));
-      loop.scheduleAtFixedRate(replaceClient, 0, 200, TimeUnit.MILLISECONDS);
+      loop.scheduleAtFixedRate(replaceClient, 0, 100L * loopCount, TimeUnit.MILLISECONDS);
       loop.scheduleWithFixedDelay(worker::sendDueRequests, 250, 250, TimeUnit.MICROSECONDS);
       workers.add(worker);
     }
@@ -72,7 +74,11 @@ final class IdLoad implements AutoCloseable {
     stopped = true;
     Polling.waitUntil("every request is answered", () -> pendingCount.get() == 0);
     close();
-    return workers.stream().flatMapToLong(worker -> worker.receivedIds.build()).sorted().toArray();
+    return workers.stream()
+        .flatMap(worker -> worker.receivedIds.stream())
+        .flatMapToLong(ids -> IntStream.range(0, ids.position()).mapToLong(ids::get))
+        .sorted()
+        .toArray();
   }
 
   @Override
@@ -81,7 +87,9 @@ final class IdLoad implements AutoCloseable {
   }
 
   private final class Worker {
-    private final LongStream.Builder receivedIds = LongStream.builder();
+    /** Outside the heap, where collections do not copy them. */
+    private final List<LongBuffer> receivedIds = new ArrayList<>();
+
     private final long intervalNanos;
     private final List<FailoverRangeSource> clients = new ArrayList<>();
     private long nextSendNanos = System.nanoTime();
@@ -128,7 +136,10 @@ final class IdLoad implements AutoCloseable {
         violations.offer("ID " + id[0] + " was issued after " + earlierIds[serverNumber]);
       }
       highestIds.accumulateAndGet(serverNumber, id[0], Math::max);
-      receivedIds.add(id[0]);
+      if (receivedIds.isEmpty() || !receivedIds.getLast().hasRemaining()) {
+        receivedIds.add(ByteBuffer.allocateDirect(1 << 16).asLongBuffer());
+      }
+      receivedIds.getLast().put(id[0]);
     }
   }
 }

@@ -29,6 +29,8 @@ final class NodeProcess implements AutoCloseable {
                 "-XX:+PerfDisableSharedMem",
                 "-Dio.netty.leakDetection.level=disabled",
                 "-XX:+UseSerialGC",
+                "-XX:MetaspaceSize=64m",
+                "-XX:ReservedCodeCacheSize=240m",
                 "-XX:TieredStopAtLevel=1",
                 "--enable-native-access=ALL-UNNAMED",
                 "-cp",
