@@ -19,7 +19,7 @@ public final class ScoreSearch {
 
   /** Shares of the closed-loop rate. Unlike in a bisection, one stall costs only one step. */
   private static final double[] RATE_SHARES = {
-    0.95, 0.9, 0.85, 0.8, 0.7, 0.6, 0.5, 0.4, 0.3, 0.2, 0.1
+    0.95, 0.9, 0.85, 0.8, 0.75, 0.7, 0.65, 0.6, 0.55, 0.5, 0.4, 0.3, 0.2, 0.1
   };
 
   /** Runs the workload at {@code rate}, or in a closed loop if it is 0. */
