@@ -66,7 +66,7 @@ public final class JavaLauncher {
               isOversubscribed ? "-XX:-UseTransparentHugePages" : "-XX:+UseTransparentHugePages",
               "-Xmn" + youngMegabytes + "m",
               "-Xms" + (youngMegabytes + 32) + "m",
-              "-Xmx" + Math.clamp(heapMegabytes, 96, 2048) + "m");
+              "-Xmx" + Math.clamp(heapMegabytes, 80, 2048) + "m");
       case AGENT -> readOptions("agent", "-Xmx" + Math.clamp(heapMegabytes, 512, 4096) + "m");
       case ID_SERVER -> readOptions("id-server");
       case CONTROLLER, METADATA, SHARD -> CONTROL_PATH_OPTIONS;
