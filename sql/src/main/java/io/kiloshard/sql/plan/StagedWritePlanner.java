@@ -66,6 +66,9 @@ public final class StagedWritePlanner {
       if (entry.span().start() > lastWriteStart) {
         break;
       }
+      if (entry.body() instanceof Query && !isReferenced(analysis, entry)) {
+        continue;
+      }
       String prefix = splicer.render(new Span(root.span().start(), entry.span().start())) + ' ';
       var probe = new SqlTemplate(prefix + formatOutputQuery(analysis, entry.body())).renderSql();
       List<ResultColumn> columns =
@@ -96,6 +99,12 @@ public final class StagedWritePlanner {
               .toArray();
     }
     return new Plan(stages, new SqlTemplate(splicer.render(root.span())).renderSql(), types);
+  }
+
+  private static boolean isReferenced(Analysis analysis, CommonTable entry) {
+    return analysis.root().getSubtreeSources().stream()
+        .map(Source::getSubquery)
+        .anyMatch(body -> body != null && body.getStatement().span().equals(entry.body().span()));
   }
 
   private static boolean runsInOneBucket(Analysis analysis) {

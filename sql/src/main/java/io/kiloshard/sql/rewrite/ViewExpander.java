@@ -45,8 +45,23 @@ public final class ViewExpander {
     if (expandedSpans.isEmpty()) {
       return null;
     }
+    analysis.root().getSubtreeSources().forEach(ViewExpander::checkExpandable);
     removeColumnSchemas(splicer, analysis);
     return splicer.render(new Span(0, analysis.sql().length()));
+  }
+
+  private static void checkExpandable(Source source) {
+    if (source.getView() != null && ((FromItem.TableReference) source.getItem()).isSampled()) {
+      throw SqlException.unsupported(
+          "TABLESAMPLE cannot be applied to a view", "Sample its table.");
+    }
+    // A view's query names system relations without their schema.
+    if (source.getBlock().getStatement().with().stream()
+        .anyMatch(entry -> entry.name().startsWith("pg_"))) {
+      throw SqlException.unsupported(
+          "a WITH query whose name starts with pg_ is not supported together with a view",
+          "Rename it.");
+    }
   }
 
   /** ORMs write {@code schema.view.column}, but a subquery's alias has no schema. */

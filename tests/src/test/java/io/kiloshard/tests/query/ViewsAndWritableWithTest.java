@@ -68,6 +68,7 @@ class ViewsAndWritableWithTest {
         "WITH input AS (SELECT 52 AS id), u AS (INSERT INTO users AS t TABLE input RETURNING t.id), p AS (INSERT INTO posts VALUES ((TABLE u), 'x')) TABLE input",
         "WITH gone AS (DELETE FROM posts USING users WHERE id = author AND id > 9 RETURNING name, tags), kept AS (INSERT INTO audit SELECT name || tags[2] FROM gone) SELECT count(*) FROM gone",
         "WITH next AS (SELECT id FROM users ORDER BY id LIMIT 3 FOR UPDATE SKIP LOCKED), taken AS (UPDATE users SET visits = 1 FROM next WHERE users.id = next.id RETURNING users.*) SELECT * FROM taken ORDER BY id",
+        "WITH unused AS (SELECT id / 0 FROM users), t AS (INSERT INTO topics VALUES (2) RETURNING id) TABLE t",
         "WITH t AS (INSERT INTO topics VALUES (1) RETURNING id) UPDATE users SET visits = (TABLE t) WHERE id = 3 RETURNING *",
         "WITH gone AS (DELETE FROM posts WHERE title = '' RETURNING *) TABLE gone"
       })
@@ -98,6 +99,8 @@ class ViewsAndWritableWithTest {
         "WITH u AS (UPDATE users SET visits = 9) SELECT sum(visits) FROM users",
         "WITH p AS (DELETE FROM posts) SELECT sum(total) FROM totals",
         "WITH t AS (DELETE FROM topics) TABLE follows",
+        "SELECT * FROM totals TABLESAMPLE system (1)",
+        "WITH pg_class AS (SELECT 1) TABLE totals",
         "CREATE VIEW names AS SELECT name FROM users; DELETE FROM names"
       })
   void refusesWhatWouldSeeItsOwnChangesOrWriteThroughAView(String sql) {
