@@ -66,6 +66,7 @@ final class RowCleaner {
   private void deleteRows(Connection connection, Table table, BucketSet buckets)
       throws SQLException, InterruptedException {
     String deleteSql = "DELETE " + BucketRows.formatSelection(table, buckets);
+    long fileNode = queryFileNode(connection, table);
     long pageCount =
         Queries.queryValue(
             connection,
@@ -81,7 +82,21 @@ final class RowCleaner {
                   .formatted(end - PAGES_PER_STATEMENT, end));
       scheduler.sleepAfterDeletion(System.nanoTime() - startNanos);
     }
-    // Covers the last range, and rows that a table rewrite has moved to earlier pages.
-    Queries.execute(connection, deleteSql);
+    Queries.execute(
+        connection,
+        deleteSql
+            + " AND ctid >= '(%d,0)'".formatted(Math.max(0, pageCount - PAGES_PER_STATEMENT)));
+    // A table rewrite may have moved rows to pages that were already scanned.
+    if (queryFileNode(connection, table) != fileNode) {
+      deleteRows(connection, table, buckets);
+    }
+  }
+
+  private static long queryFileNode(Connection connection, Table table) throws SQLException {
+    return Queries.queryValue(
+        connection,
+        Long.class,
+        "SELECT pg_relation_filenode(?::regclass)::int8",
+        table.name().toSql());
   }
 }
