@@ -85,4 +85,37 @@ also helps after a restart: clients leave the cold JVM, and those phases went fr
 
 The target of 10 ms was met in one run of six. The safepoint log of a G1 run shows generator pauses of
 13 to 21 ms, which no hedging can hide. The guess that copying the ID history caused them was wrong.
-What remains under ZGC is not attributed.
+
+### On an idle host
+
+These runs used an idle 32-core machine, and end with the loss of all ZooKeeper members. Phases last 2 s
+in the first five rows and 5 s in the last two. The test now also reports how late the generator sent each
+request, which was most of every large peak.
+
+| Variant, each adding to the one above unless stated | p99.9 of each run, ms |
+|---|---|
+| As before: 2 generator loops on G1 | 33.5 |
+| Generator on ZGC, Netty's leak detection off | 27.2, 19.5 |
+| New requests leave a server that takes 3 ms | 56.5, 17.1, 36.7 |
+| 8 generator loops | 22.9, 21.1 |
+| 8 loops, without leaving a slow server | 29.3 |
+| 4 loops, leaving a slow server, no optimizing compiler in any process | 421.4 |
+| The changes below (chosen) | 7.0, 10.8, 5.2 |
+
+The guess behind rows 4 and 6 was deoptimization, because the peaks came at the first fault of each kind.
+Row 6 had a send delay under 3 ms in three phases, but stalls of up to 0.5 s in others. Reading the client
+and the collection logs gave three causes, which were changed together:
+
+- **The client amplified its own delays.** Each request had a 3 ms timer, which could expire before the loop
+  had sent the request. A late client then asked every server, and connected again to the dead one. Silence
+  is now counted in ticks of the loop, with one timer for each server, and a server that failed is skipped
+  for 100 ms.
+- **Most servers had one full collection** of 29 to 80 ms on a busy host, from the metaspace or code cache
+  threshold. Two JVM options remove it.
+- **The generator's collections.** It now has a pre-touched heap, the parallel collector and its history
+  outside the heap. Its median pause is 1.2 to 1.4 ms.
+
+Neither leaving a slow server nor dropping the optimizing compiler has a gain shown by itself. The
+remaining peaks are the generator's: in the three phases with the highest p99.9 (17, 17 and 43 ms), its
+send delay was 12, 14 and 37 ms. Refills come every 500 ms, and 9 of the 12 phases without a process fault
+have a p99.9 under 10 ms.
