@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /**
@@ -38,6 +39,9 @@ public final class BackendPool {
 
   private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
   private static final long RECENT_USE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final long TURNOVER_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long BUSY_GROWTH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** What a backend is leased for, in descending order of priority. */
   public enum Purpose {
@@ -75,6 +79,7 @@ public final class BackendPool {
 
   private final Function<String, CompletableFuture<Backend>> connector;
   private final LoopPinner pinner;
+  private final BooleanSupplier isHostBusy;
   private final Quota[] quotas;
   private final int maxOpenCount;
   private final Set<Backend> openBackends = new HashSet<>();
@@ -83,13 +88,17 @@ public final class BackendPool {
   private final List<Backend> idleBackends = new ArrayList<>();
 
   private int connectingCount;
+  private long nextGrowthNanos = System.nanoTime();
+  private long lastTransactionEndNanos = System.nanoTime() - TURNOVER_NANOS;
   private boolean closed;
 
   /** Creates an empty pool. {@code connector} logs in as the given user. */
   public BackendPool(
       Function<String, CompletableFuture<Backend>> connector,
       int maxConnections,
-      LoopPinner pinner) {
+      LoopPinner pinner,
+      BooleanSupplier isHostBusy) {
+    this.isHostBusy = isHostBusy;
     this.connector = connector;
     this.pinner = pinner;
     maxOpenCount = maxConnections * (100 - CONTROL_CONNECTION_PERCENT) / 100;
@@ -165,6 +174,7 @@ public final class BackendPool {
     for (Quota quota : quotas) {
       quota.waiters.removeIf(waiter -> waiter.lease().isDone());
     }
+    serveWaiters();
   }
 
   /** Closes every backend. Pending leases and exchanges never complete. */
@@ -185,6 +195,9 @@ public final class BackendPool {
 
   private void endLease(Quota quota, Backend backend) {
     quota.leaseCount.decrementAndGet();
+    if (servesTransactions(quota)) {
+      lastTransactionEndNanos = System.nanoTime();
+    }
     quota.overloadDetector.recordCompletion(quota.waiters.size(), System.nanoTime());
     backend.hasBeenLeased = true;
     addIdle(backend);
@@ -206,7 +219,7 @@ public final class BackendPool {
         }
         int index = findIdleIndex(waiter.settings());
         if (index < 0) {
-          if (connectingCount < quota.waiters.size()) {
+          if (connectingCount < quota.waiters.size() && !defersGrowth(quota)) {
             openBackend(waiter.settings().getUser());
           }
           break;
@@ -215,6 +228,22 @@ public final class BackendPool {
         grantLease(quota, quota.waiters.remove(), idleBackends.remove(index));
       }
     }
+  }
+
+  /**
+   * A new backend costs as much CPU as dozens of transactions, so on a busy host they wait for the
+   * backends that are being released. See journal/hot-rows.md.
+   */
+  private boolean defersGrowth(Quota quota) {
+    long nowNanos = System.nanoTime();
+    return servesTransactions(quota)
+        && isHostBusy.getAsBoolean()
+        && nowNanos - lastTransactionEndNanos < TURNOVER_NANOS
+        && nowNanos - nextGrowthNanos < 0;
+  }
+
+  private boolean servesTransactions(Quota quota) {
+    return quota.leaseCount.equals(quotas[Purpose.EXCLUSIVE.ordinal()].leaseCount);
   }
 
   /**
@@ -279,6 +308,7 @@ public final class BackendPool {
       closeOldestIdle();
     }
     connectingCount++;
+    nextGrowthNanos = System.nanoTime() + BUSY_GROWTH_INTERVAL_NANOS;
     connector
         .apply(user)
         .whenComplete(

@@ -19,7 +19,9 @@ import io.kiloshard.core.shard.ShardRequest.Execute;
 import io.kiloshard.core.shard.ShardRequestCodec;
 import io.kiloshard.core.shard.ShardStatement.Access;
 import io.netty.buffer.ByteBuf;
+import io.netty.util.collection.IntObjectHashMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Passes the requests of one proxy connection to the executors of their shards. */
 public final class ProxyConnection implements RpcHandler, PageSource {
@@ -28,6 +30,7 @@ public final class ProxyConnection implements RpcHandler, PageSource {
   private final AgentContext agent;
   private final PageService pages;
   private final RpcPeer peer;
+  private final IntObjectHashMap<@Nullable ShardExecutor> executors = new IntObjectHashMap<>();
   private final ShardRequestCodec codec = new ShardRequestCodec();
 
   public ProxyConnection(AgentContext agent, PageService pages, RpcPeer peer) {
@@ -54,36 +57,45 @@ public final class ProxyConnection implements RpcHandler, PageSource {
   @Override
   public boolean canServeReads(
       int shardId, BucketSet buckets, long catalogVersion, long commitCounter) {
-    ShardRuntime runtime = agent.findShard(shardId);
-    return runtime != null
-        && runtime
-            .getService(ShardExecutor.class)
-            .canServeReads(buckets, catalogVersion, commitCounter);
+    ShardExecutor executor = findExecutor(shardId);
+    return executor != null && executor.canServeReads(buckets, catalogVersion, commitCounter);
   }
 
   @Override
   public void dispatchRequest(ShardRequest request, Consumer<ShardReply> replySink) {
-    ShardRuntime runtime = agent.findShard(request.shardId());
-    ShardExecutor executor = runtime == null ? null : runtime.getService(ShardExecutor.class);
-    if (runtime == null || executor == null || !executor.admitsRequest(request)) {
+    ShardExecutor executor = findExecutor(request.shardId());
+    if (executor == null || !executor.admitsRequest(request)) {
       replySink.accept(UNAVAILABLE);
       return;
     }
-    ShardReply refusal = runtime.getService(StallDetector.class).findRefusal(request);
+    ShardReply refusal = executor.getRuntime().getService(StallDetector.class).findRefusal(request);
     if (refusal != null) {
       replySink.accept(refusal);
     } else {
       executor.handleRequest(
-          this, request, reply -> sendUnderLease(runtime.getLease(), replySink, request, reply));
+          this,
+          request,
+          reply -> sendUnderLease(executor.getRuntime().getLease(), replySink, request, reply));
     }
   }
 
   @Override
   public void expediteBatches(int shardId) {
-    ShardRuntime runtime = agent.findShard(shardId);
-    if (runtime != null) {
-      runtime.getService(ShardExecutor.class).expediteBatches();
+    ShardExecutor executor = findExecutor(shardId);
+    if (executor != null) {
+      executor.expediteBatches();
     }
+  }
+
+  /** A page asks for every shard's executor, so the registry's lookups are too slow. */
+  private @Nullable ShardExecutor findExecutor(int shardId) {
+    ShardExecutor executor = executors.get(shardId);
+    if (executor == null || !executor.getRuntime().isOpen()) {
+      ShardRuntime runtime = agent.findShard(shardId);
+      executor = runtime == null ? null : runtime.getService(ShardExecutor.class);
+      executors.put(shardId, executor);
+    }
+    return executor;
   }
 
   /** Holds {@code reply} while another node may have become the shard's primary. */

@@ -84,7 +84,8 @@ public final class ShardExecutor {
         new BackendPool(
             new BackendConnector(runtime)::connect,
             runtime.getAgent().getConfig().getInt(Setting.SHARD_MAX_CONNECTIONS),
-            pinner);
+            pinner,
+            pacer::isHostBusy);
     CommitCounter commitCounter =
         runtime.withConnection(connection -> CommitCounter.load(connection, runtime.getEpoch()));
     witness.checkShard(runtime, commitCounter);
@@ -221,6 +222,10 @@ public final class ShardExecutor {
             .mapToLong(shard -> shard.metrics().getStatementCount())
             .average()
             .orElse(0));
+  }
+
+  ShardRuntime getRuntime() {
+    return shard.runtime();
   }
 
   void expediteBatches() {

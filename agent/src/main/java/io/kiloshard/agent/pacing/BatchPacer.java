@@ -54,6 +54,10 @@ public final class BatchPacer {
     this.targetUtilization = targetUtilization;
   }
 
+  public boolean isHostBusy() {
+    return intervalFraction > 0;
+  }
+
   public long getIntervalNanos() {
     return intervalNanos;
   }

@@ -9,6 +9,7 @@ import java.util.Arrays;
 /** The part of a {@link ShardRequestCodec} for {@link ReadPage}. */
 final class PageRequestCodec {
   private static final Interner<PageQuery> QUERY_INTERNER = Interner.newWeakInterner();
+  private static final Interner<PageQuery.Prefix> PREFIX_INTERNER = Interner.newWeakInterner();
   private static final Interner<ShardGroup> GROUP_INTERNER = Interner.newWeakInterner();
 
   private final WireDictionary<PageQuery> queries =
@@ -106,10 +107,11 @@ final class PageRequestCodec {
             WireValues.readOptional(
                 input,
                 _ ->
-                    new PageQuery.Prefix(
-                        ShardRequestCodec.readStatement(input),
-                        WireValues.readTableName(input),
-                        WireValues.readOptional(input, PageRequestCodec::readProjection)))));
+                    PREFIX_INTERNER.intern(
+                        new PageQuery.Prefix(
+                            ShardRequestCodec.readStatement(input),
+                            WireValues.readTableName(input),
+                            WireValues.readOptional(input, PageRequestCodec::readProjection))))));
   }
 
   private static void writeProjection(ByteBuf output, PageQuery.Projection projection) {
