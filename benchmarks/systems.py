@@ -82,8 +82,18 @@ def is_listening(port):
         return client.connect_ex((HOST, port)) == 0
 
 
+def enable_client_tls(data_directory):
+    run_command("openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", f"/CN={HOST}",
+                "-addext", f"subjectAltName=IP:{HOST}", "-keyout", "host.key", "-out", "host.crt",
+                cwd=data_directory, stderr=subprocess.DEVNULL)
+    config_file = data_directory / "cluster.yaml"
+    config_file.write_text(config_file.read_text().replace(
+        "clients: false",
+        "clients: true\n  certificate_file: host.crt\n  key_file: host.key\n  ca_file: host.crt"))
+
+
 @contextlib.contextmanager
-def start_kiloshard(directory, options, launcher=KILOSHARD):
+def start_kiloshard(directory, options, launcher=KILOSHARD, tls=False):
     """Starts a local cluster with the `launcher` of this or another checkout."""
     data_argument = f"--data-dir={directory}/cluster"
     # As root, the shards run as another user, who must reach their directories.
@@ -91,6 +101,10 @@ def start_kiloshard(directory, options, launcher=KILOSHARD):
     try:
         run_command(launcher, "up", data_argument, f"--shards={options.shards}",
                     f"--port={options.port}", *options.up_argument)
+        if tls:
+            run_command(launcher, "down", data_argument)
+            enable_client_tls(directory / "cluster")
+            run_command(launcher, "up", data_argument)
         status = json.loads(run_command(launcher, "status", "--json", data_argument))
         pids_by_role = {}
         for node in status["nodes"]:

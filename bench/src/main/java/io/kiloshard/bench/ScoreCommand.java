@@ -27,6 +27,9 @@ final class ScoreCommand implements Callable<Integer> {
       description = "Seconds of each trial of the search (default ${DEFAULT-VALUE}).")
   private int stepSeconds;
 
+  @Option(names = "--all-rates", description = "Also try the rates below the score, for a plot.")
+  private boolean triesAllRates;
+
   @Override
   public Integer call() throws Exception {
     try (LoadRun run = workload.createRun(0)) {
@@ -36,7 +39,8 @@ final class ScoreCommand implements Callable<Integer> {
           new ScoreSearch(
                   (rate, duration) -> runTrial(run, rate, duration).createPartialReport(),
                   this::printTrial)
-              .findScore(Duration.ofSeconds(stepSeconds), workload.clients.getDuration());
+              .findScore(
+                  Duration.ofSeconds(stepSeconds), workload.clients.getDuration(), triesAllRates);
       RunRecord.mergeRecords(List.of(run.auditRun(warmUp))).requireCorrectAnswers();
       output.printResult(
           outcome,

@@ -47,19 +47,22 @@ public final class ScoreSearch {
     this.progressListener = progressListener;
   }
 
-  public Outcome findScore(Duration stepDuration, Duration fullDuration)
+  /** With {@code triesAllRates}, short trials go on below the score. */
+  public Outcome findScore(Duration stepDuration, Duration fullDuration, boolean triesAllRates)
       throws InterruptedException {
     RunReport closedLoop = runTrial(0, stepDuration.multipliedBy(2)).report;
+    RunReport score = null;
     for (double share : RATE_SHARES) {
       double rate = share * closedLoop.operationsPerSecond();
-      if (rate > 0 && runTrial(rate, stepDuration).meetsObjective) {
+      if (rate == 0 || score != null && !triesAllRates) {
+        break;
+      }
+      if (runTrial(rate, stepDuration).meetsObjective && score == null) {
         Trial trial = runTrial(rate, fullDuration);
-        if (trial.meetsObjective) {
-          return new Outcome(trial.report, closedLoop, trials);
-        }
+        score = trial.meetsObjective ? trial.report : null;
       }
     }
-    return new Outcome(null, closedLoop, trials);
+    return new Outcome(score, closedLoop, trials);
   }
 
   private Trial runTrial(double rate, Duration duration) throws InterruptedException {

@@ -59,6 +59,6 @@ class ScoreSearchTest {
           model.addFailures(recorder, rate, duration);
           return RunReport.create(recorder, seconds);
         };
-    return new ScoreSearch(runner, _ -> {}).findScore(Duration.ofSeconds(1), FULL_DURATION);
+    return new ScoreSearch(runner, _ -> {}).findScore(Duration.ofSeconds(1), FULL_DURATION, true);
   }
 }
