@@ -67,3 +67,20 @@ Batch size is rate × interval ÷ shards, so the 25 ms limit bounds it. Set-orie
 not built: at this size a batch holds about two statements of one shape. `transfer` limits the score,
 because its five round trips and three commits are sequential and unbatched. A quarter of the CPU
 was still idle at 45,000 a second. These two are the remaining headroom.
+
+## Later changes
+
+Change 3 was [removed](tail-latency.md), and the idle quarter was a [scheduling effect](cpu-affinity.md). With
+those delays gone, the 25 ms limit left room for a longer interval. One 5-second trial each of the whole main job at
+50,000 operations a second:
+
+| Interval | Shard CPU | `get_order` p50 / p99, ms | `merchant_page` p99, ms | `transfer` p99, ms |
+|---|--:|--:|--:|--:|
+| 9 ms | 126 | 8.2 / 19.6 | 24.9 | 41.3 |
+| **13 ms** | 110 | 10.0 / 27.8 | 31.6 | 31.3 |
+| 17 ms | 108 | 12.4 / 22.9 | 30.7 | 25.8 |
+
+The limit by statements in progress went from 60 µs each to 120 µs each beyond the first 16. By calculation the
+old one held an open loop of 25,000 a second at a 3 ms interval; a trial with four agents used 469 µs per
+operation there. A shard that receives 20 statements sooner gets a shorter interval, so that hosts with few
+shards keep their latency.

@@ -42,8 +42,8 @@ and the cache nowhere. It should win when listings are too many to cache; that w
 
 ## The cache
 
-- **Invalidate, and query the changed shard again.** Applying a write to the cached rows would save that
-  query, but needs the row in every entry's columns, formats and time zone. It was not built.
+- **Invalidate, and query the changed shard again.** This was the first design, and remains the fallback of
+  [applying writes](#applying-writes).
 - **The write returns its merchant.** `UPDATE … WHERE buyer_id = $1 AND order_id = $2` does not name one,
   so the proxy appends a RETURNING column. PostgreSQL 15 returns only new values. A subquery for the old
   value reads the statement's snapshot, which is wrong after a concurrent update, so assigning the column
@@ -63,6 +63,27 @@ Shard queries per page with a single merchant, which is the worst case for inval
 The wrong guess was that following pages stay near the start. On a busy merchant, many inserts arrive
 between a client's two pages and push its cursor deep, past an entry that shrinks quickly. The gains of
 sharing and of the smaller refreshes were not measured apart.
+
+## Applying writes
+
+At 42,000 operations a second, leaving merchant pages out of the mix saved 34 µs per operation, an eighth of
+the total. They caused 6.8 shard queries each, which was 31% of all statements.
+
+- **Shared rows.** An entry was one byte array, which each refresh copied four times: 74% of the agent's
+  allocation. It is now one array per row, and a refresh finds positions by binary search.
+- **The write returns its row** in the columns and formats of the listing that is being read, so PostgreSQL still
+  does all formatting. Reads earn the credit for this, so a table that is only written pays nothing. Entries may
+  now be 1,024 rows deep instead of 256. Together that gave 2.0 queries per page, 35 s after a cold start.
+- **Two writes can be acknowledged in another order than they committed.** Finer rules by row key were
+  considered, and each had a counterexample with three writes. The rule that remains is that a write which
+  overlapped any other write to its partition and shard only invalidates. By calculation that is 5% of writes.
+- **A partition's hash is not enough any more.** A collision used to invalidate too much; now it would add a
+  foreign row. The value is compared too.
+- **The row may be outside the reader's buckets** if the reader's routing is stale. The first draft missed this.
+
+`PageServiceTest` fails without the overlap rule, and without the bucket check. An independent review found no
+wrong page, but two ways in which a read made another client's write fail: a virtual generated column that raises
+an error, and a column that the role may not read.
 
 ## The global index
 

@@ -1,0 +1,53 @@
+# Pinning busy event loops
+
+## Problem
+
+In a closed loop on 16 cores, a third of the CPU time stayed idle, while `/proc/PID/schedstat` showed threads
+waiting for a CPU: backends for 11 cores' worth of time, and the ten event loops for 3.4. A map of context
+switches (`perf record --switch-events`) showed why. The backends that an agent woke were queued on the agent's
+own CPU, and a proxy and a generator thread shared one CPU for 50 ms beside idle ones. Sockets wake their reader
+with a hint that the writer is about to sleep, which an event loop is not. The test machines' kernel also
+prefers few active virtual CPUs, so **the gain may be smaller on other hosts**.
+
+## Options
+
+Closed loop, 64 shards, 1,024 connections, trials of 3 or 4 s. Other work ran on the machine's other 16 cores,
+so only figures in one table compare.
+
+| Change, in this order | ops/s |
+|---|--:|
+| None | 29,201 |
+| Fifteen times the scheduler weight for the Java processes | 34,154 |
+| And a time slice of 100 ms | 37,907 |
+| Or one of 0.1 ms | 35,046 |
+| The weight, agents pinned, and their CPUs closed to shards and proxies | 48,330 |
+| And proxies pinned | 50,531 |
+
+| Change, two alternating rounds | ops/s |
+|---|---|
+| None | 28,402; 27,339 |
+| Agents and proxies pinned | 30,036; 29,858 |
+| And shards kept off the agents' CPUs | 36,823; 39,915 |
+| And each shard confined to four CPUs (not adopted) | 36,287; 44,112 |
+| Or the load generator pinned too | 49,433; 54,686 |
+
+`SCHED_IDLE` for the shards gained nothing. More threads made it worse: 16 generator threads waited for 11.5
+cores' worth of time while running for 1.4.
+
+On an idle machine the effect is in the tail. At 50,000 operations a second, the `transfer` p99 was 34 and 53 ms
+with nothing pinned, 52 and 67 ms with only the servers pinned, and 34 and 31 ms with the generator pinned too.
+These trials still had the [sleep between polls](tail-latency.md). [ablation.md](ablation.md) has later ones.
+
+## Design
+
+A fixed assignment from the configuration would make two clusters on one host choose the same CPUs, and would
+take CPUs from PostgreSQL while the agents idle. So each loop decides for itself:
+
+- It pins itself above 20% of a CPU and lets go below 10%. It moves if it waits for its CPU 45% of the time.
+- It claims the CPU by binding an abstract socket name, which needs no file and ends with the process.
+- An agent keeps only its own backends off its CPU. That matched closing both agents' CPUs to all shards in the
+  one quiet pair of trials (62,777 and 63,439).
+- Nothing is pinned on fewer than 8 CPUs, or under a CPU quota.
+
+A new thread inherits its creator's affinity, and an event loop starts the carriers of virtual threads. The loop
+therefore unpins its children twice a second.

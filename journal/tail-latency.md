@@ -1,0 +1,76 @@
+# Tail latency
+
+## Problem
+
+At 64 shards on 16 cores the main job reached 44,000 operations a second in a closed loop, but scored
+only 10,000 to 18,000. Runs at low rates had stalls of over 200 ms. The first guess was that `transfer`
+needed a shorter commit protocol. It was wrong: the protocol is unchanged, and the causes were elsewhere.
+
+Unless stated otherwise, a figure is one trial of 4 or 5 s on an otherwise idle 32-core virtual machine,
+with 16 cores in use, 10 million orders and 1,024 connections. [ablation.md](ablation.md) has the
+alternating runs.
+
+## Garbage collection
+
+Safepoint logs showed that each Java process was stopped for more than the 1% of the time that a p99 allows.
+
+| Process | Collector | Pauses |
+|---|---|---|
+| Agent | G1, adaptive young generation | 4 to 28 ms, every 0.6 to 1.2 s (busy host) |
+| | Serial, 16 MB young generation | 16 ms on average, 19 times a second (busy host) |
+| | G1, 384 MB young generation, after the allocation fix below | 14.5 ms on average, every 3 s |
+| | Generational Shenandoah | At most 2.2 ms |
+| | **ZGC** | At most 0.5 ms (busy host) |
+| Proxy | Serial, 64 MB young generation | 4 to 18 ms, twice a second (busy host) |
+| | **Serial, 256 MB young generation** | 3.4 ms on average, every 2.3 s |
+| Load generator | Parallel, 512 MB young generation | 30 to 78 ms, every 5 s (busy host) |
+
+- A small young generation was meant to give short pauses. It showed instead that an agent allocated about
+  13 KB per operation, 74% of it in [page merges](merchant-pages.md).
+- Left alone, both concurrent collectors grow the heap to its limit: an agent reached 3.3 GB with Shenandoah
+  and 4.0 GB with ZGC. With Shenandoah, a proxy's CPU time rose from 44 to 83 µs per operation in one phase,
+  probably from page faults. The agent therefore collects its young generation every 3 s.
+- Proxies keep the serial collector for its [footprint](proxy-footprint.md).
+- The parallel collector was the generator's default for half an hour. With a 1 GB young generation it had
+  looked harmless.
+
+## Sleeping between polls
+
+A paced agent slept between polls, so that each system call carried several messages. A transfer passes
+through an agent ten times, and paid for each sleep. At 50,000 operations a second, with pinned event loops:
+
+| Poll period | `transfer` p50, ms | `transfer` p99, ms | Agent CPU, µs |
+|---|--:|--:|--:|
+| 400 µs (two trials) | 10.9, 10.6 | 34.3, 31.3 | 29, 27 |
+| 150 µs | 8.7 | 22.6 | 31 |
+| **None** | 7.5 | 18.4 | 35 |
+
+The sleep is removed. Its last version is `WakeupCoalescer` in commit df37593.
+
+## Shards that act at the same moment
+
+- **Batches.** The next batch was due one interval after the last, so one stall aligned all shards for good.
+  Each shard now has a fixed slot. At 35,000 a second the median `get_order` went from 9.0 to 7.4 ms and the
+  `transfer` p99 from 29.1 to 26.1 ms.
+- **Maintenance.** In some trials the shards' CPU time per operation jumped from about 120 to 171 µs, with
+  400 ms of backlog. All shards start together and cross the ANALYZE threshold together, which fits, though
+  the workers were not observed. `autovacuum_naptime` and `checkpoint_timeout` now differ by shard, by ±40%.
+
+## Pages that need two rounds
+
+Over 1% of merchant pages need a second query, and waited for a second paced batch: their p99 was 25 to 33 ms
+while that of `get_order` was 19 to 28 ms. The second round is now sent at once.
+
+## Waiting for a CPU
+
+See [cpu-affinity.md](cpu-affinity.md).
+
+## No gain
+
+- **One address layout for all shards** (`setarch -R`), so that 64 servers share branch predictions: 51,312
+  against 52,299 operations a second. It would also have weakened security.
+- **Four agents instead of two:** 45,451 against 52,299. Each message is shared by fewer statements.
+- **Creating WAL segments ahead of the server** was rejected without a run. The checkpointer could rename a
+  recycled segment over one that is already in use.
+- **Acknowledging a transaction before COMMIT PREPARED** would save one of five round trips. Reads would then
+  have to wait for every undecided transaction, so one lost shard could stop the others. It was not built.
