@@ -29,11 +29,11 @@ final class Listing {
       SessionSettings settings,
       ShardGroup group,
       long catalogVersion) {
-    boolean matchesKey(Key other) {
+    /** Compares everything except the group. */
+    boolean matchesQuery(Key other) {
       return catalogVersion == other.catalogVersion
           && prefix.equals(other.prefix)
           && settings.equals(other.settings)
-          && group.equals(other.group)
           && Arrays.equals(parameters.formats(), other.parameters.formats())
           && Arrays.deepEquals(parameters.values(), other.parameters.values())
           && Arrays.equals(parameters.resultFormats(), other.parameters.resultFormats());

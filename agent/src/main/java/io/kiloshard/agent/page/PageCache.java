@@ -1,8 +1,11 @@
 package io.kiloshard.agent.page;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.shard.PageCall;
 import io.kiloshard.core.shard.ShardGroup;
+import io.kiloshard.pgwire.value.RowComparator;
 import io.netty.util.collection.IntObjectHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -50,13 +53,53 @@ public final class PageCache {
     return clock;
   }
 
-  @Nullable Listing findListing(long partitionHash, Listing.Key key) {
-    for (Listing listing : listingsByPartition.getOrDefault(partitionHash, List.of())) {
-      if (listing.key.matchesKey(key)) {
-        return listing;
+  /** Returns the listing with its written rows applied. */
+  @Nullable Listing findListing(PageCall.Lookup lookup, Listing.Key key, RowComparator comparator) {
+    for (Listing listing : listingsByPartition.getOrDefault(lookup.partitionHash(), List.of())) {
+      if (listing.key.matchesQuery(key)) {
+        if (listing.applyChanges(comparator)) {
+          updateSize(listing);
+        }
+        return listing.key.group().equals(key.group())
+            ? listing
+            : regroupListing(listing, lookup, key);
       }
     }
     return null;
+  }
+
+  /**
+   * Replaces a listing after a bucket move, and keeps the current rows of each shard whose buckets
+   * are unchanged. Otherwise every cutover would empty the cache.
+   */
+  private @Nullable Listing regroupListing(Listing old, PageCall.Lookup lookup, Listing.Key key) {
+    if (old.isEvicted) {
+      return null;
+    }
+    requireNonNull(listingsByPartition.get(lookup.partitionHash())).remove(old);
+    evictListing(old);
+    Listing.Snapshot snapshot = old.getSnapshot();
+    if (snapshot == null) {
+      return null;
+    }
+    Listing listing = createListing(lookup, key);
+    long[] oldVersions = readVersions(old);
+    int[] newIndexes = new int[oldVersions.length];
+    // A version of 0 precedes the listing's creation, so its shard is stale.
+    long[] versions = new long[listing.writeTimes.length];
+    for (int index = 0; index < newIndexes.length; index++) {
+      newIndexes[index] =
+          snapshot.versions()[index] == oldVersions[index]
+              ? key.group().getAssignments().indexOf(old.key.group().getAssignments().get(index))
+              : -1;
+      if (newIndexes[index] >= 0) {
+        versions[newIndexes[index]] = listing.writeTimes[newIndexes[index]];
+      }
+    }
+    listing.maxRowCount = old.maxRowCount;
+    listing.setSnapshot(new Listing.Snapshot(snapshot.rows().renumberShards(newIndexes), versions));
+    updateSize(listing);
+    return listing;
   }
 
   Listing createListing(PageCall.Lookup lookup, Listing.Key key) {

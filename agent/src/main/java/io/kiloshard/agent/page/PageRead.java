@@ -89,10 +89,7 @@ final class PageRead {
             request.settings(),
             request.group(),
             request.catalogVersion());
-    Listing found = cache.findListing(lookup.partitionHash(), key);
-    if (found != null && found.applyChanges(plan.getComparator())) {
-      cache.updateSize(found);
-    }
+    Listing found = cache.findListing(lookup, key, plan.getComparator());
     Listing.Snapshot snapshot = found == null ? null : found.getSnapshot();
     int start = snapshot == null ? 0 : plan.countRowsBeforePage(snapshot.rows(), lookup);
     int end = start + request.rowCount();

@@ -96,6 +96,19 @@ record SortedRows(byte[][] rows, short[] shardIndexes, boolean isComplete) {
     return copyOf(keptRows, keptIndexes, keptCount, isComplete);
   }
 
+  /** Gives shard {@code i} the index {@code newIndexes[i]}, or removes it if that is negative. */
+  SortedRows renumberShards(int[] newIndexes) {
+    var removedIndexes = new BitSet();
+    for (int index = 0; index < newIndexes.length; index++) {
+      removedIndexes.set(index, newIndexes[index] < 0);
+    }
+    SortedRows result = withoutShards(removedIndexes);
+    for (int index = 0; index < result.rows.length; index++) {
+      result.shardIndexes[index] = (short) newIndexes[result.shardIndexes[index]];
+    }
+    return result;
+  }
+
   static SortedRows copyOf(byte[][] rows, short[] shardIndexes, int rowCount, boolean isComplete) {
     return new SortedRows(
         Arrays.copyOf(rows, rowCount), Arrays.copyOf(shardIndexes, rowCount), isComplete);

@@ -25,6 +25,7 @@ import io.kiloshard.pgwire.value.PartitionHashes;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -67,6 +68,9 @@ class PageServiceTest {
             random.nextInt(1 << random.nextInt(12)));
     int keyCount = 2 << random.nextInt(11);
     for (int step = 0; step < 2_000; step++) {
+      if (step % 300 == 299) {
+        simulation.moveKeys();
+      }
       switch (random.nextInt(20)) {
         case 0, 2 ->
             simulation.startWrite(
@@ -101,6 +105,9 @@ class PageServiceTest {
     simulation.runAllEvents();
     assertThat(simulation.countQueriesOfRead(0, NO_CURSOR)).isEqualTo(1);
 
+    simulation.moveKeys();
+    assertThat(simulation.countQueriesOfRead(0, NO_CURSOR)).isBetween(2, 4);
+
     simulation.servesReads = false;
     assertThat(simulation.countQueriesOfRead(0, NO_CURSOR)).isGreaterThanOrEqualTo(16);
     assertThat(simulation.violations).isEmpty();
@@ -111,7 +118,7 @@ class PageServiceTest {
    */
   private static final class Simulation implements PageSource {
     private final Random random;
-    private final ShardGroup group;
+
     private final PageService service;
     private final List<WriteObserver> observers;
     private final List<Runnable> events = new ArrayList<>();
@@ -123,6 +130,8 @@ class PageServiceTest {
     int pendingReadCount;
     int queryCount;
     boolean servesReads = true;
+    private ShardGroup group;
+    private int nextMovedBucket = 100;
 
     Simulation(Random random, int shardCount, int maxCacheBytes, int rowCount) {
       this.random = random;
@@ -153,6 +162,23 @@ class PageServiceTest {
       while (!events.isEmpty()) {
         runEvent();
       }
+    }
+
+    /** Moves half of one shard's keys to another, and reorders the group. */
+    void moveKeys() {
+      runAllEvents();
+      var assignments = new ArrayList<>(group.getAssignments());
+      Collections.shuffle(assignments, random);
+      int sourceId = assignments.getFirst().shardId();
+      int targetId = assignments.getLast().shardId();
+      shardByKey.replaceAll((key, id) -> id == sourceId && key % 2 == 0 ? targetId : id);
+      BucketSet marker = BucketSet.of(nextMovedBucket++);
+      assignments.replaceAll(
+          shard ->
+              shard.shardId() == sourceId || shard.shardId() == targetId
+                  ? new ShardGroup.Assignment(shard.shardId(), shard.buckets().union(marker))
+                  : shard);
+      group = new ShardGroup(assignments);
     }
 
     int countQueriesOfRead(int partition, long cursor) {
