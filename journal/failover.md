@@ -46,7 +46,7 @@ joining standby's target position is read only after a `CHECKPOINT` on a new con
 | TLS | The `postgres` account could read neither the CA file nor root's home directory | A copy of the file; a neutral `HOME` |
 | `NullPointerException` in a switchover | The command reached a new leader before its first round had created the connections | They are created with the replica set |
 | `epochs_pkey` violation after a promotion | An agent's epoch insert waits, invisible, for the fence to be lifted. A second attempt in the same second chose the same epoch. A test reproduces the conflict with an open transaction | The insert repeats on a conflict |
-| Requests of 9.4 s under combined faults. Killing both controllers with the primary gave pauses of 7.3, 7.9 and 6.7 s | The restarted controllers waited for their own dead sessions to expire | A controller deletes the candidacy of its address at start: 4.3, 4.1 and 4.8 s |
+| Requests of 9.4 s under combined faults. Killing both controllers with the primary gave pauses of 7.3, 7.9 and 6.7 s | The restarted controllers waited for their own dead sessions to expire | A controller deletes the candidacy of its address at start: 4.3, 4.1 and 4.8 s, and in a later run 5.7, 5.5 and 4.8 s |
 
 All of these figures come from an overloaded host, and before and after did not alternate. The log of the
 9.4 s run was not kept, so its cause is inferred.

@@ -59,7 +59,9 @@ A server needs a confirmation every 3 s from ZooKeeper or from *any one* witness
 ceiling record lists the witnesses that are still to be told, so a successor that crashes passes the duty
 on. A restarted witness confirms nothing until it has read ZooKeeper. A restart at the same address does
 not wait, because owning the port proves that the old process is gone. `SuccessionSimulationTest` checks
-the order across rival processes for 1,000 seeds.
+the order across rival processes for 1,000 seeds. With real processes, a server whose ZooKeeper traffic was
+dropped stayed ready. When a successor started 10 s later, the old server stopped 2 s before the new one
+became ready.
 
 ## Latency through faults
 
@@ -110,7 +112,7 @@ and the collection logs gave three causes, which were changed together:
   had sent the request. A late client then asked every server, and connected again to the dead one. Silence
   is now counted in ticks of the loop, with one timer for each server, and a server that failed is skipped
   for 100 ms.
-- **Most servers had one full collection** of 29 to 80 ms on a busy host, from the metaspace or code cache
+- **Most processes had one full collection** of 29 to 80 ms on a busy host, from the metaspace or code cache
   threshold. Two JVM options remove it.
 - **The generator's collections.** It now has a pre-touched heap, the parallel collector and its history
   outside the heap. Its median pause is 1.2 to 1.4 ms.

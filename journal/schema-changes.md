@@ -41,4 +41,5 @@ Every request carries the catalog version, and a statement with a stale one is p
 impossible once one shard has run its part inside the client's transaction. With 18 schema changes a
 second on unrelated tables, 6% of transactions with a multi-shard UPDATE and 32% of those with a
 multi-shard INSERT and a reference write got 40001. Such a request now continues under the new version if
-it names no changed table, which is the rule that agents already apply to running statements.
+it names no changed table, which is the rule that agents already apply to running statements. The same
+load then got no 40001.
