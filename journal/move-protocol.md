@@ -13,7 +13,7 @@ The alternatives were compared by reasoning, not built.
 | Question | Chosen | Alternative, and why not |
 |---|---|---|
 | Path of the rows | The source's agent writes straight to the target's PostgreSQL | Through the target's agent: every byte would cross the event loop that serves clients |
-| Fencing an old attempt | Each batch ends by updating the attempt's row on the target; ending the import deletes that row | Locking the row first would serialize the three concurrent copy streams |
+| Fencing an old attempt | Each batch ends by updating the attempt's row on the target; ending the import deletes that row | Locking the row first would serialize the concurrent copy streams |
 | Interruption | A temporary slot; the attempt restarts from an empty target | A durable slot resumes, but needs stored positions and cleanup of dead slots, and failover loses it anyway. A restart costs one bucket's copy, about 7 minutes at full size |
 | Applying changes | One multi-statement query per batch, in commit order; each statement must affect one row | Prepared batches need a round trip whenever the statement changes: 500 changes/s at 2 ms |
 | Selecting changes | In Java, from the shard key or the routing ID | A publication row filter needs the shard key in the replica identity |
@@ -44,4 +44,4 @@ fewer and does not activate, and the source keeps its rows until the target conf
 
 The agents' peak memory was 442 and 366 MiB, against 407 and 352 MiB for a bucket of one million rows.
 Loading the same rows through four COPY streams ran at 97,588 rows/s, so the move was close to what
-the target could insert on that host.
+the target could insert on that host. [Pacing bucket moves](move-throttle.md) continues from there.

@@ -52,6 +52,23 @@ runs 2 and 3.
 - Two compiler threads did not slow the warm-up. After 30 s they gave 86.0, 105.6 and 82.0, against 88.8,
   101.8 and 85.0 with twelve.
 
+## More proxies than cores
+
+300 cold proxies on 32 cores fell 16 s behind an open loop of 10,000 operations a second. Each gets only 33
+operations a second, and each JVM profiles and optimizes the same code again. 75 proxies on an 8-core VM
+reproduced it, one run each:
+
+| Compiler | Proxy CPU, µs/op | p99 of the slowest class | Mean memory |
+|---|--:|--:|--:|
+| Tiered | 1,268 | 16 s | 100 MB |
+| `-XX:TieredStopAtLevel=1` | 709 | 15 ms | 85 MB |
+
+`up` therefore omits the optimizing compiler above two proxies per core. It is no general default: at 1,100
+operations a second each, four warm proxies needed 1.2 to 1.4 cores without it and 0.85 to 1.0 with it.
+
+The largest of 300 proxies then had 151 MB, probably one that had served the load's COPY and filled its 96 MB heap.
+With the minimum heap at 80 MB, the largest of 75 had 142 MB after the same load.
+
 ## Large messages
 
 A proxy exits when its heap is exhausted, so one huge query could end every connection. A size limit alone
