@@ -52,7 +52,7 @@ final class RowCleaner {
       Queries.execute(
           connection, "SET session_replication_role = replica; SET synchronous_commit = off");
       for (Table table : BucketRows.listTables(catalog, buckets)) {
-        deleteRows(connection, table, buckets);
+        deleteRows(connection, table, buckets, scheduler::sleepAfterDeletion);
       }
       // After a concurrent rename, a name may have referred to another table.
       if (ShardSchema.readCatalog(connection).version() != catalog.version()) {
@@ -63,7 +63,12 @@ final class RowCleaner {
     importWaiting = false;
   }
 
-  private void deleteRows(Connection connection, Table table, BucketSet buckets)
+  /** Runs between two ranges of pages. */
+  interface Throttle {
+    void sleepAfterDeletion(long elapsedNanos) throws SQLException, InterruptedException;
+  }
+
+  static void deleteRows(Connection connection, Table table, BucketSet buckets, Throttle throttle)
       throws SQLException, InterruptedException {
     String deleteSql = "DELETE " + BucketRows.formatSelection(table, buckets);
     long fileNode = queryFileNode(connection, table);
@@ -80,16 +85,26 @@ final class RowCleaner {
           deleteSql
               + " AND ctid >= '(%d,0)' AND ctid < '(%d,0)'"
                   .formatted(end - PAGES_PER_STATEMENT, end));
-      scheduler.sleepAfterDeletion(System.nanoTime() - startNanos);
+      throttle.sleepAfterDeletion(System.nanoTime() - startNanos);
     }
-    Queries.execute(
-        connection,
-        deleteSql
-            + " AND ctid >= '(%d,0)'".formatted(Math.max(0, pageCount - PAGES_PER_STATEMENT)));
+    long startPage =
+        hasUpdatingForeignKey(connection, table) ? 0 : Math.max(0, pageCount - PAGES_PER_STATEMENT);
+    Queries.execute(connection, deleteSql + " AND ctid >= '(%d,0)'".formatted(startPage));
     // A table rewrite may have moved rows to pages that were already scanned.
     if (queryFileNode(connection, table) != fileNode) {
-      deleteRows(connection, table, buckets);
+      deleteRows(connection, table, buckets, throttle);
     }
+  }
+
+  /** A write to a reference table can then move rows of any bucket to a page already scanned. */
+  private static boolean hasUpdatingForeignKey(Connection connection, Table table)
+      throws SQLException {
+    return Queries.queryValue(
+        connection,
+        Boolean.class,
+        "SELECT EXISTS (SELECT FROM pg_constraint WHERE conrelid = ?::regclass"
+            + " AND (confupdtype IN ('c', 'n', 'd') OR confdeltype IN ('n', 'd')))",
+        table.name().toSql());
   }
 
   private static long queryFileNode(Connection connection, Table table) throws SQLException {

@@ -105,9 +105,7 @@ final class PageRead {
       return readFromShards();
     }
     Listing listing = found != null ? found : cache.createListing(lookup, key);
-    if (listing.format != null) {
-      cache.captures.recordRead(listing.format, assignments.size());
-    }
+
     long[] versions = cache.readVersions(listing);
     GroupMerge.ShardReader reader =
         shareQueries(createReader(prefix.statement(), lookup.parameters()), listing, versions);
@@ -115,6 +113,7 @@ final class PageRead {
     if (snapshot != null && isCovered) {
       BitSet staleIndexes = findStaleShards(snapshot.versions(), versions);
       if (staleIndexes.isEmpty()) {
+        recordRead(listing);
         return slicePage(snapshot.rows(), start);
       }
       // Each refresh costs in proportion to the depth, which therefore decays after a deep read.
@@ -133,10 +132,18 @@ final class PageRead {
         .whenComplete((_, _) -> listing.refreshCount--)
         .thenCompose(
             rows -> {
+              recordRead(listing);
               listing.setSnapshot(new Listing.Snapshot(rows, versions));
               cache.updateSize(listing);
               return slicePage(rows, plan.countRowsBeforePage(rows, lookup));
             });
+  }
+
+  /** Must follow a successful query, which proves that writes may return the same columns. */
+  private void recordRead(Listing listing) {
+    if (listing.format != null) {
+      cache.captures.recordRead(listing.format, assignments.size());
+    }
   }
 
   /** A shard that cannot serve reads counts as stale, so that its query reports the reason. */

@@ -139,8 +139,8 @@ public final class CacheablePagePlanner {
             .toList();
     if (filters.size() > 1
         || requireNonNull(Comparison.matchExpression(filters.getFirst())).columns().size() > 1
-        || sortColumns.stream()
-            .anyMatch(column -> column.generation() == Column.Generation.COMPUTED)
+        // Returning a virtual column evaluates it, which could fail the write.
+        || columns.stream().anyMatch(column -> column.generation() == Column.Generation.COMPUTED)
         || table.indexes().stream()
             .noneMatch(index -> index.unique() && keyNames.containsAll(index.getColumnNames()))) {
       return null;

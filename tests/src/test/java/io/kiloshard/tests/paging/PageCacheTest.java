@@ -85,6 +85,31 @@ class PageCacheTest {
   }
 
   @Test
+  void pageReadNeverMakesAWriteFail() throws SQLException {
+    Connection connection = schema.getClusterConnection();
+    Sql.executeSql(
+        connection,
+        "CREATE TABLE ratings (id int PRIMARY KEY, topic int, votes int, secret int) WITH (shard_key = 'id')",
+        "CREATE INDEX ON ratings (topic, id)");
+    String page = "SELECT * FROM ratings WHERE topic = 1 ORDER BY id LIMIT 5";
+    if (connection.getMetaData().getDatabaseMajorVersion() >= 18) {
+      Sql.executeSql(
+          connection,
+          "ALTER TABLE ratings ADD share int GENERATED ALWAYS AS (1 / votes) VIRTUAL",
+          page,
+          "INSERT INTO ratings VALUES (1, 2, 0)",
+          "ALTER TABLE ratings DROP share");
+    }
+    Sql.executeSql(
+        connection,
+        "REVOKE SELECT ON ratings FROM kiloshard, kiloshard_read_only",
+        "GRANT SELECT (id, topic) ON ratings TO kiloshard");
+    Sql.assertSqlState("42501", connection, page);
+
+    Sql.executeSql(connection, "INSERT INTO ratings VALUES (2, 1, 1)", "DROP TABLE ratings");
+  }
+
+  @Test
   void writtenRowsEnterCachedPagesWithoutAQuery() throws SQLException {
     // The two topics have the same hash.
     schema.executeOnBoth(

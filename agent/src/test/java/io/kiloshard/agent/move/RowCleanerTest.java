@@ -1,0 +1,52 @@
+package io.kiloshard.agent.move;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kiloshard.agent.runtime.Queries;
+import io.kiloshard.core.catalog.Table;
+import io.kiloshard.core.catalog.TableName;
+import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.testing.TestPostgres;
+import java.sql.Connection;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RowCleanerTest {
+  @Test
+  void deletesARowThatACascadeMovesToAScannedPage() throws Exception {
+    var table =
+        new Table(
+            new TableName("public", "items"),
+            Table.Kind.UNSHARDED,
+            null,
+            null,
+            null,
+            List.of(),
+            List.of(),
+            false,
+            false,
+            List.of());
+    try (TestPostgres postgres = TestPostgres.start();
+        Connection connection = postgres.openConnection()) {
+      Queries.execute(
+          connection,
+          """
+          CREATE TABLE regions (id int PRIMARY KEY);
+          INSERT INTO regions VALUES (1);
+          CREATE TABLE items (region int REFERENCES regions ON DELETE SET NULL);
+          INSERT INTO items SELECT CASE n WHEN 80000 THEN 1 END FROM generate_series(1, 200000) n
+          """);
+
+      RowCleaner.deleteRows(
+          connection,
+          table,
+          BucketSet.of(0),
+          _ -> {
+            Queries.execute(connection, "VACUUM items");
+            Queries.execute(connection, "DELETE FROM regions");
+          });
+
+      assertThat(Queries.queryValue(connection, Long.class, "SELECT count(*) FROM items")).isZero();
+    }
+  }
+}
