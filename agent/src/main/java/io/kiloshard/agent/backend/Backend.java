@@ -1,5 +1,7 @@
 package io.kiloshard.agent.backend;
 
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.SessionSettings;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -141,11 +143,22 @@ public final class Backend {
     return customParameterNames;
   }
 
-  /** On failure the previous settings remain, because the changes share one transaction. */
+  /**
+   * On failure the previous settings remain, because the changes share one transaction. The
+   * timeouts among those settings belong to another session, so they cause a retry.
+   */
   CompletableFuture<Void> applySettings(SessionSettings target) {
     recordCustomParameters(target);
     return runCommands(SettingCommands.changeSession(settings, target))
-        .thenRun(() -> settings = target);
+        .thenRun(() -> settings = target)
+        .exceptionallyCompose(
+            failure -> {
+              SqlException error = SqlException.from(failure);
+              return error.hasSqlState(SqlState.QUERY_CANCELED)
+                      || error.hasSqlState(SqlState.LOCK_NOT_AVAILABLE)
+                  ? applySettings(target)
+                  : CompletableFuture.failedFuture(error);
+            });
   }
 
   void invalidateStatements() {

@@ -20,7 +20,9 @@ import io.kiloshard.core.shard.ShardRequest.Step;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.ShardStatement.Access;
 import java.nio.charset.StandardCharsets;
+import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -120,6 +122,27 @@ class TransactionTest extends AgentFixture {
     assertThat(proxy.runRead("SELECT id FROM items")).isEqualTo("1");
     proxy.runStep(holder, Step.ROLLBACK_PREPARED);
     assertThat(waiters).map(TestProxy::awaitText).containsOnly("UPDATE 1");
+  }
+
+  @Test
+  void timeoutOfABatchDoesNotFailTheNextUserOfItsBackend() throws Exception {
+    agent.restartAgent();
+    proxy.close();
+    proxy = agent.connectProxy();
+    proxy.catalogVersion = agent.getRuntime().getCatalog().version();
+    assertThat(proxy.runRead("SELECT 1")).isEqualTo("1");
+    proxy.settings =
+        proxy.settings.withValues(Map.of("default_text_search_config", "pg_catalog.german"));
+    try (Connection connection = agent.getPostgres().openConnection();
+        Statement statement = connection.createStatement()) {
+      // The new setting is looked up in this table, under the batch's lock_timeout.
+      statement.execute("BEGIN; LOCK pg_ts_config");
+      var reply =
+          proxy.sendStatement(createTransaction(), Access.WRITE, "INSERT INTO items VALUES (1)");
+      statement.execute("SELECT pg_sleep(0.3); COMMIT");
+
+      assertThat(TestProxy.awaitText(reply)).isEqualTo("INSERT 0 1");
+    }
   }
 
   @Test
