@@ -126,10 +126,9 @@ class TransactionTest extends AgentFixture {
 
   @Test
   void timeoutOfABatchDoesNotFailTheNextUserOfItsBackend() throws Exception {
-    agent.restartAgent();
-    proxy.close();
-    proxy = agent.connectProxy();
-    proxy.catalogVersion = agent.getRuntime().getCatalog().version();
+    long epoch = agent.getRuntime().getEpoch();
+    agent.getRuntime().restart("the test needs an empty pool");
+    agent.waitForEpochAfter(epoch);
     assertThat(proxy.runRead("SELECT 1")).isEqualTo("1");
     proxy.settings =
         proxy.settings.withValues(Map.of("default_text_search_config", "pg_catalog.german"));
