@@ -2,9 +2,12 @@ package io.kiloshard.proxy.ddl;
 
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.json.Json;
+import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.ShardCall;
+import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.ShardStatement.Access;
+import io.kiloshard.core.shard.WriteScope;
 import io.kiloshard.proxy.gateway.Futures;
 import io.kiloshard.proxy.gateway.ShardGateway;
 import java.nio.charset.StandardCharsets;
@@ -65,17 +68,17 @@ record CatalogAccess(ShardGateway gateway, String token) {
   }
 
   CompletableFuture<Void> storeCatalog(List<Integer> shardIds, Catalog catalog) {
-    String version = Long.toString(catalog.version());
-    String document = formatJson(catalog);
-    return Futures.mapConcurrently(
-            shardIds,
-            shardId ->
-                execute(
-                    shardId,
-                    "SELECT kiloshard.store_catalog($1, $2, $3)",
-                    token,
-                    version,
-                    document))
+    // The empty write scope keeps a change of members from emptying the agents' page caches.
+    var call =
+        new ShardCall(
+            new ShardStatement(
+                "SELECT kiloshard.store_catalog($1, $2, $3)",
+                null,
+                new int[3],
+                Access.DDL,
+                WriteScope.ofTables(List.of())),
+            Parameters.ofText(token, Long.toString(catalog.version()), formatJson(catalog)));
+    return Futures.mapConcurrently(shardIds, shardId -> gateway.executeOnShard(shardId, call))
         .thenRun(() -> gateway.stageCatalog(catalog));
   }
 

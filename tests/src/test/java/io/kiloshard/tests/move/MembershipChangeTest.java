@@ -38,6 +38,26 @@ class MembershipChangeTest {
         // The initial version, two tables, and one change for both shards.
         assertThat(Sql.queryLong(addedShard, "SELECT version FROM kiloshard.catalog")).isEqualTo(4);
       }
+      assertCachedPagesSurviveAJoin(cluster, connection);
+    }
+  }
+
+  private static void assertCachedPagesSurviveAJoin(TestCluster cluster, Connection connection)
+      throws SQLException {
+    Sql.executeSql(
+        connection,
+        "CREATE TABLE orders (id int PRIMARY KEY, merchant int NOT NULL) WITH (shard_key = 'id')",
+        "CREATE INDEX ON orders (merchant, id)",
+        "INSERT INTO orders SELECT n, 1 FROM generate_series(1, 20) n");
+    String page = "SELECT * FROM orders WHERE merchant = 1 ORDER BY id LIMIT 20";
+    assertThat(Sql.countRowsFromShards(connection, page)).isEqualTo(20);
+
+    cluster.runCommand("shard", "add", "--no-rebalance");
+
+    // Only the shard that holds the catalog lock is read again.
+    try (Connection firstShard = cluster.openShardConnection("shard-0")) {
+      assertThat(Sql.countRowsFromShards(connection, page))
+          .isEqualTo(Sql.queryLong(firstShard, "SELECT count(*) FROM public.orders"));
     }
   }
 }
