@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
 import java.sql.SQLException;
 import java.util.Objects;
+import java.util.concurrent.ExecutionException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -52,6 +53,8 @@ public final class KiloshardCommand implements CommandLine.IVersionProvider {
   /** Prints a stack trace only for exception types that indicate a defect. */
   private static int reportError(Exception error, CommandLine commandLine) {
     switch (error) {
+      case ExecutionException _ when error.getCause() instanceof Exception cause ->
+          reportError(cause, commandLine);
       case IOException _,
           UncheckedIOException _,
           SqlException _,
