@@ -3,10 +3,10 @@ package io.kiloshard.agent.backend;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.core.shard.ShardStatement;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the commands that give a backend the settings of a session. */
@@ -20,7 +20,7 @@ public final class SettingCommands {
 
   /** Returns the names that have different values, or a value on one side only. */
   public static Set<String> findDifferences(SessionSettings left, SessionSettings right) {
-    var names = new HashSet<>(left.getValues().keySet());
+    var names = new TreeSet<>(left.getValues().keySet());
     names.addAll(right.getValues().keySet());
     names.removeIf(name -> Objects.equals(left.getValues().get(name), right.getValues().get(name)));
     return names;

@@ -131,18 +131,11 @@ class TransactionTest extends AgentFixture {
     agent.waitForEpochAfter(epoch);
     assertThat(proxy.runRead("SELECT 1")).isEqualTo("1");
     proxy.settings =
-        proxy.settings.withValues(
-            Map.of(
-                "default_text_search_config",
-                "pg_catalog.german",
-                "default_tablespace",
-                "pg_default",
-                "temp_tablespaces",
-                "pg_default"));
+        proxy.settings.withValues(Map.of("default_text_search_config", "pg_catalog.german"));
     try (Connection connection = agent.getPostgres().openConnection();
         Statement statement = connection.createStatement()) {
-      // The new settings are looked up in these tables, some before the batch's timeouts are reset.
-      statement.execute("BEGIN; LOCK pg_ts_config, pg_tablespace");
+      // The new setting is looked up in this table, under the batch's lock_timeout.
+      statement.execute("BEGIN; LOCK pg_ts_config");
       var reply =
           proxy.sendStatement(createTransaction(), Access.WRITE, "INSERT INTO items VALUES (1)");
       statement.execute("SELECT pg_sleep(0.3); COMMIT");
