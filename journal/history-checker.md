@@ -60,9 +60,13 @@ find such a defect; `CommitSimulationTest` covers it in every build.
 - **Every client should use every proxy.** That checks reads after writes across proxies, but one
   paused proxy then blocks all clients within milliseconds, and nothing runs during the fault. Half
   of the clients now use one proxy.
-- **One false alarm.** After an error, the client closed its connection. When pgjdbc's `close` failed
+- **A false alarm.** After an error, the client closed its connection. When pgjdbc's `close` failed
   too, its exception, which has no SQLSTATE, replaced the first and counted as a permanent error. The
   client now records the first error; no rule changed.
+- **A second false alarm** ended seed 26 on `3cf6713` after 34 faults. During `full_disk`, an update had to
+  extend its table before any WAL write stopped the server. PostgreSQL reports the file size limit as
+  XX000, not 53100, and the checker counted a permanent error. It now accepts that one message, and still
+  checks that the write was not applied.
 - **A race in the injector.** It ended a run in its 17th round, after 215 faults without a violation.
   An `old_disk` fault of 254 ms deleted the copy while the supervisor was still writing configuration
   files into it, so the shard never got its own disk back. The injector now waits for the process.

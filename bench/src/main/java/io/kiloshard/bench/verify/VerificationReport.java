@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 
 /** The totals and violations of all rounds so far. Its fields are the JSON output. */
 public final class VerificationReport {
@@ -16,6 +17,10 @@ public final class VerificationReport {
   /** Lost connections, rollbacks, unavailability, shutdowns, and lock or idle timeouts. */
   private static final List<String> EXPECTED_SQL_STATE_PREFIXES =
       List.of("08", "40", "53", "57", "55P03", "25P03");
+
+  /** The full_disk fault causes EFBIG, for which PostgreSQL has no SQLSTATE, unlike for ENOSPC. */
+  private static final Pattern FILE_SIZE_LIMIT_ERROR =
+      Pattern.compile("could not .* file .*: File too large");
 
   private final Map<OperationType, Long> acknowledgedCounts = new EnumMap<>(OperationType.class);
   private final Map<Operation.Outcome, Long> outcomeCounts = new EnumMap<>(Operation.Outcome.class);
@@ -27,7 +32,10 @@ public final class VerificationReport {
       new EnumMap<>(Violation.Promise.class);
   private final List<Violation> violations = new ArrayList<>();
 
-  static boolean isExpectedError(String sqlState) {
+  static boolean isExpectedError(String sqlState, String message) {
+    if (sqlState.equals(SqlState.INTERNAL_ERROR)) {
+      return FILE_SIZE_LIMIT_ERROR.matcher(message).find();
+    }
     return !sqlState.equals(SqlState.PROTOCOL_VIOLATION)
         && EXPECTED_SQL_STATE_PREFIXES.stream().anyMatch(sqlState::startsWith);
   }
@@ -45,7 +53,7 @@ public final class VerificationReport {
     }
     String sqlState = error.substring(0, error.indexOf(' '));
     errorCounts.merge(sqlState, 1L, Long::sum);
-    if (!isExpectedError(sqlState)) {
+    if (!isExpectedError(sqlState, error)) {
       addViolation(
           new Violation(
               Violation.Promise.P5_ANSWERS, "permanent error for a valid statement: " + operation));

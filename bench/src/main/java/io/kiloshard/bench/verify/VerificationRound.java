@@ -115,7 +115,7 @@ public final class VerificationRound {
           }
           index++;
         } catch (SQLException e) {
-          if (!VerificationReport.isExpectedError(String.valueOf(e.getSQLState()))
+          if (!VerificationReport.isExpectedError(String.valueOf(e.getSQLState()), e.toString())
               || history.getElapsedNanos() > deadlineNanos) {
             throw e;
           }
