@@ -51,6 +51,9 @@ sealed class PendingRequest permits PendingStatement {
     }
     finished = true;
     registry.removeRequest(this);
+    if (this instanceof PendingStatement && reply instanceof ShardReply.Completed) {
+      registry.completedStatementCount++;
+    }
     releaseResources();
     replySink.accept(reply);
     if (finishListener != null) {

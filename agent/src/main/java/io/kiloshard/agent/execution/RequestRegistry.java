@@ -14,6 +14,9 @@ final class RequestRegistry {
   private final List<PendingRequest> requests = new ArrayList<>();
   private long requestBytes;
 
+  /** The statements that PostgreSQL has run successfully. */
+  long completedStatementCount;
+
   <T extends PendingRequest> T addRequest(T request) {
     request.registryIndex = requests.size();
     requests.add(request);

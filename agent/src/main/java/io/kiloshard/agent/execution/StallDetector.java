@@ -25,7 +25,7 @@ final class StallDetector {
   private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   /** Proxies retry this refusal, on another shard if any will do. */
-  private static final long READ_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(450);
+  private static final int REFUSAL_INTERVAL_COUNT = 2;
 
   private static final long COMMIT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
@@ -44,7 +44,7 @@ final class StallDetector {
   private final RequestRegistry requests;
   private volatile @Nullable Probe probe;
   private int silentIntervalCount;
-  private long lastCommitCount;
+  private long lastProgressCount;
 
   private StallDetector(ShardRuntime runtime, RequestRegistry requests) {
     this.runtime = runtime;
@@ -69,7 +69,9 @@ final class StallDetector {
       return null;
     }
     if (!current.commits()) {
-      return new ShardReply.NotExecuted(ShardReply.Reason.UNAVAILABLE);
+      return silentIntervalCount < REFUSAL_INTERVAL_COUNT
+          ? null
+          : new ShardReply.NotExecuted(ShardReply.Reason.UNAVAILABLE);
     }
     return request instanceof ShardRequest.Execute execute
             && execute.call().statement().access() != Access.READ
@@ -95,13 +97,16 @@ final class StallDetector {
     long nowNanos = System.nanoTime();
     Probe current = probe;
     if (current != null) {
+      // On a saturated host the probe can starve while other backends answer.
+      long progressCount = countProgress();
+      silentIntervalCount = progressCount == lastProgressCount ? silentIntervalCount + 1 : 0;
+      lastProgressCount = progressCount;
       requests.findRequests(_ -> true).forEach(this::refuseIfWithoutEffect);
-      long commitCount = runtime.getService(CommitCounter.class).countCommits();
-      silentIntervalCount = commitCount == lastCommitCount ? silentIntervalCount + 1 : 1;
-      lastCommitCount = commitCount;
+
       if (!current.commits()
           && silentIntervalCount >= MAX_SILENT_INTERVAL_COUNT
-          && requests.getRequestCount() > MAX_BLOCKED_REQUEST_COUNT) {
+          && requests.findRequests(request -> !isCopy(request)).size()
+              > MAX_BLOCKED_REQUEST_COUNT) {
         runtime.restart("the server does not respond");
       }
     } else if (!runtime.getLease().isLimited()
@@ -109,9 +114,21 @@ final class StallDetector {
             .findRequests(request -> nowNanos - request.receivedNanos > INTERVAL_NANOS)
             .isEmpty()) {
       silentIntervalCount = 0;
-      probe = new Probe(false, nowNanos + READ_TIMEOUT_NANOS);
+      lastProgressCount = countProgress();
+      probe = new Probe(false, nowNanos);
       runtime.startThread("stall-probe", this::runProbe);
     }
+  }
+
+  private long countProgress() {
+    return requests.completedStatementCount
+        + runtime.getService(CommitCounter.class).countCommits();
+  }
+
+  /** A bulk load loses more by a rollback than by waiting. */
+  private static boolean isCopy(PendingRequest request) {
+    return request instanceof PendingStatement statement
+        && statement.request.call().copyData() != null;
   }
 
   private void refuseIfWithoutEffect(PendingRequest request) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.agent.TestProxy;
 import io.kiloshard.agent.runtime.Queries;
+import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardReply.Failed;
@@ -74,6 +75,28 @@ class OverloadTest extends AgentFixture {
     try (Connection connection = agent.getPostgres().openConnection()) {
       assertThat(Queries.queryColumn(connection, Integer.class, "SELECT id FROM items"))
           .allMatch(id -> outcomes.get(id).equals("08007"));
+    }
+  }
+
+  @Test
+  void stalledProbeRefusesNothingWhileStatementsComplete() throws Exception {
+    ShardRuntime runtime = agent.getRuntime();
+    int probePid =
+        runtime.withConnection(
+            connection -> Queries.queryValue(connection, Integer.class, "SELECT pg_backend_pid()"));
+    sendSignal("STOP", Integer.toString(probePid));
+    try {
+      var replies =
+          Stream.generate(() -> proxy.sendStatement(null, Access.WRITE, "SELECT pg_sleep(5)"))
+              .limit(5)
+              .toList();
+      while (!replies.getLast().isDone()) {
+        assertThat(proxy.runRead("SELECT 1")).isEqualTo("1");
+      }
+      assertThat(countReplies(replies)).containsOnlyKeys("");
+      assertThat(runtime.isOpen()).isTrue();
+    } finally {
+      sendSignal("CONT", Integer.toString(probePid));
     }
   }
 
