@@ -25,6 +25,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -38,11 +39,15 @@ public final class ShardLifecycle {
   /** Joining copies the reference tables. */
   private static final Duration MEMBERSHIP_TIMEOUT = Duration.ofMinutes(10);
 
+  /** How long ready shards wait for those that are still starting, so that all join together. */
+  private static final Duration MAX_JOIN_DELAY = Duration.ofSeconds(20);
+
   private final ClusterConfig config;
   private final ClusterState state;
   private final AgentClient agents;
   private final ControlClient client;
   private final AtomicInteger proxyIndex = new AtomicInteger();
+  private OptionalLong joinDeadlineNanos = OptionalLong.empty();
 
   public ShardLifecycle(
       ClusterConfig config, ClusterState state, AgentClient agents, ControlClient client) {
@@ -75,7 +80,7 @@ public final class ShardLifecycle {
         failures.add(SqlException.from(e));
       }
     }
-    if (!joiningShardIds.isEmpty()) {
+    if (isJoinDue(!joiningShardIds.isEmpty(), failures.isEmpty())) {
       readyShardIds.addAll(joinShards(joiningShardIds, table, failures));
     }
     state.changeShardStates(
@@ -85,6 +90,14 @@ public final class ShardLifecycle {
     if (!failures.isEmpty()) {
       throw failures.getLast();
     }
+  }
+
+  private boolean isJoinDue(boolean isAnyReady, boolean areAllReady) {
+    long nowNanos = System.nanoTime();
+    long deadlineNanos = joinDeadlineNanos.orElse(nowNanos + MAX_JOIN_DELAY.toNanos());
+    boolean isDelayed = isAnyReady && !areAllReady && nowNanos - deadlineNanos < 0;
+    joinDeadlineNanos = isDelayed ? OptionalLong.of(deadlineNanos) : OptionalLong.empty();
+    return isAnyReady && !isDelayed;
   }
 
   /**
