@@ -17,6 +17,9 @@ it, listed what it assumes, and checked each doubtful assumption against the sou
 `bench`, `core.config`, the codecs of `core.shard` and the rest of `cli` were not read. Failover and
 two-phase commit were only read, with no new experiment.
 
+The code was read at commit df37593. Later changes to the main sources outside `bench` were read as
+diffs, up to 0c3ba67.
+
 ## Wrong answers, wrong data and leaks
 
 Each was reproduced before its fix unless the row says otherwise, and each has a regression test.
@@ -37,6 +40,7 @@ Each was reproduced before its fix unless the row says otherwise, and each has a
 | `current_setting` has a literal argument, and no default calls it | | It returned the agent's `application_name` | The proxy passes its values; such a default is refused |
 | `now` and `statement_timestamp` are never quoted | `"now"()` is the same function | It read the shard's clock | Quoted names are rewritten too |
 | PL/pgSQL's `EXECUTE 'PREPARE …'` runs nothing | The string may hold several statements | A client could run unchecked SQL through `kiloshard.has_invalid_time` | Clients cannot call it |
+| A moved bucket's rows stay in their pages until they are deleted | A reference table's cascade updates them, and the new version can go to any page | A row survived the deletion scan | Tables with such a foreign key get a final full scan |
 | A read needs no pinned backend | `pg_current_xact_id()` assigns an ID | Two IDs in one transaction (from reading) | The call pins |
 | Batched writes cannot observe their shared commit | They share `xmin` | Optimistic locking by `xmin` could miss an update (from reading) | A statement that names it runs alone |
 
@@ -51,6 +55,9 @@ Each was reproduced before its fix unless the row says otherwise, and each has a
 | PostgreSQL 18 | UPDATE and DELETE fail if a published table's replica identity has an unpublished generated column | Stored columns are published. A virtual one needs a primary key |
 | PostgreSQL 18 | A `WITHOUT OVERLAPS` key on a reference table gave `XX000` at the first write | Refused by CREATE TABLE (no test) |
 | Views | `security_barrier` was ignored, so a condition ran on a row that the view hides | Refused |
+| Views | TABLESAMPLE was ignored, and a WITH query could replace a system table inside a view | Both refused |
+| WITH | An unreferenced query before a write was evaluated | Skipped |
+| Page cache | A page's columns are added to later writes' RETURNING, which evaluates a virtual column, so a valid INSERT failed. It also checks column privileges (from reading) | Pages with generated columns, and pages that failed, extend no write |
 | Protocol | Binary COPY sent its signature in a message of its own | It shares the first row's message |
 | Protocol | Parse, Describe and Flush started the idle-in-transaction timeout | Only a transaction or a portal does |
 | Protocol | An error's position counted from its statement | It counts from the query |
@@ -66,10 +73,10 @@ Each was reproduced before its fix unless the row says otherwise, and each has a
 - The proxy accepts a few statements that PostgreSQL rejects: EXECUTE arguments that need an explicit cast,
   a cursor over a writing WITH query, and COPY with a default that is too long for its column, which it
   truncates.
-- A view accepts and ignores TABLESAMPLE. A WITH query named like a system table replaces that table
-  inside a view.
-- A write inside WITH checks foreign keys before the next part runs, evaluates an unreferenced query
-  before it, and cannot return version 18's `old` and `new`. Each gives an error that PostgreSQL does not.
+- A write inside WITH checks foreign keys before the next part runs, and cannot return version 18's `old`
+  and `new`. Each gives an error that PostgreSQL does not.
+- A cached page can show a committed but unacknowledged write, and then omit it until it is acknowledged.
+  This is from reading: 114,656 pgbench scripts on six contended rows saw neither that nor a stale page.
 - `application_name` shows `?` for each non-ASCII character, where version 18 shows hexadecimal escapes.
 - [clients.md](../docs/clients.md) states the limits on cached and uncommitted sequence values.
 
@@ -79,6 +86,6 @@ Each was reproduced before its fix unless the row says otherwise, and each has a
 |---|---|
 | Without a retry policy, Curator leaves an orphaned election node or loses a watch | 45 restarts of a one-member ensemble, some longer than the session timeout: one leader and a working watch after each. `SessionExpiryTest` keeps two |
 | An empty member votes despite `db.autocreate=false` | It reports zxid -1, which the election ignores. The `initialize` file is deleted on use |
-| Error paths leak buffers | No report at level paranoid after 200 killed, cancelled, unauthenticated or malformed connections, then 82,298 checked operations with 30 shard faults and 69 moves. TLS was off |
+| Error paths leak buffers | No report at level paranoid after 200 killed, cancelled, unauthenticated or malformed connections, then 82,298 checked operations with 30 shard faults and 69 moves. None at e870a54 either, after 253,015 operations with 81 moves. TLS was off |
 | Internal TLS does not verify host names | `TlsConfig` sets the HTTPS algorithm, and each handler gets the peer's name |
 | Outer joins, windows, grouping sets, shadowing WITH queries, `char(n)` comparisons or operator precedence make routing unsound | Every such statement had PostgreSQL's answer |
