@@ -85,6 +85,26 @@ the total. They caused 6.8 shard queries each, which was 31% of all statements.
 wrong page, but two ways in which a read made another client's write fail: a virtual generated column that raises
 an error, and a column that the role may not read.
 
+## The designs after these changes
+
+Closed loop, 2 million orders, 1,024 connections, 16 cores of a busy host, three alternating runs of 4 s, in
+thousands of operations per second. Commit e36151d for 8 shards, and 13b3d21 or a few minutes later for the others.
+
+| Shards, workload | Scatter | Cache | Global index |
+|---|---|---|---|
+| 8, main job | 71.2, 69.9, 76.6 | 62.5, 68.1, 72.4 | 56.6, 63.7, 73.7 |
+| 64, main job | 36.6, 33.9, 37.2 | 68.7, 58.3, 64.4 | 51.3, 47.7, 53.4 |
+| 256, main job | 13.1, 12.2, 13.6 | 24.8, 21.6, 24.6 | 22.9, 20.6, 24.7 |
+| 8, order writes only | 125.0, 110.5, 84.8 | 139.0, 114.1, 87.8 | 88.5, 68.1, 69.6 |
+| 64, order writes only | 92.4, 86.3, 91.8 | 89.0, 82.4, 90.3 | 60.4, 59.6, 62.1 |
+
+The cache stays the default: it loses 7% at 8 shards and wins 80% from 64 on. The global index costs writes a third
+of their rate. With no page being read, writes return no rows to the cache, so the last two rows do not show that cost.
+
+The CPU figures of these runs were invalid, down to 0 µs: with thousands of processes, reading `/proc` took as long
+as the run. That also casts doubt on those in the first table, and the script no longer prints them. Loading the three
+clusters at once failed with retryable errors at 64 and 256 shards, so it now loads them in turn.
+
 ## The global index
 
 Writing the entry in the row's transaction would make every INSERT a two-phase commit. The entry commits

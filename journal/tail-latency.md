@@ -74,3 +74,14 @@ See [cpu-affinity.md](cpu-affinity.md).
   recycled segment over one that is already in use.
 - **Acknowledging a transaction before COMMIT PREPARED** would save one of five round trips. Reads would then
   have to wait for every undecided transaction, so one lost shard could stop the others. It was not built.
+
+## Inconclusive
+
+One machine lost a third of its CPU time to other tenants, and the defaults alone ranged from 8,578 to 67,858
+operations a second on it. These trials therefore show nothing, and none was adopted: io_uring (29,080), Netty's
+adaptive allocator (37,689), and huge pages for the backends' heaps with smaller buffers (68,696). Polling for 300 µs
+before sleeping took one client's `get_order` from 0.58 to 0.37 ms there. It would keep a core busy in every proxy
+that serves a few thousand statements a second.
+
+That machine did expose a defect: a transaction that took over a batch's backend changed its settings under the
+batch's 50 ms timeout, and failed with 57014.
