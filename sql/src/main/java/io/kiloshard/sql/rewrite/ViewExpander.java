@@ -46,6 +46,7 @@ public final class ViewExpander {
       return null;
     }
     analysis.root().getSubtreeSources().forEach(ViewExpander::checkExpandable);
+    checkRowTypeUnused(analysis);
     removeColumnSchemas(splicer, analysis);
     return splicer.render(new Span(0, analysis.sql().length()));
   }
@@ -61,6 +62,22 @@ public final class ViewExpander {
       throw SqlException.unsupported(
           "a WITH query whose name starts with pg_ is not supported together with a view",
           "Rename it.");
+    }
+  }
+
+  /** A subquery's row has the type {@code record} instead of the view's row type. */
+  private static void checkRowTypeUnused(Analysis analysis) {
+    if (analysis.root().getSubtreeSources().stream()
+        .filter(source -> source.getView() != null)
+        .noneMatch(source -> source.getBlock().hasTrait(Block.Trait.INDIVISIBLE))) {
+      return;
+    }
+    for (var cursor = new TokenCursor(analysis.sql()); !cursor.isAtEnd(); cursor.next()) {
+      if (cursor.peek().value().equals("pg_typeof")) {
+        throw SqlException.unsupported(
+            "pg_typeof is not supported together with a whole-row reference to a view",
+            "Refer to the view's columns.");
+      }
     }
   }
 

@@ -40,6 +40,7 @@ class ViewsAndWritableWithTest {
       strings = {
         "TABLE totals ORDER BY 1",
         "SELECT sum(expanded.active.total), bool_and(is_recent) FROM expanded.active",
+        "SELECT pg_typeof(total)::text FROM totals WHERE id = 7",
         "SELECT b FROM ONLY totals t(a, b) WHERE a = 7",
         "WITH a AS (TABLE active) SELECT count(*) FROM a JOIN a b USING (id) JOIN posts ON author = id",
         "WITH totals AS (SELECT 1) SELECT * FROM totals, active ORDER BY id"
@@ -100,6 +101,7 @@ class ViewsAndWritableWithTest {
         "WITH p AS (DELETE FROM posts) SELECT sum(total) FROM totals",
         "WITH t AS (DELETE FROM topics) TABLE follows",
         "SELECT * FROM totals TABLESAMPLE system (1)",
+        "SELECT pg_typeof(t) FROM totals t",
         "WITH pg_class AS (SELECT 1) TABLE totals",
         "CREATE VIEW names AS SELECT name FROM users; DELETE FROM names"
       })
