@@ -43,11 +43,16 @@ final class SessionFunctions {
         expressions.add(getArgumentTemplate(call, index).formatted(call.arguments().get(index)));
       }
     }
-    if (expressions.isEmpty()) {
+    IdArgument idArgument = IdArgument.findArgument(calls);
+    byte[][] constants =
+        expressions.isEmpty()
+            ? new byte[0][]
+            : idArgument == null ? null : idArgument.evaluateLiteral();
+    if (constants != null) {
       return completedFuture(
           new LocalQuery(
               new Description(parameterTypes, fields),
-              parameters -> functions.evaluateCalls(new byte[0][], parameters)));
+              parameters -> functions.evaluateCalls(constants, parameters)));
     }
     return ExpressionList.prepare(session, expressions, parameterTypes)
         .thenApply(
@@ -55,9 +60,19 @@ final class SessionFunctions {
                 new LocalQuery(
                     new Description(arguments.getDescription().parameterTypes(), fields),
                     parameters ->
-                        arguments
-                            .evaluate(parameters.withResultFormats())
+                        evaluateArguments(arguments, idArgument, parameters)
                             .thenCompose(values -> functions.evaluateCalls(values, parameters))));
+  }
+
+  private static CompletableFuture<byte[][]> evaluateArguments(
+      ExpressionList arguments, @Nullable IdArgument idArgument, Parameters parameters) {
+    byte[][] values =
+        idArgument == null
+            ? null
+            : idArgument.evaluateParameter(arguments.getDescription().parameterTypes(), parameters);
+    return values != null
+        ? completedFuture(values)
+        : arguments.evaluate(parameters.withResultFormats());
   }
 
   private static String getArgumentTemplate(SessionCall call, int index) {
