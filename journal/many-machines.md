@@ -1,6 +1,7 @@
 # Bottlenecks on many machines
 
-`docs/scale.md` has the set-up and the results. Every figure here is one run.
+`docs/scale.md` has the set-up and the current results. Every figure here is one run. The first series (sections 1 to 4)
+had 6-core shard VMs and 40 proxy VMs, and sustained 300,000 ops/s.
 
 ## 1. A scatter runs at the pace of the slowest machine
 
@@ -18,7 +19,13 @@ alone on up to 69 backends, against 44 on a healthy one. That feedback is not fi
 
 The **global index** bounds a page at about 21 messages, and gave 322,995 ops/s, though on 1 million
 orders instead of 8 million. Up to 32 agents it is 5 to 8% slower than the scatter. The table was
-smaller because the index builds at only 35,000 rows a second on this network.
+smaller because the index built at only 35,000 rows a second. Reading eight shards at a time instead of one raised that
+to 205,000 on 32 shards and 225,000 on 64.
+
+**Fewer agents do not rescue the scatter.** Eight 8-core VMs with one agent and 8 shards each gave 306,298 ops/s as eight
+separate clusters, and 112,170 as one (`8f56cf2`). Each agent then gets every page, and with eight times the connections
+it sent 0.88 packets per operation instead of 0.09. The eight separate results ranged from 29,775 to 54,516. Equal shares
+on such VMs reach at most 78% of their sum, whatever the software does.
 
 ## 2. The network
 
@@ -26,6 +33,16 @@ The tunnel between the VMs used more CPU than all Kiloshard processes together. 
 beside the load showed a median round trip of 2 ms idle, 16 ms at 323,000 ops/s and 28 ms at 397,000.
 `get_order` took 7 ms longer than that in both runs. The latency and scaling targets need a real network
 before they can be confirmed or refuted.
+
+An echo server on one 8-core VM, with 300 connections from ten others and no Kiloshard:
+
+| Requests a second | 200 | 15,000 | 25,000 | 40,000 | 60,000 |
+|---|--:|--:|--:|--:|--:|
+| Round trip p50 / p99 at the median client, ms | 4 / 8 | 3 / 9 | 4 / 10 | 5 / 23 | 11 / 127 |
+
+A transfer makes five round trips in sequence. The guess that heartbeats and delayed ACKs were worth removing was wrong:
+at 64 shards, 2.38 statements per operation became 2.65 packets from the shards and 3.10 to them. Each of the 19,200
+connections carries 52 requests a second, so there is nothing to coalesce either. Only fewer statements would help.
 
 ## 3. A catalog change sends every session to shard 0
 
@@ -36,21 +53,51 @@ then sends its own Describe to the home shard. That cause is read from the code,
 | Option | Result |
 |---|---|
 | Send a Describe to a random shard while another is pending | Five catalog changes with 17,550 sessions at 195,000 ops/s: no rejection. Dropped: a RowDescription carries table OIDs, which clients look up in the home shard's catalog |
-| Share one pending Describe among an event loop's sessions | Kept. The burst becomes one request per event loop and statement. It has unit tests, but its run on the machines did not start, because of a mistake in the driver script |
+| Share one pending Describe among an event loop's sessions | Kept. The burst becomes one request per event loop and statement |
+| Give the catalog a schema version, which joining leaves alone, and join all shards at once | Kept. Growth then causes no Describe |
+| Divert a burst to a second shard, and translate its OIDs from statements that both shards have described | Kept, for real schema changes and restarts |
 
-The first row has no control run at its lower rate. Sessions inside a transaction still send their own.
+The first row has no control run at its lower rate, and the kept options were not measured apart. With the schema version
+and the diversion, growth from 32 to 36 shards and a `CREATE TABLE` at 100,000 ops/s gave no error. Growth to 72 shards at
+300,000 ops/s gave none on shard 0, and 1,448 on the slow VM of section 6.
+
+The first build read an older stored catalog as schema version 0, which is also what a starting proxy has. It routed
+every statement to shard 0 and returned missing rows. An absent field now defaults to the catalog's version.
 
 ## 4. Disk reads were serial
 
 See `disk-bound-batches.md`.
 
+## 5. Entries of inserts in progress
+
+The newest index entries of a busy merchant have no committed row yet. One such entry made a page start again
+with 80 entries. Later rounds now read only additional shards: 2.25 statements per operation became 2.14, at
+100,000 ops/s on 32 shards.
+
+## 6. The slowest agent at 420,000 ops/s
+
+That rate is 88% of the ceiling, so any VM that loses CPU overloads its shard. One that lost 0.9 cores on average rejected
+up to 10,000 statements a second. Its agent's event loop was always runnable, and waited for a CPU for over half of that time.
+A rejection costs the loop the same system calls as a statement, so it gives little relief.
+
+| Attempt | Result |
+|---|---|
+| `renice` the loop's thread | No change: Linux divides CPU time among sessions first |
+| Nice value -10 for each agent's session, from second 334 | The wait fell from 1.5 to 0.7 s per sample, and errors from 5,800 to 280 a second. That VM's steal time fell too, so the gain is unproven. Not a default |
+| Batches of 256 once that many statements queue, since overloaded shards completed only 270 to 610 batches a second | Ceiling of 436,648 instead of 476,559, with freshly restarted agents and five times the rows. Dropped |
+| No speculative compilation in proxies (`-XX:PerMethodTrapLimit=0`) | The 110 to 140 ms peak at the start of a growth stayed. Dropped |
+
+The two busiest shards hold merchants 1 and 2, and also buyers 1 and 2, because equal keys share a bucket. The first
+got 33,220 statements a second against a mean of 17,700.
+
 ## What breaks first at ten times the target
 
 These are reasoned from the runs, not measured.
 
-1. **The busiest merchant.** It has a tenth of all orders, and its index entries are on one shard. One
-   shard already rejected requests at 397,000 ops/s; that it was this merchant's was not checked. Its
-   entries would have to be split over several buckets.
-2. **1,024 buckets.** On 640 shards some would own twice as many as others.
-3. **Connections.** 3,000 proxies and 640 agents make 1.9 million, with almost no shared system calls.
-4. **Catalog changes.** Each is a two-phase commit on all shards, one per joining shard.
+1. **The busiest merchant.** It has a tenth of all orders, and its index entries are in one bucket, whose writes
+   commit one batch at a time. They would have to be split over several buckets.
+2. **An agent's one event loop.** It used 0.7 cores at 33,000 statements a second.
+3. **A page's fan-out.** Merchant pages are 6.4% of operations and half of all statements. Entries that held whole rows
+   would make a page one statement, but every UPDATE would have to mark its entry first.
+4. **1,024 buckets.** On 640 shards some would own twice as many as others.
+5. **Connections.** 3,000 proxies and 640 agents make 1.9 million, with almost no shared system calls.

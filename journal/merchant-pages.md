@@ -35,7 +35,8 @@ the designs and no more; at 256 shards the CPU figures do not even give that. No
 In the idle 64-shard run, the load generator exited with a failure on the global index's cluster, and the
 script discarded its report. Whether it saw an error or a wrong answer is unknown. Six later runs at 64
 shards and three at 256 had neither, and after three of them the entry and row counts were compared and
-equal. The script now prints the failure.
+equal. The script now prints the failure. Six more runs of that commit and five of `f72fc7b`, each straight after an index
+build on 64 shards of a smaller VM, did not reproduce it either.
 
 At 8 shards the scatter is as good as the cache. The global index beats the scatter from 64 shards on,
 and the cache nowhere. It should win when listings are too many to cache; that was not measured.

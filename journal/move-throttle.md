@@ -57,3 +57,7 @@ and JIT compilers rose from 0.6% to 6% of the host.
 
 Reading the agent's code then found a cause that no throttle can fix: a cached listing's key included every shard's
 buckets, so **each cutover emptied the page cache**. `PageCache.regroupListing` now keeps the unchanged shards' rows.
+
+With that change, 16 idle cores with 64 shards at 38,500 ops/s had a p99 of 16 ms steady and 412 ms while rebalancing
+(`3cf6713`); there is no run without it on that host. The peak came in seconds 5 to 12. Joining shards also emptied every
+cache, because storing the catalog counted as a write to all tables. `89acf4f` fixes that.
