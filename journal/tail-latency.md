@@ -85,3 +85,11 @@ that serves a few thousand statements a second.
 
 That machine did expose a defect: a transaction that took over a batch's backend changed its settings under the
 batch's 50 ms timeout, and failed with 57014.
+
+## What remains
+
+Stalls of a second or two still decide the score. In one 40-second profile at 50,000 a second on a busy host, the
+p99 of one second rose from about 20 to 80 ms with a burst of compilation, and to 206 ms with a third more CPU time
+in the shards. Autovacuum was then analyzing about one shard a second, at 0.1 s of CPU time each. Each agent's loop
+was 68% busy, so it recovers slowly. Next to try: three agents now that loops are pinned, and whether the 50 ms
+batch timeout prolongs a stall.
