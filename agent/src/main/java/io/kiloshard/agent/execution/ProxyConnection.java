@@ -68,7 +68,7 @@ public final class ProxyConnection implements RpcHandler, PageSource {
       replySink.accept(UNAVAILABLE);
       return;
     }
-    ShardReply refusal = executor.getRuntime().getService(StallDetector.class).findRefusal(request);
+    ShardReply refusal = executor.stallDetector.findRefusal(request);
     if (refusal != null) {
       replySink.accept(refusal);
     } else {

@@ -56,6 +56,8 @@ public final class ShardExecutor {
   /** Below this batch interval, waiting for a commit would dominate the latency of a read. */
   private static final long MIXED_BATCH_MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
+  final StallDetector stallDetector;
+
   private final ShardResources shard;
   private final boolean mixesReadsAndWrites;
   private final TransactionTable transactions;
@@ -70,6 +72,7 @@ public final class ShardExecutor {
     mixesReadsAndWrites =
         shard.runtime().getAgent().getConfig().getBoolean(Setting.BATCH_READS_WITH_WRITES);
     transactions = new TransactionTable(shard);
+    stallDetector = new StallDetector(shard.runtime(), shard.requests());
   }
 
   /** Loads the shard's state and registers its services. Blocks the caller. */
@@ -120,7 +123,7 @@ public final class ShardExecutor {
     runtime.putService(ShardExecutor.class, executor);
     runtime.putService(CommitCounter.class, commitCounter);
     CommitMarker.start(runtime, commitCounter);
-    StallDetector.install(runtime, resources.requests());
+    executor.stallDetector.startChecks();
   }
 
   /** Passes exactly one reply to {@code replySink}. {@code origin} identifies the connection. */

@@ -46,19 +46,17 @@ final class StallDetector {
   private int silentIntervalCount;
   private long lastProgressCount;
 
-  private StallDetector(ShardRuntime runtime, RequestRegistry requests) {
+  StallDetector(ShardRuntime runtime, RequestRegistry requests) {
     this.runtime = runtime;
     this.requests = requests;
   }
 
-  static void install(ShardRuntime runtime, RequestRegistry requests) {
-    var detector = new StallDetector(runtime, requests);
-    runtime.putService(StallDetector.class, detector);
+  void startChecks() {
     var timer =
         runtime
             .getEventLoop()
             .scheduleWithFixedDelay(
-                detector::checkProgress, INTERVAL_NANOS, INTERVAL_NANOS, TimeUnit.NANOSECONDS);
+                this::checkProgress, INTERVAL_NANOS, INTERVAL_NANOS, TimeUnit.NANOSECONDS);
     runtime.addCloseHook(() -> timer.cancel(false));
   }
 
