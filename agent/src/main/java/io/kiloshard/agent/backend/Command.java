@@ -5,6 +5,7 @@ import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.core.shard.SessionSettings;
+import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.ShardStatement.Access;
 import io.netty.buffer.ByteBuf;
@@ -118,7 +119,7 @@ public final class Command {
   }
 
   public boolean isSuspended() {
-    return suspended;
+    return suspended || rowLimit == ShardCall.NO_ROWS;
   }
 
   public boolean hasOverflowed() {

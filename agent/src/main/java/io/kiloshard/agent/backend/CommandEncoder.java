@@ -1,6 +1,7 @@
 package io.kiloshard.agent.backend;
 
 import io.kiloshard.core.shard.SessionSettings;
+import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.pgwire.client.FrontendMessages;
 import io.netty.buffer.ByteBuf;
@@ -70,6 +71,11 @@ final class CommandEncoder {
         return;
       }
       FrontendMessages.writeBind(output, portalName, statementName, command.parameters);
+    }
+    if (command.rowLimit == ShardCall.NO_ROWS) {
+      // Execute cannot request zero rows. The RowDescription ends the command instead.
+      FrontendMessages.writeDescribePortal(output, portalName);
+      return;
     }
     FrontendMessages.writeExecute(output, portalName, command.rowLimit);
     if (command.copyData != null) {

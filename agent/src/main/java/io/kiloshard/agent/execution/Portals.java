@@ -25,13 +25,11 @@ final class Portals {
     return ++lastPortalId;
   }
 
-  /** Binds {@code command} to a portal. A {@code rowLimit} of 0 sizes the batch by bytes. */
+  /** Binds {@code command} to a portal. A nonzero {@code rowLimit} caps the batch size. */
   Command limitCommand(Command command, int portalId, int rowLimit) {
+    int batchRowCount = progressById.getOrDefault(portalId, NO_PROGRESS).nextRowLimit();
     return command.withPortal(
-        portalId,
-        rowLimit > 0
-            ? Math.min(rowLimit, MAX_BATCH_ROW_COUNT)
-            : progressById.getOrDefault(portalId, NO_PROGRESS).nextRowLimit());
+        portalId, rowLimit == 0 ? batchRowCount : Math.min(rowLimit, batchRowCount));
   }
 
   /** Returns the reply for a batch, and closes the portal after its last row. */
@@ -41,8 +39,12 @@ final class Portals {
     long rowCount = earlierRowCount + rows.rowCount();
     if (command.isSuspended()) {
       int nextRowLimit =
-          Math.clamp(
-              (long) TARGET_BATCH_BYTES * rows.rowCount() / rows.length(), 1, MAX_BATCH_ROW_COUNT);
+          rows.rowCount() == 0
+              ? FIRST_BATCH_ROW_COUNT
+              : Math.clamp(
+                  (long) TARGET_BATCH_BYTES * rows.rowCount() / rows.length(),
+                  1,
+                  MAX_BATCH_ROW_COUNT);
       progressById.put(portalId, new Progress(rowCount, nextRowLimit));
       return new Completed(rows, "", portalId, command.getNotices(), 0);
     }

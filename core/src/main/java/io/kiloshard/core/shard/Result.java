@@ -18,6 +18,14 @@ public record Result(RowBatch rows, String commandTag, @Nullable Continuation co
     /** Fetches the next batch, which may be empty. A failure releases the continuation. */
     CompletableFuture<Result> fetchNext();
 
+    /**
+     * The same, but a portal of {@link ShardCall#withFetchSize} stops after {@code maxRowCount}
+     * rows.
+     */
+    default CompletableFuture<Result> fetchNext(long maxRowCount) {
+      return fetchNext();
+    }
+
     /** Discards the remaining rows. The future ends when an autocommit write has committed. */
     CompletableFuture<Void> close();
   }

@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record ShardCall(
     ShardStatement statement, Parameters parameters, byte @Nullable [] copyData, int rowLimit) {
+  /** A row limit with which a query takes its snapshot, but neither reads nor locks a row yet. */
+  public static final int NO_ROWS = -1;
+
   public ShardCall(ShardStatement statement, Parameters parameters) {
     this(statement, parameters, null, 0);
   }
@@ -20,5 +23,14 @@ public record ShardCall(
       ShardStatement.Access access, String sql, @Nullable String... arguments) {
     return new ShardCall(
         ShardStatement.of(access, sql, new int[arguments.length]), Parameters.ofText(arguments));
+  }
+
+  /** Returns this call with a portal that evaluates only the rows that are requested from it. */
+  public ShardCall withFetchSize(long rowCount) {
+    return new ShardCall(
+        statement,
+        parameters,
+        copyData,
+        rowCount == 0 ? NO_ROWS : Math.clamp(rowCount, 1, Integer.MAX_VALUE));
   }
 }

@@ -45,6 +45,10 @@ public final class FrontendMessages {
     writeTargetMessage(output, 'D', 'S', statementName);
   }
 
+  public static void writeDescribePortal(ByteBuf output, String portalName) {
+    writeTargetMessage(output, 'D', 'P', portalName);
+  }
+
   /** A {@code rowLimit} of 0 asks for all rows. */
   public static void writeExecute(ByteBuf output, String portalName, int rowLimit) {
     int start = beginMessage(output, 'E');

@@ -52,7 +52,7 @@ final class Dispatcher {
   }
 
   CompletableFuture<Optional<Result>> tryExecute(int shardId, BucketSet buckets, ShardCall call) {
-    if (call.rowLimit() > 0) {
+    if (call.rowLimit() != 0) {
       return executeWithPortal(shardId, buckets, call);
     }
     boolean pinned =

@@ -13,6 +13,12 @@ record ShardPortal(
 
   @Override
   public CompletableFuture<Result> fetchNext() {
+    return fetchNext(Long.MAX_VALUE);
+  }
+
+  @Override
+  public CompletableFuture<Result> fetchNext(long maxRowCount) {
+    int fetchLimit = rowLimit == 0 ? 0 : Math.clamp(maxRowCount, 1, Integer.MAX_VALUE);
     StatementState statement = session.getStatement();
     SqlException cancellation = statement.cancellation;
     if (cancellation != null) {
@@ -23,7 +29,7 @@ record ShardPortal(
         .getClient()
         .send(
             new ShardRequest.Fetch(
-                shardId, transaction.getId(), portalId, rowLimit, statement.queryId))
+                shardId, transaction.getId(), portalId, fetchLimit, statement.queryId))
         .thenApply(
             reply ->
                 switch (reply) {

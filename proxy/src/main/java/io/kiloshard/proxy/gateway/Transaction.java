@@ -345,6 +345,11 @@ final class Transaction {
     }
 
     @Override
+    public CompletableFuture<Result> fetchNext(long maxRowCount) {
+      return endAfter(Futures.callSafely(() -> source.fetchNext(maxRowCount)));
+    }
+
+    @Override
     public CompletableFuture<Void> close() {
       return rollbackOnFailure(source.close()).thenCompose(_ -> commit());
     }

@@ -36,8 +36,13 @@ final class Concatenation implements Result.Continuation {
 
   @Override
   public CompletableFuture<Result> fetchNext() {
+    return fetchNext(Long.MAX_VALUE);
+  }
+
+  @Override
+  public CompletableFuture<Result> fetchNext(long maxRowCount) {
     Result.Continuation continuation = Objects.requireNonNull(sources.remove().continuation());
-    return Results.cleanUpOnFailure(continuation.fetchNext(), this::close)
+    return Results.cleanUpOnFailure(continuation.fetchNext(maxRowCount), this::close)
         .thenApply(
             next -> {
               sources.addFirst(next);

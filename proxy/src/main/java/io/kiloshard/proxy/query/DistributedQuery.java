@@ -45,6 +45,10 @@ final class DistributedQuery {
     }
   }
 
+  DistributedPlan getFirstPlan() {
+    return plans.getFirst();
+  }
+
   IntermediateMemory getMemory() {
     return memory;
   }

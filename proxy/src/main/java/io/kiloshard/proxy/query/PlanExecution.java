@@ -142,10 +142,7 @@ final class PlanExecution {
   }
 
   private Parameters createArguments(Step step, short[] resultFormats) {
-    int count = step.statement().parameterTypes().length;
-    byte[][] used = new byte[count][];
-    Arrays.setAll(used, index -> step.usedParameters().get(index) ? values[index] : null);
-    return new Parameters(Arrays.copyOf(formats, count), used, resultFormats);
+    return step.selectArguments(new Parameters(formats, values, resultFormats));
   }
 
   private ShardGateway chooseGateway() {

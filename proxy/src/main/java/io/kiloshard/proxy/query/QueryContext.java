@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What a statement needs from its session. All calls happen on the session's event loop. */
 public interface QueryContext {
+  long ALL_ROWS = Long.MAX_VALUE;
+
   ShardGateway getGateway();
 
   SessionSettings getSettings();
@@ -22,6 +24,13 @@ public interface QueryContext {
   boolean isInTransactionBlock();
 
   boolean isReadOnly();
+
+  /**
+   * Returns how many rows the client reads at first: 0 for DECLARE, or the row limit of Execute.
+   */
+  default long getFetchSize() {
+    return ALL_ROWS;
+  }
 
   /** Returns the major version of the shards' PostgreSQL. */
   int getServerMajorVersion();

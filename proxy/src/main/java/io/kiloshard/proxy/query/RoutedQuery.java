@@ -33,6 +33,10 @@ final class RoutedQuery implements PreparedQuery {
   private final ShardStatement statement;
   private final Invalidation invalidation;
   private final boolean readsNoState;
+
+  /** Whether evaluating a row takes a lock or changes a sequence, which rules out reading ahead. */
+  private final boolean hasRowSideEffects;
+
   private final IntermediateMemory memory;
   private volatile @Nullable DistributedQuery distributedQuery;
 
@@ -50,6 +54,7 @@ final class RoutedQuery implements PreparedQuery {
             analysis.writes().isEmpty() ? analysis.sql() : sql,
             description.parameterTypes());
     readsNoState = analysis.readsNoState();
+    hasRowSideEffects = analysis.writes().isEmpty() && route.access() != ShardStatement.Access.READ;
   }
 
   @Override
@@ -61,12 +66,20 @@ final class RoutedQuery implements PreparedQuery {
   public CompletableFuture<Result> execute(QueryContext context, Parameters parameters) {
     ShardGateway gateway = context.getGateway();
     int bucket = findBucket(parameters);
-    return bucket == BucketResolver.MANY_BUCKETS
-        ? planDistributed(context).thenCompose(query -> query.execute(context, parameters))
-        : executeOnBucket(
-            readsNoState ? detachGateway(gateway) : gateway,
-            bucket,
-            invalidation.createCall(statement, parameters));
+    boolean fetchesOnDemand = hasRowSideEffects && context.getFetchSize() != QueryContext.ALL_ROWS;
+    if (bucket == BucketResolver.MANY_BUCKETS) {
+      return planDistributed(context)
+          .thenCompose(
+              query ->
+                  fetchesOnDemand
+                      ? LockingCursor.openCursor(query, context, parameters)
+                      : query.execute(context, parameters));
+    }
+    ShardCall call = invalidation.createCall(statement, parameters);
+    return executeOnBucket(
+        readsNoState ? detachGateway(gateway) : gateway,
+        bucket,
+        fetchesOnDemand ? call.withFetchSize(context.getFetchSize()) : call);
   }
 
   @Override

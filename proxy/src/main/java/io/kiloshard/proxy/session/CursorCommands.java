@@ -10,7 +10,9 @@ import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.proxy.merge.Results;
 import io.kiloshard.proxy.query.PreparedQuery;
+import io.kiloshard.sql.analysis.Analysis;
 import io.kiloshard.sql.command.Command;
+import io.kiloshard.sql.parser.Parser;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -49,12 +51,33 @@ final class CursorCommands {
       throw new SqlException(
           SqlState.NO_ACTIVE_TRANSACTION, "DECLARE CURSOR can only be used in transaction blocks");
     }
+    checkQuery(session, command);
     short format = command.isBinary() ? Parameters.BINARY_FORMAT : Parameters.TEXT_FORMAT;
     var portal =
         new Portal(session, statement, parameters.withResultFormats(format), command.isHoldable());
     session.getPortals().addPortal(command.name(), portal);
     // The query starts now, because a cursor must not see later changes.
     return portal.readRows(0, "FETCH").thenApply(_ -> Result.ofCommand("DECLARE CURSOR"));
+  }
+
+  /** Applies PostgreSQL's restrictions, since no shard receives the DECLARE. */
+  private static void checkQuery(Session session, Command.Declare command) {
+    Analysis analysis =
+        Analysis.analyzeStatement(
+            command.sql(),
+            Parser.parseStatement(command.sql()),
+            session.getGateway().getCatalog(),
+            session.getSearchPath());
+    if (!analysis.writes().isEmpty()) {
+      throw SqlException.unsupported(
+          "DECLARE CURSOR must not contain data-modifying statements in WITH",
+          "Run the write as a separate statement.");
+    }
+    if (command.isHoldable() && analysis.lockingBlocks().contains(analysis.root())) {
+      throw SqlException.unsupported(
+          "DECLARE CURSOR WITH HOLD with FOR UPDATE or FOR SHARE is not supported",
+          "Remove WITH HOLD or the locking clause.");
+    }
   }
 
   private static PreparedQuery planFetch(Portal portal, Command.Fetch command) {

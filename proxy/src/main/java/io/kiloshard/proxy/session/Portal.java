@@ -10,6 +10,7 @@ import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.proxy.merge.Results;
+import io.kiloshard.proxy.query.QueryContext;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -72,6 +73,7 @@ public final class Portal {
     var reader = new RowReader(rowLimit, commandName);
     if (state == State.NEW) {
       state = State.LOADING;
+      session.setFetchSize(statement.returnsRows() ? rowLimit : QueryContext.ALL_ROWS);
       return reader.awaitBatch(statement.execute(session, parameters));
     }
     if (state != State.READY || statement.fixDescription().fields() == null) {
@@ -140,7 +142,7 @@ public final class Portal {
         return failedFuture(createClosedError());
       }
       state = State.LOADING;
-      return awaitBatch(takeContinuation().fetchNext());
+      return awaitBatch(takeContinuation().fetchNext(rowLimit - rowCount));
     }
 
     /** The unread rows stay in the portal. */

@@ -35,6 +35,7 @@ public final class Session implements QueryContext {
   private final AdvisoryLocks advisoryLocks;
   private @Nullable SqlException cancellation;
   private boolean hasStartedCopy;
+  private long fetchSize = ALL_ROWS;
 
   private Session(
       SessionServices services,
@@ -171,6 +172,15 @@ public final class Session implements QueryContext {
   @Override
   public long getTransactionStartMicros() {
     return transaction.getStartMicros();
+  }
+
+  @Override
+  public long getFetchSize() {
+    return fetchSize;
+  }
+
+  void setFetchSize(long rowCount) {
+    fetchSize = rowCount;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.kiloshard.sql.plan;
 
+import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.sql.analysis.BucketConstraint;
 import java.util.BitSet;
@@ -20,6 +21,20 @@ public record Step(
     @Nullable Merge merge) {
   public boolean isScatter() {
     return statement.filteredSql() != null;
+  }
+
+  /**
+   * Returns the leading {@code parameters} that the statement declares, with NULL for unused ones.
+   */
+  public Parameters selectArguments(Parameters parameters) {
+    int count = statement.parameterTypes().length;
+    short[] formats = new short[count];
+    byte[][] values = new byte[count][];
+    for (int index = 0; index < count; index++) {
+      formats[index] = parameters.getFormat(index);
+      values[index] = usedParameters.get(index) ? parameters.values()[index] : null;
+    }
+    return new Parameters(formats, values, parameters.resultFormats());
   }
 
   Step withMerge(Merge newMerge) {

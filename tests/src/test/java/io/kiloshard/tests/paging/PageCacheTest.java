@@ -102,11 +102,16 @@ class PageCacheTest {
     }
     Sql.executeSql(
         connection,
-        "REVOKE SELECT ON ratings FROM kiloshard, kiloshard_read_only",
-        "GRANT SELECT (id, topic) ON ratings TO kiloshard");
-    Sql.assertSqlState("42501", connection, page);
-
-    Sql.executeSql(connection, "INSERT INTO ratings VALUES (2, 1, 1)", "DROP TABLE ratings");
+        "REVOKE SELECT ON ratings FROM kiloshard_read_only",
+        "GRANT SELECT (id, topic) ON ratings TO kiloshard_application");
+    // The owner's read caches the plan. Otherwise planning fails, and no agent receives the page.
+    Sql.executeSql(connection, page, "SET ROLE kiloshard_application");
+    try {
+      Sql.assertSqlState("42501", connection, page);
+      assertThat(Sql.executeUpdate(connection, "INSERT INTO ratings VALUES (2, 1, 1)")).isOne();
+    } finally {
+      Sql.executeSql(connection, "SET ROLE kiloshard", "DROP TABLE ratings");
+    }
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.kiloshard.tests.query;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Role;
@@ -9,6 +10,8 @@ import io.kiloshard.core.testing.Polling;
 import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.FutureTask;
@@ -20,7 +23,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A locking query with a LIMIT returns and locks the same rows as in one PostgreSQL. */
+/**
+ * A locking query with a LIMIT or a cursor returns and locks the same rows as in one PostgreSQL.
+ */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class RowLockTest {
   private final TestCluster cluster = TestCluster.getShared();
@@ -36,6 +41,8 @@ class RowLockTest {
         "CREATE TABLE keyless (id int) WITH (shard_key = 'id')",
         "INSERT INTO jobs SELECT n, 'new' FROM generate_series(1, 200) n",
         "INSERT INTO steps SELECT id, name FROM jobs, unnest('{a,b}'::text[]) name",
+        "CREATE TABLE tasks (queue int, id int) WITH (shard_key = 'queue')",
+        "INSERT INTO tasks SELECT greatest(n - 300, 0), n FROM generate_series(1, 400) n",
         "INSERT INTO keyless SELECT id FROM jobs");
     first.commit();
   }
@@ -80,6 +87,52 @@ class RowLockTest {
     assertThat(countLockedRows(table)).isEqualTo(5);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"WHERE queue = 0 ORDER BY id", "WHERE queue IN (0, 1, 2, 3)", ""})
+  void cursorLocksOnlyTheFetchedRows(String clauses) throws SQLException {
+    String query = "SELECT id FROM tasks " + clauses;
+    int rowCount = Sql.queryRows(first, query).size();
+    Sql.executeSql(
+        first, "DECLARE c CURSOR FOR " + query + " FOR UPDATE", "INSERT INTO tasks VALUES (0, 0)");
+    assertThat(countLockedRows("tasks")).isZero();
+
+    assertThat(Sql.queryRows(first, "FETCH 2 FROM c")).hasSize(2);
+    assertThat(countLockedRows("tasks")).isEqualTo(2);
+
+    Sql.executeSql(first, "MOVE 200 IN c");
+    assertThat(countLockedRows("tasks")).isEqualTo(202);
+
+    assertThat(Sql.queryRows(first, "FETCH ALL FROM c")).hasSize(rowCount - 202);
+    assertThat(countLockedRows("tasks")).isEqualTo(rowCount);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"WHERE queue = 0 ORDER BY id", ""})
+  void portalLocksOnlyTheFetchedRows(String clauses) throws SQLException {
+    try (PreparedStatement query =
+        first.prepareStatement("SELECT id FROM tasks " + clauses + " FOR SHARE")) {
+      query.setFetchSize(3);
+      ResultSet rows = query.executeQuery();
+      assertThat(countLockedRows("tasks")).isEqualTo(3);
+      for (int index = 0; index < 4; index++) {
+        assertThat(rows.next()).isTrue();
+      }
+      assertThat(countLockedRows("tasks")).isEqualTo(6);
+    }
+  }
+
+  @Test
+  void sortedPortalAcrossShardsMustFitTheFetchSize() throws SQLException {
+    try (PreparedStatement query =
+        first.prepareStatement("SELECT id FROM jobs WHERE id <= 5 ORDER BY id FOR UPDATE")) {
+      query.setFetchSize(5);
+      assertThat(query.executeQuery().next()).isTrue();
+      query.setFetchSize(4);
+      assertThatThrownBy(query::executeQuery).hasFieldOrPropertyWithValue("SQLState", "0A000");
+      assertThat(countLockedRows("jobs")).isZero();
+    }
+  }
+
   @Test
   void queueWorkersGetConsecutiveJobs() throws SQLException {
     String claim =
@@ -110,6 +163,9 @@ class RowLockTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
+        "DECLARE c CURSOR FOR SELECT * FROM jobs ORDER BY id FOR UPDATE",
+        "DECLARE c CURSOR WITH HOLD FOR SELECT * FROM jobs FOR UPDATE",
+        "DECLARE c CURSOR FOR WITH d AS (DELETE FROM keyless RETURNING id) TABLE d",
         "SELECT * FROM keyless ORDER BY id LIMIT 1 FOR UPDATE",
         "SELECT * FROM jobs ORDER BY state FETCH FIRST 1 ROW WITH TIES FOR UPDATE"
       })
@@ -129,8 +185,11 @@ class RowLockTest {
   }
 
   private long countLockedRows(String table) throws SQLException {
-    return Sql.queryLong(second, "SELECT count(*) FROM " + table)
-        - Sql.queryRows(second, "SELECT id FROM " + table + " FOR UPDATE SKIP LOCKED").size();
+    long lockedCount =
+        Sql.queryLong(second, "SELECT count(*) FROM " + table)
+            - Sql.queryRows(second, "SELECT id FROM " + table + " FOR UPDATE SKIP LOCKED").size();
+    second.rollback();
+    return lockedCount;
   }
 
   private static String queryIds(Connection connection, String sql) throws SQLException {
