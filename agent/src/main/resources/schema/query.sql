@@ -79,32 +79,42 @@ RETURN CASE WHEN database_name = current_database() THEN (sizes -> 'sums' ->> 'd
 CREATE FUNCTION kiloshard.pg_database_size(sizes jsonb, database_oid oid) RETURNS bigint
 RETURN (SELECT kiloshard.pg_database_size(sizes, datname) FROM pg_database WHERE oid = database_oid);
 
--- This shard's row estimates and counters, in the same form as its sizes.
+-- This shard's row estimates, counters and times in microseconds, in the same form as its sizes.
 CREATE FUNCTION kiloshard.measure_statistics() RETURNS jsonb
 RETURN (
-  SELECT jsonb_build_object('sums', coalesce(jsonb_object_agg(key || ' ' || name, value::bigint), '{}'))
-    FROM (SELECT relid, to_jsonb(s) FROM pg_stat_user_tables s
-          UNION ALL SELECT relid, to_jsonb(s) FROM pg_statio_user_tables s
-          UNION ALL SELECT indexrelid, to_jsonb(s) FROM pg_stat_user_indexes s
-          UNION ALL SELECT indexrelid, to_jsonb(s) FROM pg_statio_user_indexes s
+  SELECT jsonb_build_object('sums', coalesce(jsonb_object_agg(key || ' ' || name, number::bigint), '{}'))
+    FROM (SELECT relid, to_jsonb(s) FROM pg_stat_all_tables s
+          UNION ALL SELECT relid, to_jsonb(s) FROM pg_statio_all_tables s
+          UNION ALL SELECT indexrelid, to_jsonb(s) FROM pg_stat_all_indexes s
+          UNION ALL SELECT indexrelid, to_jsonb(s) FROM pg_statio_all_indexes s
           UNION ALL SELECT oid, jsonb_build_object('reltuples', nullif(reltuples, -1)::bigint,
-                                                   'relpages', relpages)
-                      FROM pg_class WHERE oid >= 16384) r(relation, counters),
-         kiloshard.identify_relation(relation) name, jsonb_each(counters)
-   WHERE jsonb_typeof(value) = 'number');
+                                                   'relpages', relpages, 'relallvisible', relallvisible,
+                                                   'relallfrozen', to_jsonb(c) -> 'relallfrozen')
+                      FROM pg_class c WHERE relkind <> 'S') r(relation, counters),
+         kiloshard.identify_relation(relation) name, jsonb_each(counters),
+         LATERAL (SELECT CASE WHEN jsonb_typeof(value) = 'number' THEN value::numeric
+                              WHEN starts_with(key, 'last_')
+                              THEN extract(epoch FROM (value #>> '{}')::timestamptz) * 1e6 END) n(number)
+   WHERE relation >= 16384 AND number IS NOT NULL);
 
--- Returns the rows of the statistics view whose row type is that of template.
+-- Returns the rows of pg_class or of the statistics view whose row type is that of template.
 CREATE FUNCTION kiloshard.pg_stat_sums(template anyelement, sums jsonb) RETURNS SETOF anyelement
 LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  IF pg_typeof(template)::text !~ '^pg_stat' THEN
+  IF pg_typeof(template)::text !~ '^pg_(stat|class$)' THEN
     RAISE wrong_object_type USING MESSAGE = 'template must have the type of a statistics view';
   END IF;
   RETURN QUERY EXECUTE format($query$
     SELECT summed.* FROM %s s, to_jsonb(s) fields, jsonb_populate_record(s, (
-      SELECT jsonb_strip_nulls(jsonb_object_agg(key, $1 -> 'sums' -> (key || ' ' || name)))
-        FROM kiloshard.identify_relation(coalesce(fields ->> 'indexrelid', fields ->> 'relid')::oid) name,
-             jsonb_object_keys(fields) key)) summed $query$, pg_typeof(template)) USING sums;
+      SELECT jsonb_object_agg(key, CASE
+               WHEN starts_with(key, 'last_')
+               THEN to_jsonb(timestamptz 'epoch' + total::bigint * interval '1 microsecond')
+               WHEN key ~ '^rel(pages|all)' THEN least(total, '2147483647')
+               ELSE total END)
+        FROM kiloshard.identify_relation(
+               coalesce(fields ->> 'indexrelid', fields ->> 'relid', fields ->> 'oid')::oid) name,
+             jsonb_object_keys(fields) key, jsonb_extract_path($1, 'sums', key || ' ' || name) total
+       WHERE total IS NOT NULL)) summed $query$, pg_typeof(template)) USING sums;
 END
 $$;
 
@@ -112,9 +122,21 @@ CREATE FUNCTION kiloshard.reltuples(sums jsonb, relation oid) RETURNS real STABL
 RETURN coalesce(kiloshard.find_sum(sums, 'reltuples', relation),
                 (SELECT reltuples FROM pg_class WHERE oid = relation));
 
-CREATE FUNCTION kiloshard.relpages(sums jsonb, relation oid) RETURNS integer STABLE STRICT
-RETURN least(coalesce(kiloshard.find_sum(sums, 'relpages', relation),
-                      (SELECT relpages FROM pg_class WHERE oid = relation)), 2147483647);
+-- The same for each page count that this version's pg_class has.
+DO $$
+DECLARE
+  column_name text;
+BEGIN
+  FOR column_name IN SELECT attname FROM pg_attribute
+                      WHERE attrelid = 'pg_class'::regclass AND attname ~ '^rel(pages|all)'
+  LOOP
+    EXECUTE format('CREATE FUNCTION kiloshard.%1$I(sums jsonb, relation oid) RETURNS integer STABLE STRICT
+                    RETURN least(coalesce(kiloshard.find_sum(sums, %1$L, relation),
+                                          (SELECT %1$I FROM pg_class WHERE oid = relation)), 2147483647)',
+                   column_name);
+  END LOOP;
+END
+$$;
 
 -- Tests whether a type is, or is built from, a built-in type whose name matches name_pattern.
 CREATE FUNCTION kiloshard.contains_type(root regtype, name_pattern text) RETURNS boolean STABLE
@@ -147,4 +169,113 @@ EXCEPTION
        OR syntax_error_or_access_rule_violation THEN
     RETURN NULL;
 END
+$$;
+
+-- Wraps a computed value that is cast to type_name.
+CREATE FUNCTION kiloshard.check_time_text(value text, type_name text) RETURNS text
+LANGUAGE plpgsql STABLE STRICT PARALLEL SAFE AS $$
+BEGIN
+  IF value COLLATE "C" ~* '(^|[^a-z])(now|today|tomorrow|yesterday)($|[^a-z])' THEN
+    IF kiloshard.contains_type(type_name::regtype, '^(date|time)') THEN
+      RAISE feature_not_supported USING
+        MESSAGE = format('converting computed text such as ''now'' or ''today'' to type %s is not '
+                         'supported, because each shard has its own clock', type_name::regtype),
+        HINT = 'Use now() or CURRENT_DATE, for example in a CASE expression.';
+    END IF;
+  END IF;
+  RETURN value;
+END
+$$;
+
+CREATE FUNCTION kiloshard.check_time_text(value text[], type_name text) RETURNS text[]
+STABLE PARALLEL SAFE
+RETURN CASE WHEN kiloshard.check_time_text(value::text, type_name) IS NOT NULL THEN value END;
+
+CREATE FUNCTION kiloshard.check_time_text(value varchar[], type_name text) RETURNS text[]
+STABLE PARALLEL SAFE RETURN kiloshard.check_time_text(value::text[], type_name);
+
+CREATE FUNCTION kiloshard.check_time_text(value anyelement, type_name text) RETURNS anyelement
+LANGUAGE sql IMMUTABLE PARALLEL SAFE AS 'SELECT $1';
+
+-- Wraps an object, or an array of objects, whose fields become those of row_type or of a column
+-- definition list. definitions holds alternating column names and type names.
+CREATE FUNCTION kiloshard.check_time_fields(document anyelement, row_type regtype, definitions text[])
+RETURNS anyelement LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
+BEGIN
+  IF document::text ~* 'now|today|tomorrow|yesterday' THEN
+    PERFORM kiloshard.check_time_text(fields ->> name, type_name)
+       FROM jsonb_path_query(to_jsonb(document), '$[*]') fields,
+            (SELECT attname::text, atttypid::regtype::text
+               FROM pg_attribute JOIN pg_type t ON attrelid = typrelid WHERE t.oid = row_type
+             UNION ALL SELECT * FROM jsonb_each_text(jsonb_object(definitions))) c(name, type_name);
+  END IF;
+  RETURN document;
+END
+$$;
+
+CREATE FUNCTION kiloshard.age(today date, value timestamptz) RETURNS interval
+STABLE PARALLEL SAFE RETURN pg_catalog.age(today::timestamptz, value);
+
+CREATE FUNCTION kiloshard.age(today date, value timestamp) RETURNS interval
+IMMUTABLE PARALLEL SAFE RETURN pg_catalog.age(today::timestamp, value);
+
+CREATE FUNCTION kiloshard.age(today date, value xid) RETURNS integer
+STABLE RETURN pg_catalog.age(value);
+
+-- Converts value to the type of template as an assignment does. A cast would truncate a long string.
+CREATE FUNCTION kiloshard.assign_value(template anyelement, value anycompatible) RETURNS anyelement
+LANGUAGE plpgsql STABLE PARALLEL SAFE AS 'BEGIN RETURN value; END';
+
+-- Wraps an argument of EXECUTE, and fails if only an explicit cast converts it to target_type.
+CREATE FUNCTION kiloshard.check_assignable(value anyelement, target_type regtype) RETURNS anyelement
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  IF pg_typeof(value) <> target_type THEN
+    PERFORM FROM pg_type s CROSS JOIN pg_type t
+            LEFT JOIN pg_cast ON (castsource, casttarget) = (s.oid, t.oid)
+      WHERE s.oid = pg_typeof(value) AND t.oid = target_type
+        AND coalesce(castcontext = 'e', s.typcategory = 'S' AND t.typcategory <> 'S');
+    IF FOUND THEN
+      RAISE datatype_mismatch USING
+        MESSAGE = format('parameter of type %s cannot be coerced to the expected type %s',
+                         pg_typeof(value), target_type),
+        HINT = 'Cast the argument.';
+    END IF;
+  END IF;
+  RETURN value;
+END
+$$;
+
+-- Tests whether the current role may read all of a view, and all of its expansion.
+CREATE FUNCTION kiloshard.can_expand_view(view_name text) RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+  EXECUTE format('EXPLAIN SELECT * FROM %s', view_name::regclass);
+  EXECUTE 'EXPLAIN ' || pg_get_viewdef(view_name::regclass);
+  RETURN true;
+EXCEPTION WHEN insufficient_privilege THEN
+  RETURN false;
+END
+$$;
+
+-- Converts a parameter's value from the form of SHOW to that of pg_settings.
+CREATE FUNCTION kiloshard.remove_unit(value text, unit text) RETURNS text STABLE
+RETURN CASE WHEN value IS NULL OR unit IS NULL OR value !~ '[a-zB]$' THEN value
+            WHEN unit LIKE '%B'
+            THEN (pg_size_bytes(value) / pg_size_bytes(regexp_replace(unit, '^(?=\D)', '1')))::text
+            ELSE trim_scale(extract(epoch FROM value::interval)
+                            / extract(epoch FROM (1 || unit)::interval))::text END;
+
+-- Returns pg_settings with the values that the proxy holds for the session.
+CREATE FUNCTION kiloshard.pg_settings(session jsonb) RETURNS SETOF pg_catalog.pg_settings
+LANGUAGE sql STABLE AS $$
+  SELECT merged.*
+    FROM pg_catalog.pg_settings s
+    LEFT JOIN jsonb_to_recordset(session -> 'settings') p(name text, value text, reset_value text)
+      ON p.name = lower(s.name),
+         jsonb_populate_record(s, jsonb_strip_nulls(jsonb_build_object(
+           'setting', kiloshard.remove_unit(value, unit),
+           'reset_val', kiloshard.remove_unit(reset_value, unit),
+           'source', CASE WHEN value <> reset_value THEN 'session'
+                          WHEN kiloshard.remove_unit(reset_value, unit) <> boot_val THEN 'client'
+                          WHEN value = reset_value THEN 'default' END))) merged
 $$;

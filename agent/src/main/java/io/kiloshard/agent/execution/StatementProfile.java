@@ -20,7 +20,7 @@ final class StatementProfile {
   /** Matches what could observe a batch's timeouts or its shared transaction. */
   private static final Pattern BATCH_STATE_READ =
       Pattern.compile(
-          "^\\s*show\\b|current_setting|advisory_|xact_id|\\b[cx]min\\b|txid_|pg_sleep",
+          "^\\s*show\\b|current_setting|pg_settings|advisory_|xact_id|\\b[cx]min\\b|txid_|pg_sleep",
           Pattern.CASE_INSENSITIVE);
 
   final ShardStatement statement;

@@ -79,7 +79,12 @@ final class SuppliedColumns {
                       SqlText.quoteLiteral(column.name()))
               : "NULL";
     }
-    String value = "(" + expression + ")::" + column.typeName();
+    // The result has no type modifier, so the shard's COPY checks the length.
+    String value =
+        column.typeName().contains("(") || TypeOids.isUserDefined(column.typeOid())
+            ? "kiloshard.assign_value((NULL::%s).%s, %s)"
+                .formatted(table.name().toSql(), SqlText.quoteIdentifier(column.name()), expression)
+            : "(" + expression + ")::" + column.typeName();
     // JSON uses ISO 8601, whereas a session's DateStyle may print an ambiguous zone abbreviation.
     return !isBinary && column.typeOid() == TypeOids.TIMESTAMPTZ
         ? "pg_catalog.to_json(" + value + ") #>> '{}'"

@@ -46,6 +46,9 @@ final class CatalogBuilder {
     next.views().forEach(view -> ViewExpander.checkSupported(view, next));
     after.relations().forEach(relation -> PlacementRules.checkRelation(next, relation));
     ClockRules.createLiteralCheck(change.sql()).ifPresent(rowChecks::add);
+    if (change.sql().toLowerCase(Locale.ROOT).contains("cache")) {
+      rowChecks.add(createSequenceCacheCheck());
+    }
     if (!next.views().isEmpty()) {
       rowChecks.add(createBarrierCheck());
     }
@@ -61,7 +64,17 @@ final class CatalogBuilder {
         "f",
         SqlException.unsupported(
             "a view with security_barrier is not supported",
-            "Remove the option. A view's reader needs the privileges on its tables."));
+            "Remove the option. A view's reader also needs the privileges on its tables."));
+  }
+
+  /** Each shared backend would cache its own values, so a session would get them out of order. */
+  private static RowCheck createSequenceCacheCheck() {
+    return new RowCheck(
+        "SELECT EXISTS (SELECT FROM pg_catalog.pg_sequence JOIN pg_catalog.pg_class ON oid = seqrelid"
+            + " WHERE seqcache > 1 AND relnamespace <> 'kiloshard'::regnamespace)",
+        "f",
+        SqlException.unsupported(
+            "a sequence with CACHE above 1 is not supported", "Remove the CACHE option."));
   }
 
   List<RowCheck> getRowChecks() {

@@ -13,7 +13,10 @@ final class ClockRules {
   private static final Pattern RELATIVE_TIME =
       Pattern.compile("(?i)[^a-z]*(now|today|tomorrow|yesterday)([^a-z].{0,40})?");
 
-  /** Finds a date or time constant in the expressions that this transaction has stored. */
+  /**
+   * Finds a date or time constant, or a conversion to one, in the expressions that this transaction
+   * has stored.
+   */
   private static final String STORED_CONSTANT_QUERY =
       """
       SELECT EXISTS (
@@ -22,7 +25,7 @@ final class ClockRules {
            UNION ALL SELECT xmin, ev_action::text FROM pg_catalog.pg_rewrite
                      UNION ALL SELECT xmin, typdefaultbin::text FROM pg_catalog.pg_type
            UNION ALL SELECT xmin, concat(indexprs, indpred) FROM pg_catalog.pg_index) e(writer, tree)
-         WHERE age(writer) <= 0 AND tree ~ ':consttype (1082|1083|1114|1184|1266|3908|3910|3912) ')
+         WHERE age(writer) <= 0 AND tree ~ ':(const|result)type (1082|1083|1114|1184|1266|3908|3910|3912) ')
       """;
 
   private ClockRules() {}

@@ -53,6 +53,11 @@ public final class AtomicContext implements QueryContext {
   }
 
   @Override
+  public byte[] describeSession() {
+    return session.describeSession();
+  }
+
+  @Override
   public boolean isReadOnly() {
     return session.isReadOnly();
   }

@@ -55,6 +55,15 @@ final class BoundQuery implements PreparedQuery {
                     : 0));
   }
 
+  /** Supplies the description of the session as the last parameter of {@code query}. */
+  static PreparedQuery bindSession(PreparedQuery query) {
+    return new BoundQuery(
+        query,
+        query.getDescription().parameterTypes().length - 1,
+        (context, parameters) ->
+            parameters.appendValue(Parameters.TEXT_FORMAT, context.describeSession()));
+  }
+
   private static PreparedQuery bindTime(PreparedQuery query, ToLongFunction<QueryContext> clock) {
     return new BoundQuery(
         query,

@@ -25,6 +25,9 @@ public interface QueryContext {
 
   boolean isReadOnly();
 
+  /** Returns the JSON document from which {@code pg_settings} and {@code pg_cursors} read. */
+  byte[] describeSession();
+
   /**
    * Returns how many rows the client reads at first: 0 for DECLARE, or the row limit of Execute.
    */

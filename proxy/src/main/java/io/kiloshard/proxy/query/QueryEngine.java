@@ -23,6 +23,7 @@ public final class QueryEngine {
   private final PlanCache cache;
   private final int maxIntermediateBytes;
   private final IntermediateMemory memory;
+  private final ViewPrivileges viewPrivileges = new ViewPrivileges();
 
   public QueryEngine(ClusterConfig config) {
     cache = new PlanCache(config.getInt(Setting.PLAN_CACHE_SIZE));
@@ -64,6 +65,10 @@ public final class QueryEngine {
             context.getGateway().getCatalog(),
             context.getSearchPath());
     return planQuery(context, analysis, parameterTypes);
+  }
+
+  ViewPrivileges getViewPrivileges() {
+    return viewPrivileges;
   }
 
   PreparedQuery storePlan(PlanCache.Key key, PreparedQuery plan) {

@@ -17,7 +17,8 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Supplies the last parameter of {@code query}: the sizes or counters that {@code measureSql}
- * returns, summed over all shards.
+ * returns, summed over all shards. A time, whose key starts with {@code last_}, is the latest
+ * instead.
  */
 record ShardSumQuery(PreparedQuery query, String measureSql) implements PreparedQuery {
   private static final int MAX_REPLY_BYTES = 16 << 20;
@@ -51,7 +52,9 @@ record ShardSumQuery(PreparedQuery query, String measureSql) implements Prepared
                     .thenApply(
                         measurements -> {
                           measurements.sums.forEach(
-                              (key, value) -> total.sums.merge(key, value, Long::sum));
+                              (key, value) ->
+                                  total.sums.merge(
+                                      key, value, key.startsWith("last_") ? Long::max : Long::sum));
                           return shardId;
                         }))
         .thenCompose(_ -> query.execute(context, appendSums(parameters, total)));

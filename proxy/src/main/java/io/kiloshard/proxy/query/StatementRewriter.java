@@ -24,15 +24,16 @@ import io.kiloshard.sql.plan.WriteGuard;
 import io.kiloshard.sql.rewrite.LiteralTemplate;
 import io.kiloshard.sql.rewrite.NowLiterals;
 import io.kiloshard.sql.rewrite.RelativeWords;
+import io.kiloshard.sql.rewrite.SessionRelations;
 import io.kiloshard.sql.rewrite.SizeFunctions;
 import io.kiloshard.sql.rewrite.StatisticsRelations;
+import io.kiloshard.sql.rewrite.TimeTextGuard;
 import io.kiloshard.sql.rewrite.TransactionTime;
 import io.kiloshard.sql.rewrite.ViewExpander;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -102,14 +103,20 @@ final class StatementRewriter {
   private NextStep rewriteNames(Parsed parsed) {
     if (key.catalog().views().isEmpty()
         && !NowLiterals.containsLiteral(parsed.tokens)
-        && !StatisticsRelations.isMentioned(parsed.tokens)) {
+        && !namesSystemObject(parsed.tokens)) {
       return rewriteValues(parsed);
     }
     Analysis analysis = analyzeStatement(sql, parsed.statement);
-    String replacedSql =
-        Objects.requireNonNullElseGet(
-            ViewExpander.expandViews(analysis),
-            () -> NowLiterals.replaceLiterals(sql, parsed.statement, analysis.findTarget()));
+    ViewExpander.Expansion expansion =
+        ViewExpander.expandViews(analysis, key.catalog(), key.searchPath());
+    if (!expansion.views().isEmpty()) {
+      return () -> prepareExpansion(analysis, expansion);
+    }
+    String sessionSql = SessionRelations.replaceReferences(analysis, parsed.parameterCount + 1);
+    if (sessionSql != null) {
+      return () -> prepareRewritten(sessionSql, types).thenApply(BoundQuery::bindSession);
+    }
+    String replacedSql = NowLiterals.replaceLiterals(sql, parsed.statement, analysis.findTarget());
     if (!replacedSql.equals(sql)) {
       return () -> prepareRewritten(replacedSql, types);
     }
@@ -117,6 +124,30 @@ final class StatementRewriter {
     return summedSql == null
         ? rewriteValues(parsed)
         : () -> prepareRewritten(summedSql, types).thenApply(ShardSumQuery::bindStatistics);
+  }
+
+  private static boolean namesSystemObject(List<Token> tokens) {
+    for (Token token : tokens) {
+      if (token.isIdentifier() && token.value().startsWith("pg_")) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private CompletableFuture<PreparedQuery> prepareExpansion(
+      Analysis original, ViewExpander.Expansion expansion) {
+    return prepareRewritten(expansion.sql(), types)
+        .<PreparedQuery>thenApply(
+            query -> new ViewQuery(query, original, expansion.views(), engine.getViewPrivileges()))
+        .exceptionallyCompose(
+            failure -> {
+              SqlException error = SqlException.from(failure);
+              return error.hasSqlState(SqlState.INSUFFICIENT_PRIVILEGE)
+                      && !context.getGateway().hasWritten()
+                  ? confirmRefusal(ViewQuery.createRefusal(error))
+                  : failedFuture(error);
+            });
   }
 
   private NextStep rewriteValues(Parsed parsed) {
@@ -193,6 +224,11 @@ final class StatementRewriter {
 
   private NextStep planStatement(Statement statement) {
     Analysis original = analyzeStatement(sql, statement);
+    var timeGuard = new TimeTextGuard(original);
+    String checkedSql = timeGuard.getSql();
+    if (!checkedSql.equals(sql)) {
+      return () -> prepareRewritten(checkedSql, types);
+    }
     if (StagedWritePlanner.isApplicable(original)) {
       return () -> engine.planStagedWrite(context, original, types);
     }
@@ -209,7 +245,8 @@ final class StatementRewriter {
     return () ->
         engine
             .planQuery(context, analysis, types)
-            .thenCompose(query -> IndexedWrite.addMaintenance(engine, context, analysis, query));
+            .thenCompose(query -> IndexedWrite.addMaintenance(engine, context, analysis, query))
+            .thenApply(query -> TextParameterQuery.wrapQuery(query, timeGuard.getParameterCasts()));
   }
 
   private @Nullable String expandDefaults(Statement write, Table target) {

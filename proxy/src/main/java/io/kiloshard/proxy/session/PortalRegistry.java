@@ -6,6 +6,7 @@ import io.kiloshard.proxy.gateway.Futures;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,10 @@ public final class PortalRegistry {
       unnamedPortal = null;
     }
     return portal == null ? DONE : portal.close();
+  }
+
+  Set<String> getPortalNames() {
+    return namedPortals.keySet();
   }
 
   void addPortal(String name, Portal portal) {

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.error.StaleCatalogException;
+import io.kiloshard.core.json.Json;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.proxy.gateway.Futures;
@@ -181,6 +182,11 @@ public final class Session implements QueryContext {
 
   void setFetchSize(long rowCount) {
     fetchSize = rowCount;
+  }
+
+  @Override
+  public byte[] describeSession() {
+    return Json.encode(SessionDescription.describeSession(this));
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.kiloshard.proxy.session;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
@@ -9,6 +10,9 @@ import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.proxy.query.PreparedQuery;
 import io.kiloshard.sql.command.Command;
+import io.kiloshard.sql.lexer.Lexer;
+import io.kiloshard.sql.lexer.Token;
+import io.kiloshard.sql.lexer.TokenKind;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -66,6 +70,24 @@ final class StatementCommands {
     return formats;
   }
 
+  /**
+   * An untyped literal or row takes the parameter's type, so it has no type of its own to check.
+   */
+  private static String formatArgument(String argument, String typeName) {
+    List<Token> tokens = Lexer.tokenize(argument);
+    boolean isUntyped =
+        tokens.getFirst().is("(")
+            || tokens.getFirst().is("row")
+            || (tokens.size() == 1
+                && tokens.getFirst().kind() != TokenKind.NUMBER
+                && !tokens.getFirst().is("true")
+                && !tokens.getFirst().is("false"));
+    return isUntyped
+        ? "(" + argument + ")::" + typeName
+        : "kiloshard.check_assignable(%s, %s)::%s"
+            .formatted(argument, SqlText.quoteLiteral(typeName), typeName);
+  }
+
   private static CompletableFuture<PreparedQuery> planExecute(
       Session session, Command.Execute command) {
     ClientStatement statement = session.getStatements().getStatement(command.name());
@@ -87,7 +109,7 @@ final class StatementCommands {
                 IntStream.range(0, typeNames.size())
                     .mapToObj(
                         index ->
-                            "(" + command.arguments().get(index) + ")::" + typeNames.get(index))
+                            formatArgument(command.arguments().get(index), typeNames.get(index)))
                     .toList())
         .thenCompose(casts -> ExpressionList.prepare(session, casts, NO_TYPES))
         .thenApply(

@@ -1,7 +1,11 @@
 package io.kiloshard.proxy.setting;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
@@ -61,8 +65,9 @@ public final class SettingPolicy {
   }
 
   /** Returns the value as SHOW prints it, or null if only a shard can validate it. */
-  static @Nullable String normalizeValue(String name, String value, String user) {
-    String fixedValue = name.equals("session_authorization") ? user : FIXED_VALUES.get(name);
+  static @Nullable String normalizeValue(String name, String value, SettingValues current) {
+    String fixedValue =
+        name.equals("session_authorization") ? current.getUser() : FIXED_VALUES.get(name);
     if (fixedValue != null) {
       if (!fixedValue.equals(value) && !fixedValue.equals(SettingSyntax.normalizeBoolean(value))) {
         throw SqlException.unsupported(
@@ -76,10 +81,7 @@ public final class SettingPolicy {
           SqlState.INSUFFICIENT_PRIVILEGE, "permission denied to set parameter \"" + name + '"');
     }
     return switch (name) {
-      case "application_name" ->
-          value
-              .substring(0, Math.min(value.length(), MAX_APPLICATION_NAME_LENGTH))
-              .replaceAll("[^ -~]", "?");
+      case "application_name" -> normalizeApplicationName(value, current.getServerMajorVersion());
       case "client_encoding" -> normalizeEncoding(value);
       case DEFAULT_ISOLATION -> normalizeIsolationLevel(name, value);
       case DEFAULT_READ_ONLY, "default_transaction_deferrable" ->
@@ -96,6 +98,22 @@ public final class SettingPolicy {
       throw SettingSyntax.createInvalidValueError(name, value);
     }
     return level;
+  }
+
+  /** Truncates at a character boundary, and replaces each byte outside printable ASCII. */
+  private static String normalizeApplicationName(String value, int serverMajorVersion) {
+    ByteBuffer bytes = ByteBuffer.allocate(MAX_APPLICATION_NAME_LENGTH);
+    UTF_8.newEncoder().encode(CharBuffer.wrap(value), bytes, true);
+    var name = new StringBuilder();
+    for (int index = 0; index < bytes.position(); index++) {
+      byte code = bytes.get(index);
+      if (code >= ' ' && code <= '~') {
+        name.append((char) code);
+      } else {
+        name.append(serverMajorVersion < 16 ? "?" : "\\x%02x".formatted(code));
+      }
+    }
+    return name.toString();
   }
 
   private static String normalizeEncoding(String value) {

@@ -122,7 +122,7 @@ public final class SettingResolver {
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a parameter and its value exceed " + MAX_VALUE_LENGTH + " characters");
     }
-    String normalized = SettingPolicy.normalizeValue(name, value, current.getUser());
+    String normalized = SettingPolicy.normalizeValue(name, value, current);
     if (normalized != null) {
       return completedFuture(normalized);
     }

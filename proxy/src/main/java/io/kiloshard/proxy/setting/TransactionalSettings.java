@@ -29,6 +29,10 @@ public final class TransactionalSettings {
     currentValues = defaults;
   }
 
+  public SettingValues getResetValues() {
+    return resetValues;
+  }
+
   public SettingValues getCurrentValues() {
     return currentValues;
   }

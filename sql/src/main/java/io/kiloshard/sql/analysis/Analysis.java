@@ -2,6 +2,7 @@ package io.kiloshard.sql.analysis;
 
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.Table;
+import io.kiloshard.sql.model.Expression;
 import io.kiloshard.sql.model.Query;
 import io.kiloshard.sql.model.Statement;
 import java.util.List;
@@ -13,20 +14,32 @@ import org.jspecify.annotations.Nullable;
  *
  * @param writes the blocks of the INSERT, UPDATE and DELETE statements, those in WITH included
  * @param lockingBlocks the blocks with FOR UPDATE or FOR SHARE
+ * @param conversions every cast and function call
  */
 public record Analysis(
-    String sql, Block root, List<Block> writes, List<Block> lockingBlocks, Set<Feature> features) {
+    String sql,
+    Block root,
+    List<Block> writes,
+    List<Block> lockingBlocks,
+    List<Conversion> conversions,
+    Set<Feature> features) {
+  /**
+   * An expression that may convert text to another type, with the block that resolves its columns.
+   */
+  public record Conversion(Expression expression, Block block) {}
+
   /** Properties of the whole statement. */
   public enum Feature {
 
-    /** Calls a function that changes a sequence or takes an advisory lock. */
+    /**
+     * Calls a function that changes a sequence, takes an advisory lock or reads a transaction ID.
+     */
     WRITES_HOME,
     /** Uses object identifiers, which are stable only if they always come from one shard. */
     PREFERS_HOME,
     /** Uses a value that has a different meaning on each shard, such as ctid. */
     SHARD_LOCAL_VALUE,
-    /** Asks for a transaction ID, which stays the same only on a pinned backend. */
-    ASSIGNS_TRANSACTION_ID,
+
     /** Has an unqualified name that may belong to a relation with unknown columns. */
     AMBIGUOUS_NAMES
   }
@@ -36,7 +49,8 @@ public record Analysis(
     var binder = new Binder(sql, catalog, searchPath);
     var root = new Block(statement, null);
     binder.bindBlock(root, null);
-    return new Analysis(sql, root, binder.writes, binder.lockingBlocks, binder.features);
+    return new Analysis(
+        sql, root, binder.writes, binder.lockingBlocks, binder.conversions, binder.features);
   }
 
   /** Tests whether the result depends on no table and on no state of the transaction. */

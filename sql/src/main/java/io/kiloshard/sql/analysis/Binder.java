@@ -41,6 +41,7 @@ final class Binder {
   final Set<Feature> features = EnumSet.noneOf(Feature.class);
   final List<Block> writes = new ArrayList<>();
   final List<Block> lockingBlocks = new ArrayList<>();
+  final List<Analysis.Conversion> conversions = new ArrayList<>();
   final ExpressionBinder expressions = new ExpressionBinder(this);
   private final FromBinder fromItems = new FromBinder(this);
   private int relationCount;

@@ -4,8 +4,11 @@ import io.kiloshard.sql.model.CommonTable;
 import io.kiloshard.sql.model.Expression;
 import io.kiloshard.sql.model.Expression.FunctionCall;
 import io.kiloshard.sql.model.FromItem;
+import io.kiloshard.sql.model.Insert;
+import io.kiloshard.sql.model.Modification;
 import io.kiloshard.sql.model.Query;
 import io.kiloshard.sql.model.QueryBody;
+import io.kiloshard.sql.model.SelectItem;
 import io.kiloshard.sql.model.Span;
 import io.kiloshard.sql.model.Statement;
 import io.kiloshard.sql.model.Window;
@@ -116,6 +119,16 @@ public final class Block {
 
   public List<Nested> getNestedBlocks() {
     return nestedBlocks;
+  }
+
+  /** Returns the select list, or the RETURNING list of a write. */
+  public List<SelectItem> getItems() {
+    return switch (statement) {
+      case Query query ->
+          query.body() instanceof QueryBody.Select select ? select.items() : List.of();
+      case Insert insert -> insert.returning();
+      case Modification modification -> modification.returning();
+    };
   }
 
   public List<Output> getOutputs() {

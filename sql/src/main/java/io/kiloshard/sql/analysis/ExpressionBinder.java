@@ -42,6 +42,7 @@ final class ExpressionBinder {
       case Expression.Subquery subquery ->
           binder.bindNested(subquery.span(), subquery.query(), scope);
       case FunctionCall call -> {
+        binder.conversions.add(new Analysis.Conversion(call, scope.block()));
         bindCall(call, scope);
         return;
       }
@@ -49,6 +50,7 @@ final class ExpressionBinder {
       case Expression.FieldSelection selection ->
           bindFieldOrCall(Objects.toString(selection.field(), ""), scope.block());
       case Expression.Cast cast -> {
+        binder.conversions.add(new Analysis.Conversion(cast, scope.block()));
         ObjectIdentifiers.checkCast(cast, scope.block());
         if (cast.typeName().startsWith("reg")) {
           binder.features.add(Feature.PREFERS_HOME);
@@ -85,8 +87,10 @@ final class ExpressionBinder {
   private static void expandStar(List<String> qualifier, Scope scope) {
     List<SourceColumn> columns = scope.namespace().columns();
     boolean isOpaque = scope.namespace().isOpaque();
+    Namespace namespace = (qualifier.isEmpty() ? scope : findOwner(qualifier, scope)).namespace();
+    namespace.markReadAsWhole(qualifier);
     if (!qualifier.isEmpty()) {
-      Relation relation = findOwner(qualifier, scope).namespace().findRelation(qualifier);
+      Relation relation = namespace.findRelation(qualifier);
       columns = relation == null ? List.of() : relation.columns();
       isOpaque = relation == null || relation.isOpaque();
     }
@@ -104,6 +108,7 @@ final class ExpressionBinder {
   private void bindCall(FunctionCall call, Scope scope) {
     Functions.checkAllowed(call.getName());
     Block block = scope.block();
+    ServerState.checkWalPosition(call.getName(), block);
     int referenceCount = block.references.size();
     int outerReferenceCount = block.outerReferenceCount;
     bindExpressions(call.getChildren(), scope);
@@ -126,9 +131,7 @@ final class ExpressionBinder {
     if (Functions.isShardLocal(call)) {
       binder.features.add(Feature.SHARD_LOCAL_VALUE);
     }
-    if (Functions.assignsTransactionId(call)) {
-      binder.features.add(Feature.ASSIGNS_TRANSACTION_ID);
-    }
+
     if (Functions.writesHome(call)) {
       binder.features.add(Feature.WRITES_HOME);
     } else if (Functions.readsHome(call)) {
@@ -210,6 +213,7 @@ final class ExpressionBinder {
     Relation relation = owner.namespace().findRelation(qualifier);
     if (relation != null) {
       relation.columns().forEach(column -> column.isReferenced = true);
+      owner.namespace().markReadAsWhole(qualifier);
       owner.block().traits.add(Trait.INDIVISIBLE);
     }
   }

@@ -59,6 +59,9 @@ final class FromBinder {
     source.table = table;
     source.view =
         binder.catalog.resolveView(schema, names.getLast(), binder.searchPath).orElse(null);
+    if (table == null && source.view == null) {
+      ServerState.checkRelation(names.getLast());
+    }
     source.isHome = table == null || table.kind() == Table.Kind.UNSHARDED;
     if (reference.isSampled()) {
       block.markNondeterministic();

@@ -29,17 +29,21 @@ public final class Functions {
               + "|jsonb_path_query(_tz)?|ts_(debug|parse|token_type)|aclexplode"
               + "|each|skeys|svals|normal_rand|pgp_armor_headers|_pg_expandarray|(pg|txid)_snapshot_xip");
 
-  /** Sequences and advisory locks exist only in the home bucket. */
+  /**
+   * Sequences, advisory locks and the transaction IDs that clients see are those of the home
+   * bucket.
+   */
   private static final Pattern HOME_WRITERS =
-      Pattern.compile("nextval|setval|pg_(try_)?advisory_xact_lock(_shared)?");
+      Pattern.compile(
+          "nextval|setval|pg_(try_)?advisory_xact_lock(_shared)?"
+              + "|txid_(current\\w*|status)|pg_(current_(xact_id\\w*|snapshot)|xact_status)");
 
   /** These read object identifiers or server state, which differ between shards. */
   private static final Pattern HOME_READERS =
       Pattern.compile(
           "pg_(?!sleep)\\w+|to_reg\\w+|has_\\w+_privilege|current_setting|format_type|\\w+_description");
 
-  private static final Pattern SHARD_LOCAL =
-      Pattern.compile("pg_backend_pid|txid_\\w+|pg_current_\\w+");
+  private static final Pattern SHARD_LOCAL = Pattern.compile("pg_backend_pid|pg_current_wal_\\w+");
 
   /** Backends are shared between clients, so nothing may outlive a transaction in one. */
   private static final Pattern SESSION_STATE =
@@ -81,12 +85,8 @@ public final class Functions {
     return isHomeWriterName(call.getName());
   }
 
-  static boolean isHomeWriterName(String name) {
+  public static boolean isHomeWriterName(String name) {
     return HOME_WRITERS.matcher(name).matches();
-  }
-
-  static boolean assignsTransactionId(FunctionCall call) {
-    return call.getName().equals("txid_current") || call.getName().equals("pg_current_xact_id");
   }
 
   static boolean isShardLocal(FunctionCall call) {
@@ -99,6 +99,7 @@ public final class Functions {
 
   /** Throws 0A000 for a function that a shard must not run for a client. */
   public static void checkAllowed(String name) {
+    ServerState.checkFunction(name);
     if (SESSION_STATE.matcher(name).matches()) {
       throw SqlException.unsupported(
           "function " + name + " is not supported here, because it uses connection state",

@@ -1,5 +1,6 @@
 package io.kiloshard.sql.analysis;
 
+import io.kiloshard.sql.model.FromItem;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,16 @@ record Namespace(
         .filter(relation -> relation.matchesQualifier(qualifier))
         .findFirst()
         .orElse(null);
+  }
+
+  /** Records a star or a whole-row reference. An empty qualifier covers every source. */
+  void markReadAsWhole(List<String> qualifier) {
+    for (Source source : sources) {
+      source.isReadAsWhole |=
+          qualifier.isEmpty()
+              || (source.item instanceof FromItem.TableReference table
+                  && table.getVisibleName().equals(qualifier.getLast()));
+    }
   }
 
   Namespace appendNamespace(Namespace right) {

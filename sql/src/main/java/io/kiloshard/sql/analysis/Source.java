@@ -52,6 +52,7 @@ public final class Source {
   @Nullable Block subquery;
   boolean isHome;
   boolean isNullable;
+  boolean isReadAsWhole;
 
   Source(Block block, FromItem item) {
     this.block = block;
@@ -97,6 +98,20 @@ public final class Source {
   /** Tests for an unsharded table or a system relation. */
   public boolean isHome() {
     return isHome;
+  }
+
+  /** Returns the name of a relation that is not in the catalog, and otherwise an empty string. */
+  public String getSystemRelationName() {
+    return isHome && table == null && view == null
+        ? ((FromItem.TableReference) item).names().getLast()
+        : "";
+  }
+
+  /** Tests whether a star or a whole-row reference reads all columns of this table or view. */
+  public boolean isReadAsWhole() {
+    return isReadAsWhole
+        && (block.hasTrait(Block.Trait.INDIVISIBLE)
+            || !block.hasTrait(Block.Trait.TESTED_FOR_EXISTENCE));
   }
 
   /** Tests whether an outer join can replace this source's columns by NULL. */

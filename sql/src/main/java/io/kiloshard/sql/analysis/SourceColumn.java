@@ -1,5 +1,6 @@
 package io.kiloshard.sql.analysis;
 
+import io.kiloshard.core.catalog.Column;
 import org.jspecify.annotations.Nullable;
 
 /** A column that names in a block can refer to. Two references to it have the same instance. */
@@ -27,6 +28,15 @@ public final class SourceColumn {
   /** Returns null for a column that a join computes, or whose origin is unknown. */
   public @Nullable Source getSource() {
     return source;
+  }
+
+  /** Returns the definition of a table's column, or null for any other column. */
+  public @Nullable Column findDefinition() {
+    if (source == null || source.table == null) {
+      return null;
+    }
+    int index = source.columns.indexOf(this);
+    return index < source.table.columns().size() ? source.table.columns().get(index) : null;
   }
 
   public String getName() {

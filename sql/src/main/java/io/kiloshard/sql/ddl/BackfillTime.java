@@ -5,8 +5,10 @@ import io.kiloshard.sql.lexer.Lexer;
 import io.kiloshard.sql.lexer.TokenCursor;
 import io.kiloshard.sql.model.Span;
 import io.kiloshard.sql.model.Splicer;
+import io.kiloshard.sql.rewrite.TimeTextGuard;
 import io.kiloshard.sql.rewrite.TransactionTime;
 import java.time.Instant;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -79,9 +81,11 @@ public final class BackfillTime {
     cursor.skipBalanced();
     skipUntilAny(terminators);
     String expression = sql.substring(start, cursor.getPreviousEnd());
+    String guarded = TimeTextGuard.guardExpression(expression);
     String fixed =
-        TransactionTime.replaceCalls(expression, Lexer.tokenize(expression), timeLiteral);
-    if (fixed == null) {
+        Objects.requireNonNullElse(
+            TransactionTime.replaceCalls(guarded, Lexer.tokenize(guarded), timeLiteral), guarded);
+    if (fixed.equals(expression)) {
       return null;
     }
     splicer.replace(new Span(start, cursor.getPreviousEnd()), fixed);

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.Table;
+import io.kiloshard.sql.analysis.Functions;
 import io.kiloshard.sql.lexer.Lexer;
 import io.kiloshard.sql.lexer.Token;
 import io.kiloshard.sql.model.Expression;
@@ -43,7 +44,10 @@ public final class InsertDefaults {
     }
     List<Token> tokens = Lexer.tokenize(expression);
     return table.kind() == Table.Kind.REFERENCE
-        || table.isDistributed() && tokens.stream().anyMatch(token -> token.is("nextval"))
+        || table.isDistributed()
+            && tokens.stream()
+                .anyMatch(
+                    token -> token.isIdentifier() && Functions.isHomeWriterName(token.value()))
         || TransactionTime.replaceCalls(expression, tokens, 1) != null;
   }
 

@@ -65,12 +65,12 @@ public final class DistributedPlanner {
     }
     if (analysis.hasFeature(Feature.WRITES_HOME)) {
       throw SqlException.unsupported(
-          "sequence and advisory lock functions are not supported together with sharded tables",
+          "sequence, advisory lock and transaction ID functions are not supported together with sharded tables",
           "Call the function in a separate statement.");
     }
     if (analysis.hasFeature(Feature.SHARD_LOCAL_VALUE)) {
       throw SqlException.unsupported(
-          "ctid, tableoid and transaction or process IDs are not supported across shards",
+          "ctid, tableoid and WAL positions are not supported across shards",
           "Identify rows by their primary key.");
     }
     if (analysis.hasFeature(Feature.AMBIGUOUS_NAMES)) {

@@ -31,9 +31,8 @@ public record Route(BucketConstraint buckets, Access access) {
   }
 
   private static Access chooseAccess(Analysis analysis) {
-    if (!analysis.lockingBlocks().isEmpty()
-        || analysis.hasFeature(Feature.ASSIGNS_TRANSACTION_ID)
-        || analysis.hasFeature(Feature.WRITES_HOME)) {
+    if (!analysis.lockingBlocks().isEmpty() || analysis.hasFeature(Feature.WRITES_HOME)) {
+
       return Access.WRITE;
     }
     if (analysis.writes().isEmpty()) {

@@ -1,8 +1,9 @@
 package io.kiloshard.sql.rewrite;
 
 import io.kiloshard.sql.analysis.Analysis;
+import io.kiloshard.sql.analysis.ServerState;
 import io.kiloshard.sql.analysis.Source;
-import io.kiloshard.sql.lexer.Token;
+import io.kiloshard.sql.analysis.SourceColumn;
 import io.kiloshard.sql.lexer.TokenCursor;
 import io.kiloshard.sql.model.FromItem;
 import io.kiloshard.sql.model.Span;
@@ -10,7 +11,6 @@ import io.kiloshard.sql.model.Splicer;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,59 +18,70 @@ import org.jspecify.annotations.Nullable;
  * parameter.
  */
 public final class StatisticsRelations {
-  private static final Pattern COUNTER_VIEW =
-      Pattern.compile("pg_stat(io)?_(user|all)_(tables|indexes)");
-  private static final Set<String> ESTIMATE_COLUMNS = Set.of("reltuples", "relpages");
+  private static final Set<String> ESTIMATE_COLUMNS =
+      Set.of("reltuples", "relpages", "relallvisible", "relallfrozen");
+  private static final Set<String> FREEZE_COLUMNS =
+      Set.of("relfrozenxid", "relminmxid", "datfrozenxid", "datminmxid");
 
-  private StatisticsRelations() {}
+  private final Analysis analysis;
+  private final int parameterNumber;
+  private final Splicer splicer;
+  private final Set<Span> replacedSpans = new HashSet<>();
 
-  public static boolean isMentioned(List<Token> tokens) {
-    for (Token token : tokens) {
-      if (token.isIdentifier()
-          && (ESTIMATE_COLUMNS.contains(token.value()) || token.value().startsWith("pg_stat"))) {
-        return true;
-      }
-    }
-    return false;
+  private StatisticsRelations(Analysis analysis, int parameterNumber) {
+    this.analysis = analysis;
+    this.parameterNumber = parameterNumber;
+    splicer = new Splicer(analysis.sql());
   }
 
   /** Returns the rewritten text, or null if the statement reads no such value. */
   public static @Nullable String replaceReferences(Analysis analysis, int parameterNumber) {
-    var splicer = new Splicer(analysis.sql());
-    var replacedSpans = new HashSet<Span>();
-    for (Source source : analysis.root().getSubtreeSources()) {
-      if (!source.isHome() || source.getTable() != null) {
-        continue;
+    var rewrite = new StatisticsRelations(analysis, parameterNumber);
+    analysis.root().getSubtreeSources().forEach(rewrite::rewriteSource);
+    return rewrite.replacedSpans.isEmpty()
+        ? null
+        : rewrite.splicer.render(new Span(0, analysis.sql().length()));
+  }
+
+  private void rewriteSource(Source source) {
+    String name = source.getSystemRelationName();
+    if (name.equals("pg_class") || name.equals("pg_database")) {
+      for (SourceColumn column : source.getBlock().getReferences().values()) {
+        if (column.getSource() == null && FREEZE_COLUMNS.contains(column.getName())) {
+          throw ServerState.createError("column " + column.getName());
+        }
       }
-      var relation = (FromItem.TableReference) source.getItem();
-      String name = relation.names().getLast();
-      if (COUNTER_VIEW.matcher(name).matches() && replacedSpans.add(relation.span())) {
+    }
+    if (ServerState.SUMMED_VIEWS.matcher(name).matches()
+        || (name.equals("pg_class") && source.isReadAsWhole())) {
+      if (replacedSpans.add(source.getItem().span())) {
         ViewExpander.replaceRelation(
             splicer,
             source,
             "SELECT * FROM kiloshard.pg_stat_sums(NULL::pg_catalog.%s, $%d)"
                 .formatted(name, parameterNumber));
-      } else if (name.equals("pg_class")) {
-        source
-            .getBlock()
-            .getReferences()
-            .forEach(
-                (span, column) -> {
-                  List<String> names =
-                      new TokenCursor(span.getText(analysis.sql())).expectQualifiedName();
-                  if (ESTIMATE_COLUMNS.contains(column.getName())
-                      && column.getSource() == null
-                      && (names.size() == 1
-                          || names.get(names.size() - 2).equals(relation.getVisibleName()))
-                      && replacedSpans.add(span)) {
-                    splicer.replace(
-                        span,
-                        "kiloshard.%s($%d, %s.oid)"
-                            .formatted(column.getName(), parameterNumber, source.getQualifier()));
-                  }
-                });
       }
+    } else if (name.equals("pg_class")) {
+      source
+          .getBlock()
+          .getReferences()
+          .forEach((span, column) -> rewriteColumn(source, span, column));
     }
-    return replacedSpans.isEmpty() ? null : splicer.render(new Span(0, analysis.sql().length()));
+  }
+
+  /** Replacing only the column keeps the indexes of pg_class in use. */
+  private void rewriteColumn(Source source, Span span, SourceColumn column) {
+    if (!ESTIMATE_COLUMNS.contains(column.getName()) || column.getSource() != null) {
+      return;
+    }
+    List<String> names = new TokenCursor(span.getText(analysis.sql())).expectQualifiedName();
+    String visibleName = ((FromItem.TableReference) source.getItem()).getVisibleName();
+    if ((names.size() == 1 || names.get(names.size() - 2).equals(visibleName))
+        && replacedSpans.add(span)) {
+      splicer.replace(
+          span,
+          "kiloshard.%s($%d, %s.oid)"
+              .formatted(column.getName(), parameterNumber, source.getQualifier()));
+    }
   }
 }

@@ -18,14 +18,32 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Replaces views by their queries, so that the planner sees the tables that they read. */
 public final class ViewExpander {
   private ViewExpander() {}
 
-  /** Expands one level of views. Returns null if the statement uses none. */
-  public static @Nullable String expandViews(Analysis analysis) {
+  /** A statement without views, and the views at any depth that it replaces. */
+  public record Expansion(String sql, Set<TableName> views) {}
+
+  public static Expansion expandViews(Analysis original, Catalog catalog, List<String> searchPath) {
+    var views = new HashSet<TableName>();
+    Analysis analysis = original;
+    for (String sql = expandLevel(analysis, views);
+        sql != null;
+        sql = expandLevel(analysis, views)) {
+      analysis = Analysis.analyzeStatement(sql, Parser.parseStatement(sql), catalog, searchPath);
+    }
+    return new Expansion(analysis.sql(), views);
+  }
+
+  /**
+   * Expands one level of views, and adds them to {@code views}. Returns null if the statement uses
+   * none.
+   */
+  private static @Nullable String expandLevel(Analysis analysis, Set<TableName> views) {
     for (Block write : analysis.writes()) {
       View target = write.getSources().getFirst().getView();
       if (target != null) {
@@ -39,6 +57,7 @@ public final class ViewExpander {
     for (Source source : analysis.root().getSubtreeSources()) {
       View view = source.getView();
       if (view != null && expandedSpans.add(source.getItem().span())) {
+        views.add(view.name());
         replaceRelation(splicer, source, view.query());
       }
     }

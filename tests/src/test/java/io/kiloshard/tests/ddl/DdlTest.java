@@ -2,6 +2,7 @@ package io.kiloshard.tests.ddl;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Role;
@@ -83,6 +84,21 @@ class DdlTest {
     assertThatThrownBy(() -> Sql.executeSql(first, sql))
         .hasFieldOrPropertyWithValue("SQLState", "0A000");
     assertThat(queryEachShard(fingerprint)).isEqualTo(before);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"reference = true", "shard_key = 'room'"})
+  void shouldRefuseTemporalPrimaryKey(String placement) throws SQLException {
+    assumeTrue(
+        first.getMetaData().getDatabaseMajorVersion() >= 18,
+        "WITHOUT OVERLAPS needs PostgreSQL 18");
+    Sql.executeSql(first, "CREATE EXTENSION IF NOT EXISTS btree_gist");
+    Sql.assertSqlState(
+        "0A000",
+        first,
+        "CREATE TABLE stays (room int, period daterange, PRIMARY KEY (room, period WITHOUT OVERLAPS)) WITH ("
+            + placement
+            + ")");
   }
 
   @Test

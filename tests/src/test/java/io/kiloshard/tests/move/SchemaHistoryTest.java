@@ -8,13 +8,14 @@ import io.kiloshard.core.config.ConfigFile;
 import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
 import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A new shard accepts a schema and rows that could not be created in the same way today. */
 class SchemaHistoryTest {
   @Test
-  void shardJoinsAfterNotValidConstraintsAndARemovedUser() throws Exception {
+  void shardJoinsAfterNotValidConstraintsDefaultPrivilegesAndARemovedUser() throws Exception {
     try (TestCluster cluster =
         TestCluster.builder()
             .withShards(1)
@@ -34,7 +35,12 @@ class SchemaHistoryTest {
             "COMMENT ON CONSTRAINT positive ON stock IS 'kept'",
             "ALTER TABLE units ADD CHECK (id > 0) NOT VALID",
             "ALTER DOMAIN amount ADD CHECK (VALUE > 0) NOT VALID",
-            "GRANT INSERT ON stock TO former");
+            "GRANT INSERT ON stock TO former",
+            "ALTER DEFAULT PRIVILEGES REVOKE SELECT ON TABLES FROM kiloshard_read_only",
+            "CREATE SCHEMA published",
+            "ALTER DEFAULT PRIVILEGES IN SCHEMA published GRANT SELECT ON TABLES TO kiloshard_read_only");
+        createTablesWithDefaultPrivileges(connection, "before_join");
+        assertDefaultPrivileges(connection, "before_join");
       }
       ClusterConfig config = cluster.getConfig();
       ConfigFile.writeConfig(
@@ -64,7 +70,27 @@ class SchemaHistoryTest {
         Sql.assertSqlState("23514", connection, "INSERT INTO stock VALUES (0, 1)");
         Sql.assertSqlState("23514", connection, "INSERT INTO stock VALUES (1, 0)");
         Sql.assertSqlState("23514", connection, "INSERT INTO units VALUES (0)");
+        createTablesWithDefaultPrivileges(connection, "after_join");
+        assertDefaultPrivileges(connection, "before_join");
+        assertDefaultPrivileges(connection, "after_join");
       }
     }
+  }
+
+  private static void createTablesWithDefaultPrivileges(Connection connection, String name)
+      throws SQLException {
+    for (String schema : List.of("public", "published")) {
+      Sql.executeSql(
+          connection,
+          "CREATE TABLE %s.%s (id int) WITH (shard_key = 'id')".formatted(schema, name));
+    }
+  }
+
+  private static void assertDefaultPrivileges(Connection connection, String name)
+      throws SQLException {
+    Sql.executeSql(connection, "SET ROLE kiloshard_read_only");
+    Sql.assertSqlState("42501", connection, "TABLE public." + name);
+    assertThat(Sql.queryRows(connection, "TABLE published." + name)).isEmpty();
+    Sql.executeSql(connection, "RESET ROLE");
   }
 }

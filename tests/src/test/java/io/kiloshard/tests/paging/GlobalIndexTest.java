@@ -168,9 +168,14 @@ class GlobalIndexTest {
             "SELECT tablename FROM pg_tables WHERE schemaname = 'indexed' AND tablename ~ '^kiloshard_index_'");
 
     Sql.assertSqlState("0A000", connection, "SELECT * FROM " + name);
-    assertThat(Sql.queryRows(connection, "SELECT attname FROM pg_stats WHERE tablename = ?", name))
-        .map(List::getFirst)
-        .containsOnly("bucket", "epoch");
+    var analyzedColumns = new ArrayList<List<String>>();
+    for (NodeConfig node : cluster.getConfig().getNodes(Role.SHARD)) {
+      try (Connection shard = cluster.openShardConnection(node.name())) {
+        analyzedColumns.addAll(
+            Sql.queryRows(shard, "SELECT attname FROM pg_stats WHERE tablename = ?", name));
+      }
+    }
+    assertThat(analyzedColumns).map(List::getFirst).containsOnly("bucket", "epoch");
   }
 
   @Test

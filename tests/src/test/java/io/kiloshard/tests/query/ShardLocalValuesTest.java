@@ -138,10 +138,70 @@ class ShardLocalValuesTest {
         "ALTER TABLE samples ADD CHECK (at > 'yesterday')",
         "ALTER TABLE samples ALTER at SET DEFAULT 'tomorrow 9:00 am'",
         "ALTER TABLE samples ADD seen_at stamp",
+        "ALTER TABLE samples ALTER at SET DEFAULT ('now'::text)::date",
+        "ALTER TABLE samples ALTER note TYPE date USING concat('to', 'day', left(note, 0))::date",
         "ALTER TABLE samples ADD seen_at timestamptz DEFAULT statement_timestamp()"
       })
   void refusesSchemaChangeThatStoresEachShardsTime(String sql) {
     Sql.assertSqlState("0A000", connection, sql);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "word::timestamptz",
+        "CAST(upper(word) AS date)",
+        "(word || '')::stamp",
+        "date(word)",
+        "word::varchar::time",
+        "ARRAY[word]::date[]",
+        "string_to_array(word, ',')::date[]",
+        "format('[%s,)', word)::tsrange",
+        "(SELECT word)::date",
+        "(jsonb_populate_record(NULL::samples, jsonb_build_object('at', word))).at",
+        "(SELECT at FROM json_to_recordset('[{\"at\": \"today\"}]') AS r(id numeric(3, 1), at date))"
+      })
+  void refusesComputedRelativeTime(String expression) {
+    Sql.assertSqlState(
+        "0A000",
+        connection,
+        "SELECT "
+            + expression
+            + " FROM (SELECT 'now' || left(note, 0) AS word FROM samples) words");
+  }
+
+  @Test
+  void refusesRelativeTimeParameterThatIsAlsoText() throws SQLException {
+    Sql.executeSql(connection, "PREPARE convert(text) AS SELECT $1, $1::date FROM samples");
+    assertThat(Sql.queryRows(connection, "EXECUTE convert('2020-01-02')")).hasSize(200);
+    Sql.assertSqlState("0A000", connection, "EXECUTE convert('today')");
+  }
+
+  @Test
+  void computedAbsoluteTimeKeepsItsValueAndColumnName() throws SQLException {
+    assertThat(
+            Sql.queryRows(
+                connection,
+                """
+    SELECT to_json(days) FROM (
+      SELECT word::date, concat(word::date)::date, count(*)
+        FROM (SELECT '2020-01-02' || left(note, 0) AS word FROM samples) words GROUP BY words.word::date) days"""))
+        .containsExactly(
+            List.of("{\"word\":\"2020-01-02\",\"concat\":\"2020-01-02\",\"count\":200}"));
+    assertThat(
+            Sql.queryString(
+                connection,
+                "SELECT note FROM json_populate_record(NULL::samples, '{\"note\": \"now\", \"at\": \"epoch\"}')"))
+        .isEqualTo("now");
+  }
+
+  @Test
+  void ageCountsFromTheDateOfTheProxy() throws SQLException {
+    String query =
+        "SELECT DISTINCT age(current_date - 1), age((current_date - 2)::timestamp) FROM samples";
+    assertThat(Sql.queryRows(connection, query)).containsExactly(List.of("1 day", "2 days"));
+    assertThat(Sql.queryRows(connection, "EXPLAIN SELECT age(at) FROM samples").toString())
+        .contains("current_date($1");
   }
 
   @Test
@@ -210,6 +270,11 @@ class ShardLocalValuesTest {
                 connection,
                 "SELECT reltuples, c.reltuples::int, relpages > 1 FROM pg_class c WHERE oid = 'counted'::regclass"))
         .containsExactly(List.of("200", "200", "t"));
+    assertThat(
+            Sql.queryRows(
+                connection,
+                "SELECT reltuples, (SELECT to_json(c) ->> 'reltuples' FROM pg_class c WHERE c.oid = s.oid) FROM (SELECT * FROM pg_class) s WHERE s.oid = 'counted'::regclass"))
+        .containsExactly(List.of("200", "200"));
     assertThat(
             Sql.queryLong(
                 connection,

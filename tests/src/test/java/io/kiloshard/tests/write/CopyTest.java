@@ -193,6 +193,35 @@ class CopyTest {
     assertThat(matchCount).isEqualTo(50);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "varchar(3) DEFAULT 'abcd'",
+        "varchar(3) DEFAULT 'ab    '",
+        "char(3) DEFAULT 1234",
+        "varchar(3)[] DEFAULT '{abcd}'",
+        "bit(3) DEFAULT B'1'",
+        "short_code DEFAULT 'abcd'::text",
+        "short_code DEFAULT 'abc'",
+        "numeric(3, 1) DEFAULT 1.25"
+      })
+  void defaultIsAssignedAsInPostgres(String definition) throws SQLException, IOException {
+    schema.executeOnBoth(
+        "BEGIN",
+        "CREATE DOMAIN short_code AS varchar(3) NOT NULL",
+        "CREATE TABLE codes (id int PRIMARY KEY, code " + definition + ") WITH (reference = true)");
+    try {
+      schema.assertSameOutcome(
+          definition,
+          database -> {
+            copyIn(database, "codes (id) FROM STDIN", "1\n".getBytes(UTF_8));
+            return Sql.queryRows(database, "TABLE codes");
+          });
+    } finally {
+      schema.executeOnBoth("ROLLBACK");
+    }
+  }
+
   /** A row on the wrong shard would not conflict with an INSERT of its key. */
   private void assertNotesAreRouted() throws SQLException {
     schema.assertSameRows("SELECT * FROM notes ORDER BY key");
