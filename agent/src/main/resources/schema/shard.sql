@@ -37,7 +37,9 @@ CREATE TABLE kiloshard.shard (
   -- Set when a commit counter has proved that this disk lacks acknowledged commits.
   stale          boolean NOT NULL DEFAULT false,
   -- Commit counters of lower epochs are ignored, because an operator has accepted their loss.
-  accepted_epoch bigint NOT NULL DEFAULT 0
+  accepted_epoch bigint NOT NULL DEFAULT 0,
+  -- Set before the first lease on cached pages. Each later epoch waits for those leases to expire.
+  has_page_leases boolean NOT NULL DEFAULT false
 );
 
 -- One row for each time that an agent began to serve the shard.

@@ -5,7 +5,10 @@ import io.kiloshard.agent.execution.ProxyConnection;
 import io.kiloshard.agent.execution.ShardExecutor;
 import io.kiloshard.agent.move.ShardMoves;
 import io.kiloshard.agent.pacing.BatchPacer;
+import io.kiloshard.agent.page.ChangePublisher;
+import io.kiloshard.agent.page.LeaseGrantor;
 import io.kiloshard.agent.page.PageService;
+import io.kiloshard.agent.page.SharedPageService;
 import io.kiloshard.agent.recovery.Recovery;
 import io.kiloshard.agent.replication.ReplicatedPrimary;
 import io.kiloshard.agent.runtime.AgentContext;
@@ -44,15 +47,16 @@ public final class AgentServer implements AutoCloseable {
   private final MetricsServer metrics;
   private final AgentContext context;
   private final PageService pages;
+  private final SharedPageService sharedPages;
+  private final ChangePublisher publisher;
   private final List<Runnable> closeActions = new ArrayList<>();
   private boolean closed;
 
   private AgentServer(ClusterConfig config, String nodeName) {
     metrics = MetricsServer.start(config, nodeName);
-    pages =
-        new PageService(
-            Runtime.getRuntime().maxMemory() / 100 * config.getInt(Setting.PAGE_CACHE_HEAP_PERCENT),
-            metrics.getRegistry());
+    long cacheBytes =
+        Runtime.getRuntime().maxMemory() / 100 * config.getInt(Setting.PAGE_CACHE_HEAP_PERCENT);
+    pages = new PageService(cacheBytes, metrics.getRegistry(), "kiloshard.page");
     context =
         new AgentContext(
             config,
@@ -61,6 +65,8 @@ public final class AgentServer implements AutoCloseable {
             new ControlClient(RpcSecurity.from(config)),
             MetadataStore.connect(config),
             metrics.getRegistry());
+    sharedPages = SharedPageService.create(context, cacheBytes / 2);
+    publisher = new ChangePublisher(context.getEventLoop(), pages.getCache());
   }
 
   public static AgentServer start(ClusterConfig config, String nodeName) {
@@ -112,6 +118,12 @@ public final class AgentServer implements AutoCloseable {
         LoopPinner.start(
             context.getEventLoop(), context.getConfig().getBoolean(Setting.PIN_BUSY_EVENT_LOOPS));
     context.addActivationHook(
+        runtime ->
+            LeaseGrantor.install(
+                runtime,
+                publisher,
+                () -> runtime.getService(ShardExecutor.class).acceptsNewWork()));
+    context.addActivationHook(
         runtime -> ShardExecutor.install(runtime, witness, pacer, pinner, pages.getCache()));
     ReplicatedPrimary.install(context);
     ShardMoves.install(context);
@@ -127,7 +139,7 @@ public final class AgentServer implements AutoCloseable {
             node.getListenAddress(node.rpcPort()),
             RpcSecurity.from(context.getConfig()),
             context.getControlMethods(),
-            peer -> new ProxyConnection(context, pages, peer));
+            peer -> new ProxyConnection(context, pages, sharedPages, publisher, peer));
     closeActions.add(server::close);
     context.watchRoutingTable(this::assignShards);
     context.getMetadataStore().watchRoutingTable(context::updateRoutingTable);

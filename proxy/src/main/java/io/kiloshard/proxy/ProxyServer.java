@@ -42,7 +42,7 @@ public final class ProxyServer implements AutoCloseable {
     metrics = MetricsServer.start(config, node.name());
     group = Transport.createEventLoopGroup("proxy", config.getInt(Setting.PROXY_EVENT_LOOPS));
     group.forEach(loop -> LoopPinner.start(loop, config.getBoolean(Setting.PIN_BUSY_EVENT_LOOPS)));
-    var view = new ClusterView(config.createInitialRoutingTable());
+    var view = new ClusterView(config);
     metadata = MetadataStore.connect(config);
     metadata.watchRoutingTable(view::updateRouting);
 

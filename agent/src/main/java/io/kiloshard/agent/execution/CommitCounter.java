@@ -121,6 +121,10 @@ public final class CommitCounter {
     return value;
   }
 
+  public static long extractEpoch(long counter) {
+    return counter >>> EPOCH_SHIFT;
+  }
+
   /** Whether a new epoch must begin before the low bits saturate. */
   boolean isNearlyExhausted() {
     return (value & OFFSET_MASK) > OFFSET_MASK - (OFFSET_MASK >> 4);
@@ -128,7 +132,7 @@ public final class CommitCounter {
 
   /** Whether this disk has the mark that {@code counter} names. */
   boolean hasCommit(long counter) {
-    long counterEpoch = counter >>> EPOCH_SHIFT;
+    long counterEpoch = extractEpoch(counter);
     if (counterEpoch >= epoch) {
       return counter <= value;
     }

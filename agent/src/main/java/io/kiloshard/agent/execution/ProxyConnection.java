@@ -1,7 +1,10 @@
 package io.kiloshard.agent.execution;
 
+import io.kiloshard.agent.page.ChangePublisher;
 import io.kiloshard.agent.page.PageService;
 import io.kiloshard.agent.page.PageSource;
+import io.kiloshard.agent.page.SharedPageService;
+import io.kiloshard.agent.page.SubscriberConnection;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.ReadLease;
 import io.kiloshard.agent.runtime.ShardRuntime;
@@ -23,18 +26,31 @@ import io.netty.util.collection.IntObjectHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Passes the requests of one proxy connection to the executors of their shards. */
+/**
+ * Passes the requests of one connection to the executors of their shards. Its peer is a proxy, or
+ * an agent that caches pages.
+ */
 public final class ProxyConnection implements RpcHandler, PageSource {
   private static final ShardReply UNAVAILABLE = new NotExecuted(Reason.UNAVAILABLE);
 
   private final AgentContext agent;
   private final PageService pages;
+  private final SharedPageService sharedPages;
+  private final ChangePublisher publisher;
   private final RpcPeer peer;
   private final IntObjectHashMap<@Nullable ShardExecutor> executors = new IntObjectHashMap<>();
   private final ShardRequestCodec codec = new ShardRequestCodec();
+  private @Nullable SubscriberConnection subscriber;
 
-  public ProxyConnection(AgentContext agent, PageService pages, RpcPeer peer) {
+  public ProxyConnection(
+      AgentContext agent,
+      PageService pages,
+      SharedPageService sharedPages,
+      ChangePublisher publisher,
+      RpcPeer peer) {
     this.pages = pages;
+    this.sharedPages = sharedPages;
+    this.publisher = publisher;
     this.agent = agent;
     this.peer = peer;
   }
@@ -42,15 +58,23 @@ public final class ProxyConnection implements RpcHandler, PageSource {
   @Override
   public void handleRequest(byte type, int requestId, ByteBuf payload) {
     if (type != ShardRequest.FRAME_TYPE) {
-      throw new SqlException(SqlState.INTERNAL_ERROR, "unexpected RPC type " + type);
+      if (subscriber == null) {
+        subscriber = new SubscriberConnection(publisher, peer);
+      }
+      subscriber.handleRequest(type, requestId, payload);
+      return;
     }
     ShardRequest request = codec.decodeRequest(payload);
     Consumer<ShardReply> replySink =
         reply -> peer.reply(requestId, output -> ShardReplyCodec.encodeReply(output, reply));
-    if (request instanceof ShardRequest.ReadPage read) {
-      pages.readPage(this, read, replySink);
-    } else {
-      dispatchRequest(request, replySink);
+    switch (request) {
+      case ShardRequest.ReadPage read -> pages.readPage(this, read, replySink);
+      case ShardRequest.ReadSharedPage read -> sharedPages.readPage(this, read.page(), replySink);
+      case ShardRequest.Cancel cancel -> {
+        sharedPages.cancelReads(this, queryId -> queryId == cancel.queryId());
+        dispatchRequest(cancel, replySink);
+      }
+      default -> dispatchRequest(request, replySink);
     }
   }
 
@@ -131,6 +155,10 @@ public final class ProxyConnection implements RpcHandler, PageSource {
 
   @Override
   public void handleClose() {
+    if (subscriber != null) {
+      subscriber.handleClose();
+    }
+    sharedPages.cancelReads(this, _ -> true);
     for (ShardRuntime runtime : agent.listShards()) {
       runtime.getService(ShardExecutor.class).abortRequests(this);
     }

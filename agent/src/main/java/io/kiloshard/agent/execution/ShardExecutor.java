@@ -5,6 +5,7 @@ import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.backend.Command;
 import io.kiloshard.agent.pacing.BatchPacer;
 import io.kiloshard.agent.page.PageCache;
+import io.kiloshard.agent.page.ShardPublisher;
 import io.kiloshard.agent.page.WriteObserver;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.Queries;
@@ -113,7 +114,10 @@ public final class ShardExecutor {
             BatchSizer.start(runtime, metrics),
             pacer,
             new WriteObserver(
-                pageCache, runtime.getShardId(), () -> runtime.getCatalog().schemaVersion()));
+                pageCache,
+                runtime.getService(ShardPublisher.class),
+                runtime.getShardId(),
+                () -> runtime.getCatalog().schemaVersion()));
     ShardExecutor executor =
         runtime.callOnLoop(() -> new ShardExecutor(resources).startServing(preparedNames));
     // The first backend stays open, so that the runtime closes as soon as the server stops.
@@ -137,7 +141,7 @@ public final class ShardExecutor {
                   execute,
                   replySink,
                   (observed, sink) -> executeStatement(origin, observed, false, sink));
-      case ShardRequest.ReadPage _ ->
+      case ShardRequest.ReadPage _, ShardRequest.ReadSharedPage _ ->
           throw new IllegalArgumentException("ReadPage is not a request for one shard");
       case Describe describe ->
           executeStatement(origin, convertDescribe(describe), true, replySink);
@@ -146,7 +150,10 @@ public final class ShardExecutor {
               requests.addRequest(new PendingRequest(requests, origin, fetch.queryId(), replySink)),
               fetch);
       case ClosePortal close -> transactions.closePortal(requests.createRequest(replySink), close);
-      case End end -> transactions.endTransaction(requests.createRequest(replySink), end);
+      case End end ->
+          transactions.endTransaction(
+              requests.createRequest(shard.writes().delayEndReply(end.transactionId(), replySink)),
+              end);
       case ShardRequest.Cancel cancel -> {
         var error =
             new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to user request");
@@ -186,7 +193,7 @@ public final class ShardExecutor {
         || (execute.transaction() != null && transactions.contains(execute.transaction().id()));
   }
 
-  private boolean acceptsNewWork() {
+  public boolean acceptsNewWork() {
     return !draining && shard.runtime().getLease().isValid();
   }
 

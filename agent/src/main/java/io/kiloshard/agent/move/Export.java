@@ -2,6 +2,7 @@ package io.kiloshard.agent.move;
 
 import io.kiloshard.agent.move.Ownership.Attempt;
 import io.kiloshard.agent.ownership.BucketGate;
+import io.kiloshard.agent.page.ShardPublisher;
 import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.catalog.Catalog;
@@ -15,6 +16,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -130,6 +132,7 @@ final class Export {
     private BucketGate.@Nullable Hold hold;
     private @Nullable Future<?> holdTimeout;
     private long holdStartNanos;
+    private @Nullable CompletableFuture<Void> leaseSuspension;
 
     CutoverSteps(ChangeStream changes, ImportWriter writer) {
       this.changes = changes;
@@ -173,6 +176,7 @@ final class Export {
 
     @Override
     public void prepareTarget() throws SQLException {
+      leaseSuspension = runtime.callOnLoop(runtime.getService(ShardPublisher.class)::suspendLeases);
       List<String> statements =
           attempt.buckets().contains(Buckets.HOME_BUCKET)
               ? runtime.withConnection(Export::listSequenceStatements)
@@ -190,6 +194,8 @@ final class Export {
         throw new SqlException(
             SqlState.SERIALIZATION_FAILURE, "the schema changed during the move");
       }
+      // The hold's timeout still applies while an unreachable subscriber's lease runs out.
+      runtime.awaitOnLoop(() -> Objects.requireNonNull(leaseSuspension));
       setInterruptible(false);
       return runtime.callOnLoop(
           () ->
@@ -221,6 +227,10 @@ final class Export {
       if (runtime.isOpen()) {
         Objects.requireNonNull(holdTimeout).cancel(false);
         runtime.getEventLoop().execute(Objects.requireNonNull(hold)::lift);
+        if (leaseSuspension != null) {
+          leaseSuspension = null;
+          runtime.getEventLoop().execute(runtime.getService(ShardPublisher.class)::resumeLeases);
+        }
       }
     }
 

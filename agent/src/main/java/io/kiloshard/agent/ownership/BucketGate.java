@@ -102,6 +102,10 @@ public final class BucketGate {
     activationListener = listener;
   }
 
+  public BucketSet getOwnedBuckets() {
+    return owned;
+  }
+
   /** Tests whether an autocommit read of {@code buckets} would be accepted at once. */
   public boolean admitsReads(BucketSet buckets) {
     return owned.containsAll(buckets)

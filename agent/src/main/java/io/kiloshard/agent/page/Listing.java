@@ -3,11 +3,15 @@ package io.kiloshard.agent.page;
 import io.kiloshard.core.shard.PageQuery;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.RowBatch;
+import io.kiloshard.core.shard.RowFormat;
 import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.core.shard.ShardGroup;
+import io.kiloshard.core.shard.ShardRequest;
+import io.kiloshard.core.shard.WrittenRow;
 import io.kiloshard.pgwire.value.RowComparator;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -20,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 final class Listing {
   private static final int OVERHEAD_BYTES = 768;
   private static final int CHANGE_OVERHEAD_BYTES = 64;
-  private static final int MAX_CHANGE_COUNT = 128;
+  private static final int MIN_CHANGE_CAPACITY = 128;
+  private static final int CHANGE_CAPACITY_PER_SHARD = 8;
 
   /** Everything other than the stored rows that decides the result of a prefix query. */
   record Key(
@@ -29,6 +34,15 @@ final class Listing {
       SessionSettings settings,
       ShardGroup group,
       long catalogVersion) {
+    static Key of(ShardRequest.ReadPage cacheable) {
+      return new Key(
+          Objects.requireNonNull(cacheable.call().query().prefix()),
+          Objects.requireNonNull(cacheable.call().lookup()).parameters(),
+          cacheable.settings(),
+          cacheable.group(),
+          cacheable.catalogVersion());
+    }
+
     /** Compares everything except the group. */
     boolean matchesQuery(Key other) {
       return catalogVersion == other.catalogVersion
@@ -66,6 +80,9 @@ final class Listing {
   /** The readers that will store a snapshot. */
   int refreshCount;
 
+  /** The writes that other agents have published since the last read. */
+  int unreadWriteCount;
+
   long chargedBytes;
   boolean isEvicted;
 
@@ -90,6 +107,10 @@ final class Listing {
     for (byte[] value : key.parameters().values()) {
       ownBytes += value == null ? 0 : 2L * value.length;
     }
+  }
+
+  int getMaxChangeCount() {
+    return Math.max(MIN_CHANGE_CAPACITY, CHANGE_CAPACITY_PER_SHARD * writeTimes.length);
   }
 
   long estimateHeapBytes() {
@@ -117,7 +138,7 @@ final class Listing {
     long oldBytes = ownBytes;
     changes.add(new Change(shardIndex, oldVersion, newVersion, row.data()));
     ownBytes += CHANGE_OVERHEAD_BYTES + row.data().length;
-    removeChanges(MAX_CHANGE_COUNT);
+    removeChanges(getMaxChangeCount());
     return ownBytes - oldBytes;
   }
 
@@ -136,7 +157,7 @@ final class Listing {
     }
     snapshot = new Snapshot(rows, versions);
     // A refresh in progress stores the versions from its start, and needs the changes again.
-    removeChanges(refreshCount == 0 ? 0 : MAX_CHANGE_COUNT);
+    removeChanges(refreshCount == 0 ? 0 : getMaxChangeCount());
     return true;
   }
 
@@ -146,7 +167,7 @@ final class Listing {
     }
   }
 
-  private static @Nullable RowFormat createFormat(Key key) {
+  static @Nullable RowFormat createFormat(Key key) {
     PageQuery.Projection projection = key.prefix().projection();
     return projection == null
         ? null

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.shard.PageCall;
 import io.kiloshard.core.shard.ShardGroup;
+import io.kiloshard.core.shard.WrittenRow;
 import io.kiloshard.pgwire.value.RowComparator;
 import io.netty.util.collection.IntObjectHashMap;
 import java.util.ArrayList;
@@ -57,6 +58,7 @@ public final class PageCache {
   @Nullable Listing findListing(PageCall.Lookup lookup, Listing.Key key, RowComparator comparator) {
     for (Listing listing : listingsByPartition.getOrDefault(lookup.partitionHash(), List.of())) {
       if (listing.key.matchesQuery(key)) {
+        listing.unreadWriteCount = 0;
         if (listing.applyChanges(comparator)) {
           updateSize(listing);
         }
@@ -149,6 +151,29 @@ public final class PageCache {
     evictExcess();
   }
 
+  /**
+   * Counts a write from another agent, and evicts the listings whose updates have cost more than
+   * reading them again would. Returns true if the partition has no listing afterwards.
+   */
+  boolean evictUnreadListings(long partitionHash) {
+    List<Listing> listings = listingsByPartition.getOrDefault(partitionHash, List.of());
+    for (int index = listings.size() - 1; index >= 0; index--) {
+      Listing listing = listings.get(index);
+      if (++listing.unreadWriteCount > listing.getMaxChangeCount()) {
+        evictListing(listings.remove(index));
+      }
+    }
+    if (listings.isEmpty()) {
+      listingsByPartition.remove(partitionHash);
+    }
+    return listings.isEmpty();
+  }
+
+  /** Returns the time at which all rows of {@code table} on the shard were last invalidated. */
+  long getTableWriteTime(int shardId, TableName table) {
+    return getTableWriteTimes(shardId)[getTableSlot(table)];
+  }
+
   void invalidateTable(int shardId, TableName table) {
     getTableWriteTimes(shardId)[getTableSlot(table)] = ++clock;
   }
@@ -172,8 +197,10 @@ public final class PageCache {
     return writeTimes;
   }
 
-  private static int getTableSlot(TableName table) {
-    return Math.floorMod(table.hashCode(), TABLE_SLOT_COUNT);
+  /** Returns the same slot in every process, which a record's hash code does not promise. */
+  static int getTableSlot(TableName table) {
+    return Math.floorMod(
+        31 * table.schema().hashCode() + table.name().hashCode(), TABLE_SLOT_COUNT);
   }
 
   private void chargeBytes(Listing listing, long addedBytes) {

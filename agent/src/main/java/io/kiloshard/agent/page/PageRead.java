@@ -82,13 +82,7 @@ final class PageRead {
 
   private CompletableFuture<RowBatch> readThroughCache(
       PageQuery.Prefix prefix, PageCall.Lookup lookup) {
-    var key =
-        new Listing.Key(
-            prefix,
-            lookup.parameters(),
-            request.settings(),
-            request.group(),
-            request.catalogVersion());
+    var key = Listing.Key.of(request);
     Listing found = cache.findListing(lookup, key, plan.getComparator());
     Listing.Snapshot snapshot = found == null ? null : found.getSnapshot();
     int start = snapshot == null ? 0 : plan.countRowsBeforePage(snapshot.rows(), lookup);
@@ -118,13 +112,17 @@ final class PageRead {
       }
       // Each refresh costs in proportion to the depth, which therefore decays after a deep read.
       int neededCount = Math.min(start + request.rowCount() * READ_AHEAD_FACTOR, MAX_CACHED_ROWS);
-      listing.maxRowCount = Math.max(neededCount, listing.maxRowCount - 1);
+      listing.maxRowCount =
+          Math.max(Math.max(neededCount, listing.maxRowCount - 1), source.getMinListingRowCount());
       current =
           createMerge(reader, listing.maxRowCount, listing.maxRowCount)
               .refreshShards(snapshot.rows(), staleIndexes);
     } else {
       listing.maxRowCount =
-          Math.clamp((long) end * READ_AHEAD_FACTOR, listing.maxRowCount, MAX_CACHED_ROWS);
+          Math.clamp(
+              Math.max((long) end * READ_AHEAD_FACTOR, source.getMinListingRowCount()),
+              listing.maxRowCount,
+              MAX_CACHED_ROWS);
       current = createMerge(reader, end, listing.maxRowCount).readAllShards();
     }
     listing.refreshCount++;

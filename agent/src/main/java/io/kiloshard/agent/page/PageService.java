@@ -18,11 +18,11 @@ public final class PageService {
   private final Counter requestedShards;
   private final Counter shardQueries;
 
-  public PageService(long maxCacheBytes, MeterRegistry registry) {
+  public PageService(long maxCacheBytes, MeterRegistry registry, String metricPrefix) {
     cache = new PageCache(maxCacheBytes);
-    requestedShards = registry.counter("kiloshard.page.requested.shards");
-    shardQueries = registry.counter("kiloshard.page.shard.queries");
-    registry.gauge("kiloshard.page.cache.bytes", cache, PageCache::getByteCount);
+    requestedShards = registry.counter(metricPrefix + ".requested.shards");
+    shardQueries = registry.counter(metricPrefix + ".shard.queries");
+    registry.gauge(metricPrefix + ".cache.bytes", cache, PageCache::getByteCount);
   }
 
   public PageCache getCache() {

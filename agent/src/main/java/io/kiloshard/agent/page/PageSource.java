@@ -14,6 +14,11 @@ public interface PageSource {
 
   void dispatchRequest(ShardRequest request, Consumer<ShardReply> replySink);
 
+  /** Returns how many rows a listing holds even if its pages need fewer. */
+  default int getMinListingRowCount() {
+    return 0;
+  }
+
   /** Makes the shard's queued statements skip their wait for a larger batch. */
   void expediteBatches(int shardId);
 }

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.TableName;
+import io.kiloshard.core.shard.RowFormat;
 import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardRequest.Execute;

@@ -1,14 +1,17 @@
 package io.kiloshard.agent.page;
 
+import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.RowBatch;
+import io.kiloshard.core.shard.RowFormat;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardReply.Completed;
 import io.kiloshard.core.shard.ShardRequest.Execute;
 import io.kiloshard.core.shard.ShardStatement.Access;
 import io.kiloshard.core.shard.TransactionId;
 import io.kiloshard.core.shard.WriteScope;
+import io.kiloshard.core.shard.WrittenRow;
 import io.kiloshard.pgwire.value.DataRows;
 import io.kiloshard.pgwire.value.PartitionHashes;
 import io.kiloshard.pgwire.value.RowBatchBuilder;
@@ -33,12 +36,15 @@ public final class WriteObserver {
   private record Write(Execute request, @Nullable RowFormat format, long startTime) {}
 
   private final PageCache cache;
+  private final ShardPublisher publisher;
   private final int shardId;
   private final LongSupplier schemaVersion;
   private final Map<TransactionId, List<Runnable>> deferredInvalidations = new HashMap<>();
 
-  public WriteObserver(PageCache cache, int shardId, LongSupplier schemaVersion) {
+  public WriteObserver(
+      PageCache cache, ShardPublisher publisher, int shardId, LongSupplier schemaVersion) {
     this.cache = cache;
+    this.publisher = publisher;
     this.shardId = shardId;
     this.schemaVersion = schemaVersion;
   }
@@ -57,7 +63,14 @@ public final class WriteObserver {
     var write = new Write(request, capturing == null ? null : capturing.format(), cache.getClock());
     executor.accept(
         capturing == null ? request : request.withCall(capturing.call()),
-        reply -> replySink.accept(observeReply(write, reply)));
+        reply -> {
+          ShardReply visibleReply = observeReply(write, reply);
+          if (request.transaction() == null) {
+            publisher.runAfterDelivery(() -> replySink.accept(visibleReply));
+          } else {
+            replySink.accept(visibleReply);
+          }
+        });
   }
 
   /** Registers a prepared transaction whose statements are unknown. */
@@ -71,11 +84,28 @@ public final class WriteObserver {
     if (invalidations != null) {
       invalidations.forEach(Runnable::run);
     }
+    publisher.recordTransactionEnd(id);
+  }
+
+  /** Returns a sink that delays its reply until all caches have the writes of the transaction. */
+  public Consumer<ShardReply> delayEndReply(TransactionId id, Consumer<ShardReply> replySink) {
+    return reply -> publisher.runAfterTransactionDelivery(id, () -> replySink.accept(reply));
   }
 
   /** Covers changes that no observed statement made, such as the arrival of a bucket. */
   public void invalidateShard() {
     cache.invalidateShard(shardId);
+    publisher.publishShardChange();
+  }
+
+  private void invalidateTable(TableName table) {
+    cache.invalidateTable(shardId, table);
+    publisher.publishTableChange(table);
+  }
+
+  private void recordWrite(long partitionHash, @Nullable WrittenRow row) {
+    cache.recordWrite(shardId, partitionHash, row);
+    publisher.publishWrite(partitionHash, row);
   }
 
   private ShardReply observeReply(Write write, ShardReply reply) {
@@ -91,7 +121,7 @@ public final class WriteObserver {
       return reply;
     }
     if (scope.partitionColumns().isEmpty()) {
-      scope.tables().forEach(table -> atCommit.accept(() -> cache.invalidateTable(shardId, table)));
+      scope.tables().forEach(table -> atCommit.accept(() -> invalidateTable(table)));
       return reply;
     }
     if (completed.portalId() != 0) {
@@ -142,7 +172,7 @@ public final class WriteObserver {
                     DataRows.copyLastColumns(data, offset, capturedStart),
                     write.startTime())
                 : null;
-        atCommit.accept(() -> cache.recordWrite(shardId, hash, row));
+        atCommit.accept(() -> recordWrite(hash, row));
       }
     }
     return visibleRows.build();

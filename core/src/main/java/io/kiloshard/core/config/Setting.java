@@ -33,6 +33,9 @@ public enum Setting {
    */
   PAGE_CACHE_HEAP_PERCENT(30, 0, 60),
 
+  /** The number of agents from which one of them caches each listing for all shards. */
+  SHARED_PAGE_CACHE_MIN_AGENTS(8, 1, Integer.MAX_VALUE),
+
   // IDs, recovery and failover
 
   /**

@@ -114,13 +114,13 @@ final class PageRequestCodec {
                             WireValues.readOptional(input, PageRequestCodec::readProjection))))));
   }
 
-  private static void writeProjection(ByteBuf output, PageQuery.Projection projection) {
+  static void writeProjection(ByteBuf output, PageQuery.Projection projection) {
     WireValues.writeList(output, projection.columns(), WireValues::writeString);
     WireValues.writeList(output, projection.sortColumns(), WireValues::writeString);
     output.writeInt(projection.partitionIndex());
   }
 
-  private static PageQuery.Projection readProjection(ByteBuf input) {
+  static PageQuery.Projection readProjection(ByteBuf input) {
     return new PageQuery.Projection(
         WireValues.readList(input, WireValues::readString),
         WireValues.readList(input, WireValues::readString),

@@ -4,6 +4,7 @@ import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.BucketOwner;
+import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.RoutingTable;
 import java.util.List;
 
@@ -45,6 +46,14 @@ public sealed interface ShardReply {
    * @param fetchedRowCount the rows that PostgreSQL sent to the agent for it
    */
   record Page(RowBatch rows, int fetchedRowCount) implements ShardReply {}
+
+  /**
+   * The reply to {@link ShardRequest.ReadSharedPage}.
+   *
+   * @param omittedBuckets those that {@code page} does not cover. Their shards must be asked
+   *     directly
+   */
+  record SharedPage(Page page, BucketSet omittedBuckets) implements ShardReply {}
 
   /** The reply to {@link ShardRequest.Describe}. */
   record Described(Description description) implements ShardReply {}

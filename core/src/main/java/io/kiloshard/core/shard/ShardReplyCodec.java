@@ -3,6 +3,7 @@ package io.kiloshard.core.shard;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.json.Json;
 import io.kiloshard.core.routing.BucketOwner;
+import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.rpc.ErrorCodec;
 import io.kiloshard.core.shard.ShardReply.Completed;
 import io.kiloshard.core.shard.ShardReply.Described;
@@ -21,6 +22,7 @@ public final class ShardReplyCodec {
   private static final int FAILED = 3;
   private static final int NOT_EXECUTED = 4;
   private static final int PAGE = 5;
+  private static final int SHARED_PAGE = 6;
 
   private ShardReplyCodec() {}
 
@@ -44,6 +46,10 @@ public final class ShardReplyCodec {
       case ShardReply.Page page -> {
         writeRows(output.writeByte(PAGE), page.rows());
         output.writeInt(page.fetchedRowCount());
+      }
+      case ShardReply.SharedPage shared -> {
+        encodeReply(output.writeByte(SHARED_PAGE), shared.page());
+        shared.omittedBuckets().writeTo(output);
       }
       case Topology topology ->
           WireValues.writeBytes(output.writeByte(TOPOLOGY), Json.encode(topology));
@@ -73,6 +79,9 @@ public final class ShardReplyCodec {
                       ? WireValues.readList(input, ShardReplyCodec::readField)
                       : null));
       case PAGE -> new ShardReply.Page(readRows(input), input.readInt());
+      case SHARED_PAGE ->
+          new ShardReply.SharedPage(
+              (ShardReply.Page) decodeReply(input), BucketSet.readFrom(input));
       case TOPOLOGY -> Json.decode(WireValues.readBytes(input), Topology.class);
       case FAILED -> new Failed(ErrorCodec.readError(input));
       case NOT_EXECUTED ->

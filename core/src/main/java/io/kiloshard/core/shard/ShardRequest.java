@@ -76,6 +76,12 @@ public sealed interface ShardRequest {
     }
   }
 
+  /**
+   * Asks the agent of {@code shardId} for a cacheable page over the shards of all agents. The reply
+   * is a {@link ShardReply.SharedPage}.
+   */
+  record ReadSharedPage(int shardId, ReadPage page) implements ShardRequest {}
+
   /** Parses and describes a statement, inside the transaction if one is given. */
   record Describe(
       int shardId,

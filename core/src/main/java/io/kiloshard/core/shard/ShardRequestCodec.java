@@ -28,6 +28,7 @@ public final class ShardRequestCodec {
   private static final int GET_TOPOLOGY = 5;
   private static final int END = 6;
   private static final int READ_PAGE = 7;
+  private static final int READ_SHARED_PAGE = 8;
 
   private static final Isolation[] ISOLATIONS = Isolation.values();
   private static final Step[] STEPS = Step.values();
@@ -53,6 +54,8 @@ public final class ShardRequestCodec {
         output.writeLong(execute.commitCounter());
       }
       case ShardRequest.ReadPage read -> pages.encodeRequest(output.writeByte(READ_PAGE), read);
+      case ShardRequest.ReadSharedPage read ->
+          pages.encodeRequest(output.writeByte(READ_SHARED_PAGE), read.page());
       case Describe describe -> {
         statements.writeValue(output.writeByte(DESCRIBE), describe.statement());
         settings.writeValue(output, describe.settings());
@@ -93,6 +96,7 @@ public final class ShardRequestCodec {
               input.readInt(),
               input.readLong());
       case READ_PAGE -> pages.decodeRequest(input);
+      case READ_SHARED_PAGE -> new ShardRequest.ReadSharedPage(shardId, pages.decodeRequest(input));
       case DESCRIBE ->
           new Describe(
               shardId,
@@ -179,7 +183,7 @@ public final class ShardRequestCodec {
                     WireValues.readList(input, WireValues::readString))));
   }
 
-  private static void writeSettings(ByteBuf output, SessionSettings settings) {
+  static void writeSettings(ByteBuf output, SessionSettings settings) {
     WireValues.writeString(output, settings.getUser());
     output.writeInt(settings.getValues().size());
     settings
@@ -191,7 +195,7 @@ public final class ShardRequestCodec {
             });
   }
 
-  private static SessionSettings readSettings(ByteBuf input) {
+  static SessionSettings readSettings(ByteBuf input) {
     String user = WireValues.readString(input);
     var values = new HashMap<String, String>();
     for (int remaining = input.readInt(); remaining > 0; remaining--) {

@@ -1,8 +1,11 @@
 package io.kiloshard.proxy.gateway;
 
 import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.routing.BucketOwner;
 import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.routing.RoutingTable;
 import io.kiloshard.core.routing.ShardInfo;
 import java.util.List;
@@ -20,10 +23,16 @@ public final class ClusterView {
   record Catalogs(Catalog newest, Catalog planning) {}
 
   private final Map<Integer, AtomicLong> commitCounters = new ConcurrentHashMap<>();
+  private final int sharedCacheMinAgentCount;
   private volatile RoutingIndex routing;
   private volatile Catalogs catalogs;
 
-  public ClusterView(RoutingTable initialTable) {
+  public ClusterView(ClusterConfig config) {
+    sharedCacheMinAgentCount =
+        config.getInt(Setting.PAGE_CACHE_HEAP_PERCENT) == 0
+            ? Integer.MAX_VALUE
+            : config.getInt(Setting.SHARED_PAGE_CACHE_MIN_AGENTS);
+    RoutingTable initialTable = config.createInitialRoutingTable();
     routing = new RoutingIndex(initialTable);
     // Every shard rejects version 0 as stale, which loads the real catalog.
     List<Integer> shardIds = initialTable.shards().stream().map(ShardInfo::id).toList();
@@ -37,6 +46,12 @@ public final class ClusterView {
 
   RoutingIndex getRouting() {
     return routing;
+  }
+
+  /** Tests whether a cacheable page over {@code buckets} is read from a single agent. */
+  boolean sharesPageCache(BucketSet buckets) {
+    return buckets.size() == Buckets.COUNT
+        && routing.assignToAgents(buckets).size() >= sharedCacheMinAgentCount;
   }
 
   public Catalog getCatalog() {

@@ -115,29 +115,51 @@ final class Dispatcher {
   }
 
   /** Any refusal is left to the requests for single shards, which handle redirects and outages. */
-  CompletableFuture<Optional<Result>> tryReadPage(ShardGroup group, PageCall call, int rowCount) {
+  CompletableFuture<Optional<ShardResult>> tryReadPage(
+      ShardGroup group, PageCall call, int rowCount) {
+    return sendPageRequest(group, createPageRequest(group, call, rowCount));
+  }
+
+  /** As {@link #tryReadPage} at the agent of {@code shardId}. The result may lack some buckets. */
+  CompletableFuture<Optional<ShardResult>> tryReadSharedPage(
+      int shardId, ShardGroup group, PageCall call, int rowCount) {
+    return sendPageRequest(
+        group, new ShardRequest.ReadSharedPage(shardId, createPageRequest(group, call, rowCount)));
+  }
+
+  private ShardRequest.ReadPage createPageRequest(ShardGroup group, PageCall call, int rowCount) {
     List<Assignment> shards = group.getAssignments();
     long[] commitCounters = new long[shards.size()];
     for (int index = 0; index < commitCounters.length; index++) {
       statement.contactedShardIds.set(shards.get(index).shardId());
       commitCounters[index] = client.getCommitCounter(shards.get(index).shardId());
     }
-    var request =
-        new ShardRequest.ReadPage(
-            group,
-            call,
-            rowCount,
-            settings,
-            getRequestVersion(group.getBuckets()),
-            statement.queryId,
-            retryState.getHoldBudgetMillis(),
-            commitCounters);
+    return new ShardRequest.ReadPage(
+        group,
+        call,
+        rowCount,
+        settings,
+        getRequestVersion(group.getBuckets()),
+        statement.queryId,
+        retryState.getHoldBudgetMillis(),
+        commitCounters);
+  }
+
+  private CompletableFuture<Optional<ShardResult>> sendPageRequest(
+      ShardGroup group, ShardRequest request) {
     return send(null, request.shardId(), false, _ -> request)
         .thenApply(
             reply -> {
-              if (reply instanceof ShardReply.Page page) {
+              BucketSet buckets = group.getBuckets();
+              ShardReply pageReply = reply;
+              if (reply instanceof ShardReply.SharedPage shared) {
+                buckets = buckets.subtract(shared.omittedBuckets());
+                pageReply = shared.page();
+              }
+              if (pageReply instanceof ShardReply.Page page) {
                 statement.statistics.recordPage(group, page.fetchedRowCount());
-                return Optional.of(Result.ofRows(page.rows()));
+                return Optional.of(
+                    new ShardResult(request.shardId(), buckets, Result.ofRows(page.rows())));
               }
               if (reply instanceof ShardReply.Failed failed && !failed.isOutcomeUnknown()) {
                 throw statement.translateError(failed.error());

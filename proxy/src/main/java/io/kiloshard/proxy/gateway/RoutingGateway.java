@@ -162,9 +162,12 @@ abstract class RoutingGateway implements ShardGateway {
   }
 
   @Override
-  public int countPageSources(BucketSet buckets) {
-    return readsInTransaction()
-        ? countShards(buckets)
+  public int countPageSources(BucketSet buckets, PageCall call) {
+    if (readsInTransaction()) {
+      return countShards(buckets);
+    }
+    return call.lookup() != null && getClient().getView().sharesPageCache(buckets)
+        ? 1
         : getRouting().assignToAgents(buckets).size();
   }
 

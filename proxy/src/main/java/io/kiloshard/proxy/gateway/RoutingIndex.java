@@ -19,6 +19,7 @@ final class RoutingIndex {
   private final @Nullable ShardInfo[] shardsById;
   private final List<Assignment> allAssignments;
   private final List<ShardGroup> allGroups;
+  private final ShardGroup allShards;
 
   RoutingIndex(RoutingTable table) {
     this.table = table;
@@ -28,6 +29,7 @@ final class RoutingIndex {
     }
     allAssignments = groupByOwner(table, BucketSet.ALL);
     allGroups = groupByAgent(allAssignments);
+    allShards = new ShardGroup(allAssignments);
   }
 
   RoutingTable getTable() {
@@ -45,6 +47,10 @@ final class RoutingIndex {
 
   List<Assignment> assignBuckets(BucketSet buckets) {
     return buckets.size() == Buckets.COUNT ? allAssignments : groupByOwner(table, buckets);
+  }
+
+  ShardGroup getAllShards() {
+    return allShards;
   }
 
   List<ShardGroup> assignToAgents(BucketSet buckets) {

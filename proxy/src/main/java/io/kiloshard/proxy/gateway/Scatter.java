@@ -3,6 +3,7 @@ package io.kiloshard.proxy.gateway;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.StaleCatalogException;
 import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.shard.PageCall;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.ShardCall;
@@ -46,7 +47,10 @@ final class Scatter {
     return scatter.completion;
   }
 
-  /** Sends one request to each agent. The buckets of an agent that declines go to their shards. */
+  /**
+   * Sends one request to each agent, or only to the one that caches the listing for all. The
+   * buckets of an agent that declines go to their shards.
+   */
   static CompletableFuture<List<ShardResult>> runByAgent(
       ClusterView view,
       Dispatcher dispatcher,
@@ -56,10 +60,19 @@ final class Scatter {
       int rowCount) {
     var scatter = new Scatter(view, dispatcher, callFactory);
     dispatcher.checkOverload(buckets);
-    for (ShardGroup group : view.getRouting().assignToAgents(buckets)) {
+    RoutingIndex routing = view.getRouting();
+    PageCall.Lookup lookup = call.lookup();
+    if (lookup != null && view.sharesPageCache(buckets)) {
+      int shardId = routing.getOwner(Buckets.hashInteger(lookup.partitionHash()));
       scatter.sendPart(
-          new Assignment(group.getAssignments().getFirst().shardId(), group.getBuckets()),
-          () -> dispatcher.tryReadPage(group, call, rowCount));
+          new Assignment(shardId, buckets),
+          () -> dispatcher.tryReadSharedPage(shardId, routing.getAllShards(), call, rowCount));
+    } else {
+      for (ShardGroup group : routing.assignToAgents(buckets)) {
+        scatter.sendPart(
+            new Assignment(group.getAssignments().getFirst().shardId(), group.getBuckets()),
+            () -> dispatcher.tryReadPage(group, call, rowCount));
+      }
     }
     scatter.finishPart();
     return scatter.completion;
@@ -70,12 +83,17 @@ final class Scatter {
       sendPart(
           part,
           () ->
-              dispatcher.tryExecute(
-                  part.shardId(), part.buckets(), callFactory.apply(part.buckets())));
+              dispatcher
+                  .tryExecute(part.shardId(), part.buckets(), callFactory.apply(part.buckets()))
+                  .thenApply(
+                      result ->
+                          result.map(
+                              rows -> new ShardResult(part.shardId(), part.buckets(), rows))));
     }
   }
 
-  private void sendPart(Assignment part, Supplier<CompletableFuture<Optional<Result>>> attempt) {
+  private void sendPart(
+      Assignment part, Supplier<CompletableFuture<Optional<ShardResult>>> attempt) {
     pendingCount++;
     Futures.callSafely(attempt)
         .whenComplete(
@@ -83,7 +101,10 @@ final class Scatter {
               if (failure != null) {
                 recordError(part, SqlException.from(failure));
               } else if (result.isPresent()) {
-                results.add(new ShardResult(part.shardId(), part.buckets(), result.get()));
+                results.add(result.get());
+                if (result.get().buckets().size() < part.buckets().size()) {
+                  sendParts(part.buckets().subtract(result.get().buckets()));
+                }
               } else if (error == null) {
                 sendParts(part.buckets());
               }

@@ -16,7 +16,7 @@ public interface ScatterGateway {
   List<BucketSet> splitByShard(BucketSet buckets);
 
   /** Returns how many results {@link #scatterPage} is expected to have. */
-  int countPageSources(BucketSet buckets);
+  int countPageSources(BucketSet buckets, PageCall call);
 
   /**
    * Like {@link #scatter}, but an agent may merge the rows of its shards into one result. Each

@@ -1,6 +1,7 @@
 package io.kiloshard.proxy.paging;
 
 import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.shard.PageCall;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.proxy.gateway.ScatterGateway;
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds one page of a sorted scatter by distributed rank search.
@@ -36,7 +38,10 @@ final class PageSearch {
   private final RowRange range;
   private final int outputColumnCount;
   private final List<Window> windows = new ArrayList<>();
-  private final boolean mergesInAgents;
+
+  /** Null unless agents merge the rows. */
+  private final @Nullable PageCall agentCall;
+
   private int shardCount;
   private int stepCount;
 
@@ -53,7 +58,7 @@ final class PageSearch {
     this.statements = statements;
     this.parameters = parameters;
     this.range = range;
-    mergesInAgents = isShallow(range);
+    agentCall = isShallow(range) ? statements.createPageCall(parameters) : null;
     this.outputColumnCount = outputColumnCount;
   }
 
@@ -71,9 +76,12 @@ final class PageSearch {
   CompletableFuture<Optional<RowBatch>> findPage(BucketSet buckets) {
     shardCount =
         Math.max(
-            mergesInAgents ? gateway.countPageSources(buckets) : gateway.countShards(buckets), 1);
+            agentCall != null
+                ? gateway.countPageSources(buckets, agentCall)
+                : gateway.countShards(buckets),
+            1);
     var window = new Window(buckets, 1.0 / shardCount);
-    window.position = shardCount == 1 && !mergesInAgents ? range.offset() : 0;
+    window.position = shardCount == 1 && agentCall == null ? range.offset() : 0;
     windows.add(window);
     return runStep();
   }
@@ -156,9 +164,8 @@ final class PageSearch {
   }
 
   private CompletableFuture<List<ShardResult>> readRows(Window window) {
-    return mergesInAgents
-        ? gateway.scatterPage(
-            window.buckets, statements.createPageCall(parameters), window.requestedCount)
+    return agentCall != null
+        ? gateway.scatterPage(window.buckets, agentCall, window.requestedCount)
         : gateway.scatter(
             window.buckets,
             _ -> statements.createRowCall(parameters, window.position, window.requestedCount));

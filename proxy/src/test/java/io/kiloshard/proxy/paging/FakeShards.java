@@ -101,7 +101,7 @@ final class FakeShards implements ScatterGateway {
   }
 
   @Override
-  public int countPageSources(BucketSet buckets) {
+  public int countPageSources(BucketSet buckets, PageCall call) {
     return countShards(buckets);
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kiloshard.tests.harness.MirroredSchema;
 import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
+import io.kiloshard.tests.harness.TestClusterBuilder;
 import java.io.IOException;
 import java.io.StringReader;
 import java.sql.Connection;
@@ -24,16 +25,16 @@ import org.postgresql.PGConnection;
 /** Reads pages through one proxy while they change through another, and while buckets move. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class PageCacheTest {
-  private static final String PAGE =
+  static final String PAGE =
       "SELECT * FROM pages.orders WHERE %s ORDER BY at DESC, id DESC LIMIT 20";
   private static final String FIRST_PAGE = PAGE.formatted("merchant = 1");
 
-  private final TestCluster cluster =
-      TestCluster.builder().withShards(4).withAgents(2).withProxies(2).start();
-  private final MirroredSchema schema;
-  private final Connection reader;
+  final TestCluster cluster = createBuilder().withShards(4).withAgents(2).withProxies(2).start();
+  final MirroredSchema schema;
+  final Connection reader;
 
   PageCacheTest() throws SQLException {
+
     schema = new MirroredSchema(cluster, "pages");
     // Rows are cached per result format, and EXPLAIN ANALYZE asks for text.
     var properties = new Properties();
@@ -48,6 +49,10 @@ class PageCacheTest {
         "CREATE INDEX ON orders (merchant, at, id)",
         "INSERT INTO buyers SELECT generate_series(0, 200)",
         "INSERT INTO orders SELECT n % 199, n, n % 2, timestamptz '2026-01-01Z' - n / 6 * interval '1 s' FROM generate_series(1, 6000) n");
+  }
+
+  TestClusterBuilder createBuilder() {
+    return TestCluster.builder();
   }
 
   @AfterAll
@@ -140,6 +145,9 @@ class PageCacheTest {
             "INSERT INTO posts VALUES (-2, 'BB', -2, 0)",
             "UPDATE posts SET rank = -3 WHERE id = 6",
             "DELETE FROM posts WHERE id = 2");
+    schema.assertSameRows(page);
+    // With a shared cache, each agent learns the listing's format when its change is acknowledged.
+    schema.executeOnBoth("UPDATE posts SET score = 0");
     schema.assertSameRows(page);
 
     for (String write :
@@ -276,12 +284,12 @@ class PageCacheTest {
     cluster.runCommand("bucket", "move", Integer.toString(bucket), "--to", "shard-" + shardIndex);
   }
 
-  private void warmCache() throws SQLException {
+  void warmCache() throws SQLException {
     assertPagesAreCurrent();
     assertThat(countRowsFromShards(FIRST_PAGE)).isZero();
   }
 
-  private void assertPagesAreCurrent() throws SQLException {
+  void assertPagesAreCurrent() throws SQLException {
     assertSameRows(PAGE.formatted("merchant = 0"));
     assertSameRows(FIRST_PAGE);
   }

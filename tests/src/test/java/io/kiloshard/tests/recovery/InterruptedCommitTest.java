@@ -66,8 +66,9 @@ class InterruptedCommitTest {
       client =
           new ShardClient(
               group.next(),
-              new ClusterView(store.readRoutingTable().orElseThrow()),
+              new ClusterView(cluster.getConfig()),
               RpcSecurity.from(cluster.getConfig()));
+      client.getView().updateRouting(store.readRoutingTable().orElseThrow());
     }
     client.loadCatalog().join();
   }

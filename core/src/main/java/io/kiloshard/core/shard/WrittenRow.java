@@ -1,4 +1,4 @@
-package io.kiloshard.agent.page;
+package io.kiloshard.core.shard;
 
 import io.kiloshard.core.routing.BucketSet;
 
@@ -9,5 +9,5 @@ import io.kiloshard.core.routing.BucketSet;
  * @param data one DataRow message
  * @param startTime the cache's clock before the write was sent
  */
-record WrittenRow(
+public record WrittenRow(
     RowFormat format, BucketSet buckets, byte[] partitionValue, byte[] data, long startTime) {}

@@ -1,12 +1,10 @@
-package io.kiloshard.agent.page;
+package io.kiloshard.core.shard;
 
 import io.kiloshard.core.catalog.TableName;
-import io.kiloshard.core.shard.PageQuery;
-import io.kiloshard.core.shard.SessionSettings;
 import java.util.List;
 
 /** Everything that decides the bytes of a table row in a listing. */
-record RowFormat(
+public record RowFormat(
     TableName table,
     PageQuery.Projection projection,
     List<Short> resultFormats,

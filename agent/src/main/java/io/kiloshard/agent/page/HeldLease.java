@@ -1,0 +1,42 @@
+package io.kiloshard.agent.page;
+
+import io.kiloshard.agent.execution.CommitCounter;
+import io.kiloshard.core.routing.BucketSet;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * A subscriber's leases for one agent epoch of one shard, over one connection. The subscriber has
+ * received every change that was published since the first of them.
+ */
+final class HeldLease {
+  final PublisherConnection connection;
+  final long epoch;
+
+  /** For each earlier epoch, the highest commit counter that the shard has admitted. */
+  private final Map<Long, Long> admittedCounters = new HashMap<>();
+
+  BucketSet buckets = BucketSet.EMPTY;
+  long expiryNanos;
+
+  HeldLease(PublisherConnection connection, long epoch, long nowNanos) {
+    this.connection = connection;
+    this.epoch = epoch;
+    expiryNanos = nowNanos;
+  }
+
+  boolean isValid(long nowNanos) {
+    return expiryNanos - nowNanos > 0;
+  }
+
+  /** Returns false if only the shard can tell whether its disk has that commit. */
+  boolean hasCommit(long commitCounter) {
+    long counterEpoch = CommitCounter.extractEpoch(commitCounter);
+    return counterEpoch == epoch
+        || commitCounter <= admittedCounters.getOrDefault(counterEpoch, 0L);
+  }
+
+  void recordAdmission(long commitCounter) {
+    admittedCounters.merge(CommitCounter.extractEpoch(commitCounter), commitCounter, Math::max);
+  }
+}

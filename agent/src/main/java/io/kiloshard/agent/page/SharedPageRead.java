@@ -1,0 +1,142 @@
+package io.kiloshard.agent.page;
+
+import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.shard.ShardGroup;
+import io.kiloshard.core.shard.ShardGroup.Assignment;
+import io.kiloshard.core.shard.ShardReply;
+import io.kiloshard.core.shard.ShardRequest;
+import io.kiloshard.core.shard.ShardRequest.ReadPage;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+
+/**
+ * One page request over the shards of all agents. A shard's cached rows are current for it if the
+ * shard's lease is valid at any time after the request has arrived. Confined to the event loop.
+ */
+final class SharedPageRead implements PageSource {
+  /** A page beyond the cached rows costs a message per shard, which outweighs this many rows. */
+  private static final int LISTING_ROWS_PER_SHARD = 4;
+
+  private static final int MAX_INITIAL_ROW_COUNT = 256;
+
+  final Object origin;
+  final ReadPage request;
+  final Consumer<ShardReply> replySink;
+  private final ChangeSubscriber subscriber;
+  private final List<Assignment> assignments;
+
+  /** The proxy's query ID is unique only within its own connection. */
+  private final long forwardedQueryId;
+
+  private final BitSet undecidedIndexes = new BitSet();
+  private final BitSet leasedIndexes = new BitSet();
+  private final BitSet queriedShardIds = new BitSet();
+  private boolean isCancelled;
+
+  SharedPageRead(
+      ChangeSubscriber subscriber,
+      Object origin,
+      ReadPage request,
+      long forwardedQueryId,
+      Consumer<ShardReply> replySink) {
+    this.subscriber = subscriber;
+    this.origin = origin;
+    this.request = request;
+    this.forwardedQueryId = forwardedQueryId;
+    this.replySink = replySink;
+    assignments = request.group().getAssignments();
+    undecidedIndexes.set(0, assignments.size());
+  }
+
+  /**
+   * Returns true once each shard is either leased or left to the proxy. That applies to a shard
+   * that lacks some of its assigned buckets, and to one without a lease unless {@code isAwaited}.
+   */
+  boolean checkLeases(long nowNanos, IntPredicate isAwaited) {
+    for (int index = undecidedIndexes.nextSetBit(0);
+        index >= 0;
+        index = undecidedIndexes.nextSetBit(index + 1)) {
+      Assignment shard = assignments.get(index);
+      HeldLease lease = subscriber.requestLease(shard.shardId(), nowNanos);
+      if (lease != null || !isAwaited.test(shard.shardId())) {
+        undecidedIndexes.clear(index);
+        leasedIndexes.set(index, lease != null && lease.buckets.containsAll(shard.buckets()));
+      }
+    }
+    return undecidedIndexes.isEmpty();
+  }
+
+  /** Returns the request for the leased shards. */
+  ReadPage createLeasedRequest() {
+    boolean isWhole = leasedIndexes.cardinality() == assignments.size();
+    return new ReadPage(
+        isWhole
+            ? request.group()
+            : new ShardGroup(leasedIndexes.stream().mapToObj(assignments::get).toList()),
+        request.call(),
+        request.rowCount(),
+        request.settings(),
+        request.catalogVersion(),
+        forwardedQueryId,
+        request.holdBudgetMillis(),
+        isWhole
+            ? request.commitCounters()
+            : leasedIndexes.stream().mapToLong(index -> request.commitCounters()[index]).toArray());
+  }
+
+  void cancelQueries() {
+    isCancelled = true;
+    queriedShardIds.stream()
+        .forEach(
+            shardId ->
+                getLease(shardId)
+                    .connection
+                    .sendRequest(new ShardRequest.Cancel(shardId, forwardedQueryId)));
+  }
+
+  @Override
+  public boolean canServeReads(
+      int shardId, BucketSet buckets, long catalogVersion, long commitCounter) {
+    return getLease(shardId).hasCommit(commitCounter);
+  }
+
+  @Override
+  public void dispatchRequest(ShardRequest query, Consumer<ShardReply> querySink) {
+    if (isCancelled) {
+      querySink.accept(new ShardReply.NotExecuted(ShardReply.Reason.NOT_MERGED));
+      return;
+    }
+    queriedShardIds.set(query.shardId());
+    HeldLease lease = getLease(query.shardId());
+    lease.connection.watchPartition(
+        Objects.requireNonNull(request.call().lookup()).partitionHash(),
+        Objects.requireNonNull(request.call().query().prefix()).table());
+    lease
+        .connection
+        .sendRequest(query)
+        .thenAccept(
+            reply -> {
+              if (reply instanceof ShardReply.Completed
+                  && query instanceof ShardRequest.Execute execute) {
+                lease.recordAdmission(execute.commitCounter());
+              }
+              querySink.accept(reply);
+            });
+  }
+
+  @Override
+  public int getMinListingRowCount() {
+    return Math.min(LISTING_ROWS_PER_SHARD * assignments.size(), MAX_INITIAL_ROW_COUNT);
+  }
+
+  /** Other agents pace these queries like any read. */
+  @Override
+  public void expediteBatches(int shardId) {}
+
+  private HeldLease getLease(int shardId) {
+    return Objects.requireNonNull(subscriber.findLease(shardId));
+  }
+}

@@ -1,0 +1,11 @@
+package io.kiloshard.core.shard;
+
+import java.util.List;
+
+/**
+ * One agent's request for another's next {@link ChangeBatch}. It acknowledges the previous batch.
+ *
+ * @param uncachedPartitionHashes the partitions whose watches end
+ * @param formats those of recently read listings, in which writes should return their rows
+ */
+public record ChangePoll(List<Long> uncachedPartitionHashes, List<RowFormat> formats) {}
