@@ -42,8 +42,8 @@ final class DeepPageCommand implements Callable<Integer> {
       var page = new DeepPage(connection, data.createDataset(), merchantId, pageNumber);
       var report =
           new Report(
-              page.timeOffsetQuery(REPEAT_COUNT),
-              page.timeKeysetQuery(REPEAT_COUNT),
+              page.measureOffsetQuery(REPEAT_COUNT),
+              page.measureKeysetQuery(REPEAT_COUNT),
               explain ? page.explainOffsetQuery() : List.of());
       output.printResult(
           report,

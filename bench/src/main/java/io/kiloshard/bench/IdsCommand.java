@@ -28,7 +28,7 @@ final class IdsCommand implements Callable<Integer> {
         clients.createRun(new Dataset(0, 100), rate, Map.of(operation, 1.0), false)) {
       run.start();
       Thread.sleep(clients.getWarmUp().plus(clients.getDuration()));
-      return output.printReport(run.finish());
+      return output.printReport(run.finishRun());
     }
   }
 }

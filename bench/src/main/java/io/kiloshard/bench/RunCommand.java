@@ -47,7 +47,7 @@ final class RunCommand implements Callable<Integer> {
       run.startPhase(rate, warmUp);
       Thread.sleep(warmUp.plus(workload.clients.getDuration()));
       if (recordFile == null) {
-        return output.printReport(run.finish());
+        return output.printReport(run.finishRun());
       }
       RunRecord record = run.stopPhase();
       Thread.sleep(SHARED_AUDIT_DELAY);

@@ -158,6 +158,6 @@ public final class IdServer implements AutoCloseable {
           SqlState.UNAVAILABLE, "ID server " + serverNumber + " has no leased IDs");
     }
     issuedIds.increment(count);
-    peer.reply(requestId, out -> out.writeByte(serverNumber).writeLong(position));
+    peer.sendReply(requestId, out -> out.writeByte(serverNumber).writeLong(position));
   }
 }

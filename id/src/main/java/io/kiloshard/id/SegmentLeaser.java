@@ -82,7 +82,7 @@ final class SegmentLeaser {
   }
 
   /** Called, from any thread, once no earlier holder can issue. */
-  void forgetPredecessors() {
+  void removePredecessors() {
     predecessorWitnesses = Set.of();
   }
 

@@ -77,7 +77,7 @@ final class SuccessionFence {
           Math.max(lastNotificationMillis, notificationMillis.getOrDefault(witness, startMillis));
     }
     if (lastNotificationMillis <= startMillis - TAKEOVER_MILLIS) {
-      leaser.forgetPredecessors();
+      leaser.removePredecessors();
     }
   }
 

@@ -22,7 +22,7 @@ class RowIdBufferTest {
     buffer.reserveIds(1);
     int requestCount = 0;
     for (int call = 0; call < 100_000; call++, nowNanos += 10_000) {
-      requestCount += answerRequests();
+      requestCount += completeRequests();
       assertThat(buffer.reserveIds(1)).isDone();
     }
     assertThat(requestCount).isLessThan(30);
@@ -31,7 +31,7 @@ class RowIdBufferTest {
   @Test
   void fillsReservationLargerThanOneRequest() {
     var reservation = buffer.reserveIds(100_000);
-    answerRequests();
+    completeRequests();
     long[] ids = reservation.resultNow();
     assertThat(ids).isSorted();
     assertThat(
@@ -45,11 +45,11 @@ class RowIdBufferTest {
   @Test
   void discardsExpiredRanges() {
     buffer.reserveIds(1);
-    answerRequests();
+    completeRequests();
     long firstUnissuedId = Ids.encodeId(5, nextPosition);
     nowNanos += RowIdBuffer.EXPIRY_NANOS + 1;
     var reservation = buffer.reserveIds(1);
-    answerRequests();
+    completeRequests();
     assertThat(reservation.resultNow()).containsExactly(firstUnissuedId);
   }
 
@@ -58,7 +58,7 @@ class RowIdBufferTest {
     var failed = buffer.reserveIds(3);
     requests.remove().reply().completeExceptionally(new IllegalStateException("unavailable"));
     var next = buffer.reserveIds(2);
-    answerRequests();
+    completeRequests();
     assertThat(failed).isCompletedExceptionally();
     assertThat(next.resultNow()).hasSize(2);
   }
@@ -69,7 +69,7 @@ class RowIdBufferTest {
     return request.reply();
   }
 
-  private int answerRequests() {
+  private int completeRequests() {
     int requestCount = 0;
     for (; !requests.isEmpty(); requestCount++) {
       Request request = requests.remove();

@@ -109,7 +109,7 @@ final class Batch {
     if (timedOut || error.hasSqlState(SqlState.LOCK_NOT_AVAILABLE) || index > readCount) {
       isolatedRunner.accept(statement);
     } else {
-      statement.fail(error);
+      statement.completeWithError(error);
     }
   }
 }

@@ -61,7 +61,7 @@ sealed class PendingRequest permits PendingStatement {
     }
   }
 
-  final void fail(SqlException error) {
+  final void completeWithError(SqlException error) {
     finish(new Failed(error));
   }
 
@@ -74,7 +74,7 @@ sealed class PendingRequest permits PendingStatement {
     if (abortHandler != null) {
       abortHandler.run();
     } else if (!running) {
-      fail(error);
+      completeWithError(error);
     }
   }
 

@@ -66,7 +66,7 @@ public final class ProxyConnection implements RpcHandler, PageSource {
     }
     ShardRequest request = codec.decodeRequest(payload);
     Consumer<ShardReply> replySink =
-        reply -> peer.reply(requestId, output -> ShardReplyCodec.encodeReply(output, reply));
+        reply -> peer.sendReply(requestId, output -> ShardReplyCodec.encodeReply(output, reply));
     switch (request) {
       case ShardRequest.ReadPage read -> pages.readPage(this, read, replySink);
       case ShardRequest.ReadSharedPage read -> sharedPages.readPage(this, read.page(), replySink);

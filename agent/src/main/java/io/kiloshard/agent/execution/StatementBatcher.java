@@ -166,7 +166,7 @@ final class StatementBatcher {
   private void failQueue(SqlException error) {
     dispatchPending = false;
     while (!queue.isEmpty()) {
-      queue.remove().fail(error);
+      queue.remove().completeWithError(error);
     }
   }
 
@@ -219,7 +219,7 @@ final class StatementBatcher {
         && !queue.isEmpty()) {
       PendingStatement statement = queue.remove();
       if (statement.abortError != null) {
-        statement.fail(statement.abortError);
+        statement.completeWithError(statement.abortError);
       } else if (shard.barrier().isStale(statement)) {
         statement.finish(new NotExecuted(Reason.STALE_CATALOG));
       } else if (!statement.mayWrite()) {

@@ -115,7 +115,8 @@ final class Transaction {
 
   private void runInTurn(PendingStatement statement, Runnable action) {
     if (statement.mayWrite() && shard.hotBuckets().isOverloaded(statement.request.buckets())) {
-      statement.fail(shard.createOverloadError("has too many transactions waiting for one bucket"));
+      statement.completeWithError(
+          shard.createOverloadError("has too many transactions waiting for one bucket"));
     } else {
       shard.hotBuckets().runInTurn(statement, action);
     }
@@ -191,7 +192,7 @@ final class Transaction {
         });
   }
 
-  void prepare(PendingRequest request, PreparedName name) {
+  void prepareCommit(PendingRequest request, PreparedName name) {
     enqueueOpenRequest(
         request,
         () -> {
@@ -296,7 +297,7 @@ final class Transaction {
           if (state == State.OPEN && abortError == null) {
             action.run();
           } else {
-            request.fail(abortError != null ? abortError : createUnknownError());
+            request.completeWithError(abortError != null ? abortError : createUnknownError());
           }
         });
   }
@@ -337,7 +338,7 @@ final class Transaction {
           } else {
             var error = new StaleCatalogException();
             abort(error);
-            statement.fail(error);
+            statement.completeWithError(error);
           }
         });
   }

@@ -84,14 +84,14 @@ final class TransactionTable implements TransactionControl {
           participation.isolation() != Isolation.READ_COMMITTED, BucketSet.EMPTY);
       transaction.executeStatement(statement, participation);
     } else {
-      statement.fail(Transaction.createUnknownError());
+      statement.completeWithError(Transaction.createUnknownError());
     }
   }
 
   /** Runs an admitted autocommit statement on a backend of its own. */
   void executeAlone(PendingStatement statement) {
     if (statement.abortError != null) {
-      statement.fail(statement.abortError);
+      statement.completeWithError(statement.abortError);
       return;
     }
     shard.metrics().isolatedStatements.increment();
@@ -103,7 +103,7 @@ final class TransactionTable implements TransactionControl {
   void fetchRows(PendingRequest request, Fetch fetch) {
     Transaction transaction = transactions.get(fetch.transactionId());
     if (transaction == null) {
-      request.fail(Transaction.createUnknownError());
+      request.completeWithError(Transaction.createUnknownError());
     } else {
       transaction.fetchRows(request, fetch);
     }
@@ -131,7 +131,7 @@ final class TransactionTable implements TransactionControl {
               request,
               new Command(
                   RECORD_DECISION, Parameters.ofText(token, end.transactionId().toString())));
-      case PREPARE -> transaction.prepare(request, end.getPreparedName());
+      case PREPARE -> transaction.prepareCommit(request, end.getPreparedName());
       case COMMIT_PREPARED -> transaction.finishPrepared(request, true);
       case ROLLBACK_PREPARED -> transaction.finishPrepared(request, false);
       case ROLLBACK, RESOLVE -> {
@@ -167,7 +167,7 @@ final class TransactionTable implements TransactionControl {
   }
 
   @Override
-  public boolean resolve(TransactionId id) {
+  public boolean resolveTransaction(TransactionId id) {
     return runStep(Step.RESOLVE, new PreparedName(id, shard.runtime().getShardId()))
         .equals(COMMIT_TAG);
   }
@@ -225,7 +225,8 @@ final class TransactionTable implements TransactionControl {
 
   private void replyAfterEnd(PendingRequest request, End end) {
     switch (end.step()) {
-      case COMMIT, COMMIT_WITH_DECISION, PREPARE -> request.fail(Transaction.createUnknownError());
+      case COMMIT, COMMIT_WITH_DECISION, PREPARE ->
+          request.completeWithError(Transaction.createUnknownError());
       case COMMIT_PREPARED -> request.finish(Completed.ofCommand(COMMIT_TAG, 0));
       case ROLLBACK, ROLLBACK_PREPARED -> request.finish(Completed.ofCommand(ROLLBACK_TAG, 0));
       case RESOLVE -> {

@@ -37,7 +37,7 @@ final class Cutover {
     /** Commits the release, then has the target activate and requests redirected. */
     void commitRelease();
 
-    void liftHold();
+    void cancelHold();
 
     void sleep(long millis) throws InterruptedException;
   }
@@ -70,7 +70,7 @@ final class Cutover {
       steps.commitRelease();
       return true;
     } finally {
-      steps.liftHold();
+      steps.cancelHold();
     }
   }
 

@@ -156,7 +156,7 @@ final class Export {
       holdTimeout =
           runtime
               .getEventLoop()
-              .schedule(started::lift, HOLD_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+              .schedule(started::cancel, HOLD_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     @Override
@@ -200,13 +200,14 @@ final class Export {
       return runtime.callOnLoop(
           () ->
               Objects.requireNonNull(holdTimeout).cancel(false)
-                  && Objects.requireNonNull(hold).seal());
+                  && Objects.requireNonNull(hold).trySeal());
     }
 
     @Override
     public void commitRelease() {
       Ownership released =
-          store.commitTransition(ownership -> ownership.release(attempt, writer.getBatchCount()));
+          store.commitTransition(
+              ownership -> ownership.releaseBuckets(attempt, writer.getBatchCount()));
       try {
         // Redirecting first would send the held requests to a target that still refuses them.
         released.findRelease(attempt).ifPresent(peers::tryActivate);
@@ -222,11 +223,11 @@ final class Export {
     }
 
     @Override
-    public void liftHold() {
+    public void cancelHold() {
       // After an unknown outcome of the release the runtime is closed, and must admit nothing.
       if (runtime.isOpen()) {
         Objects.requireNonNull(holdTimeout).cancel(false);
-        runtime.getEventLoop().execute(Objects.requireNonNull(hold)::lift);
+        runtime.getEventLoop().execute(Objects.requireNonNull(hold)::cancel);
         if (leaseSuspension != null) {
           leaseSuspension = null;
           runtime.getEventLoop().execute(runtime.getService(ShardPublisher.class)::resumeLeases);

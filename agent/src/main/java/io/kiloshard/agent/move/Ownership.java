@@ -92,17 +92,17 @@ public record Ownership(
 
   private Ownership endImport(Attempt attempt) {
     return new Ownership(
-        formatVersion, shardId, claims, present, remove(imports, attempt), releases);
+        formatVersion, shardId, claims, present, removeElement(imports, attempt), releases);
   }
 
   /** Changes nothing for a repeated proof, since the buckets may have moved on. */
-  Ownership activate(Release release) {
+  Ownership activateBuckets(Release release) {
     return imports.contains(release.attempt())
         ? endImport(release.attempt()).withClaims(release, releases)
         : this;
   }
 
-  Ownership release(Attempt attempt, long batchCount) {
+  Ownership releaseBuckets(Attempt attempt, long batchCount) {
     if (!getOwned().containsAll(attempt.buckets())) {
       throw new IllegalStateException("shard " + shardId + " does not own " + attempt.buckets());
     }
@@ -119,7 +119,7 @@ public record Ownership(
 
   private Ownership confirmRelease(Release release) {
     return new Ownership(
-        formatVersion, shardId, claims, present, imports, remove(releases, release));
+        formatVersion, shardId, claims, present, imports, removeElement(releases, release));
   }
 
   /**
@@ -158,7 +158,7 @@ public record Ownership(
     return Stream.concat(list.stream(), Stream.of(element)).toList();
   }
 
-  private static <T> List<T> remove(List<T> list, T element) {
+  private static <T> List<T> removeElement(List<T> list, T element) {
     return list.stream().filter(other -> !other.equals(element)).toList();
   }
 }

@@ -29,7 +29,7 @@ final class RowCleaner {
     this.scheduler = scheduler;
   }
 
-  void postponeDeletion() {
+  void deferDeletion() {
     earliestStartNanos = System.nanoTime() + DELAY_NANOS;
   }
 

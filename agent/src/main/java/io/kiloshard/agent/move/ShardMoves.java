@@ -146,7 +146,7 @@ public final class ShardMoves {
           attempt.targetShardId(),
           e);
     } finally {
-      cleaner.postponeDeletion();
+      cleaner.deferDeletion();
       exports.remove(attempt);
     }
   }
@@ -219,14 +219,16 @@ public final class ShardMoves {
     if (store.getOwnership().imports().contains(release.attempt())) {
       checkImport(release.attempt(), release.batchCount());
     }
-    return store.applyTransition(ownership -> ownership.activate(release)).hasActivated(release);
+    return store
+        .applyTransition(ownership -> ownership.activateBuckets(release))
+        .hasActivated(release);
   }
 
   /** Finishes what a lost message or a restart has interrupted, without the controller. */
   private void resolveAttempts() throws InterruptedException {
     store.waitForForeignBuckets();
     if (!exports.isEmpty()) {
-      cleaner.postponeDeletion();
+      cleaner.deferDeletion();
     }
     store
         .getOwnership()

@@ -115,7 +115,7 @@ final class SnapshotCopier {
                 return data.length;
               });
       copiedRowCount.addAndGet(rowCount);
-      throttle(rowCount);
+      throttleRows(rowCount);
     }
   }
 
@@ -127,7 +127,7 @@ final class SnapshotCopier {
   }
 
   /** Sleeps in short steps, so that a change of the rate takes effect at once. */
-  private void throttle(int rowCount) throws InterruptedException {
+  private void throttleRows(int rowCount) throws InterruptedException {
     int remainingCount = rowCount;
     for (int rate = maxRowsPerSecond; rate > 0 && remainingCount > 0; rate = maxRowsPerSecond) {
       int stepCount = Math.min(remainingCount, rate / 10 + 1);

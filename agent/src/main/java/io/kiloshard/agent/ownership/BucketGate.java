@@ -165,7 +165,7 @@ public final class BucketGate {
 
   /** Returns false if the request may pass every hold. */
   private boolean holdRequest(Request request, @Nullable Ticket transaction) {
-    boolean beingDrained = transaction != null && holds.stream().anyMatch(transaction::blocks);
+    boolean beingDrained = transaction != null && holds.stream().anyMatch(transaction::blocksHold);
     List<Hold> blockingHolds =
         holds.stream().filter(hold -> hold.stopsRequest(request, beingDrained)).toList();
     if (blockingHolds.isEmpty()) {
@@ -176,7 +176,7 @@ public final class BucketGate {
       heldRequests.removeIf(held -> held.request().isFinished());
     }
     long budgetMillis = request.getHoldBudgetMillis();
-    scheduler.scheduleTask(() -> blockingHolds.forEach(Hold::liftUnlessSealed), budgetMillis);
+    scheduler.scheduleTask(() -> blockingHolds.forEach(Hold::cancelUnlessSealed), budgetMillis);
     return true;
   }
 
@@ -222,7 +222,7 @@ public final class BucketGate {
       registry.remove(this);
       completeAdmissionWaits();
       if (!holds.isEmpty()) {
-        holds.stream().filter(this::blocks).toList().forEach(Hold::completeIfDrained);
+        holds.stream().filter(this::blocksHold).toList().forEach(Hold::completeIfDrained);
       }
     }
 
@@ -237,7 +237,7 @@ public final class BucketGate {
       return this == other;
     }
 
-    private boolean blocks(Hold hold) {
+    private boolean blocksHold(Hold hold) {
       return writtenBuckets.intersects(hold.buckets);
     }
 
@@ -247,7 +247,7 @@ public final class BucketGate {
     }
   }
 
-  /** One cutover's hold. Its creator must call {@link #lift} in the end. */
+  /** One cutover's hold. Its creator must call {@link #cancel} in the end. */
   public final class Hold {
     private final BucketSet buckets;
     private final CompletableFuture<Void> drained = new CompletableFuture<>();
@@ -276,13 +276,13 @@ public final class BucketGate {
     }
 
     /** Also holds reads, and ignores hold budgets. Returns false unless drained and not lifted. */
-    public boolean seal() {
+    public boolean trySeal() {
       sealed = holds.contains(this) && drained.isDone();
       return sealed;
     }
 
     /** Ends the hold. It may be called more than once. */
-    public void lift() {
+    public void cancel() {
       if (holds.remove(this)) {
         drained.completeExceptionally(
             new SqlException(SqlState.QUERY_CANCELED, "the cutover's hold was lifted"));
@@ -290,9 +290,9 @@ public final class BucketGate {
       }
     }
 
-    private void liftUnlessSealed() {
+    private void cancelUnlessSealed() {
       if (!sealed) {
-        lift();
+        cancel();
       }
     }
 
@@ -304,7 +304,7 @@ public final class BucketGate {
 
     private Stream<Ticket> findBlockers() {
       return Stream.concat(transactions.stream(), statements.stream())
-          .filter(ticket -> ticket.blocks(this));
+          .filter(ticket -> ticket.blocksHold(this));
     }
 
     private void completeIfDrained() {

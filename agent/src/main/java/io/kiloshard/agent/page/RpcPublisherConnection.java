@@ -23,7 +23,7 @@ final class RpcPublisherConnection implements PublisherConnection {
 
   @Override
   public void watchPartition(long partitionHash, TableName table) {
-    connection.send(
+    connection.sendFrame(
         ChangeCodec.WATCH_FRAME_TYPE,
         output -> output.writeLong(partitionHash).writeInt(PageCache.getTableSlot(table)));
   }
@@ -53,7 +53,7 @@ final class RpcPublisherConnection implements PublisherConnection {
 
   @Override
   public void unsubscribe() {
-    connection.send(ChangeCodec.UNSUBSCRIBE_FRAME_TYPE, _ -> {});
+    connection.sendFrame(ChangeCodec.UNSUBSCRIBE_FRAME_TYPE, _ -> {});
     connection.close();
   }
 }

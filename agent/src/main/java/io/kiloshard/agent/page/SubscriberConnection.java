@@ -27,7 +27,7 @@ public final class SubscriberConnection implements RpcHandler {
           publisher.handlePoll(
               subscription,
               codec.decodePoll(payload),
-              batch -> peer.reply(requestId, output -> codec.encodeBatch(output, batch)));
+              batch -> peer.sendReply(requestId, output -> codec.encodeBatch(output, batch)));
       case ChangeCodec.WATCH_FRAME_TYPE ->
           publisher.watchPartition(subscription, payload.readLong(), payload.readInt());
       case ChangeCodec.UNSUBSCRIBE_FRAME_TYPE -> subscription.unsubscribe();

@@ -124,7 +124,8 @@ final class AgentRecoveryCluster implements RecoveryCluster {
 
   private boolean resolveLocally(PreparedName name) {
     ShardRuntime shard = agent.getShard(name.decisionShardId());
-    boolean committed = shard.getService(TransactionControl.class).resolve(name.transactionId());
+    boolean committed =
+        shard.getService(TransactionControl.class).resolveTransaction(name.transactionId());
     shard.confirmPrimary();
     return committed;
   }

@@ -30,7 +30,7 @@ public interface TransactionControl {
   List<PreparedTransaction> listPrepared();
 
   /** Ends the transaction if it is open, then returns whether its decision row exists. */
-  boolean resolve(TransactionId id);
+  boolean resolveTransaction(TransactionId id);
 
   /** Returns once the transaction is no longer prepared. */
   void finishPrepared(PreparedName name, boolean commit);

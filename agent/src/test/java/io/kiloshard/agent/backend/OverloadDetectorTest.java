@@ -11,7 +11,7 @@ class OverloadDetectorTest {
   private final OverloadDetector detector = new OverloadDetector(0);
 
   @Test
-  void shouldRejectOnlyWhileALongBacklogIsSlow() {
+  void rejectsOnlyWhileALongBacklogIsSlow() {
     for (long now = 0; now <= 2 * SECOND; now += SECOND / 10) {
       detector.recordCompletion(1000, now);
     }
@@ -24,7 +24,7 @@ class OverloadDetectorTest {
   }
 
   @Test
-  void shouldNotRejectDuringOrAfterAStall() {
+  void doesNotRejectDuringOrAfterAStall() {
     assertThat(detector.isOverloaded(1000, 3 * SECOND)).isFalse();
     detector.recordCompletion(1000, 3 * SECOND);
     assertThat(detector.isOverloaded(1000, 3 * SECOND)).isFalse();

@@ -16,7 +16,7 @@ class CopyBudgetTest {
           0.75, () -> Math.min(1, (clientCores + streamCount) / CORE_COUNT), () -> nowNanos);
 
   @Test
-  void shouldUseTheCoresThatClientsLeaveBelowTheTarget() {
+  void usesTheCoresThatClientsLeaveBelowTheTarget() {
     runSamples(2);
     assertThat(streamCount).isCloseTo(4, within(0.1));
 
@@ -25,7 +25,7 @@ class CopyBudgetTest {
   }
 
   @Test
-  void shouldRunOneAttemptAtATimeOnASaturatedHost() {
+  void runsOneAttemptAtATimeOnASaturatedHost() {
     runSamples(CORE_COUNT);
 
     assertThat(streamCount).isEqualTo(CopyBudget.MIN_STREAM_COUNT);
@@ -35,7 +35,7 @@ class CopyBudgetTest {
   }
 
   @Test
-  void shouldDiscardTheBudgetOfAnEarlierMove() {
+  void discardsTheBudgetOfAnEarlierMove() {
     runSamples(0);
     nowNanos += 100 * CopyBudget.SAMPLE_INTERVAL_NANOS;
     clientCores = CORE_COUNT;
@@ -44,7 +44,7 @@ class CopyBudgetTest {
   }
 
   @Test
-  void shouldShareTheBudgetAmongDeletionsOfSeveralShards() {
+  void sharesTheBudgetAmongDeletionsOfSeveralShards() {
     runSamples(CORE_COUNT);
 
     assertThat(budget.chargeDeletion(1000)).isEqualTo(3000);

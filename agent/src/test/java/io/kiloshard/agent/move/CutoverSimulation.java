@@ -173,7 +173,8 @@ class CutoverSimulation implements Cutover.Steps {
 
   private boolean tryActivate(Release release) {
     Shard receiver = shards.get(release.attempt().targetShardId());
-    return deliverMessage(() -> receiver.applyTransition(ownership -> ownership.activate(release)))
+    return deliverMessage(
+            () -> receiver.applyTransition(ownership -> ownership.activateBuckets(release)))
         && receiver.ownership.hasActivated(release);
   }
 
@@ -276,14 +277,14 @@ class CutoverSimulation implements Cutover.Steps {
 
   @Override
   public boolean sealHold() {
-    return hold.seal();
+    return hold.trySeal();
   }
 
   @Override
   public void commitRelease() {
     interleaveEvents();
     Attempt attempt = runningAttempt;
-    source.ownership = source.ownership.release(attempt, 0);
+    source.ownership = source.ownership.releaseBuckets(attempt, 0);
     releaseCount++;
     interleaveEvents();
     source.ownership.findRelease(attempt).ifPresent(this::tryActivate);
@@ -292,9 +293,9 @@ class CutoverSimulation implements Cutover.Steps {
   }
 
   @Override
-  public void liftHold() {
+  public void cancelHold() {
     if (runningAttempt != null) {
-      hold.lift();
+      hold.cancel();
     }
   }
 

@@ -10,12 +10,12 @@ class CutoverSimulationTest {
   private static final int SEED_COUNT = 2000;
 
   @Test
-  void shouldKeepOneOwnerWithEveryAcknowledgedWrite() throws Exception {
+  void keepsOneOwnerWithEveryAcknowledgedWrite() throws Exception {
     assertThat(runSeeds(CutoverSimulation::new)).as("release count").isGreaterThan(SEED_COUNT);
   }
 
   @Test
-  void shouldDetectACutoverThatCatchesUpBeforeTheDrain() {
+  void detectsACutoverThatCatchesUpBeforeTheDrain() {
     LongFunction<CutoverSimulation> faulty =
         seed ->
             new CutoverSimulation(seed) {

@@ -39,10 +39,10 @@ class BucketGateTest {
     admitRequest(BucketSet.of(1), true, transaction).ticket.release();
     assertThat(admitRequest(BucketSet.of(1), false, null).ticket).isNotNull();
     assertThat(admitRequest(BucketSet.of(2), true, null).ticket).isNotNull();
-    assertThat(hold.seal()).isFalse();
+    assertThat(hold.trySeal()).isFalse();
 
     transaction.release();
-    assertThat(hold.seal()).isTrue();
+    assertThat(hold.trySeal()).isTrue();
     FakeRequest read = admitRequest(OWNED, false, null);
     budgetTimers.forEach(Runnable::run);
     List<BucketOwner> owners = List.of(new BucketOwner(1, 7, 2));
@@ -61,7 +61,7 @@ class BucketGateTest {
     budgetTimers.forEach(Runnable::run);
 
     assertThat(write.ticket).isNotNull();
-    assertThat(hold.seal()).isFalse();
+    assertThat(hold.trySeal()).isFalse();
   }
 
   @Test

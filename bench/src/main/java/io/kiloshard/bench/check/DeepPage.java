@@ -83,12 +83,12 @@ public final class DeepPage {
     return Stream.concat(placedKeys, loadedKeys);
   }
 
-  public Timing timeOffsetQuery(int repeatCount) throws SQLException {
-    return timeQuery(offsetQuery, repeatCount);
+  public Timing measureOffsetQuery(int repeatCount) throws SQLException {
+    return measureQuery(offsetQuery, repeatCount);
   }
 
-  public Timing timeKeysetQuery(int repeatCount) throws SQLException {
-    return timeQuery(keysetQuery, repeatCount);
+  public Timing measureKeysetQuery(int repeatCount) throws SQLException {
+    return measureQuery(keysetQuery, repeatCount);
   }
 
   public List<String> explainOffsetQuery() throws SQLException {
@@ -102,7 +102,7 @@ public final class DeepPage {
     return lines;
   }
 
-  private Timing timeQuery(String query, int repeatCount) throws SQLException {
+  private Timing measureQuery(String query, int repeatCount) throws SQLException {
     double[] millis = new double[repeatCount];
     for (int index = 0; index < repeatCount; index++) {
       long startNanos = System.nanoTime();

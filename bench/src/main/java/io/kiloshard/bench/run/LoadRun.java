@@ -20,7 +20,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
-/** A workload that runs in the background until {@link #finish}. */
+/** A workload that runs in the background until {@link #finishRun}. */
 public final class LoadRun implements AutoCloseable {
   private final RunOptions options;
   private final CpuMeter cpuMeter;
@@ -115,7 +115,7 @@ public final class LoadRun implements AutoCloseable {
   }
 
   /** Waits for the operations in flight, and audits the end state. */
-  public RunReport finish() throws SQLException {
+  public RunReport finishRun() throws SQLException {
     return RunRecord.mergeRecords(List.of(auditRun(stopPhase())));
   }
 

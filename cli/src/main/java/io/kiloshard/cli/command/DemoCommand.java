@@ -123,7 +123,7 @@ final class DemoCommand implements Callable<Integer> {
       printProgress("Adding a shard under load");
       runCommand(directory, "shard", "add");
       Thread.sleep(phaseDuration);
-      return run.finish();
+      return run.finishRun();
     }
   }
 

@@ -17,7 +17,7 @@ final class AgentMonitor {
   static final Duration PING_INTERVAL = Duration.ofMillis(250);
 
   /** An agent that is merely restarted should be back before its shards fail over. */
-  private static final Duration RESTART_ALLOWANCE = Duration.ofMillis(750);
+  private static final Duration RESTART_GRACE_PERIOD = Duration.ofMillis(750);
 
   private final ControlClient client;
   private final Duration timeout;
@@ -25,7 +25,7 @@ final class AgentMonitor {
 
   AgentMonitor(ControlClient client, Duration failoverTimeout) {
     this.client = client;
-    this.timeout = failoverTimeout.plus(RESTART_ALLOWANCE);
+    this.timeout = failoverTimeout.plus(RESTART_GRACE_PERIOD);
   }
 
   void pingAgents(Set<Address> agents) {

@@ -90,7 +90,7 @@ class RebalancerTest {
   private static List<Integer> countBuckets(RoutingTable table, Map<Integer, Integer> moves) {
     int[] owners = MovePlan.EMPTY.withMoves(moves).computeFinalOwners(table);
     return table.shards().stream()
-        .map(shard -> BucketSet.matching(bucket -> owners[bucket] == shard.id()).size())
+        .map(shard -> BucketSet.fromPredicate(bucket -> owners[bucket] == shard.id()).size())
         .toList();
   }
 }

@@ -18,8 +18,8 @@ public final class BucketSet {
   private static final int WORD_COUNT = Buckets.COUNT / Long.SIZE;
   private static final int BITMAP_MARKER = -1;
 
-  public static final BucketSet EMPTY = matching(bucket -> false);
-  public static final BucketSet ALL = matching(bucket -> true);
+  public static final BucketSet EMPTY = fromPredicate(bucket -> false);
+  public static final BucketSet ALL = fromPredicate(bucket -> true);
 
   private static final BucketSet[] SINGLETONS =
       IntStream.range(0, Buckets.COUNT)
@@ -55,7 +55,7 @@ public final class BucketSet {
     return new BucketSet(Arrays.copyOf(buckets.toLongArray(), WORD_COUNT));
   }
 
-  public static BucketSet matching(IntPredicate predicate) {
+  public static BucketSet fromPredicate(IntPredicate predicate) {
     return of(IntStream.range(0, Buckets.COUNT).filter(predicate).toArray());
   }
 

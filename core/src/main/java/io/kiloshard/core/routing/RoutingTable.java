@@ -49,7 +49,7 @@ public record RoutingTable(
   }
 
   public BucketSet getBuckets(int shardId) {
-    return BucketSet.matching(bucket -> owners[bucket] == shardId);
+    return BucketSet.fromPredicate(bucket -> owners[bucket] == shardId);
   }
 
   public BucketOwner getOwner(int bucket) {

@@ -53,7 +53,7 @@ public final class ControlMethods {
     Runnable sendReply;
     try {
       byte[] reply = Json.encode(handler.handleCall(request));
-      sendReply = () -> peer.reply(requestId, out -> out.writeBytes(reply));
+      sendReply = () -> peer.sendReply(requestId, out -> out.writeBytes(reply));
     } catch (Exception e) {
       SqlException error = convertFailure(e);
       sendReply = () -> peer.replyError(requestId, error);

@@ -102,7 +102,7 @@ public final class RpcConnection {
   }
 
   /** Sends a message that has no reply. It is lost only if the connection closes. */
-  public void send(byte type, Consumer<ByteBuf> encoder) {
+  public void sendFrame(byte type, Consumer<ByteBuf> encoder) {
     if (isOpen()) {
       channel.writeFrame(type, 0, encoder);
     }

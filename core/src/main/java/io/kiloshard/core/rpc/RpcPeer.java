@@ -27,7 +27,7 @@ public final class RpcPeer {
    * Replies to a request; does nothing for a one-way message or on a closed connection. If {@code
    * encoder} throws, the connection closes, because an error reply would mean "not applied".
    */
-  public void reply(int requestId, Consumer<ByteBuf> encoder) {
+  public void sendReply(int requestId, Consumer<ByteBuf> encoder) {
     writeReply(RpcChannel.REPLY, requestId, encoder);
   }
 

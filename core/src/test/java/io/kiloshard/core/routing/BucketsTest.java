@@ -40,7 +40,7 @@ class BucketsTest {
   }
 
   @Test
-  void shouldHashIntegersAsPostgresDoes() throws SQLException {
+  void hashesIntegersAsPostgresDoes() throws SQLException {
     var keys = new ArrayList<>(List.of(0L, -1L, Long.MIN_VALUE, Long.MAX_VALUE, 1L << 31));
     keys.addAll(generateKeys(() -> random.nextLong() >> random.nextInt(64)));
     assertSameBuckets(TypeOids.INT8, "int8", keys, Buckets::hashInteger);
@@ -49,7 +49,7 @@ class BucketsTest {
   }
 
   @Test
-  void shouldHashTextAsPostgresDoes() throws SQLException {
+  void hashesTextAsPostgresDoes() throws SQLException {
     List<String> keys =
         generateKeys(
             () -> {
@@ -61,7 +61,7 @@ class BucketsTest {
   }
 
   @Test
-  void shouldHashUuidsAsPostgresDoes() throws SQLException {
+  void hashesUuidsAsPostgresDoes() throws SQLException {
     assertSameBuckets(
         TypeOids.UUID,
         "uuid",
@@ -88,7 +88,7 @@ class BucketsTest {
             false,
             false,
             List.of());
-    BucketSet selected = BucketSet.matching(_ -> random.nextBoolean());
+    BucketSet selected = BucketSet.fromPredicate(_ -> random.nextBoolean());
     String sql =
         "SELECT %s, %s FROM unnest(?) t(key)"
             .formatted(

@@ -106,7 +106,7 @@ class RpcTest {
               connection.call(FILL_REPLY_QUEUE, out -> out.writeZero(64 << 10), ByteBuf::readInt);
               for (int index = 0; index < 10; index++) {
                 // Each message flushes its large predecessor.
-                connection.send(NEVER_REPLY, out -> out.writeZero(64 << 10));
+                connection.sendFrame(NEVER_REPLY, out -> out.writeZero(64 << 10));
                 firstRequestType.join();
                 Thread.sleep(30);
               }
@@ -148,9 +148,9 @@ class RpcTest {
       firstRequestType.complete(type);
       requestCount.incrementAndGet();
       if (type == ECHO_LENGTH) {
-        peer.reply(requestId, out -> out.writeInt(payload.readableBytes()));
+        peer.sendReply(requestId, out -> out.writeInt(payload.readableBytes()));
       } else if (type == FILL_REPLY_QUEUE) {
-        peer.reply(requestId, out -> out.writeZero(64 << 20));
+        peer.sendReply(requestId, out -> out.writeZero(64 << 20));
         peer.flush();
       } else if (type == BLOCK_EVENT_LOOP) {
         unblocked.join();

@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
 class ShardRequestCodecTest {
   /** The statements vary in count and size enough to restart the dictionary and to bypass it. */
   @Test
-  void shouldDecodeEveryRequestWhileTheDictionaryRestarts() {
+  void decodesEveryRequestWhileTheDictionaryRestarts() {
     var random = new Random(1);
     var encoder = new ShardRequestCodec();
     var decoder = new ShardRequestCodec();
@@ -40,7 +40,7 @@ class ShardRequestCodecTest {
   }
 
   @Test
-  void shouldSendStatementTextOnce() {
+  void sendsStatementTextOnce() {
     var encoder = new ShardRequestCodec();
     Execute request = createRequest("SELECT $1" + " ".repeat(1000));
     ByteBuf first = Unpooled.buffer();
@@ -54,7 +54,7 @@ class ShardRequestCodecTest {
   }
 
   @Test
-  void shouldDecodeOrRejectMutatedMessagesWithoutLargeAllocations() {
+  void decodesOrRejectsMutatedMessagesWithoutLargeAllocations() {
     // Loading the JSON decoder, which topology replies use, would count as an allocation.
     assertThatRuntimeException()
         .isThrownBy(() -> Json.decode(new byte[0], ShardReply.Topology.class));

@@ -125,7 +125,7 @@ final class CopyDistributor {
     var shares = new HashSet<BucketSet>();
     return context
         .getGateway()
-        .scatter(
+        .scatterCall(
             part,
             share -> {
               shares.add(share);

@@ -131,7 +131,7 @@ public final class DdlEngine {
         .runAtomically(
             gateway ->
                 gateway
-                    .scatter(BucketSet.ALL, _ -> call)
+                    .scatterCall(BucketSet.ALL, _ -> call)
                     .thenApply(parts -> parts.getFirst().result()));
   }
 

@@ -50,7 +50,7 @@ final class AgentConnection {
     this.security = security;
   }
 
-  CompletableFuture<ShardReply> send(ShardRequest request) {
+  CompletableFuture<ShardReply> sendRequest(ShardRequest request) {
     RpcConnection current = connection;
     if (current != null && current.isOpen()) {
       CompletableFuture<ShardReply> reply =
@@ -101,7 +101,7 @@ final class AgentConnection {
 
   /** No shard has this ID, so the agent refuses the request without any work. */
   private CompletableFuture<?> sendProbe() {
-    return send(new ShardRequest.GetTopology(-1));
+    return sendRequest(new ShardRequest.GetTopology(-1));
   }
 
   private void rejectQueuedRequests() {
@@ -122,7 +122,7 @@ final class AgentConnection {
     nextAttemptNanos = System.nanoTime() + RECONNECT_INTERVAL_NANOS;
     for (int remaining = queue.size(); remaining > 0; remaining--) {
       QueuedRequest queued = queue.remove();
-      send(queued.request()).thenAccept(queued.reply()::complete);
+      sendRequest(queued.request()).thenAccept(queued.reply()::complete);
     }
   }
 

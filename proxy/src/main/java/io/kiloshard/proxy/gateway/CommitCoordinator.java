@@ -138,7 +138,8 @@ public final class CommitCoordinator {
   }
 
   private CompletableFuture<ShardReply> sendStep(int shardId, Step step) {
-    return transport.send(new ShardRequest.End(shardId, step, transactionId, decisionShardId));
+    return transport.sendRequest(
+        new ShardRequest.End(shardId, step, transactionId, decisionShardId));
   }
 
   private SqlException createUnknownOutcomeError() {

@@ -83,7 +83,7 @@ final class Dispatcher {
       @Nullable Transaction owner, int shardId, BucketSet buckets, ShardCall call) {
     lastCall = call;
     boolean writes = call.statement().access() != Access.READ;
-    return send(
+    return sendRequest(
             owner,
             shardId,
             writes,
@@ -147,7 +147,7 @@ final class Dispatcher {
 
   private CompletableFuture<Optional<ShardResult>> sendPageRequest(
       ShardGroup group, ShardRequest request) {
-    return send(null, request.shardId(), false, _ -> request)
+    return sendRequest(null, request.shardId(), false, _ -> request)
         .thenApply(
             reply -> {
               BucketSet buckets = group.getBuckets();
@@ -175,7 +175,7 @@ final class Dispatcher {
                 && (transaction.getStagedCatalog() != null || transaction.hasWritten(shardId))
             ? transaction
             : null;
-    return send(
+    return sendRequest(
             owner,
             shardId,
             false,
@@ -195,7 +195,7 @@ final class Dispatcher {
                         .thenApply(_ -> Optional.empty()));
   }
 
-  private CompletableFuture<ShardReply> send(
+  private CompletableFuture<ShardReply> sendRequest(
       @Nullable Transaction owner,
       int shardId,
       boolean writes,
@@ -208,12 +208,12 @@ final class Dispatcher {
     }
     statement.contactedShardIds.set(shardId);
     if (owner == null) {
-      return client.send(requestFactory.apply(null));
+      return client.sendRequest(requestFactory.apply(null));
     }
     int writeCount = writes ? 1 : 0;
     statement.transactionWriteCount += writeCount;
     return owner
-        .send(shardId, writes, settings, requestFactory)
+        .sendRequest(shardId, writes, settings, requestFactory)
         .thenApply(
             reply -> {
               statement.transactionWriteCount -= reply instanceof NotExecuted ? writeCount : 0;

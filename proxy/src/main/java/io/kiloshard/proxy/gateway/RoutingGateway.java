@@ -156,7 +156,7 @@ abstract class RoutingGateway implements ShardGateway {
   }
 
   @Override
-  public CompletableFuture<List<ShardResult>> scatter(
+  public CompletableFuture<List<ShardResult>> scatterCall(
       BucketSet buckets, Function<BucketSet, ShardCall> callFactory) {
     return Scatter.run(getClient().getView(), createDispatcher(), buckets, callFactory);
   }
@@ -180,7 +180,7 @@ abstract class RoutingGateway implements ShardGateway {
                 call.query().statement().appendSql(" LIMIT " + FetchSizes.roundLimit(rowCount)),
                 call.parameters());
     return readsInTransaction()
-        ? scatter(buckets, callFactory)
+        ? scatterCall(buckets, callFactory)
         : Scatter.runByAgent(
             getClient().getView(), createDispatcher(), buckets, callFactory, call, rowCount);
   }

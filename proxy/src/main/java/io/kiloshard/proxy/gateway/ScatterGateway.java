@@ -19,7 +19,7 @@ public interface ScatterGateway {
   int countPageSources(BucketSet buckets, PageCall call);
 
   /**
-   * Like {@link #scatter}, but an agent may merge the rows of its shards into one result. Each
+   * Like {@link #scatterCall}, but an agent may merge the rows of its shards into one result. Each
    * result has its first {@code rowCount} rows or more, if so many exist.
    */
   CompletableFuture<List<ShardResult>> scatterPage(BucketSet buckets, PageCall call, int rowCount);
@@ -31,7 +31,7 @@ public interface ScatterGateway {
    *
    * @param callFactory creates the call for one shard's share of the buckets
    */
-  CompletableFuture<List<ShardResult>> scatter(
+  CompletableFuture<List<ShardResult>> scatterCall(
       BucketSet buckets, Function<BucketSet, ShardCall> callFactory);
 
   /** Whether the statement runs at an isolation level above READ COMMITTED. */

@@ -48,7 +48,8 @@ public final class SessionGateway extends RoutingGateway {
   public void cancelStatement(SqlException reason) {
     statement.cancellation = reason;
     statement.contactedShardIds.stream()
-        .forEach(shardId -> client.send(new ShardRequest.Cancel(shardId, statement.queryId)));
+        .forEach(
+            shardId -> client.sendRequest(new ShardRequest.Cancel(shardId, statement.queryId)));
   }
 
   /** Fails with 53300 if the proxy is too busy to start another transaction. */

@@ -73,11 +73,11 @@ public final class ShardClient implements ShardTransport {
   }
 
   @Override
-  public CompletableFuture<ShardReply> send(ShardRequest request) {
+  public CompletableFuture<ShardReply> sendRequest(ShardRequest request) {
     Endpoint endpoint = findEndpoint(request.shardId());
     return endpoint == null
         ? CompletableFuture.completedFuture(AgentConnection.UNREACHABLE)
-        : endpoint.send(request);
+        : endpoint.sendRequest(request);
   }
 
   @Override
@@ -160,7 +160,7 @@ public final class ShardClient implements ShardTransport {
   CompletableFuture<Void> refreshTopology(int shardId) {
     CompletableFuture<Void> request = topologyRequests.get(shardId);
     if (request == null || request.isDone()) {
-      request = send(new ShardRequest.GetTopology(shardId)).thenAccept(this::applyTopology);
+      request = sendRequest(new ShardRequest.GetTopology(shardId)).thenAccept(this::applyTopology);
       topologyRequests.put(shardId, request);
     }
     return request;
@@ -221,16 +221,16 @@ public final class ShardClient implements ShardTransport {
       commitCounter = view.getCommitCounter(shard.id());
     }
 
-    CompletableFuture<ShardReply> send(ShardRequest request) {
+    CompletableFuture<ShardReply> sendRequest(ShardRequest request) {
       int usedIndex = continuesOpenTransaction(request) ? servingAgentIndex : agentIndex;
       if (agents.size() > 1 && abortsWork(request)) {
         // These are never retried, and the work to abort may be in flight to any of the agents.
         AgentConnection usedAgent = agents.get(usedIndex);
         agents.stream()
             .filter(agent -> !agent.equals(usedAgent))
-            .forEach(agent -> agent.send(request));
+            .forEach(agent -> agent.sendRequest(request));
       }
-      CompletableFuture<ShardReply> reply = agents.get(usedIndex).send(request);
+      CompletableFuture<ShardReply> reply = agents.get(usedIndex).sendRequest(request);
       // An agent answers these two even while its shard is down.
       return request instanceof ShardRequest.GetTopology || request instanceof ShardRequest.Cancel
           ? reply

@@ -27,7 +27,7 @@ record ShardPortal(
     statement.contactedShardIds.set(shardId);
     return session
         .getClient()
-        .send(
+        .sendRequest(
             new ShardRequest.Fetch(
                 shardId, transaction.getId(), portalId, fetchLimit, statement.queryId))
         .thenApply(
@@ -46,6 +46,6 @@ record ShardPortal(
     return Futures.discardValue(
         session
             .getClient()
-            .send(new ShardRequest.ClosePortal(shardId, transaction.getId(), portalId)));
+            .sendRequest(new ShardRequest.ClosePortal(shardId, transaction.getId(), portalId)));
   }
 }

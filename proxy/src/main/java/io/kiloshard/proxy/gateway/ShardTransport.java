@@ -10,7 +10,7 @@ public interface ShardTransport {
    * Sends a request. The future never fails: a request that was not sent gets {@code NotExecuted}
    * or a class 53 error, and a lost reply becomes a class 08 error.
    */
-  CompletableFuture<ShardReply> send(ShardRequest request);
+  CompletableFuture<ShardReply> sendRequest(ShardRequest request);
 
   CompletableFuture<Void> scheduleDelay(long delayMillis);
 }

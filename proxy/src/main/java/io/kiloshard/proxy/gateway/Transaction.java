@@ -110,7 +110,7 @@ final class Transaction {
   }
 
   /** Sends a request in this transaction, after the savepoints that the shard lacks. */
-  CompletableFuture<ShardReply> send(
+  CompletableFuture<ShardReply> sendRequest(
       int shardId,
       boolean writes,
       SessionSettings currentSettings,
@@ -198,7 +198,7 @@ final class Transaction {
       return CompletableFuture.completedFuture(new ShardReply.Failed(terminalError));
     }
     return client
-        .send(
+        .sendRequest(
             requestFactory.apply(
                 new Participation(id, isolation, !participant.begun, participants.size() > 1)))
         .thenApply(
@@ -306,7 +306,7 @@ final class Transaction {
   }
 
   private CompletableFuture<ShardReply> sendRollback(Participant participant) {
-    return client.send(
+    return client.sendRequest(
         new ShardRequest.End(
             participant.shardId, ShardRequest.Step.ROLLBACK, id, participant.shardId));
   }

@@ -168,7 +168,8 @@ public final class EntryStore {
             query, query + " AND " + table.formatBucketFilter("t", 1), new int[0], Access.READ);
     var call =
         new ShardCall(statement, Parameters.EMPTY.withResultFormats(Parameters.BINARY_FORMAT));
-    return consumeEntries(gateway.scatter(BucketSet.ALL, _ -> call), SCAN_STREAM_COUNT, consumer);
+    return consumeEntries(
+        gateway.scatterCall(BucketSet.ALL, _ -> call), SCAN_STREAM_COUNT, consumer);
   }
 
   /** Reads up to {@code streamCount} replies concurrently. The first failure ends them all. */
@@ -235,7 +236,7 @@ public final class EntryStore {
       Access access,
       IntFunction<String> sqlForCount) {
     var rows = new RowsByBucket(buckets);
-    return gateway.scatter(
+    return gateway.scatterCall(
         rows.getBuckets(), share -> createCall(entries, rows.findRows(share), access, sqlForCount));
   }
 

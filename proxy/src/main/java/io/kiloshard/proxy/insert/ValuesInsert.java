@@ -204,7 +204,7 @@ public final class ValuesInsert implements PreparedQuery {
       ShardGateway gateway, InsertArguments arguments, int[] buckets) {
     var rows = new RowsByBucket(buckets);
     return gateway
-        .scatter(
+        .scatterCall(
             rows.getBuckets(),
             share -> {
               RenumberedSql text =

@@ -60,7 +60,7 @@ final class IndexedPageSearch {
     rowCount = (int) range.getEnd();
     windowReader =
         window ->
-            gateway.scatter(
+            gateway.scatterCall(
                 window.buckets,
                 _ -> statements.createRowCall(parameters, 0, window.requestedCount));
   }
@@ -69,7 +69,7 @@ final class IndexedPageSearch {
   CompletableFuture<Optional<RowBatch>> findPage(BucketSet buckets, EntryQuery query) {
     unreadBuckets = buckets;
     return gateway
-        .scatter(
+        .scatterCall(
             BucketSet.of(query.bucket()),
             _ -> query.callForLimit().apply(rowCount * ENTRIES_PER_ROW))
         .thenCompose(

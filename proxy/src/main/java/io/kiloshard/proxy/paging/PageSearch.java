@@ -110,7 +110,7 @@ final class PageSearch {
             windows,
             statements.createSampleComparator(),
             window ->
-                gateway.scatter(
+                gateway.scatterCall(
                     window.buckets,
                     _ ->
                         statements.createSampleCall(
@@ -166,7 +166,7 @@ final class PageSearch {
   private CompletableFuture<List<ShardResult>> readRows(Window window) {
     return agentCall != null
         ? gateway.scatterPage(window.buckets, agentCall, window.requestedCount)
-        : gateway.scatter(
+        : gateway.scatterCall(
             window.buckets,
             _ -> statements.createRowCall(parameters, window.position, window.requestedCount));
   }

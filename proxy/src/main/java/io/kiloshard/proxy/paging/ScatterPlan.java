@@ -163,7 +163,7 @@ public final class ScatterPlan {
       ScatterGateway gateway, BucketSet buckets, Parameters parameters, long rowCount) {
     var call = new ShardCall(statements.getLimitedStatement(rowCount), parameters);
     return gateway
-        .scatter(buckets, _ -> call)
+        .scatterCall(buckets, _ -> call)
         .thenApply(replies -> replies.stream().map(ShardResult::result).toList());
   }
 }

@@ -128,7 +128,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
   @Override
   public void sendNotice(SqlException notice) {
     if (established == null
-        || !established.session().getSettingValues().hidesWarnings()
+        || !established.session().getSettingValues().suppressesWarnings()
         || "INFO".equals(notice.getFields().get('V'))) {
       BackendMessages.writeNoticeResponse(output.getBuffer(), notice);
     }

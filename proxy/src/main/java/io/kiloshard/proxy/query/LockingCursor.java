@@ -45,7 +45,7 @@ final class LockingCursor {
         .runAtomically(
             gateway ->
                 gateway
-                    .scatter(resolver.resolveNonEmpty(step.buckets()), _ -> call)
+                    .scatterCall(resolver.resolveNonEmpty(step.buckets()), _ -> call)
                     .thenApply(
                         replies ->
                             Results.concatenate(

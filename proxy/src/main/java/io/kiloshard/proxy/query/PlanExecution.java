@@ -120,7 +120,7 @@ final class PlanExecution {
       return target.runAtomically(
           scope ->
               scope
-                  .scatter(buckets, _ -> call)
+                  .scatterCall(buckets, _ -> call)
                   .thenApply(
                       replies ->
                           Results.concatenate(replies.stream().map(ShardResult::result).toList())));

@@ -42,9 +42,10 @@ record ViewQuery(
   /**
    * Reports that the expansion lacks a privilege that PostgreSQL would take from the view's owner.
    */
-  static SqlException createRefusal(SqlException denial) {
+  static SqlException createRefusal(SqlException privilegeError) {
     return SqlException.unsupported(
-        "reading a view with its owner's privileges is not supported: " + denial.getMessage(),
+        "reading a view with its owner's privileges is not supported: "
+            + privilegeError.getMessage(),
         "Grant the reader SELECT on the columns that the view reads, and USAGE on their schema.");
   }
 

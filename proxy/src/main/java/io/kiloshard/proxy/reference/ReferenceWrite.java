@@ -69,7 +69,8 @@ public final class ReferenceWrite implements PreparedQuery {
         .runAtomically(
             gateway ->
                 ReferenceCopies.lockCopies(gateway, table)
-                    .thenCompose(_ -> gateway.scatter(BucketSet.of(Buckets.HOME_BUCKET), _ -> call))
+                    .thenCompose(
+                        _ -> gateway.scatterCall(BucketSet.of(Buckets.HOME_BUCKET), _ -> call))
                     .thenCompose(replies -> replicateResult(gateway, replies.getFirst())));
   }
 

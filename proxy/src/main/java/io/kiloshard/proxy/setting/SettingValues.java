@@ -35,7 +35,7 @@ public final class SettingValues {
     this.overrides = overrides;
     var shardValues = new HashMap<>(overrides);
     shardValues.keySet().removeIf(SettingPolicy::isHeldByProxy);
-    if (hidesWarnings()) {
+    if (suppressesWarnings()) {
       // Only a warning tells the agent that a commit stopped waiting for its standbys.
       shardValues.put(SettingPolicy.MESSAGE_LEVEL, "warning");
     }
@@ -118,7 +118,7 @@ public final class SettingValues {
     return defaultIsolationLevel;
   }
 
-  public boolean hidesWarnings() {
+  public boolean suppressesWarnings() {
     return "error".equals(findValue(SettingPolicy.MESSAGE_LEVEL));
   }
 

@@ -96,7 +96,8 @@ final class FakeShards implements ScatterGateway {
         .distinct()
         .mapToObj(
             shardId ->
-                BucketSet.matching(bucket -> owners[bucket] == shardId && buckets.contains(bucket)))
+                BucketSet.fromPredicate(
+                    bucket -> owners[bucket] == shardId && buckets.contains(bucket)))
         .toList();
   }
 
@@ -108,7 +109,7 @@ final class FakeShards implements ScatterGateway {
   @Override
   public CompletableFuture<List<ShardResult>> scatterPage(
       BucketSet buckets, PageCall call, int rowCount) {
-    return scatter(
+    return scatterCall(
         buckets,
         _ ->
             new ShardCall(
@@ -116,7 +117,7 @@ final class FakeShards implements ScatterGateway {
   }
 
   @Override
-  public CompletableFuture<List<ShardResult>> scatter(
+  public CompletableFuture<List<ShardResult>> scatterCall(
       BucketSet buckets, Function<BucketSet, ShardCall> callFactory) {
     beforeStatement.run();
     String sql = callFactory.apply(buckets).statement().sql();

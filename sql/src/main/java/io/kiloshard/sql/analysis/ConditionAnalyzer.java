@@ -115,7 +115,7 @@ final class ConditionAnalyzer {
     List<Expression> operands = operation.operands();
     return switch (operation.operator()) {
       case AND -> intersectConstraints(operands.stream().map(this::deriveConstraints).toList());
-      case OR -> uniteConstraints(operands.stream().map(this::deriveConstraints).toList());
+      case OR -> unionConstraints(operands.stream().map(this::deriveConstraints).toList());
       case EQUAL -> deriveFromEquality(operands.getFirst(), operands.getLast());
       case IN_LIST -> deriveFromList(operands.getFirst(), operands.subList(1, operands.size()));
       case IN_ARRAY -> deriveFromArray(operands.getFirst(), operands.getLast());
@@ -139,7 +139,7 @@ final class ConditionAnalyzer {
   }
 
   private Map<Source, BucketConstraint> deriveFromList(Expression tested, List<Expression> list) {
-    return uniteConstraints(
+    return unionConstraints(
         list.stream().map(element -> deriveFromEquality(tested, element)).toList());
   }
 
@@ -178,7 +178,7 @@ final class ConditionAnalyzer {
   }
 
   /** A disjunction restricts a table only if every alternative does. */
-  private static Map<Source, BucketConstraint> uniteConstraints(
+  private static Map<Source, BucketConstraint> unionConstraints(
       List<Map<Source, BucketConstraint>> alternatives) {
     var result = new HashMap<Source, BucketConstraint>();
     for (Source table :

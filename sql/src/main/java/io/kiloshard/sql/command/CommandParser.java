@@ -35,7 +35,7 @@ public final class CommandParser {
         yield new Command.Begin(TransactionModes.parse(cursor), "BEGIN");
       }
       case "start" -> {
-        cursor.expect("transaction");
+        cursor.expectTokens("transaction");
         yield new Command.Begin(TransactionModes.parse(cursor), "START TRANSACTION");
       }
       case "commit", "end" -> {
@@ -94,7 +94,7 @@ public final class CommandParser {
         } while (!cursor.isAtAny(",", ")"));
         elements.add(cursor.getSql().substring(start, cursor.getPreviousEnd()));
       } while (cursor.accept(","));
-      cursor.expect(")");
+      cursor.expectTokens(")");
     }
     return elements;
   }
@@ -105,7 +105,7 @@ public final class CommandParser {
     }
     String name = cursor.expectIdentifier();
     List<String> typeNames = parseOptionalList(cursor);
-    cursor.expect("as");
+    cursor.expectTokens("as");
     if (!cursor.isAtAny(
         "select", "insert", "update", "delete", "merge", "values", "with", "table", "(")) {
       throw cursor.createSyntaxError();
@@ -123,7 +123,7 @@ public final class CommandParser {
     if (cursor.acceptAny("temp", "temporary")) {
       return new Command.NoOperation("DISCARD TEMP");
     }
-    cursor.expect("all");
+    cursor.expectTokens("all");
     return new Command.DiscardAll();
   }
 

@@ -15,11 +15,11 @@ final class CursorParser {
       isBinary |= cursor.isAt("binary");
       // SCROLL is accepted because only a backward FETCH needs it, and that is refused.
       if (!cursor.acceptAny("binary", "insensitive", "asensitive", "scroll")) {
-        cursor.expect("no", "scroll");
+        cursor.expectTokens("no", "scroll");
       }
     }
     boolean isHoldable = !cursor.accept("without", "hold") && cursor.accept("with", "hold");
-    cursor.expect("for");
+    cursor.expectTokens("for");
     if (!cursor.isAtAny("select", "values", "with", "table", "(")) {
       throw cursor.createSyntaxError();
     }

@@ -35,7 +35,7 @@ final class SettingParser {
         cursor.expectQualifiedName();
       } while (cursor.accept(","));
       if (!cursor.accept("deferred")) {
-        cursor.expect("immediate");
+        cursor.expectTokens("immediate");
       }
       return new Command.SetConstraints(cursor.getSql());
     }

@@ -21,7 +21,7 @@ public record TransactionModes(@Nullable String isolationLevel, @Nullable Boolea
       } else {
         // DEFERRABLE only trades a serialization failure for a wait, so it is accepted unused.
         cursor.accept("not");
-        cursor.expect("deferrable");
+        cursor.expectTokens("deferrable");
       }
       cursor.accept(",");
     }
@@ -38,7 +38,7 @@ public record TransactionModes(@Nullable String isolationLevel, @Nullable Boolea
     if (cursor.accept("read", "uncommitted")) {
       return "read uncommitted";
     }
-    cursor.expect("read", "committed");
+    cursor.expectTokens("read", "committed");
     return "read committed";
   }
 }

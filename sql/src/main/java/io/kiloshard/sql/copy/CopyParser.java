@@ -20,7 +20,7 @@ public final class CopyParser {
   }
 
   private CopyStatement parseStatement() {
-    cursor.expect("copy");
+    cursor.expectTokens("copy");
     if (cursor.accept("binary")) {
       options.addOption("format", List.of("binary"));
     }
@@ -30,7 +30,7 @@ public final class CopyParser {
         query == null && cursor.isAt("(") ? cursor.expectIdentifierList() : List.of();
     boolean isInput = query == null && cursor.accept("from");
     if (!isInput) {
-      cursor.expect("to");
+      cursor.expectTokens("to");
     }
     if (cursor.isAt("program") || cursor.peek().kind() == TokenKind.STRING) {
       throw SqlException.unsupported(
@@ -77,7 +77,7 @@ public final class CopyParser {
         options.addOption(name, List.of(cursor.next().value()));
       }
     } while (cursor.accept(","));
-    cursor.expect(")");
+    cursor.expectTokens(")");
   }
 
   private void parseKeywordOption() {
@@ -94,7 +94,7 @@ public final class CopyParser {
     } else if (cursor.accept("force", "not", "null")) {
       options.addOption("force_not_null", parseColumns());
     } else {
-      cursor.expect("force", "null");
+      cursor.expectTokens("force", "null");
       options.addOption("force_null", parseColumns());
     }
   }

@@ -243,14 +243,14 @@ public final class DdlParser {
   private DdlStatement parseConcurrentIndex(boolean unique) {
     boolean ifNotExists = cursor.accept("if", "not", "exists");
     String name = cursor.isAt("on") ? null : cursor.expectIdentifier();
-    cursor.expect("on");
+    cursor.expectTokens("on");
     cursor.accept("only");
     String table = parseTableName();
     String definition = sql.substring(cursor.getPreviousEnd());
     if (cursor.accept("using")) {
       cursor.next();
     }
-    cursor.expect("(");
+    cursor.expectTokens("(");
     var columns = new ArrayList<String>();
     do {
       if (cursor.peek().isIdentifier() && !cursor.peek(1).is("(") && !cursor.peek(1).is(".")) {

@@ -20,7 +20,7 @@ record StorageOptions(Map<String, String> extracted, List<String> remaining) {
 
   static StorageOptions parse(TokenCursor cursor, Set<String> extractedNames) {
     var options = new StorageOptions(new HashMap<>(), new ArrayList<>());
-    cursor.expect("(");
+    cursor.expectTokens("(");
     do {
       Token name = cursor.next();
       if (name.isIdentifier() && extractedNames.contains(name.value())) {
@@ -37,7 +37,7 @@ record StorageOptions(Map<String, String> extracted, List<String> remaining) {
         options.remaining.add(cursor.getSql().substring(name.start(), cursor.getPreviousEnd()));
       }
     } while (cursor.accept(","));
-    cursor.expect(")");
+    cursor.expectTokens(")");
     return options;
   }
 

@@ -92,7 +92,7 @@ public final class TokenCursor {
     return matches;
   }
 
-  public void expect(String... sequence) {
+  public void expectTokens(String... sequence) {
     for (String expected : sequence) {
       if (!accept(expected)) {
         throw createSyntaxError();
@@ -122,16 +122,16 @@ public final class TokenCursor {
 
   /** Consumes a parenthesized list of identifiers. */
   public List<String> expectIdentifierList() {
-    expect("(");
+    expectTokens("(");
     List<String> names = expectIdentifiers(",");
-    expect(")");
+    expectTokens(")");
     return names;
   }
 
   /** Requires that only semicolons remain. */
   public void expectEnd() {
     while (!isAtEnd()) {
-      expect(";");
+      expectTokens(";");
     }
   }
 

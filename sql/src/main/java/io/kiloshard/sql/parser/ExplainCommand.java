@@ -29,7 +29,7 @@ public record ExplainCommand(boolean analyzes, String statement) {
           parseFormat(cursor);
         }
       } while (cursor.accept(","));
-      cursor.expect(")");
+      cursor.expectTokens(")");
     }
     if (cursor.isAtEnd() || cursor.isAtAny("explain", "copy")) {
       throw cursor.createSyntaxError();
@@ -48,7 +48,7 @@ public record ExplainCommand(boolean analyzes, String statement) {
   }
 
   private static void parseFormat(TokenCursor cursor) {
-    cursor.expect("format");
+    cursor.expectTokens("format");
     String format = cursor.next().value();
     if (!format.equalsIgnoreCase("text")) {
       throw SqlException.unsupported(

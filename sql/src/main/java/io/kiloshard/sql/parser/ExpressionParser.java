@@ -138,12 +138,12 @@ final class ExpressionParser {
       case COMPARISON -> parseComparison(operands);
       case MEMBERSHIP -> parseMembership(operands);
       case TIME_ZONE -> {
-        cursor.expect("at", "time", "zone");
+        cursor.expectTokens("at", "time", "zone");
         operands.add(parseAbove(level));
         yield Operator.AT_TIME_ZONE;
       }
       case COLLATE -> {
-        cursor.expect("collate");
+        cursor.expectTokens("collate");
         cursor.expectQualifiedName();
         yield Operator.COLLATE;
       }
@@ -202,7 +202,7 @@ final class ExpressionParser {
       cursor.acceptAny("value", "scalar", "array", "object");
     } else if (!cursor.acceptAny("null", "true", "false", "unknown", "document")) {
       cursor.acceptAny("nfc", "nfd", "nfkc", "nfkd");
-      cursor.expect("normalized");
+      cursor.expectTokens("normalized");
     }
     return Operator.OTHER;
   }
@@ -220,9 +220,9 @@ final class ExpressionParser {
     if (cursor.accept("between")) {
       cursor.acceptAny("symmetric", "asymmetric");
       operands.add(parseAbove(Precedence.NOT));
-      cursor.expect("and");
+      cursor.expectTokens("and");
     } else if (!cursor.acceptAny("like", "ilike", "overlaps")) {
-      cursor.expect("similar", "to");
+      cursor.expectTokens("similar", "to");
     }
     operands.add(parseRightOperand(Precedence.MEMBERSHIP));
     if (cursor.accept("escape")) {

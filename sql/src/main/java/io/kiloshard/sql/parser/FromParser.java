@@ -59,7 +59,7 @@ final class FromParser {
       type = JoinType.valueOf(cursor.next().value().toUpperCase(Locale.ROOT));
       cursor.accept("outer");
     }
-    cursor.expect("join");
+    cursor.expectTokens("join");
     boolean isQualified = !isCross && !isNatural;
     FromItem right = isQualified ? parseJoins() : parsePrimary();
     Expression condition = null;
@@ -67,7 +67,7 @@ final class FromParser {
     if (isQualified && cursor.accept("using")) {
       usingColumns = cursor.expectIdentifierList();
     } else if (isQualified) {
-      cursor.expect("on");
+      cursor.expectTokens("on");
       condition = parser.expressions.parseExpression();
     }
     Span span = parser.getSpanFrom(left.span().start());

@@ -34,19 +34,19 @@ final class FunctionParser {
 
   /** Parses from the opening parenthesis of a call that begins at {@code start}. */
   Expression parseCall(int start, List<String> names) {
-    cursor.expect("(");
+    cursor.expectTokens("(");
     boolean isDistinct = !cursor.accept("all") && cursor.accept("distinct");
     List<Expression> arguments =
         cursor.accept("*") || cursor.isAt(")") ? List.of() : parseArguments(names.getLast());
     List<Expression> orderBy = parseSortExpressions();
-    cursor.expect(")");
+    cursor.expectTokens(")");
     if (cursor.accept("within", "group")) {
       orderBy = parser.parseParenthesized(this::parseSortExpressions);
     }
     Expression filter = null;
     if (cursor.accept("filter", "(", "where")) {
       filter = parser.expressions.parseExpression();
-      cursor.expect(")");
+      cursor.expectTokens(")");
     }
     Window window = null;
     if (cursor.accept("over")) {
@@ -60,7 +60,7 @@ final class FunctionParser {
   }
 
   Window parseWindow() {
-    cursor.expect("(");
+    cursor.expectTokens("(");
     String baseName =
         cursor.isAtAny("partition", "order", "rows", "range", "groups", ")")
             ? null
@@ -71,7 +71,7 @@ final class FunctionParser {
     if (cursor.acceptAny("rows", "range", "groups")) {
       parseFrame(orderAndFrame);
     }
-    cursor.expect(")");
+    cursor.expectTokens(")");
     return new Window(baseName, partitionBy, orderAndFrame);
   }
 

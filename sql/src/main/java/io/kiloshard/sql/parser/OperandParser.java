@@ -51,14 +51,14 @@ final class OperandParser {
 
   /** Parses {@code [index]} or a slice, and adds the bounds that are present. */
   void parseSubscript(List<Expression> bounds) {
-    cursor.expect("[");
+    cursor.expectTokens("[");
     if (!cursor.isAt(":")) {
       bounds.add(parser.expressions.parseExpression());
     }
     if (cursor.accept(":") && !cursor.isAt("]")) {
       bounds.add(parser.expressions.parseExpression());
     }
-    cursor.expect("]");
+    cursor.expectTokens("]");
   }
 
   Expression.Subquery parseSubquery() {
@@ -155,17 +155,17 @@ final class OperandParser {
     if (hasElse) {
       operands.add(parser.expressions.parseExpression());
     }
-    cursor.expect("end");
+    cursor.expectTokens("end");
     return createOperation(start, hasElse ? Operator.CASE_WITH_ELSE : Operator.CASE, operands);
   }
 
   private Expression parseCast() {
     int start = parser.getOffset();
-    cursor.expect("cast", "(");
+    cursor.expectTokens("cast", "(");
     Expression operand = parser.expressions.parseExpression();
-    cursor.expect("as");
+    cursor.expectTokens("as");
     TypeName type = TypeName.parseType(parser);
-    cursor.expect(")");
+    cursor.expectTokens(")");
     return type.createCast(parser.getSpanFrom(start), operand);
   }
 
@@ -180,10 +180,10 @@ final class OperandParser {
 
   private Expression parseArrayElements(int start) {
     int depth = parser.increaseDepth();
-    cursor.expect("[");
+    cursor.expectTokens("[");
     List<Expression> elements =
         cursor.isAt("]") ? List.of() : parser.parseList(this::parseArrayElement);
-    cursor.expect("]");
+    cursor.expectTokens("]");
     parser.restoreDepth(depth);
     return createOperation(start, Operator.ARRAY, elements);
   }

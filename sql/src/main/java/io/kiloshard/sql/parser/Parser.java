@@ -77,9 +77,9 @@ public final class Parser {
   }
 
   <T> T parseParenthesized(Supplier<T> contentParser) {
-    cursor.expect("(");
+    cursor.expectTokens("(");
     T content = contentParser.get();
-    cursor.expect(")");
+    cursor.expectTokens(")");
     return content;
   }
 

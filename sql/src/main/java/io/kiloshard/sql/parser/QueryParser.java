@@ -115,7 +115,7 @@ final class QueryParser {
       cursor.accept("no");
       cursor.accept("key");
       if (!cursor.accept("share")) {
-        cursor.expect("update");
+        cursor.expectTokens("update");
       }
       if (cursor.accept("of")) {
         parser.parseList(cursor::expectQualifiedName);

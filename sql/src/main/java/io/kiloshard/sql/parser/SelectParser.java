@@ -39,7 +39,7 @@ final class SelectParser {
       items = List.of(new SelectItem(emptySpan, new Expression.Star(emptySpan, List.of()), null));
       from = parser.fromItems.parseClause("table");
     } else {
-      cursor.expect("select");
+      cursor.expectTokens("select");
       isDistinct = !cursor.accept("all") && cursor.accept("distinct");
       if (isDistinct && cursor.accept("on")) {
         distinctOn = parser.parseParenthesized(parser.expressions::parseExpressions);
@@ -118,7 +118,7 @@ final class SelectParser {
     int start = parser.getOffset();
     do {
       String name = cursor.expectIdentifier();
-      cursor.expect("as");
+      cursor.expectTokens("as");
       windows.put(name, parser.functions.parseWindow());
     } while (cursor.accept(","));
     return parser.getSpanFrom(start);

@@ -52,7 +52,7 @@ final class StatementParser {
     do {
       int start = cursor.next().start();
       if (isRecursive && entries.isEmpty()) {
-        cursor.expect("recursive");
+        cursor.expectTokens("recursive");
       }
       entries.add(parseCommonTable(start, isRecursive));
     } while (cursor.isAt(","));
@@ -71,7 +71,7 @@ final class StatementParser {
   private CommonTable parseCommonTable(int start, boolean isRecursive) {
     String name = cursor.expectIdentifier();
     List<String> columnNames = cursor.isAt("(") ? cursor.expectIdentifierList() : List.of();
-    cursor.expect("as");
+    cursor.expectTokens("as");
     cursor.accept("not");
     cursor.accept("materialized");
     int bodyStart = parser.getOffset();
@@ -95,7 +95,7 @@ final class StatementParser {
     String overriding = null;
     if (cursor.accept("overriding")) {
       overriding = cursor.expectIdentifier();
-      cursor.expect("value");
+      cursor.expectTokens("value");
     }
     int sourceStart = parser.getOffset();
     Query source = cursor.accept("default", "values") ? null : parser.queries.parseQuery();
@@ -118,7 +118,7 @@ final class StatementParser {
   /** The conflict target only selects an index and is never evaluated, so it has no node. */
   private Insert.OnConflict parseOnConflict() {
     int start = parser.getOffset();
-    cursor.expect("on", "conflict");
+    cursor.expectTokens("on", "conflict");
     if (cursor.accept("on", "constraint")) {
       cursor.expectIdentifier();
     } else if (parser.skipGroup()) {
@@ -126,7 +126,7 @@ final class StatementParser {
     }
     List<Assignment> assignments = List.of();
     if (!cursor.accept("do", "nothing")) {
-      cursor.expect("do", "update");
+      cursor.expectTokens("do", "update");
       assignments = parseAssignments();
     }
     Expression where = parseWhere();
@@ -136,7 +136,7 @@ final class StatementParser {
   private Modification parseModification(int start, List<CommonTable> with) {
     boolean isUpdate = cursor.accept("update");
     if (!isUpdate) {
-      cursor.expect("delete", "from");
+      cursor.expectTokens("delete", "from");
     }
     TableReference table = parser.fromItems.parseTarget(true);
     List<Assignment> assignments = isUpdate ? parseAssignments() : List.of();
@@ -149,7 +149,7 @@ final class StatementParser {
   }
 
   private List<Assignment> parseAssignments() {
-    cursor.expect("set");
+    cursor.expectTokens("set");
     return parser.parseList(this::parseAssignment);
   }
 
@@ -161,7 +161,7 @@ final class StatementParser {
         isRow
             ? parser.parseParenthesized(() -> parser.parseList(() -> parseColumn(subscripts)))
             : List.of(parseColumn(subscripts));
-    cursor.expect("=");
+    cursor.expectTokens("=");
     Expression value = parser.expressions.parseExpression();
     return new Assignment(parser.getSpanFrom(start), columns, isRow, subscripts, value);
   }

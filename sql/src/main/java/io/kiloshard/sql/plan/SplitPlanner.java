@@ -176,7 +176,7 @@ final class SplitPlanner {
     String name = call.getName();
     if (!aggregatesOnShards || name.equals("grouping")) {
       call.getChildren().forEach(child -> collectExpression(child, !aggregatesOnShards));
-    } else if (call.isDistinct() && !distinctCountsAddUp()) {
+    } else if (call.isDistinct() && !canSumDistinctCounts()) {
       call.getChildren().forEach(this::collectDistinctInput);
     } else if (name.equals("avg")) {
       // Multiplying by 1 turns real into double precision, in which avg accumulates.
@@ -197,7 +197,7 @@ final class SplitPlanner {
   }
 
   /** One key lies in one bucket, so counts of distinct keys add up if no shard divides a group. */
-  private boolean distinctCountsAddUp() {
+  private boolean canSumDistinctCounts() {
     return !select.hasGroupingSets()
         && block.getAggregates().stream()
             .filter(FunctionCall::isDistinct)

@@ -12,7 +12,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class DdlParserTest {
   @Test
-  void shouldRemoveOnlyPlacementOptions() {
+  void removesOnlyPlacementOptions() {
     assertThat(
             DdlParser.parseDdl(
                 "CREATE TABLE s.T (a int, UNIQUE (a) WITH (fillfactor = 50)) WITH (SHARD_KEY = 'a', fillfactor=90)"))
@@ -25,7 +25,7 @@ class DdlParserTest {
   }
 
   @Test
-  void shouldFindConvertedColumns() {
+  void findsConvertedColumns() {
     var change =
         (SchemaChange)
             DdlParser.parseDdl(
@@ -34,7 +34,7 @@ class DdlParserTest {
   }
 
   @Test
-  void shouldListOnlyPlainIndexColumns() {
+  void listsOnlyPlainIndexColumns() {
     var index =
         (DdlStatement.ConcurrentIndex)
             DdlParser.parseDdl(
@@ -55,7 +55,7 @@ class DdlParserTest {
         "CREATE TABLE t (a int) WITH (parent = p) | 22023",
         "CREATE TABLE t (a int | 42601"
       })
-  void shouldRejectStatement(String sql, String expectedSqlState) {
+  void rejectsStatement(String sql, String expectedSqlState) {
     assertThatThrownBy(() -> DdlParser.parseDdl(sql))
         .isInstanceOfSatisfying(
             SqlException.class,

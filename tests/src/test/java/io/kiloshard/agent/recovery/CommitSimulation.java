@@ -132,7 +132,7 @@ final class CommitSimulation implements ShardTransport, RecoveryCluster {
   }
 
   @Override
-  public CompletableFuture<ShardReply> send(ShardRequest request) {
+  public CompletableFuture<ShardReply> sendRequest(ShardRequest request) {
     var reply = new CompletableFuture<ShardReply>();
     boolean connectionLost = drawFault();
     boolean proxyCrashed = drawFault();
@@ -163,7 +163,7 @@ final class CommitSimulation implements ShardTransport, RecoveryCluster {
         () ->
             defect == Defect.RESOLVE_LEAVES_TRANSACTION_OPEN
                 ? shard.decisions.contains(name.transactionId())
-                : shard.resolve(name.transactionId()));
+                : shard.resolveTransaction(name.transactionId()));
   }
 
   @Override

@@ -41,7 +41,7 @@ final class SimulatedShard implements TransactionControl {
       case COMMIT_PREPARED -> finishPrepared(request.getPreparedName(), true);
       case ROLLBACK_PREPARED -> finishPrepared(request.getPreparedName(), false);
       case RESOLVE -> {
-        return ShardReply.Completed.ofCommand(resolve(id) ? "COMMIT" : "ROLLBACK", 0);
+        return ShardReply.Completed.ofCommand(resolveTransaction(id) ? "COMMIT" : "ROLLBACK", 0);
       }
     }
     return ShardReply.Completed.ofCommand(request.step().name(), 0);
@@ -65,7 +65,7 @@ final class SimulatedShard implements TransactionControl {
   }
 
   @Override
-  public boolean resolve(TransactionId id) {
+  public boolean resolveTransaction(TransactionId id) {
     open.remove(id);
     return decisions.contains(id);
   }

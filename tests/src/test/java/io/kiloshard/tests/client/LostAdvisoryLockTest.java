@@ -15,7 +15,7 @@ class LostAdvisoryLockTest {
   private static final int LOCK_KEY = 918_273;
 
   @Test
-  void shouldRunNoStatementAfterTheLockIsLost() throws SQLException {
+  void runsNoStatementAfterTheLockIsLost() throws SQLException {
     TestCluster cluster = TestCluster.getShared();
     try (Connection holder = cluster.openConnection();
         Connection successor = cluster.openConnection()) {

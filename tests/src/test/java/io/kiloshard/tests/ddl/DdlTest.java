@@ -77,7 +77,7 @@ class DdlTest {
         "CREATE VIEW v AS SELECT date 'today'",
         "CREATE VIEW v AS SELECT lo_get(1)"
       })
-  void shouldRefuseAndLeaveEveryShardUnchanged(String sql) throws SQLException {
+  void refusesAndLeavesEveryShardUnchanged(String sql) throws SQLException {
     String fingerprint =
         "SELECT count(*) || '/' || sum(atttypid::int8) FROM pg_attribute WHERE NOT attisdropped";
     List<String> before = queryEachShard(fingerprint);
@@ -88,7 +88,7 @@ class DdlTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"reference = true", "shard_key = 'room'"})
-  void shouldRefuseTemporalPrimaryKey(String placement) throws SQLException {
+  void refusesTemporalPrimaryKey(String placement) throws SQLException {
     assumeTrue(
         first.getMetaData().getDatabaseMajorVersion() >= 18,
         "WITHOUT OVERLAPS needs PostgreSQL 18");
@@ -102,7 +102,7 @@ class DdlTest {
   }
 
   @Test
-  void shouldRollBackEverywhereWhenOneShardFails() throws SQLException {
+  void rollsBackEverywhereWhenOneShardFails() throws SQLException {
     assertThatThrownBy(
             () ->
                 Sql.executeSql(
@@ -113,7 +113,7 @@ class DdlTest {
   }
 
   @Test
-  void shouldKeepPlacementThroughRenamesAndSavepoints() throws SQLException {
+  void keepsPlacementThroughRenamesAndSavepoints() throws SQLException {
     Sql.executeSql(
         first,
         "BEGIN",
@@ -133,7 +133,7 @@ class DdlTest {
   }
 
   @Test
-  void shouldFillExistingRowsWithOneTransactionTime() throws SQLException {
+  void fillsExistingRowsWithOneTransactionTime() throws SQLException {
     Sql.executeSql(
         first,
         "CREATE TABLE stamped (k int, converted int) WITH (shard_key = 'k')",
@@ -149,7 +149,7 @@ class DdlTest {
   }
 
   @Test
-  void shouldSerializeConcurrentChanges() throws Exception {
+  void serializesConcurrentChanges() throws Exception {
     try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
       var changes = new ArrayList<Future<?>>();
       for (int index = 0; index < 10; index++) {
@@ -166,7 +166,7 @@ class DdlTest {
   }
 
   @Test
-  void shouldNotFailATransactionOnSeveralShardsBecauseAnotherTableChanges() throws Exception {
+  void doesNotFailATransactionOnSeveralShardsBecauseAnotherTableChanges() throws Exception {
     try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
       Future<?> changes =
           executor.submit(
@@ -190,7 +190,7 @@ class DdlTest {
   }
 
   @Test
-  void shouldPublishOrDiscardAConcurrentIndexOnEveryShard() throws SQLException {
+  void publishesOrDiscardsAConcurrentIndexOnEveryShard() throws SQLException {
     Sql.executeSql(
         first,
         "CREATE TABLE indexed (k int, v int) WITH (shard_key = 'k')",

@@ -66,7 +66,7 @@ class MoveUnderLoadTest {
 
   /** The naive move: copy the rows, switch the routing table, and trust every proxy to follow. */
   @Test
-  void shouldLoseTheWriteOfAStaleRouterWithoutAnOwnershipCheck() throws SQLException {
+  void losesTheWriteOfAStaleRouterWithoutAnOwnershipCheck() throws SQLException {
     try (TestPostgres server = TestPostgres.start();
         Connection connection = server.openConnection()) {
       Sql.executeSql(connection, "CREATE TABLE source (id int)", "CREATE TABLE target (id int)");
@@ -87,7 +87,7 @@ class MoveUnderLoadTest {
   }
 
   @Test
-  void shouldKeepEveryWriteWhileTheBucketCirculates() throws Exception {
+  void keepsEveryWriteWhileTheBucketCirculates() throws Exception {
     try (var load = new MoveLoad(cluster)) {
       load.start(true);
       for (int moveIndex = 0; moveIndex < 12; moveIndex++) {
@@ -98,7 +98,7 @@ class MoveUnderLoadTest {
   }
 
   @Test
-  void shouldRollBackATransactionThatKeepsBlockingTheCutover() throws Exception {
+  void rollsBackATransactionThatKeepsBlockingTheCutover() throws Exception {
     try (var load = new MoveLoad(cluster);
         Connection blocker = cluster.openConnection()) {
       load.start(true);
@@ -114,7 +114,7 @@ class MoveUnderLoadTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void shouldCleanUpAndMoveAgainAfterTheTargetDies(boolean killsAgent) throws Exception {
+  void cleansUpAndMovesAgainAfterTheTargetDies(boolean killsAgent) throws Exception {
     try (var load = new MoveLoad(cluster)) {
       load.start(false);
       int targetShardId = startSlowMove();

@@ -43,7 +43,7 @@ class TableKindsMoveTest {
           "SELECT * FROM notes");
 
   @Test
-  void shouldMatchOnePostgresAfterAddingAndRemovingShards() throws Exception {
+  void matchesOnePostgresAfterAddingAndRemovingShards() throws Exception {
     try (TestCluster cluster = TestCluster.builder().withShards(2).start();
         TestPostgres server = TestPostgres.start();
         Connection actual = cluster.openConnection();

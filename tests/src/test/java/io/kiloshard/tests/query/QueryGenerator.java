@@ -43,14 +43,14 @@ final class QueryGenerator {
     hasExtremum = false;
     commonTables.clear();
     var with = new StringJoiner(", ", "WITH ", " ").setEmptyValue("");
-    while (drawChance(12)) {
+    while (drawBoolean(12)) {
       Relation body = generateQuery(1, List.of(), List.of());
       String name = createAlias();
       with.add(name + " AS (" + body.sql() + ")");
       commonTables.add(new Relation(name, body.columns()));
     }
     return with
-        + (drawChance(6) ? generateModification() : generateQuery(0, List.of(), List.of()).sql());
+        + (drawBoolean(6) ? generateModification() : generateQuery(0, List.of(), List.of()).sql());
   }
 
   private String generateModification() {
@@ -62,12 +62,12 @@ final class QueryGenerator {
     List<Value> scope = table.qualifyColumns("target");
     Value column = table.columns().getLast();
     String head =
-        drawChance(40)
+        drawBoolean(40)
             ? "DELETE FROM " + table.sql() + " target"
             : "UPDATE %s target SET %s = %s"
                 .formatted(
                     table.sql(), column.sql(), generateScalar(0, scope, column.domain()).sql());
-    return head + " WHERE " + generatePredicate(0, scope) + (drawChance(70) ? " RETURNING *" : "");
+    return head + " WHERE " + generatePredicate(0, scope) + (drawBoolean(70) ? " RETURNING *" : "");
   }
 
   /** Generates a query with outputs in {@code domains}, or with any outputs if that is empty. */
@@ -76,12 +76,12 @@ final class QueryGenerator {
     var sql = new StringBuilder(query.sql());
     List<Domain> outputDomains = query.columns().stream().map(Value::domain).toList();
     boolean isComplete = query.sql().endsWith(" ");
-    while (!isComplete && drawChance(10)) {
+    while (!isComplete && drawBoolean(10)) {
       sql.append(
           chooseText(" UNION ALL ", " UNION ALL ", " UNION ", " EXCEPT ", " INTERSECT ALL "));
       sql.append('(').append(generateSelect(depth + 1, outer, outputDomains).sql()).append(')');
     }
-    if (!isComplete && drawChance(depth == 0 ? 40 : 15)) {
+    if (!isComplete && drawBoolean(depth == 0 ? 40 : 15)) {
       sql.append(generateOrder(List.of(), outputDomains.size()));
     }
     return new Relation(sql.toString(), query.columns());
@@ -97,7 +97,7 @@ final class QueryGenerator {
                 .limit(random.nextInt(1, 5))
                 .toList()
             : requiredDomains;
-    boolean isGrouped = drawChance(30);
+    boolean isGrouped = drawBoolean(30);
     var items = new StringJoiner(", ");
     var groupKeys = new ArrayList<String>();
     var groupedItems = new HashSet<String>();
@@ -105,7 +105,7 @@ final class QueryGenerator {
     for (Domain domain : domains) {
       String name = "x" + (outputs.size() + 1);
       String item;
-      if (isGrouped && drawChance(55)) {
+      if (isGrouped && drawBoolean(55)) {
         item = generateAggregate(depth, scope, domain);
       } else if (isGrouped) {
         item = generateScalar(MAX_DEPTH, scope, domain).sql().replaceAll("[«»]", "");
@@ -113,32 +113,32 @@ final class QueryGenerator {
         groupKeys.add(chooseText(item, name, Integer.toString(outputs.size() + 1)));
       } else {
         item =
-            drawChance(5)
+            drawBoolean(5)
                 ? generateWindowCall(scope, domain)
                 : generateScalar(depth, scope, domain).sql();
       }
       items.add(item + " AS " + name);
       outputs.add(new Value(name, domain));
     }
-    if (isGrouped && depth == 0 && requiredDomains.isEmpty() && drawChance(50)) {
+    if (isGrouped && depth == 0 && requiredDomains.isEmpty() && drawBoolean(50)) {
       String name = "x" + (outputs.size() + 1);
       items.add(generateSummary(scope) + "::text AS " + name);
       outputs.add(new Value(name, Domain.NOTE));
     }
-    String distinct = drawChance(10) ? "DISTINCT " : "";
+    String distinct = drawBoolean(10) ? "DISTINCT " : "";
     // PostgreSQL sorts two equal items as one, although a ROLLUP gives them different values.
     boolean isRollup =
         groupedItems.size() == groupKeys.size()
             && !groupKeys.isEmpty()
-            && drawChance(8)
+            && drawBoolean(8)
             && (composesRollups || (depth == 0 && distinct.isEmpty()));
     String tail = isGrouped ? generateGrouping(groupKeys, isRollup) : "";
     if (isRollup && !composesRollups) {
       tail += " ";
     }
-    if (!isGrouped && distinct.isEmpty() && drawChance(depth == 0 ? 35 : 10)) {
+    if (!isGrouped && distinct.isEmpty() && drawBoolean(depth == 0 ? 35 : 10)) {
       String key = chooseColumn(scope).sql();
-      distinct = drawChance(20) ? "DISTINCT ON (" + key + ") " : "";
+      distinct = drawBoolean(20) ? "DISTINCT ON (" + key + ") " : "";
       tail = generateOrder(List.of(key), outputs.size());
     }
     return new Relation("SELECT " + distinct + items + " FROM " + input + tail, outputs);
@@ -148,7 +148,7 @@ final class QueryGenerator {
     String list = String.join(", ", keys);
     String groupBy =
         keys.isEmpty() ? "" : " GROUP BY " + (isRollup ? "ROLLUP (" + list + ")" : list);
-    return groupBy + (drawChance(25) ? " HAVING count(*) " + chooseText("> 1", "< 4", "> 6") : "");
+    return groupBy + (drawBoolean(25) ? " HAVING count(*) " + chooseText("> 1", "< 4", "> 6") : "");
   }
 
   private String generateOrder(List<String> leadingKeys, int outputCount) {
@@ -168,7 +168,7 @@ final class QueryGenerator {
     String ties = leadingKeys.isEmpty() && hasExtremum ? " ROWS ONLY" : " ROWS WITH TIES";
     return " ORDER BY "
         + String.join(", ", keys)
-        + (drawChance(30) ? " OFFSET «" + random.nextInt(drawChance(70) ? 5 : 90) + "»" : "")
+        + (drawBoolean(30) ? " OFFSET «" + random.nextInt(drawBoolean(70) ? 5 : 90) + "»" : "")
         + chooseText(
             "", " LIMIT " + limit, " LIMIT «" + limit + "»", " FETCH FIRST " + limit + ties)
         + " ";
@@ -178,10 +178,10 @@ final class QueryGenerator {
   private String generateFrom(int depth, List<Value> scope) {
     var from = new StringBuilder();
     int relationCount =
-        drawChance(depth == 0 ? 45 : 80) ? 1 : random.nextInt(2, depth == 0 ? 4 : 3);
+        drawBoolean(depth == 0 ? 45 : 80) ? 1 : random.nextInt(2, depth == 0 ? 4 : 3);
     for (int index = 0; index < relationCount; index++) {
       String alias = createAlias();
-      boolean isLateral = index > 0 && depth == 0 && drawChance(8);
+      boolean isLateral = index > 0 && depth == 0 && drawBoolean(8);
       Relation relation =
           isLateral ? generateDerivedTable(depth, List.copyOf(scope)) : chooseRelation(depth);
       List<Value> columns = relation.qualifyColumns(alias);
@@ -201,9 +201,9 @@ final class QueryGenerator {
                 " RIGHT JOIN ",
                 " FULL JOIN "));
         from.append(entry).append(" ON ").append(generateEquality(columns, scope));
-        if (drawChance(25)) {
+        if (drawBoolean(25)) {
           from.append(" AND ")
-              .append(generatePredicate(MAX_DEPTH, drawChance(50) ? columns : scope));
+              .append(generatePredicate(MAX_DEPTH, drawBoolean(50) ? columns : scope));
         }
       }
       scope.addAll(columns);
@@ -212,13 +212,13 @@ final class QueryGenerator {
   }
 
   private Relation chooseRelation(int depth) {
-    if (!commonTables.isEmpty() && drawChance(50)) {
+    if (!commonTables.isEmpty() && drawBoolean(50)) {
       return chooseElement(commonTables);
     }
-    if (depth < MAX_DEPTH && drawChance(18)) {
+    if (depth < MAX_DEPTH && drawBoolean(18)) {
       return generateDerivedTable(depth, List.of());
     }
-    return chooseElement(drawChance(55) ? Relation.TABLES.subList(0, 3) : Relation.TABLES);
+    return chooseElement(drawBoolean(55) ? Relation.TABLES.subList(0, 3) : Relation.TABLES);
   }
 
   private Relation generateDerivedTable(int depth, List<Value> outer) {
@@ -236,7 +236,7 @@ final class QueryGenerator {
     if (equalities.isEmpty()) {
       return left.getFirst().sql() + "::text = " + right.getFirst().sql() + "::text";
     }
-    return drawChance(60) ? equalities.getFirst() : chooseElement(equalities);
+    return drawBoolean(60) ? equalities.getFirst() : chooseElement(equalities);
   }
 
   private String generateWhere(int depth, List<Value> scope, List<Value> outer) {
@@ -244,7 +244,7 @@ final class QueryGenerator {
     if (!outer.isEmpty()) {
       where.add(generateEquality(scope, outer));
     }
-    for (int count = 0; count < 2 && drawChance(45); count++) {
+    for (int count = 0; count < 2 && drawBoolean(45); count++) {
       where.add(generatePredicate(outer.isEmpty() ? depth : MAX_DEPTH, scope));
     }
     return where.toString();
@@ -287,7 +287,7 @@ final class QueryGenerator {
   private String generateSubquery(
       int depth, List<Value> scope, int correlatedPercent, Domain domain) {
     return generateQuery(
-            depth + 1, drawChance(correlatedPercent) ? scope : List.of(), List.of(domain))
+            depth + 1, drawBoolean(correlatedPercent) ? scope : List.of(), List.of(domain))
         .sql();
   }
 
@@ -295,8 +295,8 @@ final class QueryGenerator {
     var scope = new ArrayList<Value>();
     String input =
         generateFrom(depth + 1, scope)
-            + generateWhere(depth + 1, scope, drawChance(60) ? outer : List.of());
-    return drawChance(60)
+            + generateWhere(depth + 1, scope, drawBoolean(60) ? outer : List.of());
+    return drawBoolean(60)
         ? "(SELECT " + generateAggregate(MAX_DEPTH, scope, domain) + " FROM " + input + ")"
         : "(SELECT "
             + generateScalar(MAX_DEPTH, scope, domain).sql()
@@ -307,7 +307,7 @@ final class QueryGenerator {
 
   private Value generateScalar(int depth, List<Value> scope, Domain domain) {
     List<Value> columns = filterByDomain(scope, domain);
-    if (depth < MAX_DEPTH && drawChance(4)) {
+    if (depth < MAX_DEPTH && drawBoolean(4)) {
       return new Value(generateScalarSubquery(depth, scope, domain), domain);
     }
     String constant = "CAST(" + generateLiteral(domain) + " AS " + domain.getTypeName() + ")";
@@ -325,18 +325,18 @@ final class QueryGenerator {
   private String generateAggregate(int depth, List<Value> scope, Domain domain) {
     String argument = generateScalar(depth, scope, domain).sql();
     String filter =
-        drawChance(15) ? " FILTER (WHERE " + generatePredicate(MAX_DEPTH, scope) + ")" : "";
-    String distinct = drawChance(25) ? "DISTINCT " : "";
+        drawBoolean(15) ? " FILTER (WHERE " + generatePredicate(MAX_DEPTH, scope) + ")" : "";
+    String distinct = drawBoolean(25) ? "DISTINCT " : "";
     if (domain == Domain.TOKEN) {
       return "mode() WITHIN GROUP (ORDER BY " + argument + ")" + filter;
     }
-    if (!domain.isNumber() || drawChance(30)) {
+    if (!domain.isNumber() || drawBoolean(30)) {
       hasExtremum = true;
       return chooseText("min(", "max(") + argument + ")" + filter;
     }
     if (domain == Domain.MONEY
         || domain == Domain.SCORE
-        || (domain != Domain.ORDER && drawChance(30))) {
+        || (domain != Domain.ORDER && drawBoolean(30))) {
       return "sum(" + distinct + argument + ")" + filter;
     }
     return "count(" + chooseText("*", distinct + chooseColumn(scope).sql()) + ")" + filter;
@@ -352,7 +352,7 @@ final class QueryGenerator {
 
   private String generateWindowCall(List<Value> scope, Domain domain) {
     String argument = generateScalar(MAX_DEPTH, scope, domain).sql();
-    String partition = drawChance(75) ? "PARTITION BY " + chooseColumn(scope).sql() : "";
+    String partition = drawBoolean(75) ? "PARTITION BY " + chooseColumn(scope).sql() : "";
     return "first_value(%s) OVER (%s ORDER BY %s)".formatted(argument, partition, argument);
   }
 
@@ -368,8 +368,8 @@ final class QueryGenerator {
 
   /** Prefers the columns that can route. */
   private Value chooseColumn(List<Value> scope) {
-    List<Value> keys = filterByDomain(scope, drawChance(70) ? Domain.BUYER : Domain.ORDER);
-    return chooseElement(!keys.isEmpty() && drawChance(35) ? keys : scope);
+    List<Value> keys = filterByDomain(scope, drawBoolean(70) ? Domain.BUYER : Domain.ORDER);
+    return chooseElement(!keys.isEmpty() && drawBoolean(35) ? keys : scope);
   }
 
   private static List<Value> filterByDomain(List<Value> values, Domain domain) {
@@ -381,7 +381,7 @@ final class QueryGenerator {
     return "t" + aliasCount;
   }
 
-  private boolean drawChance(int percent) {
+  private boolean drawBoolean(int percent) {
     return random.nextInt(100) < percent;
   }
 

@@ -128,7 +128,7 @@ class InterruptedCommitTest {
               0);
       waitUntil(
           "the shard runs the update",
-          () -> runOnLoop(() -> client.send(update)).join() instanceof ShardReply.Completed);
+          () -> runOnLoop(() -> client.sendRequest(update)).join() instanceof ShardReply.Completed);
     }
     var commit = runOnLoop(new CommitCoordinator(new PausingTransport(step), id, shardIds)::commit);
     CompletableFuture.anyOf(paused, commit).join();
@@ -162,12 +162,12 @@ class InterruptedCommitTest {
     }
 
     @Override
-    public CompletableFuture<ShardReply> send(ShardRequest request) {
+    public CompletableFuture<ShardReply> sendRequest(ShardRequest request) {
       if (((ShardRequest.End) request).step() != step) {
-        return client.send(request);
+        return client.sendRequest(request);
       }
       paused.complete(null);
-      return resumed.thenComposeAsync(_ -> client.send(request), group);
+      return resumed.thenComposeAsync(_ -> client.sendRequest(request), group);
     }
 
     @Override
