@@ -1,10 +1,13 @@
 -- Functions that the proxy's rewrites of client statements call. They need no privilege.
 
 -- Wraps each assignment to a shard key, a routing ID or the primary key of a reference table.
-CREATE FUNCTION kiloshard.keep_key(old_value anycompatible, new_value anycompatible, column_name text)
+-- compares_text is for types whose equal values can differ, such as citext and numeric.
+CREATE FUNCTION kiloshard.keep_key(old_value anycompatible, new_value anycompatible, column_name text,
+                                   compares_text boolean = false)
 RETURNS anycompatible LANGUAGE plpgsql IMMUTABLE PARALLEL SAFE AS $$
 BEGIN
-  IF new_value IS DISTINCT FROM old_value THEN
+  IF new_value IS DISTINCT FROM old_value
+     OR compares_text AND new_value::text COLLATE "C" <> old_value::text THEN
     RAISE feature_not_supported USING
       MESSAGE = format('changing column "%s" is not supported, because it locates the row',
                        column_name),

@@ -120,6 +120,10 @@ SELECT json_build_object('relations', coalesce(json_agg(relation), '[]'),
                              FROM pg_catalog.pg_class c
                              JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace
                             WHERE c.oid >= 16384 AND nspname <> 'kiloshard' AND relkind = 'v'),
+                         'time_type_names', ARRAY(
+                           SELECT typname FROM pg_catalog.pg_type
+                            WHERE CASE WHEN oid >= 16384 AND typtype IN ('d', 'r', 'm')
+                                       THEN kiloshard.contains_type(oid, '^(date|time)') END),
                          'target_oid', coalesce(to_regclass($1)::oid::int8, 0),
                          'parent_oid', coalesce(to_regclass($2)::oid::int8, 0))
   FROM relation

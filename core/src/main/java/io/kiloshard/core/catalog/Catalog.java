@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  *     requests for buckets stay valid while it is unchanged
  * @param shardIds the member shards in ascending order: those that have every table and a copy of
  *     each reference table
+ * @param timeTypeNames the user-defined domains and ranges over a date or time, without their
+ *     schema
  */
 public record Catalog(
     int formatVersion,
@@ -23,7 +25,8 @@ public record Catalog(
     long schemaVersion,
     List<Integer> shardIds,
     List<Table> tables,
-    List<View> views) {
+    List<View> views,
+    List<String> timeTypeNames) {
   public static final int FORMAT_VERSION = 1;
 
   public Catalog {
@@ -33,22 +36,30 @@ public record Catalog(
     shardIds = shardIds.stream().sorted().toList();
     tables = List.copyOf(tables);
     views = views == null ? List.of() : List.copyOf(views);
+    timeTypeNames = timeTypeNames == null ? List.of() : List.copyOf(timeTypeNames);
   }
 
   public static Catalog createInitial(List<Integer> shardIds) {
-    return new Catalog(FORMAT_VERSION, 1, 1, shardIds, List.of(), List.of());
+    return new Catalog(FORMAT_VERSION, 1, 1, shardIds, List.of(), List.of(), List.of());
   }
 
   public Catalog changeSchema(List<Table> newTables) {
-    return new Catalog(formatVersion, version + 1, version + 1, shardIds, newTables, views);
+    return new Catalog(
+        formatVersion, version + 1, version + 1, shardIds, newTables, views, timeTypeNames);
   }
 
   public Catalog withViews(List<View> newViews) {
-    return new Catalog(formatVersion, version, schemaVersion, shardIds, tables, newViews);
+    return new Catalog(
+        formatVersion, version, schemaVersion, shardIds, tables, newViews, timeTypeNames);
+  }
+
+  public Catalog withTimeTypeNames(List<String> names) {
+    return new Catalog(formatVersion, version, schemaVersion, shardIds, tables, views, names);
   }
 
   public Catalog changeMembers(List<Integer> newShardIds) {
-    return new Catalog(formatVersion, version + 1, schemaVersion, newShardIds, tables, views);
+    return new Catalog(
+        formatVersion, version + 1, schemaVersion, newShardIds, tables, views, timeTypeNames);
   }
 
   /**

@@ -82,11 +82,12 @@ final class SuppliedColumns {
     // The result has no type modifier, so the shard's COPY checks the length.
     String value =
         column.typeName().contains("(") || TypeOids.isUserDefined(column.typeOid())
-            ? "kiloshard.assign_value((NULL::%s).%s, %s)"
-                .formatted(table.name().toSql(), SqlText.quoteIdentifier(column.name()), expression)
+            ? InsertDefaults.formatAssignment(table, column, expression)
             : "(" + expression + ")::" + column.typeName();
-    // JSON uses ISO 8601, whereas a session's DateStyle may print an ambiguous zone abbreviation.
-    return !isBinary && column.typeOid() == TypeOids.TIMESTAMPTZ
+    // JSON uses ISO 8601, whereas a session's DateStyle may not read its own output back.
+    return !isBinary
+            && List.of(TypeOids.DATE, TypeOids.TIMESTAMP, TypeOids.TIMESTAMPTZ)
+                .contains(column.typeOid())
         ? "pg_catalog.to_json(" + value + ") #>> '{}'"
         : value;
   }

@@ -42,7 +42,8 @@ final class CatalogBuilder {
     Catalog next =
         catalog
             .changeSchema(after.relations().stream().map(this::buildTable).toList())
-            .withViews(after.views());
+            .withViews(after.views())
+            .withTimeTypeNames(after.timeTypeNames());
     next.views().forEach(view -> ViewExpander.checkSupported(view, next));
     after.relations().forEach(relation -> PlacementRules.checkRelation(next, relation));
     ClockRules.createLiteralCheck(change.sql()).ifPresent(rowChecks::add);

@@ -65,6 +65,7 @@ final class SchemaChanger {
     Optional<Relation> target = before.findRelation(before.targetOid());
     return BackfillTime.fixTime(
         sql,
+        catalog,
         Instant.EPOCH.plusNanos(context.getTransactionStartMicros() * 1000),
         column -> target.flatMap(relation -> relation.findAttribute(column)).isPresent());
   }

@@ -20,7 +20,12 @@ import org.jspecify.annotations.Nullable;
  * @param targetOid the table that the statement names, or 0
  * @param parentOid the table that its parent option names, or 0
  */
-record ShardSchema(List<Relation> relations, List<View> views, long targetOid, long parentOid) {
+record ShardSchema(
+    List<Relation> relations,
+    List<View> views,
+    List<String> timeTypeNames,
+    long targetOid,
+    long parentOid) {
   private static final String QUERY = loadQuery();
 
   static CompletableFuture<ShardSchema> readSchema(

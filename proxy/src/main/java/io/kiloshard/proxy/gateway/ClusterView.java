@@ -36,7 +36,8 @@ public final class ClusterView {
     routing = new RoutingIndex(initialTable);
     // Every shard rejects version 0 as stale, which loads the real catalog.
     List<Integer> shardIds = initialTable.shards().stream().map(ShardInfo::id).toList();
-    var empty = new Catalog(Catalog.FORMAT_VERSION, 0, 0, shardIds, List.of(), List.of());
+    var empty =
+        new Catalog(Catalog.FORMAT_VERSION, 0, 0, shardIds, List.of(), List.of(), List.of());
     catalogs = new Catalogs(empty, empty);
   }
 

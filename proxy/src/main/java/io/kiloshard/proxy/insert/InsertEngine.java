@@ -9,6 +9,7 @@ import io.kiloshard.proxy.query.QueryContext;
 import io.kiloshard.proxy.query.QueryEngine;
 import io.kiloshard.sql.analysis.Analysis;
 import io.kiloshard.sql.analysis.Functions;
+import io.kiloshard.sql.analysis.Source;
 import io.kiloshard.sql.insert.InsertDefaults;
 import io.kiloshard.sql.model.Assignment;
 import io.kiloshard.sql.model.Expression;
@@ -16,6 +17,7 @@ import io.kiloshard.sql.model.Insert;
 import io.kiloshard.sql.model.QueryBody.ValuesRow;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /** Plans an INSERT that writes or reads a sharded table. */
@@ -98,6 +100,7 @@ public final class InsertEngine {
             .anyMatch(
                 source ->
                     (source.isDistributed() || source.isHome())
+                        && !isReadableInPlace(source, analysis.root().getSources().getFirst())
                         && source.getItem().span().start() >= insert.sourceSpan().end());
     boolean mayReadWithClause =
         !insert.with().isEmpty()
@@ -106,9 +109,17 @@ public final class InsertEngine {
                     expression -> expression.containsMatch(Expression.Subquery.class::isInstance));
     if (writesHome || readsOtherBuckets || mayReadWithClause) {
       throw SqlException.unsupported(
-          "sequences, WITH queries and tables other than reference tables are not supported in ON CONFLICT or RETURNING across shards",
+          "sequences, WITH queries and tables that are not joined by the shard key are not supported in ON CONFLICT or RETURNING across shards",
           SEPARATE_STATEMENT_HINT);
     }
+  }
+
+  /**
+   * The target itself is not, because a later chunk of INSERT ... SELECT would see the earlier
+   * ones.
+   */
+  private static boolean isReadableInPlace(Source source, Source target) {
+    return source.followsTable(target) && !Objects.equals(source.getTable(), target.getTable());
   }
 
   private static boolean mayWriteHome(Expression expression) {

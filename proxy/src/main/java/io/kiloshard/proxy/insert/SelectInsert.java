@@ -14,6 +14,7 @@ import io.kiloshard.proxy.merge.Results;
 import io.kiloshard.proxy.query.PreparedQuery;
 import io.kiloshard.proxy.query.QueryContext;
 import io.kiloshard.proxy.query.QueryEngine;
+import io.kiloshard.proxy.query.UserTypeNames;
 import io.kiloshard.sql.insert.RenumberedSql;
 import io.kiloshard.sql.insert.SqlTemplate;
 import io.kiloshard.sql.model.Expression;
@@ -49,6 +50,9 @@ final class SelectInsert implements PreparedQuery {
   private final SqlTemplate suffix;
   private final int[] columnTypes;
 
+  /** Without a cast, a shard would read such a binary value as one of the target column's type. */
+  private final Map<Integer, String> userTypeNames;
+
   /** The text of the untyped literals, by column index. */
   private final Map<Integer, String> literals = new HashMap<>();
 
@@ -64,18 +68,17 @@ final class SelectInsert implements PreparedQuery {
       Insert insert,
       Description description,
       RenumberedSql sourceSql,
-      PreparedQuery source) {
+      PreparedQuery source,
+      Map<Integer, String> userTypeNames) {
     this.engine = engine;
+    this.userTypeNames = userTypeNames;
     this.description = description;
     this.sourceSql = sourceSql;
     this.source = source;
     targetSql = sql.substring(insert.table().span().start(), insert.sourceSpan().start());
     prefix = new SqlTemplate("INSERT INTO " + targetSql + " VALUES ");
     suffix = new SqlTemplate(sql.substring(insert.sourceSpan().end(), insert.span().end()));
-    columnTypes =
-        requireNonNull(source.getDescription().fields()).stream()
-            .mapToInt(Description.Field::typeOid)
-            .toArray();
+    columnTypes = listColumnTypes(source.getDescription());
     if (columnTypes.length == 0) {
       throw SqlException.unsupported(
           "INSERT ... SELECT without columns is not supported across shards",
@@ -105,9 +108,24 @@ final class SelectInsert implements PreparedQuery {
       query = InsertEngine.getWithClause(sql, insert) + "SELECT * FROM (" + query + ") AS source";
     }
     RenumberedSql sourceSql = new SqlTemplate(query).renderSql();
-    return engine
-        .prepare(context, sourceSql.sql(), sourceSql.selectTypes(description.parameterTypes()))
-        .thenApply(source -> new SelectInsert(engine, sql, insert, description, sourceSql, source));
+    int[] sourceTypes = sourceSql.selectTypes(description.parameterTypes());
+    // A cached plan's OIDs are outdated once the home bucket has moved.
+    return QueryEngine.describeStatement(context, sourceSql.sql(), sourceTypes)
+        .thenCompose(columns -> UserTypeNames.queryNames(context, listColumnTypes(columns)))
+        .thenCompose(
+            typeNames ->
+                engine
+                    .prepare(context, sourceSql.sql(), sourceTypes)
+                    .thenApply(
+                        source ->
+                            new SelectInsert(
+                                engine, sql, insert, description, sourceSql, source, typeNames)));
+  }
+
+  private static int[] listColumnTypes(Description description) {
+    return requireNonNull(description.fields()).stream()
+        .mapToInt(Description.Field::typeOid)
+        .toArray();
   }
 
   @Override
@@ -180,11 +198,17 @@ final class SelectInsert implements PreparedQuery {
       int firstNumber = description.parameterTypes().length + rowIndex * columnTypes.length + 1;
       rows.add(
           new SqlTemplate(
-              IntStream.range(firstNumber, firstNumber + columnTypes.length)
-                  .mapToObj(number -> literals.getOrDefault(number - firstNumber, "$" + number))
+              IntStream.range(0, columnTypes.length)
+                  .mapToObj(index -> formatCell(index, firstNumber + index))
                   .collect(joining(", ", "(", ")"))));
     }
     return SqlTemplate.renderList(prefix, rows, suffix);
+  }
+
+  private String formatCell(int columnIndex, int parameterNumber) {
+    String typeName = userTypeNames.get(columnIndex);
+    return literals.getOrDefault(
+        columnIndex, "$" + parameterNumber + (typeName == null ? "" : "::" + typeName));
   }
 
   /** The state of one execution. */

@@ -2,6 +2,7 @@ package io.kiloshard.proxy.query;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.Setting;
@@ -15,7 +16,11 @@ import io.kiloshard.sql.analysis.Analysis;
 import io.kiloshard.sql.analysis.Source;
 import io.kiloshard.sql.model.Insert;
 import io.kiloshard.sql.parser.Parser;
+import io.kiloshard.sql.rewrite.ParameterCasts;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 
 /** Turns the text of a data statement into a planned query. One instance serves all event loops. */
 public final class QueryEngine {
@@ -77,15 +82,54 @@ public final class QueryEngine {
 
   CompletableFuture<PreparedQuery> planQuery(
       QueryContext context, Analysis analysis, int[] parameterTypes) {
-    return describeStatement(context, analysis.sql(), parameterTypes)
-        .thenCompose(description -> createQuery(context, analysis, description));
+    return planWithTypes(
+        context,
+        analysis,
+        parameterTypes,
+        (typed, description) -> createQuery(context, typed, description));
   }
 
   CompletableFuture<PreparedQuery> planStagedWrite(
       QueryContext context, Analysis analysis, int[] parameterTypes) {
+    return planWithTypes(
+        context,
+        analysis,
+        parameterTypes,
+        (typed, description) ->
+            StagedWrite.prepareStages(this, context, typed, description, memory));
+  }
+
+  /**
+   * Describes the statement, and casts its parameters of user-defined types. A shard that gets only
+   * a part of the statement could infer other types.
+   */
+  private static CompletableFuture<PreparedQuery> planWithTypes(
+      QueryContext context,
+      Analysis analysis,
+      int[] parameterTypes,
+      BiFunction<Analysis, Description, CompletableFuture<PreparedQuery>> planner) {
     return describeStatement(context, analysis.sql(), parameterTypes)
         .thenCompose(
-            description -> StagedWrite.prepareStages(this, context, analysis, description, memory));
+            description ->
+                UserTypeNames.queryNames(context, description.parameterTypes())
+                    .thenCompose(typeNames -> addCasts(context, analysis, typeNames))
+                    .thenCompose(typed -> planner.apply(typed, description)));
+  }
+
+  private static CompletableFuture<Analysis> addCasts(
+      QueryContext context, Analysis analysis, Map<Integer, String> typeNames) {
+    if (typeNames.isEmpty()) {
+      return completedFuture(analysis);
+    }
+    Catalog catalog = context.getGateway().getPlanningCatalog();
+    List<String> searchPath = context.getSearchPath();
+    return PlanningTasks.runOffLoopIfLong(
+        context,
+        analysis.sql(),
+        () -> {
+          String sql = ParameterCasts.addCasts(analysis.sql(), typeNames);
+          return Analysis.analyzeStatement(sql, Parser.parseStatement(sql), catalog, searchPath);
+        });
   }
 
   private CompletableFuture<PreparedQuery> createQuery(
@@ -105,7 +149,7 @@ public final class QueryEngine {
                 : new RoutedQuery(analysis, description, memory));
   }
 
-  static CompletableFuture<Description> describeStatement(
+  public static CompletableFuture<Description> describeStatement(
       QueryContext context, String sql, int[] parameterTypes) {
     return context
         .getGateway()

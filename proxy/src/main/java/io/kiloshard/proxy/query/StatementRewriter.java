@@ -19,6 +19,7 @@ import io.kiloshard.sql.model.Statement;
 import io.kiloshard.sql.paging.KeysetRewrite;
 import io.kiloshard.sql.parser.ExplainCommand;
 import io.kiloshard.sql.parser.Parser;
+import io.kiloshard.sql.plan.ReadHoister;
 import io.kiloshard.sql.plan.StagedWritePlanner;
 import io.kiloshard.sql.plan.WriteGuard;
 import io.kiloshard.sql.rewrite.LiteralTemplate;
@@ -224,10 +225,18 @@ final class StatementRewriter {
 
   private NextStep planStatement(Statement statement) {
     Analysis original = analyzeStatement(sql, statement);
-    var timeGuard = new TimeTextGuard(original);
+    var timeGuard = new TimeTextGuard(original, key.catalog());
     String checkedSql = timeGuard.getSql();
     if (!checkedSql.equals(sql)) {
       return () -> prepareRewritten(checkedSql, types);
+    }
+    String hoistedSql = ReadHoister.hoistReads(original);
+    if (hoistedSql != null) {
+      // The first use of a parameter decides its type, and the rewrite changes the order of uses.
+      return () ->
+          QueryEngine.describeStatement(context, sql, types)
+              .thenCompose(
+                  description -> prepareRewritten(hoistedSql, description.parameterTypes()));
     }
     if (StagedWritePlanner.isApplicable(original)) {
       return () -> engine.planStagedWrite(context, original, types);

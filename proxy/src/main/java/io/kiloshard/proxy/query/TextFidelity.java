@@ -17,8 +17,10 @@ final class TextFidelity {
   private static final Set<Integer> FLOAT_CONTAINERS =
       Set.of(1021, 1022, 600, 601, 602, 603, 604, 628, 629, 718, 719, 1017, 1018, 1019, 1020, 1027);
 
-  /** The array, range and multirange of timestamptz, and their arrays. */
-  private static final Set<Integer> TIMESTAMPTZ_CONTAINERS = Set.of(1185, 3910, 3911, 4534, 6153);
+  /** The arrays, ranges and multiranges of dates and timestamps, and their arrays. */
+  private static final Set<Integer> DATE_CONTAINERS =
+      Set.of(
+          1115, 1182, 1185, 3908, 3909, 3910, 3911, 3912, 3913, 4533, 4534, 4535, 6152, 6153, 6155);
 
   private TextFidelity() {}
 
@@ -34,9 +36,9 @@ final class TextFidelity {
     if (floatDigits.equals("0") || floatDigits.startsWith("-")) {
       refuseTypes(columns, FLOAT_CONTAINERS, "extra_float_digits", "1");
     }
-    // The other styles print a time zone abbreviation, which can be ambiguous.
+    // The other styles can print an ambiguous time zone, or another field order than they read.
     if (!values.getOrDefault("datestyle", "ISO").toUpperCase(Locale.ROOT).contains("ISO")) {
-      refuseTypes(columns, TIMESTAMPTZ_CONTAINERS, "DateStyle", "ISO");
+      refuseTypes(columns, DATE_CONTAINERS, "DateStyle", "ISO");
     }
   }
 

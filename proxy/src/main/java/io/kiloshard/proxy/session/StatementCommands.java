@@ -1,7 +1,5 @@
 package io.kiloshard.proxy.session;
 
-import static java.util.Objects.requireNonNull;
-
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.error.SqlException;
@@ -44,15 +42,17 @@ final class StatementCommands {
 
   private static CompletableFuture<String> prepareStatement(
       Session session, Command.Prepare command) {
-    List<String> typedNulls = command.typeNames().stream().map(type -> "NULL::" + type).toList();
-    return ExpressionList.prepare(session, typedNulls, NO_TYPES)
+    // A parameter's description keeps a domain, whereas a column's has the base type.
+    List<String> casts =
+        IntStream.range(0, command.typeNames().size())
+            .mapToObj(index -> "$" + (index + 1) + "::" + command.typeNames().get(index))
+            .toList();
+    return ExpressionList.prepare(session, casts, NO_TYPES)
         .thenCompose(
-            expressions -> {
-              List<Description.Field> fields =
-                  requireNonNull(expressions.getDescription().fields());
-              int[] types = fields.stream().mapToInt(Description.Field::typeOid).toArray();
-              return session.prepareStatement(StatementText.parseStatement(command.sql()), types);
-            })
+            expressions ->
+                session.prepareStatement(
+                    StatementText.parseStatement(command.sql()),
+                    expressions.getDescription().parameterTypes()))
         .thenApply(
             statement -> {
               session.getStatements().addStatement(command.name(), statement);
@@ -73,7 +73,7 @@ final class StatementCommands {
   /**
    * An untyped literal or row takes the parameter's type, so it has no type of its own to check.
    */
-  private static String formatArgument(String argument, String typeName) {
+  private static String formatArgument(String argument, String typeName, int typeOid) {
     List<Token> tokens = Lexer.tokenize(argument);
     boolean isUntyped =
         tokens.getFirst().is("(")
@@ -82,10 +82,18 @@ final class StatementCommands {
                 && tokens.getFirst().kind() != TokenKind.NUMBER
                 && !tokens.getFirst().is("true")
                 && !tokens.getFirst().is("false"));
+    String value =
+        isUntyped
+            ? argument
+            : "kiloshard.check_assignable(%s, %s)"
+                .formatted(argument, SqlText.quoteLiteral(typeName));
+    if (!TypeOids.isUserDefined(typeOid)) {
+      return "(" + value + ")::" + typeName;
+    }
+    // Such a value is bound as text. A cast to a domain would truncate a long string.
     return isUntyped
-        ? "(" + argument + ")::" + typeName
-        : "kiloshard.check_assignable(%s, %s)::%s"
-            .formatted(argument, SqlText.quoteLiteral(typeName), typeName);
+        ? "(" + value + ")::text"
+        : "kiloshard.assign_value((SELECT NULL::%s WHERE false), %s)".formatted(typeName, value);
   }
 
   private static CompletableFuture<PreparedQuery> planExecute(
@@ -109,7 +117,10 @@ final class StatementCommands {
                 IntStream.range(0, typeNames.size())
                     .mapToObj(
                         index ->
-                            formatArgument(command.arguments().get(index), typeNames.get(index)))
+                            formatArgument(
+                                command.arguments().get(index),
+                                typeNames.get(index),
+                                description.parameterTypes()[index]))
                     .toList())
         .thenCompose(casts -> ExpressionList.prepare(session, casts, NO_TYPES))
         .thenApply(

@@ -2,6 +2,7 @@ package io.kiloshard.sql.analysis;
 
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.Table;
+import io.kiloshard.core.error.SqlException;
 import io.kiloshard.sql.model.Expression;
 import io.kiloshard.sql.model.Query;
 import io.kiloshard.sql.model.Statement;
@@ -40,6 +41,8 @@ public record Analysis(
     /** Uses a value that has a different meaning on each shard, such as ctid. */
     SHARD_LOCAL_VALUE,
 
+    /** Calls pg_typeof, which can tell a table's row from a subquery's. */
+    INSPECTS_TYPES,
     /** Has an unqualified name that may belong to a relation with unknown columns. */
     AMBIGUOUS_NAMES
   }
@@ -58,6 +61,21 @@ public record Analysis(
     return features.isEmpty()
         && lockingBlocks.isEmpty()
         && root.subtreeSources.stream().noneMatch(source -> source.table != null || source.isHome);
+  }
+
+  /**
+   * Throws 0A000 if the statement could notice that a subquery replaces {@code source}, whose rows
+   * then have the type record.
+   */
+  public void checkRowTypeUnused(Source source) {
+    if (hasFeature(Feature.INSPECTS_TYPES)
+        && source.isReadAsWhole
+        && source.block.hasTrait(Block.Trait.INDIVISIBLE)) {
+      throw SqlException.unsupported(
+          "pg_typeof is not supported together with a whole-row reference to "
+              + source.getQualifier(),
+          "Refer to its columns.");
+    }
   }
 
   public boolean hasFeature(Feature feature) {

@@ -268,8 +268,12 @@ final class Binder {
       bindNested(insert.sourceSpan(), insert.source(), outerScope);
     }
     if (insert.onConflict() != null) {
-      bindAssignments(insert.onConflict().assignments(), scope);
-      expressions.bindExpression(insert.onConflict().where(), scope);
+      // The proposed row lies in the bucket of the row with which it conflicts.
+      var excluded = new Namespace.Relation(null, "excluded", scope.namespace().columns(), false);
+      Scope conflictScope =
+          scope.withNamespace(scope.namespace().appendNamespace(Namespace.of(excluded, List.of())));
+      bindAssignments(insert.onConflict().assignments(), conflictScope);
+      expressions.bindExpression(insert.onConflict().where(), conflictScope);
     }
     insert.returning().forEach(item -> expressions.bindSelectItem(item, scope));
   }

@@ -128,6 +128,9 @@ final class ExpressionBinder {
     } else if (Functions.isVolatile(call)) {
       block.markNondeterministic();
     }
+    if (call.getName().equals("pg_typeof")) {
+      binder.features.add(Feature.INSPECTS_TYPES);
+    }
     if (Functions.isShardLocal(call)) {
       binder.features.add(Feature.SHARD_LOCAL_VALUE);
     }

@@ -2,6 +2,7 @@ package io.kiloshard.sql.analysis;
 
 import io.kiloshard.sql.lexer.Lexer;
 import io.kiloshard.sql.lexer.Token;
+import io.kiloshard.sql.lexer.TokenKind;
 import io.kiloshard.sql.model.Expression;
 import io.kiloshard.sql.model.Splicer;
 import java.util.ArrayList;
@@ -29,6 +30,20 @@ public record TermSignature(List<Object> parts) {
       parts.add(token.value());
     }
     return new TermSignature(parts);
+  }
+
+  /**
+   * Tests whether {@code other} may be a proper subexpression, in any spelling of its parentheses.
+   */
+  public boolean mayContain(TermSignature other) {
+    return !equals(other)
+        && other.parts.stream()
+            .allMatch(
+                part ->
+                    parts.contains(part)
+                        || part instanceof TokenKind
+                        || part.equals("(")
+                        || part.equals(")"));
   }
 
   private static void maskColumns(

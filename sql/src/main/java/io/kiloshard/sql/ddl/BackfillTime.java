@@ -1,5 +1,6 @@
 package io.kiloshard.sql.ddl;
 
+import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.sql.lexer.Lexer;
 import io.kiloshard.sql.lexer.TokenCursor;
@@ -10,6 +11,7 @@ import io.kiloshard.sql.rewrite.TransactionTime;
 import java.time.Instant;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,12 +20,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BackfillTime {
   private final String sql;
+  private final Catalog catalog;
   private final String timeLiteral;
   private final TokenCursor cursor;
   private final Splicer splicer;
   private final StringBuilder restoringActions = new StringBuilder();
 
-  private BackfillTime(String sql, Instant time) {
+  private BackfillTime(String sql, Catalog catalog, Instant time) {
+    this.catalog = catalog;
     this.sql = sql;
     timeLiteral = "'" + time + "'::timestamptz";
     cursor = new TokenCursor(sql);
@@ -31,8 +35,9 @@ public final class BackfillTime {
   }
 
   /** Returns any statement other than ALTER TABLE unchanged. */
-  public static String fixTime(String sql, Instant time, Predicate<String> isExistingColumn) {
-    var rewrite = new BackfillTime(sql, time);
+  public static String fixTime(
+      String sql, Catalog catalog, Instant time, Predicate<String> isExistingColumn) {
+    var rewrite = new BackfillTime(sql, catalog, time);
     return rewrite.cursor.accept("alter", "table") ? rewrite.rewriteActions(isExistingColumn) : sql;
   }
 
@@ -50,7 +55,7 @@ public final class BackfillTime {
           rewriteDefault(column);
         }
       } else if (cursor.accept("alter") && skipPastKeyword("using")) {
-        rewriteExpression(",");
+        rewriteExpression(expression -> TimeTextGuard.guardExpression(expression, catalog), ",");
       }
       skipUntilAny(",");
     } while (cursor.accept(","));
@@ -60,6 +65,7 @@ public final class BackfillTime {
   private void rewriteDefault(String column) {
     String expression =
         rewriteExpression(
+            UnaryOperator.identity(),
             ",",
             "not",
             "null",
@@ -76,12 +82,12 @@ public final class BackfillTime {
   }
 
   /** Returns the original text if it had a call. */
-  private @Nullable String rewriteExpression(String... terminators) {
+  private @Nullable String rewriteExpression(UnaryOperator<String> guard, String... terminators) {
     int start = cursor.peek().start();
     cursor.skipBalanced();
     skipUntilAny(terminators);
     String expression = sql.substring(start, cursor.getPreviousEnd());
-    String guarded = TimeTextGuard.guardExpression(expression);
+    String guarded = guard.apply(expression);
     String fixed =
         Objects.requireNonNullElse(
             TransactionTime.replaceCalls(guarded, Lexer.tokenize(guarded), timeLiteral), guarded);

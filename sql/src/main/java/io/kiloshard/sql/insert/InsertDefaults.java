@@ -112,6 +112,15 @@ public final class InsertDefaults {
     return expanded.equals(insert.span().getText(sql)) ? null : expanded;
   }
 
+  /**
+   * Returns SQL that converts {@code expression} to the type of {@code column} without truncating
+   * it.
+   */
+  public static String formatAssignment(Table table, Column column, String expression) {
+    return "kiloshard.assign_value((NULL::%s).%s, %s)"
+        .formatted(table.name().toSql(), SqlText.quoteIdentifier(column.name()), expression);
+  }
+
   private static String formatDefault(Column column) {
     if (column.isIdentity()) {
       return "DEFAULT";

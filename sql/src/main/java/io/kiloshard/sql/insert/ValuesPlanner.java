@@ -13,6 +13,7 @@ import io.kiloshard.sql.model.QueryBody.ValuesRow;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
+import java.util.UUID;
 import java.util.stream.IntStream;
 
 /** Plans a valid INSERT ... VALUES whose defaults {@link InsertDefaults} has expanded. */
@@ -95,7 +96,11 @@ public final class ValuesPlanner {
         value = new KeyValue.Parameter(nextIdIndex++);
         cellSql = "$" + nextIdIndex;
       } else if (kind != null && value == null || cell.containsMatch(this::needsOtherShard)) {
-        evaluatedCells.add(new SqlTemplate(kind == null ? cellSql : formatKeyCast(cellSql, kind)));
+        evaluatedCells.add(
+            new SqlTemplate(
+                kind == null
+                    ? formatValue(cell, columns.get(index))
+                    : formatKeyCast(cellSql, kind)));
         value = new KeyValue.Parameter(nextEvaluatedIndex++);
         cellSql = "$" + nextEvaluatedIndex;
       }
@@ -126,6 +131,14 @@ public final class ValuesPlanner {
         || table.isDistributed()
             && expression instanceof Expression.FunctionCall call
             && Functions.writesHome(call);
+  }
+
+  /** A subquery can have a user-defined type, which the row's shard infers from {@code column}. */
+  private String formatValue(Expression cell, Column column) {
+    String cellSql = cell.span().getText(sql);
+    return cell.containsMatch(Expression.Subquery.class::isInstance)
+        ? InsertDefaults.formatAssignment(table, column, cellSql)
+        : cellSql;
   }
 
   private static String formatKeyCast(String expression, KeyKind kind) {

@@ -14,6 +14,7 @@ import io.kiloshard.sql.analysis.Block;
 import io.kiloshard.sql.analysis.Block.Trait;
 import io.kiloshard.sql.analysis.BucketConstraint;
 import io.kiloshard.sql.analysis.Source;
+import io.kiloshard.sql.analysis.SourceColumn;
 import io.kiloshard.sql.model.Query;
 import io.kiloshard.sql.paging.Invalidation;
 import io.kiloshard.sql.plan.TableFetcher.Selectivity;
@@ -176,6 +177,7 @@ public final class DistributedPlanner {
   private DistributedPlan finishQuery(QueryPlanner planner, Step step, boolean readsPrefix) {
     DistributedPlan plan = planner.getBuilder().buildPlan(step, readsPrefix);
     planner.checkLocks();
+    checkDomainsUnused(plan);
     List<Integer> actualTypes =
         planner.getBuilder().describeColumns(step).stream().map(ResultColumn::typeOid).toList();
     List<Integer> expectedTypes =
@@ -186,6 +188,20 @@ public final class DistributedPlanner {
           "List the columns instead of a star, and qualify those of JOIN USING.");
     }
     return plan;
+  }
+
+  /** An intermediate result has the base type of each domain. */
+  private void checkDomainsUnused(DistributedPlan plan) {
+    if (analysis.hasFeature(Feature.INSPECTS_TYPES)
+        && !plan.intermediates().isEmpty()
+        && root.getSubtreeSources().stream()
+            .flatMap(source -> source.getReferencedColumns().stream())
+            .map(SourceColumn::findDefinition)
+            .anyMatch(column -> column != null && TypeOids.isUserDefined(column.typeOid()))) {
+      throw SqlException.unsupported(
+          "pg_typeof is not supported together with values of user-defined types that move between shards",
+          SINGLE_KEY_HINT);
+    }
   }
 
   private static List<Integer> maskUserTypes(List<Integer> typeOids) {

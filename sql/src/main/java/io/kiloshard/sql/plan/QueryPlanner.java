@@ -40,6 +40,10 @@ final class QueryPlanner {
     this.broadcastsTables = broadcastsTables;
   }
 
+  Analysis getAnalysis() {
+    return analysis;
+  }
+
   String getSql() {
     return analysis.sql();
   }

@@ -41,13 +41,29 @@ final class ScatterPlanner {
     this.anchor = anchor;
   }
 
-  /** Returns null if the block sorts or deduplicates outputs whose positions are unknown. */
+  /**
+   * Returns null if the outputs cannot be sorted or deduplicated after the shards have computed
+   * them.
+   */
   @Nullable Step planScatter() {
     if (!block.hasTrait(Trait.UNKNOWN_OUTPUTS)) {
       Step merged = planMerge();
-      return merged != null ? merged : planFinalQuery();
+      return merged != null || expandsSetsAfterSorting() ? merged : planFinalQuery();
     }
     return block.getSelect() != null && query.orderBy().isEmpty() ? planMerge() : null;
+  }
+
+  /**
+   * PostgreSQL calls the set-returning functions of a sorted query after ORDER BY and DISTINCT ON.
+   */
+  private boolean expandsSetsAfterSorting() {
+    return !query.orderBy().isEmpty()
+        && block.getOutputTerms().stream()
+            .anyMatch(
+                term ->
+                    term.containsMatch(Functions::returnsSet)
+                        && !block.getSortTerms().contains(term)
+                        && !block.getDistinctTerms().contains(term));
   }
 
   private @Nullable Step planMerge() {

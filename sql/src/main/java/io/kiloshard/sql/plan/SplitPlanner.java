@@ -75,7 +75,7 @@ final class SplitPlanner {
         && block.getAggregates().stream().allMatch(SplitPlanner::isDecomposable)) {
       var partial = new SplitPlanner(planner, block, anchor, true);
       partial.collectColumns();
-      if (!partial.hasUngroupedColumn) {
+      if (!partial.hasUngroupedColumn && !partial.hasNestedGroupings()) {
         return partial.createSteps();
       }
     }
@@ -120,6 +120,16 @@ final class SplitPlanner {
               ? new ShardColumn(_ -> "count(*)", "sum")
               : new ShardColumn(_ -> "1", null));
     }
+  }
+
+  /**
+   * In ROLLUP (n * 2, n), an output spelled {@code (n) * 2} would be computed from n, which is NULL
+   * in other sets. Only a shard can match such spellings.
+   */
+  private boolean hasNestedGroupings() {
+    return select.hasGroupingSets()
+        && groupedTerms.stream()
+            .anyMatch(outer -> groupedTerms.stream().anyMatch(outer::mayContain));
   }
 
   private static boolean variesByRow(Expression node) {
@@ -177,7 +187,8 @@ final class SplitPlanner {
     if (!aggregatesOnShards || name.equals("grouping")) {
       call.getChildren().forEach(child -> collectExpression(child, !aggregatesOnShards));
     } else if (call.isDistinct() && !canSumDistinctCounts()) {
-      call.getChildren().forEach(this::collectDistinctInput);
+      call.getChildren()
+          .forEach(call.filter() == null ? this::collectDistinctInput : this::collectFilteredInput);
     } else if (name.equals("avg")) {
       // Multiplying by 1 turns real into double precision, in which avg accumulates.
       int sumIndex = addPartial(writer -> renderOverArgument(writer, "sum((%s) * 1)", call), "sum");
@@ -218,6 +229,17 @@ final class SplitPlanner {
     } else if (valueIndexes.isEmpty()) {
       // Without GROUP BY, a shard that has no input row would still send one.
       addValue(block.createTerm(input));
+    }
+  }
+
+  /** An argument may fail on the rows that FILTER excludes, so the shards send only its columns. */
+  private void collectFilteredInput(Expression input) {
+    if (input.containsMatch(node -> block.findColumn(node) != null)
+        && !input.containsMatch(
+            node -> Functions.isVolatile(node) || node instanceof Expression.Subquery)) {
+      collectExpression(input, true);
+    } else {
+      collectDistinctInput(input);
     }
   }
 

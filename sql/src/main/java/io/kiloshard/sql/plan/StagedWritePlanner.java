@@ -24,6 +24,7 @@ import io.kiloshard.sql.model.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Splits a statement with writes inside WITH into one statement for each entry and one for the
@@ -41,13 +42,45 @@ public final class StagedWritePlanner {
 
   /** Tests whether the statement can be split, and cannot run unchanged in one bucket. */
   public static boolean isApplicable(Analysis analysis) {
-    List<Block> nestedWrites =
-        analysis.writes().stream().filter(write -> write != analysis.root()).toList();
-    return !nestedWrites.isEmpty()
+    return canSplit(analysis) && findDependentSources(analysis).isEmpty();
+  }
+
+  static boolean canSplit(Analysis analysis) {
+    return analysis.writes().stream().anyMatch(write -> write != analysis.root())
+        && analysis.writes().stream()
+            .allMatch(write -> write.getSources().getFirst().getTable() != null)
         && !runsInOneBucket(analysis)
         && analysis.root().getStatement().with().stream()
-            .noneMatch(entry -> entry.isRecursive() || !entry.body().with().isEmpty())
-        && nestedWrites.stream().allMatch(write -> isIndependent(analysis, write));
+            .noneMatch(entry -> entry.isRecursive() || !entry.body().with().isEmpty());
+  }
+
+  /** Returns the uses of tables that an earlier write inside WITH can change. */
+  static List<Source> findDependentSources(Analysis analysis) {
+    return analysis.writes().stream()
+        .filter(write -> write != analysis.root())
+        .flatMap(write -> findDependentSources(analysis, write))
+        .toList();
+  }
+
+  private static Stream<Source> findDependentSources(Analysis analysis, Block write) {
+    Table table = write.getSources().getFirst().getTable();
+    if (table == null) {
+      return Stream.empty();
+    }
+    boolean cascades =
+        table.hasCascades()
+            && !(write.getStatement() instanceof Insert insert
+                && insert.getAssignments().isEmpty());
+    return analysis.root().getSubtreeSources().stream()
+        .filter(
+            source ->
+                source.getTable() != null
+                    && source.getItem().span().start() >= write.getStatement().span().end())
+        .filter(
+            source ->
+                table.equals(source.getTable())
+                    ? cascades || !isPlainInsertTarget(source)
+                    : cascades);
   }
 
   public static Plan planStages(Analysis analysis, int[] clientTypes, ColumnDescriber describer) {
@@ -110,30 +143,13 @@ public final class StagedWritePlanner {
   private static boolean runsInOneBucket(Analysis analysis) {
     BucketConstraint buckets = Route.planRoute(analysis).buckets();
     return (buckets instanceof BucketConstraint.Key || buckets instanceof BucketConstraint.Home)
-        && analysis.writes().stream()
-            .map(write -> write.getSources().getFirst())
-            .allMatch(target -> target.isHome() || target.isDistributed());
+        && !writesReferenceTable(analysis);
   }
 
-  private static boolean isIndependent(Analysis analysis, Block write) {
-    Table table = write.getSources().getFirst().getTable();
-    if (table == null) {
-      return false;
-    }
-    boolean cascades =
-        table.hasCascades()
-            && !(write.getStatement() instanceof Insert insert
-                && insert.getAssignments().isEmpty());
-    return analysis.root().getSubtreeSources().stream()
-        .filter(
-            source ->
-                source.getTable() != null
-                    && source.getItem().span().start() >= write.getStatement().span().end())
-        .noneMatch(
-            source ->
-                table.equals(source.getTable())
-                    ? cascades || !isPlainInsertTarget(source)
-                    : cascades);
+  static boolean writesReferenceTable(Analysis analysis) {
+    return analysis.writes().stream()
+        .map(write -> write.getSources().getFirst())
+        .anyMatch(target -> !target.isHome() && !target.isDistributed());
   }
 
   private static boolean isPlainInsertTarget(Source source) {

@@ -134,6 +134,7 @@ final class TableFetcher {
           "relation " + table.getQualifier() + " cannot be sent to other shards",
           "Read it in a subquery that names its columns.");
     }
+    planner.getAnalysis().checkRowTypeUnused(table);
     table.getLookups().forEach(lookup -> fetchPartner(lookup.partner().getSource(), table, anchor));
     PlanBuilder builder = planner.getBuilder();
     Step step =

@@ -44,7 +44,9 @@ public final class WriteGuard {
             Span value = findValue(assignment, index).span();
             String oldValue = target.getQualifier() + '.' + SqlText.quoteIdentifier(column);
             splicer.insert(value.start(), "kiloshard.keep_key(" + oldValue + ", ");
-            splicer.insert(value.end(), ", " + SqlText.quoteLiteral(column) + ")");
+            splicer.insert(
+                value.end(),
+                ", " + SqlText.quoteLiteral(column) + (table.isDistributed() ? ")" : ", true)"));
           }
         }
       }

@@ -2,6 +2,7 @@ package io.kiloshard.sql.rewrite;
 
 import io.kiloshard.sql.lexer.Lexer;
 import io.kiloshard.sql.lexer.Token;
+import io.kiloshard.sql.lexer.TokenCursor;
 import io.kiloshard.sql.lexer.TokenKind;
 import io.kiloshard.sql.model.Span;
 import io.kiloshard.sql.model.Splicer;
@@ -27,6 +28,22 @@ public final class ParameterCasts {
             new Span(token.start(), token.end()), "($" + token.value() + "::" + typeName + ")");
       }
     }
+    keepOutputNames(new TokenCursor(sql), splicer);
     return splicer.render(new Span(0, sql.length()));
+  }
+
+  /** A cast would name an output that is only a parameter after its type. */
+  private static void keepOutputNames(TokenCursor cursor, Splicer splicer) {
+    while (cursor.acceptAny("select", ",")) {
+      if (cursor.peek().kind() == TokenKind.PARAMETER) {
+        Token parameter = cursor.next();
+        if (cursor.isAtEnd() || cursor.isAtAny(",", "from")) {
+          splicer.insert(parameter.end(), " AS \"?column?\"");
+        }
+      }
+      while (!cursor.isAtEnd() && !cursor.isAtAny(",", "from", "group", "order")) {
+        cursor.skipBalanced();
+      }
+    }
   }
 }

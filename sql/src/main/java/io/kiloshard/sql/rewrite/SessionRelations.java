@@ -34,7 +34,14 @@ public final class SessionRelations {
         ViewExpander.replaceRelation(splicer, source, query.formatted(parameterNumber));
       }
     }
-    return replacedSpans.isEmpty() ? null : splicer.render(new Span(0, analysis.sql().length()));
+    if (replacedSpans.isEmpty()) {
+      return null;
+    }
+    ViewExpander.removeColumnSchemas(
+        splicer,
+        analysis.sql(),
+        name -> name.schema().equals("pg_catalog") && name.name().matches("pg_(settings|cursors)"));
+    return splicer.render(new Span(0, analysis.sql().length()));
   }
 
   /** Accepts the query with which psycopg tests whether a cursor exists. */

@@ -55,6 +55,7 @@ public final class StatisticsRelations {
     if (ServerState.SUMMED_VIEWS.matcher(name).matches()
         || (name.equals("pg_class") && source.isReadAsWhole())) {
       if (replacedSpans.add(source.getItem().span())) {
+        analysis.checkRowTypeUnused(source);
         ViewExpander.replaceRelation(
             splicer,
             source,

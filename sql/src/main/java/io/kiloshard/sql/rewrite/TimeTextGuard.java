@@ -53,6 +53,7 @@ public final class TimeTextGuard {
           "check_time_(text|fields)|now|current_(date|timestamp)|date_trunc|to_(date|timestamp)");
 
   private final String sql;
+  private final List<String> timeTypeNames;
   private final Splicer splicer;
 
   /** Outer wrappers precede inner ones. */
@@ -69,7 +70,8 @@ public final class TimeTextGuard {
 
   private record Wrapper(Span operand, String prefix, String suffix) {}
 
-  public TimeTextGuard(Analysis analysis) {
+  public TimeTextGuard(Analysis analysis, Catalog catalog) {
+    timeTypeNames = catalog.timeTypeNames();
     sql = analysis.sql();
     splicer = new Splicer(sql);
     // A WITH entry is bound once for each reference to it.
@@ -92,7 +94,7 @@ public final class TimeTextGuard {
   }
 
   /** Guards an expression outside any statement. */
-  public static String guardExpression(String expression) {
+  public static String guardExpression(String expression, Catalog catalog) {
     String prefix = "SELECT WHERE ";
     String query = prefix + expression;
     Statement statement;
@@ -103,9 +105,8 @@ public final class TimeTextGuard {
           "the expression " + expression + " is not supported: " + error.getMessage(),
           "See docs/sql.md for the supported syntax.");
     }
-    Analysis analysis =
-        Analysis.analyzeStatement(query, statement, Catalog.createInitial(List.of()), List.of());
-    return new TimeTextGuard(analysis).getSql().substring(prefix.length());
+    Analysis analysis = Analysis.analyzeStatement(query, statement, catalog, List.of());
+    return new TimeTextGuard(analysis, catalog).getSql().substring(prefix.length());
   }
 
   public String getSql() {
@@ -125,8 +126,10 @@ public final class TimeTextGuard {
     } else if (conversion instanceof FunctionCall call && !call.arguments().isEmpty()) {
       if (RECORD_FUNCTIONS.matcher(call.getName()).matches()) {
         guardDocument(call, block);
-      } else if (call.arguments().size() == 1 && TIME_TYPES.matcher(call.getName()).matches()) {
-        guardOperand(call.arguments().getFirst(), call.getName(), block);
+      } else if (call.arguments().size() == 1
+          && (TIME_TYPES.matcher(call.getName()).matches()
+              || timeTypeNames.contains(call.getName()))) {
+        guardOperand(call.arguments().getFirst(), String.join(".", call.names()), block);
       } else if (call.arguments().size() == 1 && call.getName().equals("age")) {
         supplyCurrentDate(call);
       }
@@ -160,11 +163,12 @@ public final class TimeTextGuard {
           !TIME_TYPES.matcher(cast.typeName()).matches()
               && !PLAIN_TYPES.matcher(cast.typeName()).matches();
       case FunctionCall call -> !isSafeCall(call);
-      default -> {
+      case Expression.ColumnReference _ -> {
         SourceColumn column = block.findColumn(operand);
         Column definition = column == null ? null : column.findDefinition();
-        yield definition == null || !TypeOids.holdsTime(definition.typeOid());
+        yield column != null && (definition == null || !TypeOids.holdsTime(definition.typeOid()));
       }
+      default -> true;
     };
   }
 

@@ -19,6 +19,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Replaces views by their queries, so that the planner sees the tables that they read. */
@@ -57,6 +58,7 @@ public final class ViewExpander {
     for (Source source : analysis.root().getSubtreeSources()) {
       View view = source.getView();
       if (view != null && expandedSpans.add(source.getItem().span())) {
+        analysis.checkRowTypeUnused(source);
         views.add(view.name());
         replaceRelation(splicer, source, view.query());
       }
@@ -65,7 +67,7 @@ public final class ViewExpander {
       return null;
     }
     analysis.root().getSubtreeSources().forEach(ViewExpander::checkExpandable);
-    checkRowTypeUnused(analysis);
+
     removeColumnSchemas(splicer, analysis);
     return splicer.render(new Span(0, analysis.sql().length()));
   }
@@ -84,22 +86,6 @@ public final class ViewExpander {
     }
   }
 
-  /** A subquery's row has the type {@code record} instead of the view's row type. */
-  private static void checkRowTypeUnused(Analysis analysis) {
-    if (analysis.root().getSubtreeSources().stream()
-        .filter(source -> source.getView() != null)
-        .noneMatch(source -> source.getBlock().hasTrait(Block.Trait.INDIVISIBLE))) {
-      return;
-    }
-    for (var cursor = new TokenCursor(analysis.sql()); !cursor.isAtEnd(); cursor.next()) {
-      if (cursor.peek().value().equals("pg_typeof")) {
-        throw SqlException.unsupported(
-            "pg_typeof is not supported together with a whole-row reference to a view",
-            "Refer to the view's columns.");
-      }
-    }
-  }
-
   /** ORMs write {@code schema.view.column}, but a subquery's alias has no schema. */
   private static void removeColumnSchemas(Splicer splicer, Analysis analysis) {
     var viewsByVisibleName = new HashMap<String, Optional<TableName>>();
@@ -114,11 +100,16 @@ public final class ViewExpander {
             (first, second) -> first.equals(second) ? first : Optional.empty());
       }
     }
-    for (var cursor = new TokenCursor(analysis.sql()); !cursor.isAtEnd(); cursor.next()) {
+    removeColumnSchemas(
+        splicer,
+        analysis.sql(),
+        name -> Optional.of(name).equals(viewsByVisibleName.get(name.name())));
+  }
+
+  static void removeColumnSchemas(Splicer splicer, String sql, Predicate<TableName> isReplaced) {
+    for (var cursor = new TokenCursor(sql); !cursor.isAtEnd(); cursor.next()) {
       var name = new TableName(cursor.peek().value(), cursor.peek(2).value());
-      if (cursor.peek(1).is(".")
-          && cursor.peek(3).is(".")
-          && Optional.of(name).equals(viewsByVisibleName.get(name.name()))) {
+      if (cursor.peek(1).is(".") && cursor.peek(3).is(".") && isReplaced.test(name)) {
         splicer.replace(new Span(cursor.peek().start(), cursor.peek(2).start()), "");
       }
     }
