@@ -51,7 +51,10 @@ public final class ShardExecutor {
   /** Longer than a cutover's hold and than the detection of a deadlock that involves the pool. */
   private static final long QUEUE_TIMEOUT_MILLIS = 5000;
 
-  /** Reads do not join the batches of a queue whose commits take longer than this. */
+  /**
+   * Reads do not join the batches of a queue whose commits take longer than this and than two batch
+   * intervals. Batches that wait for a CPU are slow too, and more batches would prolong that.
+   */
   private static final long MIXED_BATCH_LIMIT_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
 
   /** Below this batch interval, waiting for a commit would dominate the latency of a read. */
@@ -358,12 +361,14 @@ public final class ShardExecutor {
     if (statement.mayWrite()) {
       return getBatcher(writeBatchers, settings);
     }
+    long intervalNanos = shard.pacer().getIntervalNanos();
     StatementBatcher writeBatcher =
-        mixesReadsAndWrites && shard.pacer().getIntervalNanos() >= MIXED_BATCH_MIN_INTERVAL_NANOS
+        mixesReadsAndWrites && intervalNanos >= MIXED_BATCH_MIN_INTERVAL_NANOS
             ? writeBatchers.get(settings)
             : null;
     return writeBatcher != null
-            && writeBatcher.isFasterThan(MIXED_BATCH_LIMIT_NANOS, statement.receivedNanos)
+            && writeBatcher.isFasterThan(
+                Math.max(MIXED_BATCH_LIMIT_NANOS, 2 * intervalNanos), statement.receivedNanos)
         ? writeBatcher
         : getBatcher(readBatchers, settings);
   }

@@ -125,14 +125,9 @@ final class Listing {
     snapshot = newSnapshot;
   }
 
-  /**
-   * Keeps {@code row} if it leads from one version to the other, and returns the added bytes. A
-   * write that overlapped another may have committed in either order, so it only invalidates.
-   */
+  /** Keeps {@code row} as the change between the two versions, and returns the added bytes. */
   long addChange(int shardIndex, long oldVersion, long newVersion, WrittenRow row) {
-    if (oldVersion > row.startTime()
-        || !row.format().equals(format)
-        || !Arrays.equals(row.partitionValue(), partitionValue)) {
+    if (!row.format().equals(format) || !Arrays.equals(row.partitionValue(), partitionValue)) {
       return 0;
     }
     long oldBytes = ownBytes;

@@ -169,11 +169,6 @@ public final class PageCache {
     return listings.isEmpty();
   }
 
-  /** Returns the time at which all rows of {@code table} on the shard were last invalidated. */
-  long getTableWriteTime(int shardId, TableName table) {
-    return getTableWriteTimes(shardId)[getTableSlot(table)];
-  }
-
   void invalidateTable(int shardId, TableName table) {
     getTableWriteTimes(shardId)[getTableSlot(table)] = ++clock;
   }

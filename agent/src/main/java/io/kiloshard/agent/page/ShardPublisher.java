@@ -18,21 +18,14 @@ import org.jspecify.annotations.Nullable;
  * write may be acknowledged. Confined to the event loop.
  */
 public final class ShardPublisher {
-  /** Partitions share write times by hash. A collision only turns a row into an invalidation. */
-  private static final int PARTITION_SLOT_COUNT = 2039;
-
   private final ChangePublisher publisher;
   private final int shardId;
   private final LongSupplier schemaVersion;
   private final Supplier<Optional<ChangeBatch.Lease>> leaseSupplier;
-  private final long[] partitionWriteTimes = new long[PARTITION_SLOT_COUNT];
   private final Map<TransactionId, CompletableFuture<Void>> transactionDeliveries = new HashMap<>();
   private CompletableFuture<Void> untakenDelivery = Subscription.DELIVERED;
   private CompletableFuture<Void> schemaDelivery = Subscription.DELIVERED;
   private long publishedSchemaVersion;
-
-  /** The time of the last write that {@link #partitionWriteTimes} lacks. */
-  private long untrackedWriteTime;
 
   private int suspensionCount;
 
@@ -65,23 +58,10 @@ public final class ShardPublisher {
     return suspensionCount == 0 ? leaseSupplier.get() : Optional.empty();
   }
 
-  /** A write that overlapped another may have committed in either order, so it only invalidates. */
   void publishWrite(long partitionHash, @Nullable WrittenRow row) {
-    PageCache cache = publisher.localCache;
-    long time = cache.getClock();
-    if (publisher.getSubscriptions().isEmpty()) {
-      untrackedWriteTime = time;
-      return;
-    }
-    int slot = Math.floorMod(partitionHash, PARTITION_SLOT_COUNT);
-    boolean isOrdered =
-        row != null
-            && Math.max(partitionWriteTimes[slot], untrackedWriteTime) <= row.startTime()
-            && cache.getTableWriteTime(shardId, row.format().table()) <= row.startTime();
-    partitionWriteTimes[slot] = time;
     publishChange(
         publisher.getWatchers(partitionHash),
-        new ChangeBatch.PartitionChange(shardId, partitionHash, isOrdered ? row : null));
+        new ChangeBatch.PartitionChange(shardId, partitionHash, row));
   }
 
   void publishTableChange(TableName table) {

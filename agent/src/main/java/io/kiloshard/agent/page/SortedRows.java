@@ -14,9 +14,10 @@ import java.util.BitSet;
  * @param rows one DataRow message each, so that a refresh shares the rows that it keeps
  * @param shardIndexes for each row, the index in the group of the shard that it came from
  * @param isComplete whether the query has no further rows
+ * @param rowBytes the total length of the rows, which are too scattered to sum for each write
  */
-record SortedRows(byte[][] rows, short[] shardIndexes, boolean isComplete) {
-  static final SortedRows NONE = new SortedRows(new byte[0][], new short[0], true);
+record SortedRows(byte[][] rows, short[] shardIndexes, boolean isComplete, int rowBytes) {
+  static final SortedRows NONE = new SortedRows(new byte[0][], new short[0], true, 0);
 
   /** An array's header and padding, its reference and its shard index. */
   private static final int ROW_OVERHEAD_BYTES = 32;
@@ -39,7 +40,8 @@ record SortedRows(byte[][] rows, short[] shardIndexes, boolean isComplete) {
     int low = startIndex;
     int high = rows.length;
     while (low < high) {
-      int middle = (low + high) >>> 1;
+      // Most bounds are near the start, so the distance from it doubles until one is passed.
+      int middle = Math.min((low + high) >>> 1, 2 * low - startIndex);
       int order = bound.compareKeys(rows[middle]);
       if (order > 0 || order == 0 && skipsEqualRows) {
         low = middle + 1;
@@ -51,13 +53,13 @@ record SortedRows(byte[][] rows, short[] shardIndexes, boolean isComplete) {
   }
 
   long estimateHeapBytes() {
-    return countBytes(0, rows.length) + (long) ROW_OVERHEAD_BYTES * rows.length;
+    return rowBytes + (long) ROW_OVERHEAD_BYTES * rows.length;
   }
 
   /** Copies up to {@code maxRowCount} rows into one batch. */
   RowBatch copyRows(int startIndex, int maxRowCount) {
     int endIndex = Math.min(startIndex + maxRowCount, rows.length);
-    var output = new RowBatchBuilder(countBytes(startIndex, endIndex));
+    var output = new RowBatchBuilder(countBytes(rows, startIndex, endIndex));
     for (int index = startIndex; index < endIndex; index++) {
       output.appendRow(rows[index], 0);
     }
@@ -74,12 +76,20 @@ record SortedRows(byte[][] rows, short[] shardIndexes, boolean isComplete) {
     int tailStart = index < rows.length && cursor.compareKeys(rows[index]) == 0 ? index + 1 : index;
     int fullCount = index + 1 + rows.length - tailStart;
     int rowCount = Math.max(Math.min(fullCount, maxRowCount), index + 1);
-    SortedRows result = copyOf(rows, shardIndexes, rowCount, isComplete && rowCount == fullCount);
-    result.rows[index] = row;
-    result.shardIndexes[index] = (short) shardIndex;
-    System.arraycopy(rows, tailStart, result.rows, index + 1, rowCount - index - 1);
-    System.arraycopy(shardIndexes, tailStart, result.shardIndexes, index + 1, rowCount - index - 1);
-    return result;
+    int tailCount = rowCount - index - 1;
+    byte[][] newRows = Arrays.copyOf(rows, rowCount);
+    short[] newIndexes = Arrays.copyOf(shardIndexes, rowCount);
+    newRows[index] = row;
+    newIndexes[index] = (short) shardIndex;
+    System.arraycopy(rows, tailStart, newRows, index + 1, tailCount);
+    System.arraycopy(shardIndexes, tailStart, newIndexes, index + 1, tailCount);
+    int removedBytes =
+        countBytes(rows, index, tailStart) + countBytes(rows, tailStart + tailCount, rows.length);
+    return new SortedRows(
+        newRows,
+        newIndexes,
+        isComplete && rowCount == fullCount,
+        rowBytes + row.length - removedBytes);
   }
 
   /** Returns the first rows of the query over the remaining shards. */
@@ -111,10 +121,13 @@ record SortedRows(byte[][] rows, short[] shardIndexes, boolean isComplete) {
 
   static SortedRows copyOf(byte[][] rows, short[] shardIndexes, int rowCount, boolean isComplete) {
     return new SortedRows(
-        Arrays.copyOf(rows, rowCount), Arrays.copyOf(shardIndexes, rowCount), isComplete);
+        Arrays.copyOf(rows, rowCount),
+        Arrays.copyOf(shardIndexes, rowCount),
+        isComplete,
+        countBytes(rows, 0, rowCount));
   }
 
-  private int countBytes(int startIndex, int endIndex) {
+  private static int countBytes(byte[][] rows, int startIndex, int endIndex) {
     int byteCount = 0;
     for (int index = startIndex; index < endIndex; index++) {
       byteCount += rows[index].length;

@@ -3,6 +3,7 @@ package io.kiloshard.agent.page;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.core.shard.RowFormat;
 import io.kiloshard.core.shard.ShardReply;
@@ -39,6 +40,8 @@ public final class WriteObserver {
   private final ShardPublisher publisher;
   private final int shardId;
   private final LongSupplier schemaVersion;
+  private final RecentWrites recentWrites = new RecentWrites();
+
   private final Map<TransactionId, List<Runnable>> deferredInvalidations = new HashMap<>();
 
   public WriteObserver(
@@ -95,17 +98,24 @@ public final class WriteObserver {
   /** Covers changes that no observed statement made, such as the arrival of a bucket. */
   public void invalidateShard() {
     cache.invalidateShard(shardId);
+    recentWrites.recordUnboundedWrite(cache.getClock());
     publisher.publishShardChange();
   }
 
   private void invalidateTable(TableName table) {
     cache.invalidateTable(shardId, table);
+    recentWrites.recordUnboundedWrite(cache.getClock());
     publisher.publishTableChange(table);
   }
 
-  private void recordWrite(long partitionHash, @Nullable WrittenRow row) {
-    cache.recordWrite(shardId, partitionHash, row);
-    publisher.publishWrite(partitionHash, row);
+  /** Overlapping writes to one row may have committed in either order, so they only invalidate. */
+  private void recordWrite(Write write, long partitionHash, @Nullable WrittenRow row) {
+    BucketSet buckets = write.request().buckets();
+    WrittenRow orderedRow =
+        recentWrites.mayConflict(partitionHash, buckets, write.startTime()) ? null : row;
+    cache.recordWrite(shardId, partitionHash, orderedRow);
+    recentWrites.recordWrite(partitionHash, buckets, cache.getClock());
+    publisher.publishWrite(partitionHash, orderedRow);
   }
 
   private ShardReply observeReply(Write write, ShardReply reply) {
@@ -169,10 +179,9 @@ public final class WriteObserver {
                     format,
                     write.request().buckets(),
                     value,
-                    DataRows.copyLastColumns(data, offset, capturedStart),
-                    write.startTime())
+                    DataRows.copyLastColumns(data, offset, capturedStart))
                 : null;
-        atCommit.accept(() -> recordWrite(hash, row));
+        atCommit.accept(() -> recordWrite(write, hash, row));
       }
     }
     return visibleRows.build();

@@ -27,7 +27,10 @@ import java.util.stream.Collectors;
  * shards.
  */
 final class DeadlockDetector {
-  static final Duration INTERVAL = Duration.ofMillis(200);
+  static final Duration SAMPLE_INTERVAL = Duration.ofMillis(200);
+
+  /** Longer than the sample interval, so that consecutive rounds see different samples. */
+  static final Duration ROUND_INTERVAL = Duration.ofMillis(230);
 
   private static final String LIST_WAITS_METHOD = "recovery.list_waits";
   private static final Duration GATHER_TIMEOUT = Duration.ofMillis(400);

@@ -31,11 +31,12 @@ public final class Recovery implements AutoCloseable {
               new PeriodicTask(OrphanResolver.INTERVAL, resolver::resolveOrphans));
           shard.startThread(
               "wait-sampler",
-              new PeriodicTask(DeadlockDetector.INTERVAL, () -> detector.sampleWaits(shard)));
+              new PeriodicTask(
+                  DeadlockDetector.SAMPLE_INTERVAL, () -> detector.sampleWaits(shard)));
         });
     return new Recovery(
         List.of(
-            new PeriodicTask(DeadlockDetector.INTERVAL, detector::abortVictims)
+            new PeriodicTask(DeadlockDetector.ROUND_INTERVAL, detector::abortVictims)
                 .startThread("deadlock-detector"),
             new PeriodicTask(
                     DecisionCollector.INTERVAL,

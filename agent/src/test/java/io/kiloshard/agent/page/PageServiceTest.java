@@ -39,7 +39,14 @@ class PageServiceTest {
     assertThat(simulation.countQueriesOfRead(0, PageSimulation.NO_CURSOR)).isZero();
     assertThat(simulation.countQueriesOfRead(0, 19 * PageSimulation.PARTITION_COUNT)).isZero();
 
+    // These overlap in one partition and shard, but in different buckets.
+    simulation.shardByKey.put(9_000L, 0);
+    simulation.shardByKey.put(9_003L, 0);
+    simulation.startWrite(9_000, false, false);
+    simulation.startWrite(9_003, false, false);
+    simulation.runAllEvents();
     simulation.startWrite(0, false, false);
+
     simulation.runAllEvents();
     assertThat(simulation.countQueriesOfRead(0, PageSimulation.NO_CURSOR)).isZero();
 

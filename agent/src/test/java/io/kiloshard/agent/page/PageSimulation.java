@@ -66,7 +66,7 @@ class PageSimulation implements PageSource {
   private final List<WriteObserver> observers = new ArrayList<>();
   final List<Runnable> events = new ArrayList<>();
   private final TreeMap<Long, Long> committedRows = new TreeMap<>();
-  private final Map<Long, Integer> shardByKey = new HashMap<>();
+  final Map<Long, Integer> shardByKey = new HashMap<>();
   private final List<Long> keysInFlight = new ArrayList<>();
   private final List<Long> writtenKeys = new ArrayList<>();
   final List<String> violations = new ArrayList<>();
@@ -89,7 +89,7 @@ class PageSimulation implements PageSource {
     group =
         new ShardGroup(
             IntStream.range(0, shardCount)
-                .mapToObj(id -> new ShardGroup.Assignment(id, BucketSet.of(id)))
+                .mapToObj(id -> new ShardGroup.Assignment(id, BucketSet.of(2 * id, 2 * id + 1)))
                 .toList());
     service = new PageService(maxCacheBytes, new SimpleMeterRegistry(), "page");
     publishers =
@@ -190,6 +190,7 @@ class PageSimulation implements PageSource {
     long value = writtenKeys.size();
     int shardId = shardByKey.computeIfAbsent(key, _ -> random.nextInt(observers.size()));
     WriteObserver observer = observers.get(shardId);
+    int bucket = 2 * (isListed(key) ? shardId : observers.size()) + (int) key % 2;
     var transaction =
         new ShardRequest.Participation(
             new TransactionId(0, value), Isolation.READ_COMMITTED, true, false);
@@ -212,7 +213,7 @@ class PageSimulation implements PageSource {
             shardId,
             call,
             SETTINGS,
-            BucketSet.of(isListed(key) ? shardId : observers.size()),
+            value % 13 == 12 ? BucketSet.of(bucket, bucket ^ 1) : BucketSet.of(bucket),
             1,
             inTransaction ? transaction : null,
             0,

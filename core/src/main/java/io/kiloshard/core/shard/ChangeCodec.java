@@ -90,14 +90,12 @@ public final class ChangeCodec {
     WireValues.writeBytes(output, row.data());
   }
 
-  /** The publisher sends no row of a write that overlapped another, hence the start time. */
   private WrittenRow readRow(ByteBuf input) {
     return new WrittenRow(
         rowFormats.readValue(input),
         BucketSet.readFrom(input),
         WireValues.readBytes(input),
-        WireValues.readBytes(input),
-        /* startTime= */ Long.MAX_VALUE);
+        WireValues.readBytes(input));
   }
 
   private static void writeFormat(ByteBuf output, RowFormat format) {

@@ -83,12 +83,13 @@ public record ShardStatement(
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof ShardStatement statement
-        && access == statement.access
-        && sql.equals(statement.sql)
-        && Objects.equals(filteredSql, statement.filteredSql)
-        && Objects.equals(writeScope, statement.writeScope)
-        && Arrays.equals(parameterTypes, statement.parameterTypes);
+    return this == other
+        || other instanceof ShardStatement statement
+            && access == statement.access
+            && sql.equals(statement.sql)
+            && Objects.equals(filteredSql, statement.filteredSql)
+            && Objects.equals(writeScope, statement.writeScope)
+            && Arrays.equals(parameterTypes, statement.parameterTypes);
   }
 
   @Override

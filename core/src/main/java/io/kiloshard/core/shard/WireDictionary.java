@@ -1,5 +1,6 @@
 package io.kiloshard.core.shard;
 
+import com.github.benmanes.caffeine.cache.Interner;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -21,6 +22,9 @@ final class WireDictionary<T> {
   private static final int APPEND = -1;
   private static final int CLEAR_AND_APPEND = -2;
   private static final int TRANSIENT = -3;
+
+  /** Equal values of all connections are one object, so that comparing them reads no SQL text. */
+  private static final Interner<Object> INTERNER = Interner.newWeakInterner();
 
   private final BiConsumer<ByteBuf, T> writer;
   private final Function<ByteBuf, T> reader;
@@ -61,12 +65,15 @@ final class WireDictionary<T> {
       return receivedValues.get(index);
     }
     T value = reader.apply(input);
+    if (index == TRANSIENT) {
+      return value;
+    }
     if (index == CLEAR_AND_APPEND) {
       receivedValues.clear();
     }
-    if (index != TRANSIENT) {
-      receivedValues.add(value);
-    }
-    return value;
+    @SuppressWarnings("unchecked") // Only values of one class are equal.
+    T internedValue = (T) INTERNER.intern(value);
+    receivedValues.add(internedValue);
+    return internedValue;
   }
 }

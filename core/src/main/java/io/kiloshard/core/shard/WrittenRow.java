@@ -7,7 +7,5 @@ import io.kiloshard.core.routing.BucketSet;
  *
  * @param buckets those of the write. A reader with stale routing may list only others
  * @param data one DataRow message
- * @param startTime the cache's clock before the write was sent
  */
-public record WrittenRow(
-    RowFormat format, BucketSet buckets, byte[] partitionValue, byte[] data, long startTime) {}
+public record WrittenRow(RowFormat format, BucketSet buckets, byte[] partitionValue, byte[] data) {}
