@@ -1,6 +1,8 @@
 package io.kiloshard.agent.page;
 
+import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.shard.WrittenRow;
 
 /**
  * When one shard last acknowledged a write to each partition in each bucket. Writes that differ in
@@ -13,9 +15,10 @@ final class RecentWrites {
   // These stand in for a bucket number.
   private static final int ANY_BUCKET = -1;
   private static final int SEVERAL_BUCKETS = -2;
+  private static final int WHOLE_TABLE = -3;
 
   private final long[] writeTimes = new long[SLOT_COUNT];
-  private long unboundedWriteTime;
+  private long shardWriteTime;
 
   void recordWrite(long partitionHash, BucketSet buckets, long time) {
     int bucket = buckets.size() == 1 ? buckets.findNext(0) : SEVERAL_BUCKETS;
@@ -23,23 +26,28 @@ final class RecentWrites {
     writeTimes[getSlot(partitionHash, ANY_BUCKET)] = time;
   }
 
-  /** Records a write that may have touched any row of the shard. */
-  void recordUnboundedWrite(long time) {
-    unboundedWriteTime = time;
+  void recordTableWrite(TableName table, long time) {
+    writeTimes[getSlot(table.hashCode(), WHOLE_TABLE)] = time;
   }
 
-  /** Tests whether a write recorded after {@code startTime} may have touched the same rows. */
-  boolean mayConflict(long partitionHash, BucketSet buckets, long startTime) {
-    long writeTime =
-        buckets.size() == 1
+  /** Records a write that may have touched any row of the shard. */
+  void recordShardWrite(long time) {
+    shardWriteTime = time;
+  }
+
+  /** Returns the time of the last write that may have touched {@code row}. */
+  long findWriteTime(long partitionHash, WrittenRow row) {
+    long partitionTime =
+        row.buckets().size() == 1
             ? Math.max(
-                writeTimes[getSlot(partitionHash, buckets.findNext(0))],
+                writeTimes[getSlot(partitionHash, row.buckets().findNext(0))],
                 writeTimes[getSlot(partitionHash, SEVERAL_BUCKETS)])
             : writeTimes[getSlot(partitionHash, ANY_BUCKET)];
-    return Math.max(writeTime, unboundedWriteTime) > startTime;
+    long tableTime = writeTimes[getSlot(row.format().table().hashCode(), WHOLE_TABLE)];
+    return Math.max(partitionTime, Math.max(tableTime, shardWriteTime));
   }
 
-  private static int getSlot(long partitionHash, int bucket) {
-    return Math.floorMod(partitionHash + bucket, SLOT_COUNT);
+  private static int getSlot(long hash, int bucket) {
+    return Math.floorMod(hash + bucket, SLOT_COUNT);
   }
 }

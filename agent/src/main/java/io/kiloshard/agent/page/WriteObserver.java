@@ -3,7 +3,6 @@ package io.kiloshard.agent.page;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
-import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.core.shard.RowFormat;
 import io.kiloshard.core.shard.ShardReply;
@@ -98,23 +97,24 @@ public final class WriteObserver {
   /** Covers changes that no observed statement made, such as the arrival of a bucket. */
   public void invalidateShard() {
     cache.invalidateShard(shardId);
-    recentWrites.recordUnboundedWrite(cache.getClock());
+    recentWrites.recordShardWrite(cache.getClock());
     publisher.publishShardChange();
   }
 
   private void invalidateTable(TableName table) {
     cache.invalidateTable(shardId, table);
-    recentWrites.recordUnboundedWrite(cache.getClock());
+    recentWrites.recordTableWrite(table, cache.getClock());
     publisher.publishTableChange(table);
   }
 
   /** Overlapping writes to one row may have committed in either order, so they only invalidate. */
   private void recordWrite(Write write, long partitionHash, @Nullable WrittenRow row) {
-    BucketSet buckets = write.request().buckets();
     WrittenRow orderedRow =
-        recentWrites.mayConflict(partitionHash, buckets, write.startTime()) ? null : row;
+        row != null && recentWrites.findWriteTime(partitionHash, row) <= write.startTime()
+            ? row
+            : null;
     cache.recordWrite(shardId, partitionHash, orderedRow);
-    recentWrites.recordWrite(partitionHash, buckets, cache.getClock());
+    recentWrites.recordWrite(partitionHash, write.request().buckets(), cache.getClock());
     publisher.publishWrite(partitionHash, orderedRow);
   }
 
