@@ -9,16 +9,19 @@ import io.kiloshard.core.config.TlsConfig;
 import io.kiloshard.core.file.DurableFiles;
 import io.netty.util.NetUtil;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.Set;
 import javax.security.auth.login.AppConfigurationEntry;
 import javax.security.auth.login.AppConfigurationEntry.LoginModuleControlFlag;
 import javax.security.auth.login.Configuration;
 import org.apache.zookeeper.server.NettyServerCnxnFactory;
 import org.apache.zookeeper.server.auth.DigestLoginModule;
+import org.apache.zookeeper.server.command.FourLetterCommands;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +30,7 @@ final class MemberConfiguration {
   private MemberConfiguration() {}
 
   static QuorumPeerConfig configureMember(ClusterConfig config, NodeConfig node)
-      throws IOException, QuorumPeerConfig.ConfigException {
+      throws IOException, QuorumPeerConfig.ConfigException, ReflectiveOperationException {
     Path directory = Files.createDirectories(config.getNodeDirectory(node.name()));
     Files.writeString(
         directory.resolve("myid"), String.valueOf(config.getNodeIndex(node.name()) + 1));
@@ -53,6 +56,7 @@ final class MemberConfiguration {
       addTlsProperties(properties, config.tls(), directory);
     }
     installCredentials(config);
+    disableFourLetterCommands();
     var peerConfig = new QuorumPeerConfig();
     peerConfig.parseProperties(properties);
     return peerConfig;
@@ -75,6 +79,19 @@ final class MemberConfiguration {
       properties.put(prefix + "trustStore.location", tls.caFile());
       properties.put(prefix + "trustStore.type", "PEM");
       properties.put(prefix + "clientAuth", "none");
+    }
+  }
+
+  /**
+   * Four-letter commands skip authentication. ZooKeeper adds "srvr" to the configured list when it
+   * first reads it, and has no setting or method that removes it.
+   */
+  private static synchronized void disableFourLetterCommands() throws ReflectiveOperationException {
+
+    if (FourLetterCommands.isEnabled("srvr")) {
+      Field enabledCommands = FourLetterCommands.class.getDeclaredField("whiteListedCommands");
+      enabledCommands.setAccessible(true);
+      ((Set<?>) enabledCommands.get(null)).clear();
     }
   }
 

@@ -5,8 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.routing.RoutingTable;
 import io.kiloshard.core.routing.ShardInfo;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -91,6 +93,17 @@ class MetadataStoreTest {
       assertThat(second.isLeader()).isFalse();
       first.close();
       waitUntil("the second candidate leads", second::isLeader);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"srvr", "conf", "dump"})
+  void refusesFourLetterCommand(String command) throws Exception {
+    NodeConfig member = ensemble.config.getNode("metadata-0");
+    try (var socket = new Socket(member.host(), member.port())) {
+      socket.getOutputStream().write(command.getBytes(UTF_8));
+
+      assertThat(socket.getInputStream()).asString(UTF_8).startsWith(command + " is not executed");
     }
   }
 
