@@ -50,7 +50,8 @@ Each was reproduced before its fix unless the row says otherwise, and each has a
 |---|---|---|
 | Netty | `ByteToMessageDecoder` requests a read whenever it emits no message, so an RPC server kept reading while its replies queued | `RpcChannel` overrides `channelReadComplete` |
 | Netty | The default resolver blocks the event loop during a DNS lookup (from reading) | Lookups run on another thread |
-| Netty | A TLS channel stays active after `close` until close_notify is written, so a statement could follow a FATAL error (from reading; no test) | The connection ignores input from then on |
+| Netty | A TLS channel stays active after `close` until close_notify is written, so a statement could follow a FATAL error (from reading). The test, written later, showed that the first fix still handled buffered login messages | The connection ignores input from then on |
+| ZooKeeper | `FourLetterCommands` adds `srvr` to any configured list, and it answers without credentials | No setting removes it, so the launcher clears the list by reflection. A test fails if an upgrade changes that |
 | ZooKeeper | A record above `jute.maxbuffer` closes the connection without naming the size (from reading) | `54000` at 1,000,000 bytes |
 | PostgreSQL 18 | UPDATE and DELETE fail if a published table's replica identity has an unpublished generated column | Stored columns are published. A virtual one needs a primary key |
 | PostgreSQL 18 | A `WITHOUT OVERLAPS` key on a reference table gave `XX000` at the first write | Refused by CREATE TABLE (no test) |
@@ -67,7 +68,6 @@ Each was reproduced before its fix unless the row says otherwise, and each has a
 
 ## Left as it is
 
-- ZooKeeper always answers `srvr`, without credentials. The reply has the version and counters, no record.
 - Failover and the ID takeover read a refused connection as a stopped process. A firewall that rejects
   packets looks the same. For the ID takeover, that can break the order of IDs but not their uniqueness.
 - The proxy accepts a few statements that PostgreSQL rejects: EXECUTE arguments that need an explicit cast,

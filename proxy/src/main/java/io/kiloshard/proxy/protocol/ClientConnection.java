@@ -207,6 +207,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
   }
 
   private void processInput() {
+    if (isTerminated) {
+      return;
+    }
     try {
       if (login != null) {
         StartupParameters parameters = login.processInput();
