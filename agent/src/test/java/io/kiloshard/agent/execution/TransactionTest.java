@@ -7,8 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kiloshard.agent.TestProxy;
 import io.kiloshard.agent.schema.ShardRoles;
 import io.kiloshard.core.catalog.Catalog;
-import io.kiloshard.core.catalog.Table;
-import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.json.Json;
 import io.kiloshard.core.shard.Isolation;
 import io.kiloshard.core.shard.Parameters;
@@ -19,6 +17,7 @@ import io.kiloshard.core.shard.ShardRequest.Participation;
 import io.kiloshard.core.shard.ShardRequest.Step;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.ShardStatement.Access;
+import io.kiloshard.core.testing.TestTables;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -160,18 +159,7 @@ class TransactionTest extends AgentFixture {
   @Test
   void statementsThatWaitedForCatalogChangeAreNotExecuted() throws SQLException {
     Catalog catalog = agent.getRuntime().getCatalog();
-    var table =
-        new Table(
-            new TableName("public", "items"),
-            Table.Kind.UNSHARDED,
-            null,
-            null,
-            null,
-            List.of(),
-            List.of(),
-            false,
-            false,
-            List.of());
+    var table = TestTables.createUnshardedTable("items");
     Catalog next = catalog.changeSchema(List.of(table));
     Participation change = createTransaction();
     proxy.sendStatement(change, Access.DDL, "SELECT pg_advisory_xact_lock(1)");

@@ -3,29 +3,16 @@ package io.kiloshard.agent.move;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.agent.runtime.Queries;
-import io.kiloshard.core.catalog.Table;
-import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.testing.TestPostgres;
+import io.kiloshard.core.testing.TestTables;
 import java.sql.Connection;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class RowCleanerTest {
   @Test
   void deletesARowThatACascadeMovesToAScannedPage() throws Exception {
-    var table =
-        new Table(
-            new TableName("public", "items"),
-            Table.Kind.UNSHARDED,
-            null,
-            null,
-            null,
-            List.of(),
-            List.of(),
-            false,
-            false,
-            List.of());
+    var table = TestTables.createUnshardedTable("items");
     try (TestPostgres postgres = TestPostgres.start();
         Connection connection = postgres.openConnection()) {
       Queries.execute(
