@@ -83,6 +83,21 @@ although the load average was also lower (87 to 102).
 | Standby killed | 0.5 to 0.6 | 17 to 119 | 15 to 329 |
 | Standby paused | 2.7 to 2.8 | 6 to 47 | 10 to 624 |
 
+## Removing a standby
+
+The routing table lists a shard's nodes, and the replication record says which may be elected. A removal
+changes both. The first two options were rejected by reasoning, and only the third was built.
+
+| Option | Problem |
+|---|---|
+| Two writes, in either order | Between them, another controller can make the node promotable and elect it |
+| A list of removed names in the replication record | A name could never be used again |
+| **One ZooKeeper transaction.** Each claim rereads the routing table | One more read at each claim |
+
+The controller keeps managing a shard whose last standby is gone. Its commits still wait for that standby,
+its slot retains WAL, and its node starts in recovery until the operator edits the file. The simulation
+with removals as a fault found no violation in 1,200 seeds.
+
 ## Evidence
 
 - `FailoverSimulationTest` runs the production replicator with two rival controllers. It passed 15,000

@@ -4,6 +4,7 @@ import io.kiloshard.controller.admin.AdminService;
 import io.kiloshard.controller.move.MoveScheduler;
 import io.kiloshard.controller.replication.PrimaryChange;
 import io.kiloshard.controller.replication.ReplicationManager;
+import io.kiloshard.controller.replication.StandbyRemoval;
 import io.kiloshard.controller.shard.ShardLifecycle;
 import io.kiloshard.controller.state.AgentClient;
 import io.kiloshard.controller.state.ClusterState;
@@ -78,6 +79,7 @@ public final class ControllerServer implements AutoCloseable {
     StatusPage.install(metrics, state, agents, collector);
     methods.register(ClusterStatus.METHOD, Empty.class, _ -> collector.collectStatus());
     methods.register(PrimaryChange.METHOD, PrimaryChange.class, replication::changePrimary);
+    methods.register(StandbyRemoval.METHOD, StandbyRemoval.class, replication::removeStandby);
     new AdminService(state).registerMethods(methods);
     RpcServer.start(
         group, node.getListenAddress(node.rpcPort()), RpcSecurity.from(config), methods);

@@ -18,6 +18,7 @@ import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.recipes.cache.CuratorCache;
 import org.apache.curator.framework.recipes.cache.CuratorCacheListener;
 import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.Op;
 import org.apache.zookeeper.data.Stat;
 
 /**
@@ -75,6 +76,31 @@ public final class MetadataStore implements AutoCloseable {
           RoutingTable changed = change.apply(current);
           return changed.equals(current) ? current : changed.withVersion(current.version() + 1);
         });
+  }
+
+  /**
+   * Performs {@link #replaceRecord} and {@link #updateRoutingTable} atomically. Returns false, and
+   * changes neither, if the record lacks {@code expectedVersion}.
+   */
+  public boolean replaceRecordAndRoutingTable(
+      String path, Object value, int expectedVersion, UnaryOperator<RoutingTable> change) {
+    byte[] json = encodeRecord(path, value);
+    while (readRecord(path, Object.class)
+        .filter(stored -> stored.version() == expectedVersion)
+        .isPresent()) {
+      Versioned<RoutingTable> table = readRecord(ROUTING_PATH, RoutingTable.class).orElseThrow();
+      RoutingTable changed = change.apply(table.value()).withVersion(table.value().version() + 1);
+      List<Op> writes =
+          List.of(
+              Op.setData(ROOT + path, json, expectedVersion),
+              Op.setData(
+                  ROOT + ROUTING_PATH, encodeRecord(ROUTING_PATH, changed), table.version()));
+      if (runOperation(() -> client.getZookeeperClient().getZooKeeper().multi(writes))
+          .isPresent()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** As {@link #watchRecord}, with strictly increasing routing versions. */

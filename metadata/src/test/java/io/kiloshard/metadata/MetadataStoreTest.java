@@ -64,8 +64,7 @@ class MetadataStoreTest {
   void notifiesWatcherOfEachNewRoutingVersion() {
     List<Long> versions = new CopyOnWriteArrayList<>();
     store.watchRoutingTable(table -> versions.add(table.version()));
-    var shard =
-        new ShardInfo(0, "shard-0", "identity", ShardInfo.State.CREATING, List.of(), "shard-0", 1);
+    var shard = ShardInfo.createInitial(0, "shard-0", "identity", List.of());
     store.createRoutingTable(RoutingTable.createInitial(List.of(shard)));
     waitUntil("version 0 arrives", () -> versions.contains(0L));
 

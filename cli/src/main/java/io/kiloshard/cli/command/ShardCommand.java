@@ -9,6 +9,7 @@ import picocli.CommandLine.Command;
       ShardAddCommand.class,
       ShardRemoveCommand.class,
       ShardAddStandbyCommand.class,
+      ShardRemoveStandbyCommand.class,
       ShardSwitchoverCommand.class,
     })
 final class ShardCommand {}

@@ -3,12 +3,8 @@ package io.kiloshard.cli.command;
 import io.kiloshard.cli.local.LocalCluster;
 import io.kiloshard.controller.admin.AdminRequests.RemoveShard;
 import io.kiloshard.controller.status.ClusterStatus;
-import io.kiloshard.core.config.ClusterConfig;
-import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Role;
-import io.kiloshard.core.file.DurableFiles;
 import java.io.IOException;
-import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -38,24 +34,13 @@ final class ShardRemoveCommand implements Callable<Integer> {
       }
       ClusterStatus finalStatus = job.waitUntil(status -> status.findShard(name).isEmpty());
       if (hasLocalNodes) {
-        deleteLocalNodes();
+        LocalCluster cluster = options.openCluster();
+        cluster.deleteNodes(cluster.getConfig().getShardNodes(name));
       }
       options
           .getProgressOutput()
           .printf("Removed %s; %d shards remain%n", name, finalStatus.shards().size());
     }
     return ExitCode.OK;
-  }
-
-  private void deleteLocalNodes() throws IOException, InterruptedException {
-    LocalCluster cluster = options.openCluster();
-    ClusterConfig config = cluster.getConfig();
-    List<NodeConfig> nodes = config.getShardNodes(name);
-    cluster.stopNodes(nodes);
-    for (NodeConfig node : nodes) {
-      DurableFiles.deleteTree(config.getNodeDirectory(node.name()));
-    }
-    cluster.updateConfig(
-        config.withNodes(config.nodes().stream().filter(node -> !nodes.contains(node)).toList()));
   }
 }

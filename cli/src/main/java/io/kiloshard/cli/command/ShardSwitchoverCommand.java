@@ -42,7 +42,7 @@ final class ShardSwitchoverCommand implements Callable<Integer> {
     }
     try (AdminJob job = AdminJob.connect(options)) {
       ClusterStatus.Shard before = job.getInitialStatus().getShard(shardName);
-      if (before.nodes().size() == 1) {
+      if (before.nodes().size() == 1 && !force) {
         throw new IllegalArgumentException(
             shardName + " has no standby; 'kiloshard shard add-standby' adds one");
       }

@@ -13,7 +13,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
@@ -237,13 +236,9 @@ public final class FaultInjector implements FaultSource {
         faultyNodes.entrySet().stream()
             .anyMatch(
                 other ->
-                    getShardName(other.getKey()).equals(getShardName(node))
+                    other.getKey().getShardName().equals(node.getShardName())
                         && (kind.losesDisk() || other.getValue().losesDisk()));
     return !conflicts && faultyNodes.putIfAbsent(node, kind) == null;
-  }
-
-  private static String getShardName(NodeConfig node) {
-    return Objects.requireNonNullElse(node.standbyOf(), node.name());
   }
 
   private void replaceDisk(NodeFaults faults, NodeConfig node, FaultKind kind, Duration duration)

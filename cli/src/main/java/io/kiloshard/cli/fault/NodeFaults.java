@@ -14,7 +14,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 
 /** Faults of local nodes. A method that injects a fault also ends it. */
 final class NodeFaults {
@@ -126,7 +125,7 @@ final class NodeFaults {
     if (!cluster.getConfig().isReplicated(node)) {
       return;
     }
-    String shardName = Objects.requireNonNullElse(node.standbyOf(), node.name());
+    String shardName = node.getShardName();
     try (var controller = new ControllerClient(cluster.getConfig(), READINESS_TIMEOUT)) {
       ClusterStatus.Shard shard;
       do {

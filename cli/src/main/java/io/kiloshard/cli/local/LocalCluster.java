@@ -159,6 +159,16 @@ public final class LocalCluster {
     }
   }
 
+  /** Stops {@code nodes}, and deletes their directories and their configuration entries. */
+  public void deleteNodes(List<NodeConfig> nodes) throws IOException, InterruptedException {
+    stopNodes(nodes);
+    for (NodeConfig node : nodes) {
+      DurableFiles.deleteTree(config.getNodeDirectory(node.name()));
+    }
+    updateConfig(
+        config.withNodes(config.nodes().stream().filter(node -> !nodes.contains(node)).toList()));
+  }
+
   /** Keeps the supervisor from starting {@code nodes}, which need not be configured yet. */
   public void markStopped(List<NodeConfig> nodes) throws IOException {
     runDirectory.createDirectories();

@@ -88,8 +88,12 @@ public final class LocalTopology {
 
   /** Adds a standby node to shard {@code shardName} and returns it. */
   public NodeConfig addStandby(String shardName, boolean added) {
-    long standbyCount = nodes.stream().filter(node -> shardName.equals(node.standbyOf())).count();
-    addShardNode(shardName + "-standby-" + standbyCount, shardName, added);
+    List<String> usedNames = nodes.stream().map(NodeConfig::name).toList();
+    int number = 0;
+    while (usedNames.contains(shardName + "-standby-" + number)) {
+      number++;
+    }
+    addShardNode(shardName + "-standby-" + number, shardName, added);
     return nodes.getLast();
   }
 

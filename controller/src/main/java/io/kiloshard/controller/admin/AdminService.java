@@ -76,14 +76,7 @@ public final class AdminService {
         table.shards().size() < Buckets.COUNT,
         "a cluster has at most " + Buckets.COUNT + " shards");
     return table.withShard(
-        new ShardInfo(
-            table.nextShardId(),
-            name,
-            UUID.randomUUID().toString(),
-            ShardInfo.State.CREATING,
-            nodes,
-            name,
-            1));
+        ShardInfo.createInitial(table.nextShardId(), name, UUID.randomUUID().toString(), nodes));
   }
 
   private Empty addStandby(AddStandby request) {

@@ -2,6 +2,8 @@ package io.kiloshard.controller.replication;
 
 import io.kiloshard.metadata.MetadataException;
 import io.kiloshard.metadata.Versioned;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * The replication state as this controller last wrote it. Claiming rewrites the record, which
@@ -35,9 +37,24 @@ final class ClaimedState {
   void writeState(ReplicationState state) {
     valid = false;
     if (!replicas.replaceState(state, stored.version())) {
-      throw new MetadataException("another controller has claimed the replication state");
+      throw createConflictError();
     }
     stored = new Versioned<>(state, stored.version() + 1);
     valid = true;
+  }
+
+  /** Removes a standby and ends this claim, so that the next one reads the remaining nodes. */
+  void removeStandby(String name, long primaryIncarnation) {
+    valid = false;
+    Map<String, Long> promotable = new HashMap<>(getState().promotable());
+    promotable.remove(name);
+    ReplicationState state = getState().withPromotable(primaryIncarnation, promotable, 0);
+    if (!replicas.removeNode(name, state, stored.version())) {
+      throw createConflictError();
+    }
+  }
+
+  private static MetadataException createConflictError() {
+    return new MetadataException("another controller has claimed the replication state");
   }
 }

@@ -141,6 +141,31 @@ final class NodeSession implements AutoCloseable {
             .formatted(String.join(",", slotNames)));
   }
 
+  /**
+   * Drops the standby slots outside {@code retainedNames}, and returns whether none is left. An
+   * active slot cannot be dropped, and its standby reconnects 200 ms after its WAL sender exits.
+   */
+  boolean tryDropOtherSlots(List<String> retainedNames) {
+    String otherSlots =
+        "pg_replication_slots WHERE starts_with(slot_name, '%s') AND slot_name <> ALL ('{%s}')"
+            .formatted(Replication.SLOT_PREFIX, String.join(",", retainedNames));
+    String countSlots = "SELECT count(*) FROM " + otherSlots;
+    try {
+      if (queryLong(countSlots) == 0) {
+        return true;
+      }
+      executeStatement(
+          """
+        SELECT pg_terminate_backend(active_pid), pg_sleep(0.02) FROM %1$s AND active;
+        SELECT pg_drop_replication_slot(slot_name) FROM %1$s AND NOT active
+        """
+              .formatted(otherSlots));
+      return queryLong(countSlots) == 0;
+    } catch (SQLException e) {
+      throw closeAfterFailure(e);
+    }
+  }
+
   void setParameters(Map<String, String> parameters) {
     parameters.forEach(
         (name, value) ->

@@ -8,6 +8,7 @@ import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.replication.Replication;
 import io.kiloshard.core.replication.RestartRequest;
+import io.kiloshard.core.routing.RoutingTable;
 import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.core.routing.ShardNode;
 import io.kiloshard.core.rpc.ControlClient;
@@ -16,6 +17,7 @@ import io.kiloshard.metadata.MetadataStore;
 import io.kiloshard.metadata.Versioned;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -39,6 +41,7 @@ final class PostgresReplicaSet implements ReplicaSet, AutoCloseable {
   private final Map<String, String> namesByConnectionString = new HashMap<>();
   private final Map<String, NodeSession> probedSessions = new HashMap<>();
   private ShardInfo shard;
+  private long routingVersion = -1;
 
   PostgresReplicaSet(
       ClusterConfig config,
@@ -55,8 +58,21 @@ final class PostgresReplicaSet implements ReplicaSet, AutoCloseable {
     updateShard(shard);
   }
 
-  /** Adopts the shard's current entry of the routing table, and connects to its new nodes. */
-  void updateShard(ShardInfo current) {
+  /** Adopts the shard's entry of {@code table}. An older table could restore a removed node. */
+  void updateRoutingTable(RoutingTable table) {
+    if (table.version() > routingVersion) {
+      routingVersion = table.version();
+      table.findShard(shard.id()).ifPresent(this::updateShard);
+    }
+  }
+
+  private void updateShard(ShardInfo current) {
+    for (ShardNode node : shard.nodes()) {
+      if (!current.nodes().contains(node)) {
+        requireNonNull(connectors.remove(node.name())).close();
+        namesByConnectionString.values().remove(node.name());
+      }
+    }
     shard = current;
     for (ShardNode node : current.nodes()) {
       if (!connectors.containsKey(node.name())) {
@@ -82,12 +98,27 @@ final class PostgresReplicaSet implements ReplicaSet, AutoCloseable {
     store.createRecord(
         ReplicationState.getRecordPath(shard.id()),
         ReplicationState.createTerm(shard.term(), shard.primary(), 0, 0));
-    return ReplicationState.readState(store, shard.id()).orElseThrow();
+    Versioned<ReplicationState> state = ReplicationState.readState(store, shard.id()).orElseThrow();
+    store.readRoutingTable().ifPresent(this::updateRoutingTable);
+    return state;
   }
 
   @Override
   public boolean replaceState(ReplicationState state, int expectedVersion) {
     return store.replaceRecord(ReplicationState.getRecordPath(shard.id()), state, expectedVersion);
+  }
+
+  @Override
+  public boolean removeNode(String node, ReplicationState state, int expectedVersion) {
+    return store.replaceRecordAndRoutingTable(
+        ReplicationState.getRecordPath(shard.id()),
+        state,
+        expectedVersion,
+        table ->
+            table
+                .findShard(shard.id())
+                .map(stored -> table.withShard(stored.withoutNode(node)))
+                .orElse(table));
   }
 
   @Override
@@ -174,13 +205,12 @@ final class PostgresReplicaSet implements ReplicaSet, AutoCloseable {
 
   @Override
   public void retainWal(String primary) {
-    getSession(primary)
-        .createSlots(
-            shard.nodes().stream()
-                .map(ShardNode::name)
-                .filter(name -> !name.equals(primary))
-                .map(Replication::getSlotName)
-                .toList());
+    getSession(primary).createSlots(listSlotNames(primary));
+  }
+
+  @Override
+  public boolean tryReleaseWal(String primary) {
+    return getSession(primary).tryDropOtherSlots(listSlotNames(primary));
   }
 
   @Override
@@ -201,6 +231,14 @@ final class PostgresReplicaSet implements ReplicaSet, AutoCloseable {
   @Override
   public void close() {
     connectors.values().forEach(NodeConnector::close);
+  }
+
+  private List<String> listSlotNames(String primary) {
+    return shard.nodes().stream()
+        .map(ShardNode::name)
+        .filter(name -> !name.equals(primary))
+        .map(Replication::getSlotName)
+        .toList();
   }
 
   private void probeNode(String name, NodeSession session, Map<String, NodeStatus> statuses) {

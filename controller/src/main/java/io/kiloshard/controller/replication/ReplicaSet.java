@@ -16,9 +16,13 @@ import java.util.concurrent.Future;
 interface ReplicaSet {
   long getMonotonicMillis();
 
+  /** Afterwards, no probe includes a node whose removal preceded the returned state. */
   Versioned<ReplicationState> readState();
 
   boolean replaceState(ReplicationState state, int expectedVersion);
+
+  /** As {@link #replaceState}, and atomically removes {@code node} from the routing table. */
+  boolean removeNode(String node, ReplicationState state, int expectedVersion);
 
   /** Names the primary in the routing table, unless that has reached {@code term}. */
   void publishPrimary(String node, long term);
@@ -47,6 +51,9 @@ interface ReplicaSet {
 
   /** Makes {@code primary} keep the WAL that each other node still needs. */
   void retainWal(String primary);
+
+  /** Makes {@code primary} keep no WAL for removed nodes. Returns false if it must be repeated. */
+  boolean tryReleaseWal(String primary);
 
   void followPrimary(String node, String primary);
 

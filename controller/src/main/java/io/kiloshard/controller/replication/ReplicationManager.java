@@ -15,11 +15,13 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
-/** Runs one {@link ShardReplicator} for each shard with standbys while this controller leads. */
+/** Runs one {@link ShardReplicator} for each replicated shard while this controller leads. */
 public final class ReplicationManager {
   private static final Duration ROUND_INTERVAL = Duration.ofMillis(200);
 
@@ -27,13 +29,13 @@ public final class ReplicationManager {
   private final MetadataStore store;
   private final ControlClient client;
   private final Map<Integer, ShardWorker> workers = new ConcurrentHashMap<>();
-  private volatile List<ShardInfo> replicatedShards = List.of();
+  private volatile @Nullable RoutingTable routingTable;
 
   public ReplicationManager(ClusterConfig config, MetadataStore store, ControlClient client) {
     this.config = config;
     this.store = store;
     this.client = client;
-    store.watchRoutingTable(this::updateShards);
+    store.watchRoutingTable(table -> routingTable = table);
   }
 
   /** Runs until the thread is interrupted. */
@@ -41,25 +43,37 @@ public final class ReplicationManager {
     var agents =
         new AgentMonitor(
             client, Duration.ofMillis(config.getLong(Setting.FAILOVER_TIMEOUT_MILLIS)));
-    new PeriodicTask(AgentMonitor.PING_INTERVAL, () -> assignWorkers(replicatedShards, agents))
+    new PeriodicTask(
+            AgentMonitor.PING_INTERVAL, () -> assignWorkers(listReplicatedShards(), agents))
         .run();
     assignWorkers(List.of(), agents);
   }
 
   /** Returns once the change has begun. */
   public Empty changePrimary(PrimaryChange change) throws InterruptedException, ExecutionException {
-    ShardWorker worker = workers.get(change.shardId());
-    if (worker == null) {
-      throw new SqlException(
-          SqlState.UNAVAILABLE,
-          "this controller does not manage the standbys of shard " + change.shardId());
-    }
-    worker.changePrimary(change);
+    getWorker(change.shardId()).changePrimary(change);
     return new Empty();
   }
 
-  private void updateShards(RoutingTable table) {
-    replicatedShards = table.shards().stream().filter(shard -> shard.nodes().size() > 1).toList();
+  public Empty removeStandby(StandbyRemoval removal) {
+    getWorker(removal.shardId()).removeStandby(removal.nodeName());
+    return new Empty();
+  }
+
+  private ShardWorker getWorker(int shardId) {
+    ShardWorker worker = workers.get(shardId);
+    if (worker == null) {
+      throw new SqlException(
+          SqlState.UNAVAILABLE, "this controller does not manage the standbys of shard " + shardId);
+    }
+    return worker;
+  }
+
+  private List<ShardInfo> listReplicatedShards() {
+    RoutingTable table = routingTable;
+    return table == null
+        ? List.of()
+        : table.shards().stream().filter(ShardInfo::replicated).toList();
   }
 
   private void assignWorkers(List<ShardInfo> shards, AgentMonitor agents) {
@@ -106,6 +120,10 @@ public final class ReplicationManager {
       }
     }
 
+    synchronized void removeStandby(String name) {
+      replicator.removeStandby(name);
+    }
+
     private void runUntilInterrupted() {
       try (replicas) {
         new PeriodicTask(ROUND_INTERVAL, this::runRound).run();
@@ -113,7 +131,7 @@ public final class ReplicationManager {
     }
 
     private synchronized void runRound() {
-      replicas.updateShard(shard);
+      replicas.updateRoutingTable(Objects.requireNonNull(routingTable));
       replicator.runRound();
     }
   }

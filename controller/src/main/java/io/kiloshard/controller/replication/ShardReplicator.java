@@ -100,6 +100,29 @@ final class ShardReplicator {
     startTerm(current, target, status);
   }
 
+  /** Removes the standby {@code name}, and stops commits from waiting for it. */
+  void removeStandby(String name) {
+    Map<String, NodeStatus> statuses = replicas.probeNodes();
+    ClaimedState current = requireClaim(statuses);
+    ReplicationState state = current.getState();
+    if (name.equals(state.primary())) {
+      throw createRefusal(name + " is the primary; run 'kiloshard shard switchover' first");
+    }
+    NodeStatus primary = statuses.get(state.primary());
+    if (primary == null
+        || primary.inRecovery()
+        || !holdsTerm(state, primary)
+        || !replicas.enableLease(state.primary())) {
+      throw createRefusal(
+          "the primary %s is not serving, so %s may hold the only copy of acknowledged writes"
+              .formatted(state.primary(), name));
+    }
+    current.removeStandby(name, primary.incarnation());
+    LOG.info("Removed the standby {} of {}", name, state.primary());
+    var _ = verifyClaim(statuses);
+    runRound();
+  }
+
   /**
    * Returns the claim if it was made after all sessions of {@code statuses} were opened. Otherwise
    * another controller may have acted on a node, so this claims the state and returns null.

@@ -40,6 +40,7 @@ final class StandbyManager {
   private final Map<String, Join> joins = new TreeMap<>();
   private final Set<String> rewoundNames = new HashSet<>();
   private long replayedLsn;
+  private boolean hasReleasedWal;
 
   /** When a standby first reported {@code lsn}, and the primary's position at that time. */
   private record Progress(long lsn, long primaryLsn, long sinceMillis) {}
@@ -77,6 +78,7 @@ final class StandbyManager {
     if (!required.equals(primary.requiredStandbys())) {
       replicas.requireStandbys(primaryName, required);
     }
+    hasReleasedWal = hasReleasedWal || replicas.tryReleaseWal(primaryName);
     for (Join join : joins.values()) {
       if (join.confirmation == null || join.confirmation.state() == Future.State.FAILED) {
         join.confirmation = replicas.confirmRequiredStandbys(primaryName);

@@ -83,8 +83,8 @@ class RebalancerTest {
   }
 
   private static ShardInfo createShard(int id) {
-    return new ShardInfo(
-        id, "shard-" + id, "identity", ShardInfo.State.ACTIVE, List.of(), "shard-" + id, 1);
+    return ShardInfo.createInitial(id, "shard-" + id, "identity", List.of())
+        .withState(ShardInfo.State.ACTIVE);
   }
 
   private static List<Integer> countBuckets(RoutingTable table, Map<Integer, Integer> moves) {

@@ -6,6 +6,7 @@ import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.replication.Replication;
 import io.kiloshard.metadata.Versioned;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -27,14 +28,17 @@ final class FailoverSimulation {
   }
 
   final Map<String, SimulatedNode> nodes = new TreeMap<>();
+  final Set<String> removedNames = new HashSet<>();
   final Defect defect;
   Versioned<ReplicationState> stored =
       new Versioned<>(ReplicationState.createTerm(1, "replica-0", 0, 0), 0);
   long nowMillis;
+  int removalCount;
 
   private final List<SimulatedController> controllers = new ArrayList<>();
   private final List<String> violations = new ArrayList<>();
   private final SplittableRandom random;
+  private boolean removesStandbys;
   private boolean faultsEnabled;
   private int lastRecord;
   private int acknowledgedRecord;
@@ -49,6 +53,11 @@ final class FailoverSimulation {
     controllers.addAll(List.of(new SimulatedController(this), new SimulatedController(this)));
   }
 
+  /** Adds the removal of a node to the faults. It keeps running, and is added again later. */
+  void enableStandbyRemoval() {
+    removesStandbys = true;
+  }
+
   List<String> findViolations() {
     recoverShard();
     for (int episode = 0; episode < 5 && violations.isEmpty(); episode++) {
@@ -59,6 +68,12 @@ final class FailoverSimulation {
       runSteps(1500);
       faultsEnabled = false;
       recoverShard();
+      if (!removedNames.isEmpty()) {
+        removalCount += removedNames.size();
+        removedNames.clear();
+        controllers.forEach(SimulatedController::updateRoutingTable);
+        recoverShard();
+      }
     }
     return violations;
   }
@@ -74,6 +89,9 @@ final class FailoverSimulation {
   }
 
   void promoteNode(SimulatedNode node) {
+    if (removedNames.contains(stored.value().primary())) {
+      violations.add("removed node " + stored.value().primary() + " was elected");
+    }
     node.inRecovery = false;
     node.upstream = "";
     node.wal.add(++lastRecord);
@@ -98,7 +116,7 @@ final class FailoverSimulation {
       if (draw == 0) {
         injectFault(chooseNode(), random.nextInt(controllers.size()));
       } else if (draw < 20) {
-        controllers.get(draw == 1 ? 1 : 0).runRound(false);
+        controllers.get(draw == 1 ? 1 : 0).runRound();
       } else {
         advanceNode(chooseNode());
       }
@@ -114,7 +132,14 @@ final class FailoverSimulation {
       case 3 -> node.agentResponsive = false;
       case 4 -> controller.unreachableNames.add(node.name);
       case 5 -> controllers.set(controllerIndex, new SimulatedController(this));
-      case 6 -> controller.runRound(true);
+      case 6 -> controller.startSwitchover();
+      case 7 -> {
+        if (removesStandbys) {
+          controller.removeStandby(node.name);
+        } else {
+          healFaults();
+        }
+      }
       default -> healFaults();
     }
   }
@@ -133,11 +158,13 @@ final class FailoverSimulation {
   private void recoverShard() {
     healFaults();
     for (int round = 0; round < 100; round++, nowMillis += 250) {
-      controllers.getFirst().runRound(false);
+      controllers.getFirst().runRound();
       nodes.values().forEach(this::advanceNode);
     }
     ReplicationState state = stored.value();
-    if (state.promotable().size() != nodes.size() - 1 || !nodes.get(state.primary()).served) {
+    if (state.promotable().size() != nodes.size() - removedNames.size() - 1
+        || removedNames.contains(state.primary())
+        || !nodes.get(state.primary()).served) {
       violations.add(
           "no recovery from "
               + state

@@ -22,6 +22,18 @@ class FailoverSimulationTest {
     assertThat(termCount).isGreaterThan(5L * SEED_COUNT);
   }
 
+  @Test
+  void staysSafeAndRecoversWhileStandbysAreRemoved() {
+    int removalCount = 0;
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      var simulation = new FailoverSimulation(seed, Defect.NONE);
+      simulation.enableStandbyRemoval();
+      assertThat(simulation.findViolations()).as("seed %d", seed).isEmpty();
+      removalCount += simulation.removalCount;
+    }
+    assertThat(removalCount).isGreaterThan(SEED_COUNT / 4);
+  }
+
   @ParameterizedTest
   @EnumSource(names = "NONE", mode = EnumSource.Mode.EXCLUDE)
   void detectsViolationWhenRuleIsBroken(Defect defect) {

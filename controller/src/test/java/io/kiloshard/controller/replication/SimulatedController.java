@@ -22,6 +22,7 @@ final class SimulatedController implements ReplicaSet {
   private final FailoverSimulation simulation;
   private final Map<String, Long> sessionIds = new HashMap<>();
   private final ShardReplicator replicator;
+  private Set<String> removedNames = Set.of();
   private boolean inRound;
 
   SimulatedController(FailoverSimulation simulation) {
@@ -29,15 +30,27 @@ final class SimulatedController implements ReplicaSet {
     this.replicator = new ShardReplicator(this, TIMEOUT_MILLIS);
   }
 
-  void runRound(boolean switchover) {
+  void runRound() {
+    runExclusively(replicator::runRound);
+  }
+
+  void startSwitchover() {
+    runExclusively(() -> replicator.startSwitchover(simulation.stored.value().term(), null));
+  }
+
+  void removeStandby(String name) {
+    runExclusively(() -> replicator.removeStandby(name));
+  }
+
+  void updateRoutingTable() {
+    removedNames = Set.copyOf(simulation.removedNames);
+  }
+
+  private void runExclusively(Runnable action) {
     if (!inRound) {
       inRound = true;
       try {
-        if (switchover) {
-          replicator.startSwitchover(simulation.stored.value().term(), null);
-        } else {
-          replicator.runRound();
-        }
+        action.run();
       } catch (SqlException expected) {
         // The next round starts again from a probe.
       }
@@ -53,13 +66,26 @@ final class SimulatedController implements ReplicaSet {
   @Override
   public Versioned<ReplicationState> readState() {
     simulation.interleaveFaults();
+    updateRoutingTable();
     return simulation.stored;
   }
 
   @Override
   public boolean replaceState(ReplicationState state, int expectedVersion) {
-    boolean matches = readState().version() == expectedVersion;
+    return writeState(state, expectedVersion, Set.of());
+  }
+
+  @Override
+  public boolean removeNode(String node, ReplicationState state, int expectedVersion) {
+    return writeState(state, expectedVersion, Set.of(node));
+  }
+
+  private boolean writeState(
+      ReplicationState state, int expectedVersion, Set<String> newlyRemovedNames) {
+    simulation.interleaveFaults();
+    boolean matches = simulation.stored.version() == expectedVersion;
     if (matches) {
+      simulation.removedNames.addAll(newlyRemovedNames);
       simulation.stored = new Versioned<>(state, expectedVersion + 1);
     }
     simulation.interleaveFaults();
@@ -75,7 +101,9 @@ final class SimulatedController implements ReplicaSet {
   public Map<String, NodeStatus> probeNodes() {
     Map<String, NodeStatus> statuses = new TreeMap<>();
     for (SimulatedNode node : simulation.nodes.values()) {
-      if (node.running && !unreachableNames.contains(node.name)) {
+      if (node.running
+          && !unreachableNames.contains(node.name)
+          && !removedNames.contains(node.name)) {
         if (sessionIds.getOrDefault(node.name, 0L) != node.sessionId) {
           sessionIds.put(node.name, ++node.sessionId);
         }
@@ -133,6 +161,11 @@ final class SimulatedController implements ReplicaSet {
   @Override
   public void retainWal(String primary) {
     useSession(primary);
+  }
+
+  @Override
+  public boolean tryReleaseWal(String primary) {
+    return true;
   }
 
   @Override

@@ -235,9 +235,7 @@ public record ClusterConfig(
                 .filter(member -> allAdded || !member.added())
                 .map(this::createShardNode)
                 .toList();
-        shards.add(
-            new ShardInfo(
-                shards.size(), name, identity, ShardInfo.State.CREATING, shardNodes, name, 1));
+        shards.add(ShardInfo.createInitial(shards.size(), name, identity, shardNodes));
       }
     }
     return RoutingTable.createInitial(shards);

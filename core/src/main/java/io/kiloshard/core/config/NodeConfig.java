@@ -93,6 +93,11 @@ public record NodeConfig(
         true);
   }
 
+  /** Returns the name of the shard that this node of role shard belongs to. */
+  public String getShardName() {
+    return standbyOf == null ? name : standbyOf;
+  }
+
   public String getListenHost() {
     return bindHost == null ? host : bindHost;
   }

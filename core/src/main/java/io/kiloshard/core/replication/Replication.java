@@ -39,10 +39,12 @@ public final class Replication {
   /** In the data directory. PostgreSQL's account may be unable to read the configured file. */
   public static final String CA_FILE = "replication-ca.crt";
 
+  public static final String SLOT_PREFIX = "standby_";
+
   private Replication() {}
 
   public static String getSlotName(String standbyName) {
-    return "standby_" + standbyName.replace('-', '_');
+    return SLOT_PREFIX + standbyName.replace('-', '_');
   }
 
   /**

@@ -10,6 +10,8 @@ import java.util.stream.Stream;
  * @param identity also stored in the shard, so that an empty or foreign disk is recognized
  * @param primary the name of the node that accepts writes
  * @param term rises with each change of primary
+ * @param replicated whether the shard has or had a standby. Its nodes may then start in recovery,
+ *     and need the controller to promote one
  */
 public record ShardInfo(
     int id,
@@ -18,7 +20,8 @@ public record ShardInfo(
     State state,
     List<ShardNode> nodes,
     String primary,
-    long term) {
+    long term,
+    boolean replicated) {
 
   /** The life cycle of a shard. */
   public enum State {
@@ -31,6 +34,13 @@ public record ShardInfo(
 
   public ShardInfo {
     nodes = List.copyOf(nodes);
+    replicated = replicated || nodes.size() > 1;
+  }
+
+  /** Returns a shard in its first term, whose primary is the node named {@code name}. */
+  public static ShardInfo createInitial(
+      int id, String name, String identity, List<ShardNode> nodes) {
+    return new ShardInfo(id, name, identity, State.CREATING, nodes, name, 1, false);
   }
 
   public ShardNode getPrimaryNode() {
@@ -47,7 +57,7 @@ public record ShardInfo(
   }
 
   public ShardInfo withPrimary(String nodeName, long newTerm) {
-    return new ShardInfo(id, name, identity, state, nodes, nodeName, newTerm);
+    return new ShardInfo(id, name, identity, state, nodes, nodeName, newTerm, replicated);
   }
 
   /** Adds {@code node} unless the shard already has it. */
@@ -59,10 +69,17 @@ public record ShardInfo(
         state,
         Stream.concat(nodes.stream(), Stream.of(node)).distinct().toList(),
         primary,
-        term);
+        term,
+        replicated);
+  }
+
+  public ShardInfo withoutNode(String nodeName) {
+    List<ShardNode> remaining =
+        nodes.stream().filter(node -> !node.name().equals(nodeName)).toList();
+    return new ShardInfo(id, name, identity, state, remaining, primary, term, replicated);
   }
 
   public ShardInfo withState(State newState) {
-    return new ShardInfo(id, name, identity, newState, nodes, primary, term);
+    return new ShardInfo(id, name, identity, newState, nodes, primary, term, replicated);
   }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kiloshard.core.file.DurableFiles;
 import io.kiloshard.core.postgres.PostgresInstallation;
+import io.kiloshard.tests.harness.CommandResult;
 import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
 import java.nio.file.Files;
@@ -49,6 +50,36 @@ class FailoverTest {
     waitForShard(FIRST, false);
     load.verifyProgress("switchover");
     assertThat(load.errors).isEmpty();
+  }
+
+  @Test
+  void removesLastStandbyWithoutErrorAndAddsOneAgain() throws Exception {
+    startCluster(1);
+
+    assertThat(removeStandbyWithConfig(FIRST).errorOutput()).contains("is the primary");
+
+    cluster.runCommand("shard", "remove-standby", SECOND);
+    load.verifyProgress("removed standby");
+    assertThat(load.errors).isEmpty();
+    assertThat(getDirectory(SECOND)).doesNotExist();
+    waitForShard(FIRST, false);
+    try (var connection = cluster.openShardConnection(FIRST)) {
+      waitUntil(
+          "the slot is dropped",
+          () -> Sql.queryLong(connection, "SELECT count(*) FROM pg_replication_slots") == 0);
+    }
+
+    cluster.killNode(FIRST);
+    load.verifyProgress("restarted primary");
+    cluster.runCommand("shard", "add-standby", FIRST);
+    cluster.crashNode(FIRST);
+    load.verifyProgress("lost primary");
+
+    // With --config the file is unchanged, so the remaining node restarts in recovery.
+    assertThat(removeStandbyWithConfig(FIRST).exitCode()).isZero();
+    waitForShard(SECOND, false);
+    cluster.killNode(SECOND);
+    load.verifyProgress("restarted last node");
   }
 
   @Test
@@ -198,6 +229,11 @@ class FailoverTest {
       nodeNames.forEach(cluster::pauseNode);
       nodeNames.forEach(cluster::killNode);
     }
+  }
+
+  private CommandResult removeStandbyWithConfig(String nodeName) {
+    return CommandResult.executeCommand(
+        "shard", "remove-standby", nodeName, "--config=" + cluster.getConfigFile());
   }
 
   private void startCluster(int standbyCount) throws Exception {
