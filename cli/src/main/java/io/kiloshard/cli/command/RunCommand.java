@@ -45,10 +45,20 @@ final class RunCommand implements Callable<Integer> {
       description = "The node to run (default: this host's only node with ROLE).")
   @Nullable String nodeName;
 
+  @Option(
+      names = "--print-role",
+      hidden = true,
+      description = "Print the node's role, by which bin/kiloshard selects JVM options, and exit.")
+  boolean printsRole;
+
   @Override
   public Integer call() throws Exception {
     ClusterConfig config = options.readConfig();
     NodeConfig node = selectNode(config);
+    if (printsRole) {
+      options.getOutput().println(node.role());
+      return ExitCode.OK;
+    }
     if (node.role() == Role.SHARD) {
       return runPostgres(node);
     }

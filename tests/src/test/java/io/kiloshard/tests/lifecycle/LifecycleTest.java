@@ -192,6 +192,7 @@ class LifecycleTest {
     assertThat(cluster.tryCommand("run", "controller-0").errorOutput())
         .contains(
             "cannot listen on http_port " + cluster.getConfig().getNode("controller-0").httpPort());
+    assertThat(cluster.runCommand("run", "id-server-0", "--print-role")).isEqualTo("id-server\n");
     assertThat(cluster.tryCommand("run", "controller-9").errorOutput())
         .contains("is not one of the roles");
   }
