@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.stream.StreamSupport;
 
 /** Creates the data directories of shard nodes and prepares their PostgreSQL processes. */
 public final class ShardLauncher {
@@ -50,7 +51,10 @@ public final class ShardLauncher {
           WAL_SEGMENT_MEGABYTES);
       checkVersion(template);
       installation.executeOffline(template, "ALTER DATABASE postgres RENAME TO " + DATABASE_NAME);
-      missingDirectories.parallelStream().forEach(directory -> copyTemplate(template, directory));
+      // Each copy syncs a thousand files. Concurrent ones would delay a running cluster's commits.
+      boolean isNewCluster = nodes.stream().noneMatch(NodeConfig::added);
+      StreamSupport.stream(missingDirectories.spliterator(), /* parallel= */ isNewCluster)
+          .forEach(directory -> copyTemplate(template, directory));
     } finally {
       DurableFiles.deleteTree(template);
     }
