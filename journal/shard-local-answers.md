@@ -17,7 +17,7 @@ an assignment was replaced. The hard part is to know whether a literal is a time
 
 A statement without such a word pays nothing. The probe function executes text, so it could run a
 second statement; the first version let clients call it, and proxies now refuse that. Text that a
-shard computes and then casts still uses that shard's clock, like `clock_timestamp()`.
+shard computes and then casts is [refused at run time](silent-differences.md#computed-relative-times).
 
 ## OIDs
 

@@ -54,7 +54,7 @@ Each was reproduced before its fix unless the row says otherwise, and each has a
 | ZooKeeper | `FourLetterCommands` adds `srvr` to any configured list, and it answers without credentials | No setting removes it, so the launcher clears the list by reflection. A test fails if an upgrade changes that |
 | ZooKeeper | A record above `jute.maxbuffer` closes the connection without naming the size (from reading) | `54000` at 1,000,000 bytes |
 | PostgreSQL 18 | UPDATE and DELETE fail if a published table's replica identity has an unpublished generated column | Stored columns are published. A virtual one needs a primary key |
-| PostgreSQL 18 | A `WITHOUT OVERLAPS` key on a reference table gave `XX000` at the first write | Refused by CREATE TABLE (no test) |
+| PostgreSQL 18 | A `WITHOUT OVERLAPS` key on a reference table gave `XX000` at the first write | Refused by CREATE TABLE |
 | Views | `security_barrier` was ignored, so a condition ran on a row that the view hides | Refused |
 | Views | TABLESAMPLE was ignored, and a WITH query could replace a system table inside a view | Both refused |
 | WITH | An unreferenced query before a write was evaluated | Skipped |
@@ -70,15 +70,14 @@ Each was reproduced before its fix unless the row says otherwise, and each has a
 
 - Failover and the ID takeover read a refused connection as a stopped process. A firewall that rejects
   packets looks the same. For the ID takeover, that can break the order of IDs but not their uniqueness.
-- The proxy accepts a few statements that PostgreSQL rejects: EXECUTE arguments that need an explicit cast,
-  a cursor over a writing WITH query, and COPY with a default that is too long for its column, which it
-  truncates.
 - A write inside WITH checks foreign keys before the next part runs, and cannot return version 18's `old`
   and `new`. Each gives an error that PostgreSQL does not.
 - A cached page can show a committed but unacknowledged write, and then omit it until it is acknowledged.
   This is from reading: 114,656 pgbench scripts on six contended rows saw neither that nor a stale page.
-- `application_name` shows `?` for each non-ASCII character, where version 18 shows hexadecimal escapes.
-- [clients.md](../docs/clients.md) states the limits on cached and uncommitted sequence values.
+- [clients.md](../docs/clients.md) states the limit on uncommitted sequence values.
+
+The differences in EXECUTE arguments, writing cursors, COPY defaults, `application_name` and cached sequences
+were left at first. [silent-differences.md](silent-differences.md) closes them.
 
 ## Suspicions that proved wrong
 

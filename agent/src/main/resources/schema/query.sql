@@ -201,12 +201,12 @@ CREATE FUNCTION kiloshard.check_time_text(value anyelement, type_name text) RETU
 LANGUAGE sql IMMUTABLE PARALLEL SAFE AS 'SELECT $1';
 
 -- Wraps an object, or an array of objects, whose fields become those of row_type or of a column
--- definition list. definitions holds alternating column names and type names.
+-- definition list. definitions holds alternating column names and type names, which may be empty.
 CREATE FUNCTION kiloshard.check_time_fields(document anyelement, row_type regtype, definitions text[])
 RETURNS anyelement LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
 BEGIN
   IF document::text ~* 'now|today|tomorrow|yesterday' THEN
-    PERFORM kiloshard.check_time_text(fields ->> name, type_name)
+    PERFORM kiloshard.check_time_text(fields ->> name, nullif(type_name, ''))
        FROM jsonb_path_query(to_jsonb(document), '$[*]') fields,
             (SELECT attname::text, atttypid::regtype::text
                FROM pg_attribute JOIN pg_type t ON attrelid = typrelid WHERE t.oid = row_type

@@ -13,10 +13,12 @@ import org.jspecify.annotations.Nullable;
 public final class AtomicContext implements QueryContext {
   private final QueryContext session;
   private final ShardGateway gateway;
+  private final long statementTimeMicros;
 
   private AtomicContext(QueryContext session, ShardGateway gateway) {
     this.session = session;
     this.gateway = gateway;
+    statementTimeMicros = session.readStatementTimeMicros();
   }
 
   /** As {@link ShardGateway#runAtomically}, for a body that runs other planned statements. */
@@ -55,6 +57,11 @@ public final class AtomicContext implements QueryContext {
   @Override
   public byte[] describeSession() {
     return session.describeSession();
+  }
+
+  @Override
+  public long readStatementTimeMicros() {
+    return statementTimeMicros;
   }
 
   @Override

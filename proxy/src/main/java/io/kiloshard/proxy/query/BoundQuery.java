@@ -4,8 +4,6 @@ import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
 import java.nio.ByteBuffer;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -45,14 +43,7 @@ final class BoundQuery implements PreparedQuery {
 
   /** The same for the start time of the statement. */
   static PreparedQuery bindStatementTime(PreparedQuery query) {
-    return bindTime(
-        query,
-        context ->
-            Math.max(
-                context.getTransactionStartMicros(),
-                context.isInTransactionBlock()
-                    ? ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now())
-                    : 0));
+    return bindTime(query, QueryContext::readStatementTimeMicros);
   }
 
   /** Supplies the description of the session as the last parameter of {@code query}. */

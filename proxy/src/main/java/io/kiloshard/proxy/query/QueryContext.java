@@ -2,6 +2,8 @@ package io.kiloshard.proxy.query;
 
 import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.proxy.gateway.ShardGateway;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +21,13 @@ public interface QueryContext {
 
   /** Returns the value of {@code now()}, in microseconds since the Unix epoch. */
   long getTransactionStartMicros();
+
+  /** Returns the value of {@code statement_timestamp()} for a statement that starts now. */
+  default long readStatementTimeMicros() {
+    return Math.max(
+        getTransactionStartMicros(),
+        isInTransactionBlock() ? ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()) : 0);
+  }
 
   /** Whether the statement is part of an explicit or implicit multi-statement transaction. */
   boolean isInTransactionBlock();

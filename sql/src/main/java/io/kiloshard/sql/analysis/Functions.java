@@ -43,7 +43,9 @@ public final class Functions {
       Pattern.compile(
           "pg_(?!sleep)\\w+|to_reg\\w+|has_\\w+_privilege|current_setting|format_type|\\w+_description");
 
-  private static final Pattern SHARD_LOCAL = Pattern.compile("pg_backend_pid|pg_current_wal_\\w+");
+  private static final Pattern SHARD_LOCAL =
+      Pattern.compile(
+          "pg_backend_pid|pg_current_wal_\\w+|pg_(postmaster_start|conf_load)_time|pg_relation_filenode");
 
   /** Backends are shared between clients, so nothing may outlive a transaction in one. */
   private static final Pattern SESSION_STATE =

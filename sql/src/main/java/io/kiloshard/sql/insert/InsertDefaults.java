@@ -48,7 +48,7 @@ public final class InsertDefaults {
             && tokens.stream()
                 .anyMatch(
                     token -> token.isIdentifier() && Functions.isHomeWriterName(token.value()))
-        || TransactionTime.replaceCalls(expression, tokens, 1) != null;
+        || TransactionTime.usesStartTime(expression, tokens);
   }
 
   /** Returns the rows of a plain VALUES list, or null for any other source. */

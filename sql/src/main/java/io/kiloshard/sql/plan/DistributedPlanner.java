@@ -71,7 +71,7 @@ public final class DistributedPlanner {
     }
     if (analysis.hasFeature(Feature.SHARD_LOCAL_VALUE)) {
       throw SqlException.unsupported(
-          "ctid, tableoid and WAL positions are not supported across shards",
+          "ctid, tableoid and functions of one server are not supported across shards",
           "Identify rows by their primary key.");
     }
     if (analysis.hasFeature(Feature.AMBIGUOUS_NAMES)) {

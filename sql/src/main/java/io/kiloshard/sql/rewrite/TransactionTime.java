@@ -44,13 +44,18 @@ public final class TransactionTime {
                 .map(Column::defaultExpression)
                 .orElse("");
         if (assignment.findValue(index) instanceof Expression.DefaultValue value
-            && replaceCalls(expression, Lexer.tokenize(expression), 1) != null) {
+            && usesStartTime(expression, Lexer.tokenize(expression))) {
           splicer.replace(value.span(), expression);
         }
       }
     }
     String expanded = splicer.render(new Span(0, sql.length()));
     return expanded.equals(sql) ? null : expanded;
+  }
+
+  /** Tests whether {@code sql} reads the start time of the transaction or of the statement. */
+  public static boolean usesStartTime(String sql, List<Token> tokens) {
+    return replaceCalls(sql, tokens, 1) != null || replaceStatementTime(sql, tokens, 1) != null;
   }
 
   /** Returns the rewritten text, or null if the statement does not use the transaction's time. */

@@ -84,6 +84,10 @@ class ServerStateTest {
 
   @Test
   void rowsOnAllShardsGetOneTransactionId() throws SQLException {
+    // The counters of new shards are equal, so this advances that of the home shard.
+    for (int count = 0; count < 20; count++) {
+      Sql.executeSql(connection, "SELECT pg_current_xact_id()");
+    }
     Sql.executeSql(
         connection,
         "BEGIN",

@@ -295,6 +295,15 @@ class ShardLocalValuesTest {
   }
 
   @Test
+  void statementTimestampDefaultHasOneValueInAllChunks() throws SQLException {
+    Sql.executeSql(
+        connection,
+        "CREATE TABLE stamped (id int, at timestamptz DEFAULT statement_timestamp()) WITH (shard_key = 'id')",
+        "INSERT INTO stamped SELECT generate_series(1, 16100)");
+    assertThat(Sql.queryLong(connection, "SELECT count(DISTINCT at) FROM stamped")).isOne();
+  }
+
+  @Test
   void idempotentDoBlockDefinesTheTypeOnEveryShard() throws SQLException {
     String block =
         "DO $$ BEGIN CREATE TYPE mood AS ENUM ('calm'); EXCEPTION WHEN duplicate_object THEN null; END $$";

@@ -78,6 +78,7 @@ class TenantApplicationTest {
       strings = {
         "SELECT pg_typeof(p) FROM tenants JOIN plans p ON name = plan",
         "SELECT pg_typeof(email) FROM members GROUP BY email",
+        "SELECT pg_postmaster_start_time() FROM tenants",
         "CREATE DOMAIN moment AS timestamptz; SELECT moment('now' || left(tenant, 0)) FROM tenants",
         "CREATE TABLE rates (rate numeric PRIMARY KEY) WITH (reference); INSERT INTO rates VALUES (1.0); UPDATE rates SET rate = 1.00",
         "WITH t AS (INSERT INTO tenants VALUES ('n')) SELECT * FROM tenants WHERE tenant = 'n' FOR UPDATE",

@@ -21,6 +21,7 @@ SELECT (fields ->> «'points'»)::int AS points, count(*) FROM tickets GROUP BY 
 SELECT (fields ->> 'seen')::date, count(*) FROM tickets GROUP BY (fields ->> 'seen')::date ORDER BY date LIMIT «5»;
 SELECT DISTINCT (fields ->> 'seen')::date FROM tickets ORDER BY (fields ->> 'seen')::date;
 SELECT tenant, number, r.* FROM tickets, jsonb_to_record(fields) AS r(points int, seen date) WHERE r.points > «6»;
+SELECT * FROM jsonb_populate_recordset(NULL::address, «'[{"city": "now"}]'») AS a(city, code);
 SELECT sum(link::int) FROM tickets, jsonb_array_elements_text(fields -> 'links') link;
 SELECT tenant, number FROM tickets WHERE jsonb_path_exists(fields, '$.links[1]') ORDER BY fields -> 'points', 1, 2 LIMIT «7» OFFSET «3»;
 SELECT tag, count(*) FROM tickets, unnest(tags) tag GROUP BY tag ORDER BY count(*) DESC, tag;
