@@ -1,5 +1,6 @@
 package io.kiloshard.agent.execution;
 
+import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.backend.Command;
 import io.kiloshard.agent.ownership.BucketGate;
 import io.kiloshard.core.catalog.Catalog;
@@ -34,6 +35,9 @@ final class PendingStatement extends PendingRequest {
 
   /** The start of the wait that the queue timeout applies to. */
   long waitStartNanos = receivedNanos;
+
+  /** The kind of exclusive backend that the statement is waiting for, if any. */
+  BackendPool.@Nullable Purpose awaitedPurpose;
 
   /** Lets the next statement of a {@link HotBucketQueue} run. */
   @Nullable Runnable turnRelease;
@@ -75,8 +79,12 @@ final class PendingStatement extends PendingRequest {
     return mayWrite() && getAccess() != Access.MAINTENANCE;
   }
 
+  boolean isCopy() {
+    return request.call().copyData() != null;
+  }
+
   boolean isBatchable() {
-    return profile.batchable && !profile.isSlow() && request.call().copyData() == null;
+    return profile.batchable && !profile.isSlow() && !isCopy();
   }
 
   Command createCommand() {

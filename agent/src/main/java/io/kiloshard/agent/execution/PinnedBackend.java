@@ -88,6 +88,7 @@ final class PinnedBackend {
     CompletableFuture<Backend> acquired =
         shard.pool().acquireBackend(purpose, statement.request.settings());
     acquiring = true;
+    statement.awaitedPurpose = purpose;
     statement.abortHandler = () -> acquired.completeExceptionally(statement.abortError);
     return acquired
         .handle(

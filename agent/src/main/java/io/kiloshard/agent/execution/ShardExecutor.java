@@ -41,6 +41,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Serves the proxies' requests for one shard runtime. Confined to the event loop. */
 public final class ShardExecutor {
@@ -50,6 +51,8 @@ public final class ShardExecutor {
 
   /** Longer than a cutover's hold and than the detection of a deadlock that involves the pool. */
   private static final long QUEUE_TIMEOUT_MILLIS = 5000;
+
+  private static final long COPY_BACKEND_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
 
   /**
    * Reads do not join the batches of a queue whose commits take longer than this and than two batch
@@ -183,6 +186,12 @@ public final class ShardExecutor {
   /** While set, requests that would start a transaction or an autocommit statement are refused. */
   public void setDraining(boolean value) {
     draining = value;
+  }
+
+  public boolean hasBacklog() {
+    long nowNanos = System.nanoTime();
+    return Stream.concat(readBatchers.values().stream(), writeBatchers.values().stream())
+        .anyMatch(batcher -> batcher.hasBacklog(nowNanos));
   }
 
   public boolean isIdle() {
@@ -393,6 +402,16 @@ public final class ShardExecutor {
     return profile;
   }
 
+  /**
+   * Each COPY opens a backend on every shard at once, which takes long if hundreds share a host.
+   */
+  private boolean isCopyAwaitingNewBackend(PendingStatement statement, long nowNanos) {
+    return statement.isCopy()
+        && statement.awaitedPurpose != null
+        && !shard.pool().isExhausted(statement.awaitedPurpose)
+        && nowNanos - statement.waitStartNanos < COPY_BACKEND_TIMEOUT_NANOS;
+  }
+
   private void removeExpired() {
     long nowNanos = System.nanoTime();
     long deadlineNanos = nowNanos - TimeUnit.MILLISECONDS.toNanos(QUEUE_TIMEOUT_MILLIS);
@@ -402,7 +421,8 @@ public final class ShardExecutor {
             request ->
                 request instanceof PendingStatement statement
                     && !statement.running
-                    && statement.waitStartNanos - deadlineNanos < 0)
+                    && statement.waitStartNanos - deadlineNanos < 0
+                    && !isCopyAwaitingNewBackend(statement, nowNanos))
         .forEach(
             request ->
                 request.abort(

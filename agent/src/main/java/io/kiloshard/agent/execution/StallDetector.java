@@ -84,7 +84,7 @@ final class StallDetector {
     return switch (request) {
       case ShardRequest.Execute execute -> {
         Participation transaction = execute.transaction();
-        yield transaction == null || transaction.mayBegin();
+        yield (transaction == null || transaction.mayBegin()) && execute.call().copyData() == null;
       }
       case ShardRequest.Describe describe -> describe.transaction() == null;
       default -> false;
@@ -125,8 +125,7 @@ final class StallDetector {
 
   /** A bulk load loses more by a rollback than by waiting. */
   private static boolean isCopy(PendingRequest request) {
-    return request instanceof PendingStatement statement
-        && statement.request.call().copyData() != null;
+    return request instanceof PendingStatement statement && statement.isCopy();
   }
 
   private void refuseIfWithoutEffect(PendingRequest request) {

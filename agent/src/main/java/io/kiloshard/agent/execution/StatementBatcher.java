@@ -3,6 +3,7 @@ package io.kiloshard.agent.execution;
 import io.kiloshard.agent.backend.Backend;
 import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.backend.OverloadDetector;
+import io.kiloshard.agent.page.ReplyFence;
 import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.routing.BucketSet;
@@ -38,6 +39,8 @@ final class StatementBatcher {
 
   /** How long running batches may delay the queue before it gets another backend. */
   private static final long SPILL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+  private static final long BACKLOG_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   /** Deadlines are rounded up to this, so that one wake-up of the loop serves several shards. */
   private static final long TIMER_RESOLUTION_NANOS = TimeUnit.MICROSECONDS.toNanos(250);
@@ -87,6 +90,12 @@ final class StatementBatcher {
   boolean isOverloaded(long nowNanos) {
     return !queue.isEmpty()
         && overloadDetector.isOverloaded(queue.size(), nowNanos - queue.element().receivedNanos);
+  }
+
+  /** Whether the queue is on its way to overload, so that background work should pause. */
+  boolean hasBacklog(long nowNanos) {
+    return queue.size() >= BatchSizer.MAX_BATCH_SIZE
+        && nowNanos - queue.element().receivedNanos > BACKLOG_DELAY_NANOS;
   }
 
   void removeFinished() {
@@ -185,6 +194,7 @@ final class StatementBatcher {
     lastSendNanos = sendNanos;
     shard.metrics().batches.increment();
     shard.barrier().beginBatch();
+    ReplyFence.Commit commit = shard.writes().beginCommit(writtenBuckets);
     shard.restartOnFailure(
         backend
             .runExchange(batch.getCommands())
@@ -200,6 +210,7 @@ final class StatementBatcher {
                       .finishStatements(outcome, shard.commitCounter(), isolatedRunner)
                       .reversed()
                       .forEach(queue::addFirst);
+                  commit.finish();
                   if (batch.countUndoneWrites(outcome) > 0) {
                     // These writes replay by themselves, so that later failures cannot starve them.
                     nextBatchLimit = batch.countUndoneWrites(outcome);

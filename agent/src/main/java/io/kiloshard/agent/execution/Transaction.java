@@ -3,6 +3,7 @@ package io.kiloshard.agent.execution;
 import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.backend.Command;
 import io.kiloshard.agent.ownership.BucketGate;
+import io.kiloshard.agent.page.ReplyFence;
 import io.kiloshard.agent.runtime.TransactionControl;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
@@ -66,6 +67,7 @@ final class Transaction {
   private long preparedNanos;
   private int statementCount;
   private boolean changesCatalog;
+  private boolean isConnectedCopy;
 
   Transaction(
       ShardResources shard, TransactionId id, Object origin, Consumer<Transaction> endListener) {
@@ -255,6 +257,7 @@ final class Transaction {
 
   /** Fails all requests with {@code error} and rolls back, unless the commit has begun. */
   void abort(SqlException error) {
+    isConnectedCopy = false;
     if (state != State.OPEN || abortError != null) {
       return;
     }
@@ -287,7 +290,7 @@ final class Transaction {
         .map(
             name ->
                 new TransactionControl.PreparedTransaction(
-                    name, Duration.ofNanos(nowNanos - preparedNanos)));
+                    name, Duration.ofNanos(nowNanos - preparedNanos), isConnectedCopy));
   }
 
   private void enqueueOpenRequest(PendingRequest request, Runnable action) {
@@ -317,6 +320,7 @@ final class Transaction {
 
   private void runStatement(PendingStatement statement) {
     changesCatalog |= statement.getAccess() == Access.DDL;
+    isConnectedCopy |= statement.isCopy();
     statementCount++;
     Command command = statement.createCommand();
     if (changesCatalog) {
@@ -362,11 +366,15 @@ final class Transaction {
   }
 
   private void endWithReply(PendingRequest request, CompletableFuture<ShardReply> lastStep) {
+    BucketGate.Ticket writer = request instanceof PendingStatement alone ? alone.ticket : ticket;
+    ReplyFence.Commit commit =
+        shard.writes().beginCommit(writer == null ? BucketSet.EMPTY : writer.getWrittenBuckets());
     shard.restartOnFailure(
         lastStep.thenAccept(
             reply -> {
               markEnded();
               request.finish(reply);
+              commit.finish();
             }));
   }
 

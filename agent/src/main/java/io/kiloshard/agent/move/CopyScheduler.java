@@ -1,7 +1,9 @@
 package io.kiloshard.agent.move;
 
+import io.kiloshard.agent.execution.ShardExecutor;
 import io.kiloshard.agent.pacing.CpuSampler;
 import io.kiloshard.agent.runtime.AgentContext;
+import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.config.Setting;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToIntFunction;
@@ -9,6 +11,12 @@ import java.util.function.ToIntFunction;
 /** Divides an agent's {@link CopyBudget} among the moves of all its shards. Thread-safe. */
 final class CopyScheduler {
   private static final long ADMISSION_POLL_MILLIS = 25;
+
+  // Moves must finish on an overloaded shard too, because they are what relieves it.
+  private static final long MAX_ADMISSION_DELAY_MILLIS = 10_000;
+  private static final long MAX_STEP_DELAY_MILLIS = 500;
+
+  private static final long BACKLOG_POLL_MILLIS = 100;
 
   private final AgentContext agent;
   private final CopyBudget budget;
@@ -22,7 +30,8 @@ final class CopyScheduler {
             System::nanoTime);
   }
 
-  void waitForAdmission() throws InterruptedException {
+  void waitForAdmission(ShardRuntime source) throws InterruptedException {
+    yieldToClients(source, MAX_ADMISSION_DELAY_MILLIS);
     while (!budget.tryStartAttempt(sumOverShards(ShardMoves::countCopyingExports))) {
       Thread.sleep(ADMISSION_POLL_MILLIS);
     }
@@ -31,6 +40,21 @@ final class CopyScheduler {
   /** Idling for at least {@code elapsedNanos} also slows a deletion on a busy disk. */
   void sleepAfterDeletion(long elapsedNanos) throws InterruptedException {
     TimeUnit.NANOSECONDS.sleep(Math.max(elapsedNanos, budget.chargeDeletion(elapsedNanos)));
+  }
+
+  /** Delays the next step of a copy or a deletion while client statements queue on the shard. */
+  static void yieldToClients(ShardRuntime shard) throws InterruptedException {
+    yieldToClients(shard, MAX_STEP_DELAY_MILLIS);
+  }
+
+  private static void yieldToClients(ShardRuntime shard, long timeoutMillis)
+      throws InterruptedException {
+    ShardExecutor executor = shard.getService(ShardExecutor.class);
+    for (long millis = 0;
+        millis < timeoutMillis && shard.callOnLoop(executor::hasBacklog);
+        millis += BACKLOG_POLL_MILLIS) {
+      Thread.sleep(BACKLOG_POLL_MILLIS);
+    }
   }
 
   double getStreamsPerExport() {

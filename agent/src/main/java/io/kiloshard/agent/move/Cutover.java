@@ -12,8 +12,11 @@ final class Cutover {
   private static final long DRAIN_TIMEOUT_MILLIS = 250;
   private static final long RETRY_DELAY_MILLIS = 1000;
 
-  /** From this try on, transactions that still block after the drain timeout get 40001. */
-  private static final int FIRST_FORCED_TRY = 4;
+  /** A transaction gets 40001 once it has outlasted the drain timeout of this many tries. */
+  private static final int MAX_BLOCKED_TRY_COUNT = 4;
+
+  /** From this try on, every blocker gets 40001, or overlapping ones could block forever. */
+  private static final int FIRST_FORCED_TRY = 30;
 
   /** The blocking operations on the source and the target. */
   interface Steps {
@@ -26,7 +29,8 @@ final class Cutover {
     /** Returns whether all writers have ended and the hold is intact. */
     boolean waitForDrain(long timeoutMillis);
 
-    void abortBlockers();
+    /** Aborts the writers that have blocked {@code minBlockedCount} tries, this one included. */
+    void abortBlockers(int minBlockedCount);
 
     /** Copies what the stream lacks, and checks that the target is ready to activate. */
     void prepareTarget() throws SQLException;
@@ -75,11 +79,10 @@ final class Cutover {
   }
 
   private static boolean drainWriters(Steps steps, boolean forced) {
-    boolean drained = steps.waitForDrain(DRAIN_TIMEOUT_MILLIS);
-    if (drained || !forced) {
-      return drained;
+    if (steps.waitForDrain(DRAIN_TIMEOUT_MILLIS)) {
+      return true;
     }
-    steps.abortBlockers();
+    steps.abortBlockers(forced ? 1 : MAX_BLOCKED_TRY_COUNT);
     return steps.waitForDrain(DRAIN_TIMEOUT_MILLIS);
   }
 }

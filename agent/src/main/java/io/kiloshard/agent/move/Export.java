@@ -60,7 +60,10 @@ final class Export {
     copier =
         new SnapshotCopier(
             attempt.buckets(),
-            () -> Math.min(scheduler.getStreamsPerExport(), peers.fetchStreamCount(attempt)));
+            () -> {
+              CopyScheduler.yieldToClients(runtime);
+              return Math.min(scheduler.getStreamsPerExport(), peers.fetchStreamCount(attempt));
+            });
   }
 
   BucketReport.Progress getProgress() {
@@ -93,7 +96,7 @@ final class Export {
 
   void moveBuckets() throws SQLException, InterruptedException, ExecutionException {
     setInterruptible(true);
-    scheduler.waitForAdmission();
+    scheduler.waitForAdmission(runtime);
     while (!peers.beginImport(attempt, catalog.version())) {
       Thread.sleep(50);
     }
@@ -170,8 +173,9 @@ final class Export {
     }
 
     @Override
-    public void abortBlockers() {
-      runtime.getEventLoop().execute(Objects.requireNonNull(hold)::abortBlockers);
+    public void abortBlockers(int minBlockedCount) {
+      BucketGate.Hold current = Objects.requireNonNull(hold);
+      runtime.getEventLoop().execute(() -> current.abortBlockers(minBlockedCount));
     }
 
     @Override

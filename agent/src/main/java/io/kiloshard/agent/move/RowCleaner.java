@@ -52,7 +52,14 @@ final class RowCleaner {
       Queries.execute(
           connection, "SET session_replication_role = replica; SET synchronous_commit = off");
       for (Table table : BucketRows.listTables(catalog, buckets)) {
-        deleteRows(connection, table, buckets, scheduler::sleepAfterDeletion);
+        deleteRows(
+            connection,
+            table,
+            buckets,
+            elapsedNanos -> {
+              scheduler.sleepAfterDeletion(elapsedNanos);
+              CopyScheduler.yieldToClients(runtime);
+            });
       }
       // After a concurrent rename, a name may have referred to another table.
       if (ShardSchema.readCatalog(connection).version() != catalog.version()) {

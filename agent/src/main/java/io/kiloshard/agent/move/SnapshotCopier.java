@@ -17,7 +17,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.DoubleSupplier;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyOut;
 
@@ -28,8 +27,13 @@ final class SnapshotCopier {
   /** Index maintenance on the target is slower than the scan, so several batches load at once. */
   private static final int MAX_CONCURRENT_BATCHES = 6;
 
+  /** Returns a share of the {@link CopyBudget}. It may block. */
+  interface StreamLimit {
+    double awaitStreamCount() throws InterruptedException;
+  }
+
   private final BucketSet buckets;
-  private final DoubleSupplier streamLimit;
+  private final StreamLimit streamLimit;
   private final BlockingQueue<Future<Integer>> completedBatches =
       new ArrayBlockingQueue<>(MAX_CONCURRENT_BATCHES);
   private final AtomicLong copiedRowCount = new AtomicLong();
@@ -39,8 +43,7 @@ final class SnapshotCopier {
   private double streamCount;
   private int pendingBatchCount;
 
-  /** {@code streamLimit} returns a share of the {@link CopyBudget}. It may block. */
-  SnapshotCopier(BucketSet buckets, DoubleSupplier streamLimit) {
+  SnapshotCopier(BucketSet buckets, StreamLimit streamLimit) {
     this.buckets = buckets;
     this.streamLimit = streamLimit;
   }
@@ -119,9 +122,9 @@ final class SnapshotCopier {
     }
   }
 
-  private void updateStreamCount() {
+  private void updateStreamCount() throws InterruptedException {
     if (System.nanoTime() - nextLimitNanos >= 0) {
-      streamCount = Math.min(streamLimit.getAsDouble(), MAX_CONCURRENT_BATCHES);
+      streamCount = Math.min(streamLimit.awaitStreamCount(), MAX_CONCURRENT_BATCHES);
       nextLimitNanos = System.nanoTime() + CopyBudget.SAMPLE_INTERVAL_NANOS;
     }
   }

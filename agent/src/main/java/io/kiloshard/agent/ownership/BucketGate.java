@@ -205,12 +205,17 @@ public final class BucketGate {
     private final boolean keepsSnapshot;
     private BucketSet writtenBuckets;
     private @Nullable Consumer<SqlException> abortHandler;
+    private int blockedCutoverCount;
 
     private Ticket(Set<Ticket> registry, BucketSet writtenBuckets, boolean keepsSnapshot) {
       this.registry = registry;
       this.writtenBuckets = writtenBuckets;
       this.keepsSnapshot = keepsSnapshot;
       registry.add(this);
+    }
+
+    public BucketSet getWrittenBuckets() {
+      return writtenBuckets;
     }
 
     /** Sets what {@link Hold#abortBlockers} calls. */
@@ -262,14 +267,17 @@ public final class BucketGate {
       return drained;
     }
 
-    /** Fails the statements and transactions that prevent the drain, unless they are committing. */
-    public void abortBlockers() {
+    /**
+     * Counts this cutover against the statements and transactions that prevent the drain, and fails
+     * those that have now blocked {@code minBlockedCount}, unless they are committing.
+     */
+    public void abortBlockers(int minBlockedCount) {
       var error =
           new SqlException(
               SqlState.SERIALIZATION_FAILURE,
               "the transaction was rolled back because it blocked a bucket move");
       for (Ticket blocker : findBlockers().toList()) {
-        if (blocker.abortHandler != null) {
+        if (++blocker.blockedCutoverCount >= minBlockedCount && blocker.abortHandler != null) {
           blocker.abortHandler.accept(error);
         }
       }

@@ -23,7 +23,7 @@ public final class ChangePublisher {
   private static final int READS_PER_POLL = 64;
 
   final PageCache localCache;
-  private final EventLoop loop;
+  final EventLoop loop;
   private final List<Subscription> subscriptions = new ArrayList<>();
   private final Map<Long, List<Subscription>> watchersByPartition = new HashMap<>();
   private final List<ShardPublisher> shards = new ArrayList<>();

@@ -1,7 +1,9 @@
 package io.kiloshard.agent.page;
 
 import io.kiloshard.core.catalog.TableName;
+import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.ChangeBatch;
+import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.TransactionId;
 import io.kiloshard.core.shard.WrittenRow;
 import java.util.HashMap;
@@ -9,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -19,12 +22,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ShardPublisher {
   private final ChangePublisher publisher;
+  private final ReplyFence fence;
   private final int shardId;
   private final LongSupplier schemaVersion;
   private final Supplier<Optional<ChangeBatch.Lease>> leaseSupplier;
   private final Map<TransactionId, CompletableFuture<Void>> transactionDeliveries = new HashMap<>();
-  private CompletableFuture<Void> untakenDelivery = Subscription.DELIVERED;
-  private CompletableFuture<Void> schemaDelivery = Subscription.DELIVERED;
+  private CompletableFuture<Void> untakenDelivery = Deliveries.DELIVERED;
+  private CompletableFuture<Void> schemaDelivery = Deliveries.DELIVERED;
   private long publishedSchemaVersion;
 
   private int suspensionCount;
@@ -36,6 +40,7 @@ public final class ShardPublisher {
       LongSupplier schemaVersion,
       Supplier<Optional<ChangeBatch.Lease>> leaseSupplier) {
     this.publisher = publisher;
+    fence = new ReplyFence(publisher.loop);
     this.shardId = shardId;
     this.schemaVersion = schemaVersion;
     this.leaseSupplier = leaseSupplier;
@@ -58,10 +63,12 @@ public final class ShardPublisher {
     return suspensionCount == 0 ? leaseSupplier.get() : Optional.empty();
   }
 
+  /** With several watchers, one could show the row before another has it, so all must query. */
   void publishWrite(long partitionHash, @Nullable WrittenRow row) {
+    List<Subscription> watchers = publisher.getWatchers(partitionHash);
     publishChange(
-        publisher.getWatchers(partitionHash),
-        new ChangeBatch.PartitionChange(shardId, partitionHash, row));
+        watchers,
+        new ChangeBatch.PartitionChange(shardId, partitionHash, watchers.size() == 1 ? row : null));
   }
 
   void publishTableChange(TableName table) {
@@ -78,9 +85,31 @@ public final class ShardPublisher {
     publishChange(publisher.getSubscriptions(), new ChangeBatch.ShardChange(shardId));
   }
 
-  /** Runs {@code acknowledgement} once the changes that were just published are delivered. */
-  void runAfterDelivery(Runnable acknowledgement) {
-    runAfter(takeDelivery(), acknowledgement);
+  ReplyFence.Commit beginCommit(BucketSet buckets) {
+    return fence.beginCommit(buckets);
+  }
+
+  /**
+   * Attributes the changes that were just published to {@code buckets}, or to all if it is empty.
+   */
+  void recordWrittenBuckets(BucketSet buckets) {
+    if (!untakenDelivery.isDone()) {
+      fence.addDelivery(buckets.isEmpty() ? BucketSet.ALL : buckets, untakenDelivery);
+    }
+  }
+
+  /**
+   * Sends the reply of a statement on {@code buckets} once the writes that it reveals are
+   * delivered.
+   */
+  void sendAfterDelivery(BucketSet buckets, ShardReply reply, Consumer<ShardReply> replySink) {
+    if (publisher.getSubscriptions().isEmpty()) {
+      replySink.accept(reply);
+      return;
+    }
+    CompletableFuture<Void> delivery = takeDelivery();
+    fence.runAfterVisibleWrites(
+        buckets, () -> Deliveries.runAfter(delivery, () -> replySink.accept(reply)));
   }
 
   /** Attributes the changes that were just published to a transaction that has ended. */
@@ -94,7 +123,8 @@ public final class ShardPublisher {
 
   /** Delays every report of a transaction's end, whichever request has caused that end. */
   void runAfterTransactionDelivery(TransactionId id, Runnable acknowledgement) {
-    runAfter(transactionDeliveries.getOrDefault(id, Subscription.DELIVERED), acknowledgement);
+    Deliveries.runAfter(
+        transactionDeliveries.getOrDefault(id, Deliveries.DELIVERED), acknowledgement);
   }
 
   /**
@@ -107,30 +137,14 @@ public final class ShardPublisher {
       publishShardChange();
       schemaDelivery = untakenDelivery;
     }
-    CompletableFuture<Void> delivery = combineDeliveries(untakenDelivery, schemaDelivery);
-    untakenDelivery = Subscription.DELIVERED;
+    CompletableFuture<Void> delivery = Deliveries.combine(untakenDelivery, schemaDelivery);
+    untakenDelivery = Deliveries.DELIVERED;
     return delivery;
   }
 
   private void publishChange(List<Subscription> subscriptions, ChangeBatch.Change change) {
     for (Subscription subscription : subscriptions) {
-      untakenDelivery = combineDeliveries(untakenDelivery, subscription.publishChange(change));
-    }
-  }
-
-  private static CompletableFuture<Void> combineDeliveries(
-      CompletableFuture<Void> first, CompletableFuture<Void> second) {
-    if (first.isDone()) {
-      return second;
-    }
-    return second.isDone() ? first : CompletableFuture.allOf(first, second);
-  }
-
-  private static void runAfter(CompletableFuture<Void> delivery, Runnable action) {
-    if (delivery.isDone()) {
-      action.run();
-    } else {
-      delivery.thenRun(action);
+      untakenDelivery = Deliveries.combine(untakenDelivery, subscription.publishChange(change));
     }
   }
 }

@@ -22,8 +22,6 @@ final class Subscription {
   /** How long the publisher honours a lease. The margin covers clocks with different rates. */
   static final long LEASE_TIMEOUT_NANOS = ChangeBatch.Lease.DURATION_NANOS * 11 / 10;
 
-  static final CompletableFuture<Void> DELIVERED = CompletableFuture.completedFuture(null);
-
   /** A poll is answered without changes once less than this is left of the lease. */
   private static final long RENEWAL_MARGIN_NANOS = LEASE_TIMEOUT_NANOS / 2;
 
@@ -81,7 +79,9 @@ final class Subscription {
     Delivery delivery = unsentDelivery;
     if (delivery == null) {
       boolean hasLease = leaseExpiryNanos - loop.ticker().nanoTime() > 0;
-      delivery = new Delivery(hasLease ? new CompletableFuture<>() : DELIVERED, leaseExpiryNanos);
+      delivery =
+          new Delivery(
+              hasLease ? new CompletableFuture<>() : Deliveries.DELIVERED, leaseExpiryNanos);
       unsentDelivery = delivery;
       // The other writes of the same commit join the batch.
       loop.execute(this::sendBatchIfDue);

@@ -3,6 +3,7 @@ package io.kiloshard.agent.page;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.core.shard.RowFormat;
 import io.kiloshard.core.shard.ShardReply;
@@ -58,21 +59,21 @@ public final class WriteObserver {
       BiConsumer<Execute, Consumer<ShardReply>> executor) {
     Access access = request.call().statement().access();
     if (access == Access.READ || access == Access.TRANSACTION_CONTROL) {
-      executor.accept(request, replySink);
+      executor.accept(
+          request, reply -> publisher.sendAfterDelivery(request.buckets(), reply, replySink));
       return;
     }
     RowCaptures.CapturingWrite capturing = cache.captures.extendWrite(request);
     var write = new Write(request, capturing == null ? null : capturing.format(), cache.getClock());
     executor.accept(
         capturing == null ? request : request.withCall(capturing.call()),
-        reply -> {
-          ShardReply visibleReply = observeReply(write, reply);
-          if (request.transaction() == null) {
-            publisher.runAfterDelivery(() -> replySink.accept(visibleReply));
-          } else {
-            replySink.accept(visibleReply);
-          }
-        });
+        reply ->
+            publisher.sendAfterDelivery(request.buckets(), observeReply(write, reply), replySink));
+  }
+
+  /** Must be called when the commit of writes to {@code buckets} is sent to PostgreSQL. */
+  public ReplyFence.Commit beginCommit(BucketSet buckets) {
+    return publisher.beginCommit(buckets);
   }
 
   /** Registers a prepared transaction whose statements are unknown. */
@@ -198,6 +199,7 @@ public final class WriteObserver {
           } else {
             invalidateShard();
           }
+          publisher.recordWrittenBuckets(request.buckets());
         };
     if (request.transaction() == null) {
       checked.run();

@@ -19,6 +19,9 @@ final class OrphanResolver {
   /** Resolving early is safe, but rolls back a transaction whose proxy is merely slow. */
   static final Duration ORPHAN_AGE = Duration.ofSeconds(3);
 
+  /** A COPY prepares every shard, which can take this long if hundreds of them share a host. */
+  private static final Duration COPY_ORPHAN_AGE = Duration.ofSeconds(60);
+
   private static final Logger LOG = LoggerFactory.getLogger(OrphanResolver.class);
 
   private final TransactionControl transactions;
@@ -45,7 +48,8 @@ final class OrphanResolver {
       return;
     }
     for (PreparedTransaction prepared : transactions.listPrepared()) {
-      if ((prepared.age().compareTo(ORPHAN_AGE) >= 0 || inheritedNames.contains(prepared.name()))
+      Duration orphanAge = prepared.isConnectedCopy() ? COPY_ORPHAN_AGE : ORPHAN_AGE;
+      if ((prepared.age().compareTo(orphanAge) >= 0 || inheritedNames.contains(prepared.name()))
           && resolving.add(prepared.name())) {
         executor.execute(() -> resolveOrphan(prepared.name()));
       }

@@ -18,8 +18,12 @@ public interface TransactionControl {
   record BackendUse(
       int pid, TransactionId transactionId, boolean waitingForBackend, long statementMillis) {}
 
-  /** A prepared transaction. The age of an inherited one counts from the activation. */
-  record PreparedTransaction(PreparedName name, Duration age) {}
+  /**
+   * A prepared transaction. The age of an inherited one counts from the activation.
+   *
+   * @param isConnectedCopy whether it has run COPY, and its proxy is still connected
+   */
+  record PreparedTransaction(PreparedName name, Duration age, boolean isConnectedCopy) {}
 
   /** Returns no backend unless some transaction is old enough to be part of a deadlock. */
   List<BackendUse> listBackends();

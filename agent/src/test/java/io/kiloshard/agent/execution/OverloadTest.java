@@ -5,12 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kiloshard.agent.TestProxy;
 import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.ShardRuntime;
+import io.kiloshard.agent.runtime.TransactionControl;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.core.shard.SessionSettings;
+import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardReply.Failed;
+import io.kiloshard.core.shard.ShardRequest;
+import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.ShardStatement.Access;
 import io.kiloshard.core.testing.Polling;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -25,6 +32,12 @@ import org.junit.jupiter.api.Test;
 
 class OverloadTest extends AgentFixture {
   private static final String UPDATE = "UPDATE items SET amount = amount + 1";
+  private static final ShardCall COPY =
+      new ShardCall(
+          ShardStatement.of(Access.WRITE, "COPY items (id) FROM STDIN"),
+          Parameters.EMPTY,
+          "1\n".getBytes(StandardCharsets.UTF_8),
+          0);
 
   @Test
   void blockedShardRejectsExcessWritesAndAppliesOnlyTheAcknowledgedOnes() throws Exception {
@@ -98,6 +111,65 @@ class OverloadTest extends AgentFixture {
     } finally {
       sendSignal("CONT", Integer.toString(probePid));
     }
+  }
+
+  @Test
+  void copyOutlastsTheQueueTimeoutWhileItsBackendOpens() throws Exception {
+    proxy.runWrite("GRANT INSERT ON items TO PUBLIC");
+    // No backend of this user is open yet.
+    proxy.settings = new SessionSettings("shop", Map.of());
+
+    String postmasterPid = listServerPids().split(" ", 2)[0];
+    CompletableFuture<ShardReply> copy;
+    sendSignal("STOP", postmasterPid);
+    try {
+      copy = proxy.sendCall(TestProxy.createTransaction(), COPY);
+      assertThat(proxy.runWrite(TestProxy.createTransaction(), "INSERT INTO items VALUES (2)"))
+          .isEqualTo(SqlState.OVERLOADED);
+    } finally {
+      sendSignal("CONT", postmasterPid);
+    }
+    assertThat(TestProxy.awaitText(copy)).isEqualTo("COPY 1");
+  }
+
+  @Test
+  void preparedCopyBecomesAnOrphanOnlyWhenItsProxyDisconnects() {
+    TransactionControl transactions = agent.getRuntime().getService(TransactionControl.class);
+    try (TestProxy loader = agent.connectProxy()) {
+      loader.catalogVersion = proxy.catalogVersion;
+      var copy = TestProxy.createTransaction();
+      loader.sendCall(copy, COPY).join();
+      loader.runStep(copy, ShardRequest.Step.PREPARE);
+      var insert = TestProxy.createTransaction();
+      loader.runWrite(insert, "INSERT INTO items VALUES (2)");
+      loader.runStep(insert, ShardRequest.Step.PREPARE);
+
+      Polling.waitUntil("an orphan is resolved", () -> transactions.listPrepared().size() < 2);
+      assertThat(transactions.listPrepared())
+          .extracting(prepared -> prepared.name().transactionId())
+          .containsExactly(copy.id());
+    }
+    Polling.waitUntil("the COPY is resolved", () -> transactions.listPrepared().isEmpty());
+  }
+
+  @Test
+  void reportsABacklogOnlyWhileStatementsQueue() {
+    ShardRuntime runtime = agent.getRuntime();
+    ShardExecutor executor = runtime.getService(ShardExecutor.class);
+    var replies = new ArrayList<CompletableFuture<ShardReply>>();
+    Polling.waitUntil(
+        "a backlog is reported",
+        () -> {
+          replies.removeIf(CompletableFuture::isDone);
+          while (replies.size() < 200) {
+            replies.add(
+                proxy.sendStatement(
+                    null, Access.BATCHED_WRITE, "SELECT count(*) FROM generate_series(1, 20000)"));
+          }
+          return runtime.callOnLoop(executor::hasBacklog);
+        });
+    replies.forEach(CompletableFuture::join);
+    assertThat(runtime.<Boolean>callOnLoop(executor::hasBacklog)).isFalse();
   }
 
   @Test

@@ -266,8 +266,8 @@ class CutoverSimulation implements Cutover.Steps {
   }
 
   @Override
-  public void abortBlockers() {
-    hold.abortBlockers();
+  public void abortBlockers(int minBlockedCount) {
+    hold.abortBlockers(minBlockedCount);
   }
 
   @Override

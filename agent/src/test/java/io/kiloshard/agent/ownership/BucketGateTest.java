@@ -53,6 +53,22 @@ class BucketGateTest {
   }
 
   @Test
+  void abortsOnlyTheTransactionsThatBlockRepeatedly() {
+    var abortedNames = new ArrayList<String>();
+    gate.openTransaction(false, OWNED).setAbortHandler(_ -> abortedNames.add("long"));
+    for (int tryIndex = 0; tryIndex < 3; tryIndex++) {
+      assertThat(abortedNames).isEmpty();
+      BucketGate.Ticket shortTransaction = gate.openTransaction(false, OWNED);
+      shortTransaction.setAbortHandler(_ -> abortedNames.add("short"));
+      BucketGate.Hold hold = gate.holdWrites(BucketSet.of(1));
+      hold.abortBlockers(3);
+      hold.cancel();
+      shortTransaction.release();
+    }
+    assertThat(abortedNames).containsExactly("long");
+  }
+
+  @Test
   void exhaustedHoldBudgetCancelsACutoverThatIsNotSealed() {
     BucketGate.Hold hold = gate.holdWrites(BucketSet.of(1));
     FakeRequest write = admitRequest(BucketSet.of(1), true, null);

@@ -3,6 +3,10 @@ package io.kiloshard.agent.page;
 import static io.kiloshard.agent.page.PageSimulation.NO_CURSOR;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.shard.ShardReply;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import net.jqwik.api.Example;
@@ -63,9 +67,12 @@ class SharedPageServiceTest {
   void onlyWatchedWritesWaitForAnUnreachableSubscriberUntilItsLeaseExpires() {
     SharedPageSimulation simulation = createWarmSimulation();
     simulation.partitionConnection();
+    simulation.startWrite(1, false, false);
+    simulation.runAllEvents();
+    assertThat(simulation.countPendingWrites()).isZero();
+
     simulation.startWrite(0, false, false);
     simulation.startWrite(3, false, true);
-    simulation.startWrite(1, false, false);
     simulation.runAllEvents();
     assertThat(simulation.countPendingWrites()).isEqualTo(2);
 
@@ -98,6 +105,29 @@ class SharedPageServiceTest {
     simulation.advanceTime(1_000);
     simulation.runAllEvents();
     assertThat(simulation.refusedReadCount).isEqualTo(1);
+  }
+
+  @Example
+  void readThatMayRevealAWriteWaitsUntilTheSubscriberHasIt() {
+    SharedPageSimulation simulation = createWarmSimulation();
+    ShardPublisher shard = simulation.shardPublishers.getFirst();
+    var repliedBuckets = new ArrayList<Integer>();
+    ReplyFence.Commit commit = shard.beginCommit(BucketSet.of(1, 2));
+    for (int bucket : List.of(1, 2, 3)) {
+      shard.sendAfterDelivery(
+          BucketSet.of(bucket),
+          ShardReply.Completed.ofCommand("", 0),
+          _ -> repliedBuckets.add(bucket));
+    }
+    assertThat(repliedBuckets).containsExactly(3);
+
+    shard.publishShardChange();
+    shard.recordWrittenBuckets(BucketSet.of(1));
+    commit.finish();
+    assertThat(repliedBuckets).containsExactly(3, 2);
+
+    simulation.runAllEvents();
+    assertThat(repliedBuckets).containsExactly(3, 2, 1);
   }
 
   @Example

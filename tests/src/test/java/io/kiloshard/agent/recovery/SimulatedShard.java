@@ -60,7 +60,7 @@ final class SimulatedShard implements TransactionControl {
   @Override
   public List<PreparedTransaction> listPrepared() {
     return prepared.values().stream()
-        .map(name -> new PreparedTransaction(name, OrphanResolver.ORPHAN_AGE))
+        .map(name -> new PreparedTransaction(name, OrphanResolver.ORPHAN_AGE, false))
         .toList();
   }
 
