@@ -39,6 +39,22 @@ Instead the launcher opens the directory as descriptor 9, drops its privileges, 
 `/proc/self/fd/9`. PostgreSQL gains access to that directory only. The Unix sockets are under `/tmp`
 because a socket path has at most 107 bytes.
 
+## Under systemd
+
+The example unit and `deploy/cluster.yaml` ran in a Debian 12 `systemd-nspawn` container with systemd 252
+and PostgreSQL 15: 18 units with TLS, and one loopback address for each of the seven hosts. Two shard
+ports had to change, because these hosts shared one socket directory. Memory settings were lowered.
+
+| Step | Result |
+|---|---|
+| Start all units at once | The first CREATE TABLE succeeded after 26 s |
+| SIGKILL the JVM of an agent, a proxy and a primary | Each unit restarted, the shard failed over, and all rows were read |
+| Stop all units | 1.6 s, and no unit failed |
+| Start them again | All rows were read after about 21 s |
+
+Preparing this run exposed one fault. `bin/kiloshard` chose JVM options by the word after `run`, so
+`kiloshard@agent-0` had the default collector. For a node's name it now asks a short-lived JVM for the role.
+
 ## Builds
 
 `bin/kiloshard` copies each build to a directory named by the hash of the sources. A JVM loads classes

@@ -28,6 +28,7 @@
         <include>bin/lib/jvm/*</include>
         <include>deploy/**</include>
         <include>docs/**</include>
+        <include>journal/**</include>
       </includes>
     </fileSet>
   </fileSets>

@@ -49,34 +49,21 @@ final class RecordingClient implements AutoCloseable {
     switchEndpoint();
     mayCommit = false;
     long startNanos = history.getElapsedNanos();
-    Operation operation;
+    var outcome = Operation.Outcome.ACKNOWLEDGED;
+    List<long[]> rows = List.of();
+    String error = null;
     try {
-      List<long[]> rows = request.send();
-      operation =
-          new Operation(
-              type,
-              arguments,
-              startNanos,
-              history.getElapsedNanos(),
-              Operation.Outcome.ACKNOWLEDGED,
-              rows,
-              null);
+      rows = request.send();
     } catch (SQLException e) {
       String sqlState = Objects.requireNonNullElse(e.getSQLState(), CONNECTION_FAILURE);
-      var outcome =
+      outcome =
           mayCommit && sqlState.startsWith("08")
               ? Operation.Outcome.UNKNOWN
               : Operation.Outcome.NOT_APPLIED;
-      operation =
-          new Operation(
-              type,
-              arguments,
-              startNanos,
-              history.getElapsedNanos(),
-              outcome,
-              List.of(),
-              sqlState + " " + e.getMessage());
+      error = sqlState + " " + e.getMessage();
     }
+    var operation =
+        new Operation(type, arguments, startNanos, history.getElapsedNanos(), outcome, rows, error);
     history.addOperation(operation);
     if (!operation.isAcknowledged()) {
       Thread.sleep(ERROR_BACKOFF);
