@@ -101,11 +101,11 @@ public final class AgentServer implements AutoCloseable {
   private void installComponents() {
     context
         .getControlMethods()
-        .register(LoadReport.METHOD, Empty.class, _ -> ShardExecutor.reportLoad(context))
-        .register(InitializeShard.METHOD, InitializeShard.class, this::initializeShard);
+        .registerMethod(LoadReport.METHOD, Empty.class, _ -> ShardExecutor.reportLoad(context))
+        .registerMethod(InitializeShard.METHOD, InitializeShard.class, this::initializeShard);
     context
         .getControlMethods()
-        .register(AcceptDataLoss.METHOD, AcceptDataLoss.class, this::acceptDataLoss);
+        .registerMethod(AcceptDataLoss.METHOD, AcceptDataLoss.class, this::acceptDataLoss);
     CommitWitness witness = CommitWitness.start(context);
     closeActions.add(witness::close);
     BatchPacer pacer =

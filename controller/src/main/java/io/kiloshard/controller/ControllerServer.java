@@ -77,9 +77,9 @@ public final class ControllerServer implements AutoCloseable {
     var agents = new AgentClient(client);
     var collector = new StatusCollector(state, agents);
     StatusPage.install(metrics, state, agents, collector);
-    methods.register(ClusterStatus.METHOD, Empty.class, _ -> collector.collectStatus());
-    methods.register(PrimaryChange.METHOD, PrimaryChange.class, replication::changePrimary);
-    methods.register(StandbyRemoval.METHOD, StandbyRemoval.class, replication::removeStandby);
+    methods.registerMethod(ClusterStatus.METHOD, Empty.class, _ -> collector.collectStatus());
+    methods.registerMethod(PrimaryChange.METHOD, PrimaryChange.class, replication::changePrimary);
+    methods.registerMethod(StandbyRemoval.METHOD, StandbyRemoval.class, replication::removeStandby);
     new AdminService(state).registerMethods(methods);
     RpcServer.start(
         group, node.getListenAddress(node.rpcPort()), RpcSecurity.from(config), methods);

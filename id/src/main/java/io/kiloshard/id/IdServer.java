@@ -96,8 +96,8 @@ public final class IdServer implements AutoCloseable {
           node.getListenAddress(node.rpcPort()),
           security,
           new ControlMethods()
-              .register(LeaseLoop.READ_CLOCK_METHOD, Empty.class, _ -> clock.readMillis())
-              .register(
+              .registerMethod(LeaseLoop.READ_CLOCK_METHOD, Empty.class, _ -> clock.readMillis())
+              .registerMethod(
                   HolderWitness.METHOD, HolderWitness.Claim.class, server.witness::confirmHolder),
           peer -> (_, requestId, payload) -> server.allocateRange(peer, requestId, payload));
     } catch (RuntimeException e) {

@@ -105,13 +105,13 @@ public final class MetadataServer implements AutoCloseable {
 
   private ControlMethods createMethods() {
     return new ControlMethods()
-        .register(
+        .registerMethod(
             StartGate.STATUS_METHOD,
             Empty.class,
             _ -> new StartGate.MemberStatus(storage.readPosition(), isServing()))
-        .register(StartGate.ARCHIVE_METHOD, Empty.class, _ -> storage.readArchive())
-        .register(StartGate.BARRIER_METHOD, Empty.class, _ -> writeBarrier())
-        .register(FORCE_START_METHOD, Empty.class, _ -> forceStart());
+        .registerMethod(StartGate.ARCHIVE_METHOD, Empty.class, _ -> storage.readArchive())
+        .registerMethod(StartGate.BARRIER_METHOD, Empty.class, _ -> writeBarrier())
+        .registerMethod(FORCE_START_METHOD, Empty.class, _ -> forceStart());
   }
 
   private long writeBarrier() {

@@ -73,7 +73,7 @@ record Admission(
 
   @Override
   public void reject(ShardReply reply) {
-    statement.finish(reply);
+    statement.completeWithReply(reply);
   }
 
   private void checkCatalog() {

@@ -70,13 +70,13 @@ final class Batch {
       PendingStatement statement = statements.get(index);
       statement.running = false;
       if (error == null) {
-        statement.finish(createReply(index, counter));
+        statement.completeWithReply(createReply(index, counter));
       } else if (failedIndex >= statements.size()) {
         isolatedRunner.accept(statement);
       } else if (index == failedIndex) {
         handleFailure(index, error, isolatedRunner);
       } else if (index < failedIndex && index < readCount) {
-        statement.finish(createReply(index, 0));
+        statement.completeWithReply(createReply(index, 0));
       } else {
         retries.add(statement);
       }

@@ -87,7 +87,7 @@ final class CatalogBarrier {
       return false;
     }
     boolean sameMembers = admitted.shardIds().equals(current.shardIds());
-    return admitted.namesChangedTable(
+    return admitted.referencesChangedTable(
         statement.profile.statement.sql(),
         current,
         table -> !sameMembers && table.kind() == Table.Kind.REFERENCE && statement.mayWrite());

@@ -45,7 +45,7 @@ sealed class PendingRequest permits PendingStatement {
     return finished;
   }
 
-  final void finish(ShardReply reply) {
+  final void completeWithReply(ShardReply reply) {
     if (finished) {
       return;
     }
@@ -62,7 +62,7 @@ sealed class PendingRequest permits PendingStatement {
   }
 
   final void completeWithError(SqlException error) {
-    finish(new Failed(error));
+    completeWithReply(new Failed(error));
   }
 
   /** Fails the request with {@code error}, unless it is too late to prevent its effect. */

@@ -291,7 +291,8 @@ public final class ShardExecutor {
               shard
                   .requests()
                   .findRequests(_ -> true)
-                  .forEach(request -> request.finish(request.createShutdownReply(cause)));
+                  .forEach(
+                      request -> request.completeWithReply(request.createShutdownReply(cause)));
             });
     return this;
   }
@@ -302,7 +303,7 @@ public final class ShardExecutor {
         .holdUntilLowered(
             request,
             () ->
-                request.finish(
+                request.completeWithReply(
                     new ShardReply.Topology(
                         shard.runtime().getAgent().getRoutingTable(),
                         shard.runtime().getCatalog())));

@@ -137,7 +137,7 @@ final class StallDetector {
       if (refusal != null) {
         // Queues skip a statement that has this error.
         statement.abortError = runtime.createClosedError();
-        statement.finish(refusal);
+        statement.completeWithReply(refusal);
       }
     }
   }

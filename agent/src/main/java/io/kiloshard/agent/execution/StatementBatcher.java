@@ -232,7 +232,7 @@ final class StatementBatcher {
       if (statement.abortError != null) {
         statement.completeWithError(statement.abortError);
       } else if (shard.barrier().isStale(statement)) {
-        statement.finish(new NotExecuted(Reason.STALE_CATALOG));
+        statement.completeWithReply(new NotExecuted(Reason.STALE_CATALOG));
       } else if (!statement.mayWrite()) {
         reads.add(statement);
       } else if (busyBuckets.intersects(statement.request.buckets())) {

@@ -166,7 +166,8 @@ final class Transaction {
     enqueueOpenRequest(
         request,
         () ->
-            shard.restartOnFailure(backend.fetchRows(request, fetch).thenAccept(request::finish)));
+            shard.restartOnFailure(
+                backend.fetchRows(request, fetch).thenAccept(request::completeWithReply)));
   }
 
   void closePortal(PendingRequest request, int portalId) {
@@ -174,7 +175,7 @@ final class Transaction {
         request,
         () -> {
           backend.closePortal(portalId);
-          request.finish(Completed.ofCommand("", 0));
+          request.completeWithReply(Completed.ofCommand("", 0));
         });
   }
 
@@ -210,7 +211,7 @@ final class Transaction {
                         } else {
                           markEnded();
                         }
-                        request.finish(reply);
+                        request.completeWithReply(reply);
                       }));
         });
   }
@@ -223,7 +224,7 @@ final class Transaction {
           ShardReply reply = Completed.ofCommand(tag, shard.commitCounter().getValue());
           PreparedName name = preparedName;
           if (state != State.PREPARED || name == null) {
-            request.finish(reply);
+            request.completeWithReply(reply);
             return;
           }
           Command command = Command.ofUnprepared(tag + " '" + name + "'");
@@ -332,13 +333,14 @@ final class Transaction {
         command,
         (reply, stale) -> {
           if (!stale) {
-            statement.finish(reply);
+            statement.completeWithReply(reply);
           } else if (statementCount == 1) {
             statementCount = 0;
             shard.restartOnFailure(
                 backend
                     .rollback()
-                    .thenRun(() -> statement.finish(new NotExecuted(Reason.STALE_CATALOG))));
+                    .thenRun(
+                        () -> statement.completeWithReply(new NotExecuted(Reason.STALE_CATALOG))));
           } else {
             var error = new StaleCatalogException();
             abort(error);
@@ -373,7 +375,7 @@ final class Transaction {
         lastStep.thenAccept(
             reply -> {
               markEnded();
-              request.finish(reply);
+              request.completeWithReply(reply);
               commit.finish();
             }));
   }

@@ -112,7 +112,7 @@ final class TransactionTable implements TransactionControl {
   void closePortal(PendingRequest request, ClosePortal close) {
     Transaction transaction = transactions.get(close.transactionId());
     if (transaction == null) {
-      request.finish(Completed.ofCommand("", 0));
+      request.completeWithReply(Completed.ofCommand("", 0));
     } else {
       transaction.closePortal(request, close.portalId());
     }
@@ -227,8 +227,9 @@ final class TransactionTable implements TransactionControl {
     switch (end.step()) {
       case COMMIT, COMMIT_WITH_DECISION, PREPARE ->
           request.completeWithError(Transaction.createUnknownError());
-      case COMMIT_PREPARED -> request.finish(Completed.ofCommand(COMMIT_TAG, 0));
-      case ROLLBACK, ROLLBACK_PREPARED -> request.finish(Completed.ofCommand(ROLLBACK_TAG, 0));
+      case COMMIT_PREPARED -> request.completeWithReply(Completed.ofCommand(COMMIT_TAG, 0));
+      case ROLLBACK, ROLLBACK_PREPARED ->
+          request.completeWithReply(Completed.ofCommand(ROLLBACK_TAG, 0));
       case RESOLVE -> {
         var query = new Command(SELECT_DECISION, Parameters.ofText(end.transactionId().toString()));
         shard
@@ -236,7 +237,7 @@ final class TransactionTable implements TransactionControl {
             .runReserved(BackendPool.SUPERUSER_SETTINGS, query)
             .whenComplete(
                 (_, failure) ->
-                    request.finish(
+                    request.completeWithReply(
                         failure != null
                             ? new NotExecuted(Reason.UNAVAILABLE)
                             : Completed.ofCommand(

@@ -57,35 +57,36 @@ public final class ShardMoves {
         shardId -> agent.getShard(shardId).getService(ShardMoves.class);
     agent
         .getControlMethods()
-        .register(
+        .registerMethod(
             StartMove.METHOD,
             StartMove.class,
             request -> shards.apply(request.sourceShardId()).startMove(request))
-        .register(
+        .registerMethod(
             CancelMoves.METHOD,
             CancelMoves.class,
             request -> shards.apply(request.sourceShardId()).cancelMoves())
-        .register(
+        .registerMethod(
             BucketReport.METHOD,
             BucketReport.Request.class,
             request -> shards.apply(request.shardId()).createReport())
-        .register(
+        .registerMethod(
             MovePeers.BEGIN_IMPORT,
             MovePeers.BeginImport.class,
             request -> shards.apply(request.attempt().targetShardId()).beginImport(request))
-        .register(MovePeers.GET_STREAM_COUNT, Empty.class, _ -> scheduler.getStreamsPerImport())
-        .register(
+        .registerMethod(
+            MovePeers.GET_STREAM_COUNT, Empty.class, _ -> scheduler.getStreamsPerImport())
+        .registerMethod(
             MovePeers.CHECK_IMPORT,
             MovePeers.CheckImport.class,
             request ->
                 shards
                     .apply(request.attempt().targetShardId())
                     .checkImport(request.attempt(), request.batchCount()))
-        .register(
+        .registerMethod(
             MovePeers.ACTIVATE,
             Release.class,
             release -> shards.apply(release.attempt().targetShardId()).activateBuckets(release))
-        .register(
+        .registerMethod(
             MovePeers.IS_ABANDONED,
             Attempt.class,
             attempt -> shards.apply(attempt.sourceShardId()).isAbandoned(attempt));

@@ -36,8 +36,8 @@ final class AgentRecoveryCluster implements RecoveryCluster {
     this.agent = agent;
     agent
         .getControlMethods()
-        .register(RESOLVE_METHOD, PreparedName.class, this::resolveLocally)
-        .register(PreparedTransactions.METHOD, Empty.class, _ -> listLocalPrepared());
+        .registerMethod(RESOLVE_METHOD, PreparedName.class, this::resolveLocally)
+        .registerMethod(PreparedTransactions.METHOD, Empty.class, _ -> listLocalPrepared());
   }
 
   @Override

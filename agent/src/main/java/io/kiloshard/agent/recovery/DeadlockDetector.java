@@ -46,7 +46,7 @@ final class DeadlockDetector {
     this.agent = agent;
     agent
         .getControlMethods()
-        .register(LIST_WAITS_METHOD, Empty.class, _ -> new WaitList(listLocalWaits()));
+        .registerMethod(LIST_WAITS_METHOD, Empty.class, _ -> new WaitList(listLocalWaits()));
   }
 
   void sampleWaits(ShardRuntime shard) throws SQLException {

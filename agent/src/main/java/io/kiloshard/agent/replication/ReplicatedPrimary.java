@@ -35,10 +35,11 @@ public final class ReplicatedPrimary {
   public static void install(AgentContext agent) {
     agent
         .getControlMethods()
-        .register(Replication.PING_METHOD, Empty.class, request -> request)
-        .register(
+        .registerMethod(Replication.PING_METHOD, Empty.class, request -> request)
+        .registerMethod(
             Replication.ENABLE_LEASE_METHOD, Integer.class, id -> enableLease(agent.getShard(id)))
-        .register(Replication.DRAIN_METHOD, Integer.class, id -> drainShard(agent.getShard(id)));
+        .registerMethod(
+            Replication.DRAIN_METHOD, Integer.class, id -> drainShard(agent.getShard(id)));
     // The server's setting decides, because this agent's routing table may predate the standbys.
     agent.addActivationHook(
         shard -> {

@@ -36,20 +36,20 @@ public final class AdminService {
 
   public void registerMethods(ControlMethods methods) {
     methods
-        .register(AddShards.METHOD, AddShards.class, this::addShards)
-        .register(AddStandby.METHOD, AddStandby.class, this::addStandby)
-        .register(RemoveShard.METHOD, RemoveShard.class, this::removeShard)
-        .register(MoveBucket.METHOD, MoveBucket.class, this::moveBucket)
-        .register(Rebalance.METHOD, Rebalance.class, this::rebalanceBuckets)
-        .register(
+        .registerMethod(AddShards.METHOD, AddShards.class, this::addShards)
+        .registerMethod(AddStandby.METHOD, AddStandby.class, this::addStandby)
+        .registerMethod(RemoveShard.METHOD, RemoveShard.class, this::removeShard)
+        .registerMethod(MoveBucket.METHOD, MoveBucket.class, this::moveBucket)
+        .registerMethod(Rebalance.METHOD, Rebalance.class, this::rebalanceBuckets)
+        .registerMethod(
             PauseMoves.METHOD,
             PauseMoves.class,
             request -> updatePlan(plan -> plan.withPaused(request.paused())))
-        .register(
+        .registerMethod(
             ThrottleMoves.METHOD,
             ThrottleMoves.class,
             request -> updatePlan(plan -> plan.withMaxRowsPerSecond(request.maxRowsPerSecond())))
-        .register(CancelAllMoves.METHOD, CancelAllMoves.class, _ -> cancelMoves());
+        .registerMethod(CancelAllMoves.METHOD, CancelAllMoves.class, _ -> cancelMoves());
   }
 
   private Empty addShards(AddShards request) {

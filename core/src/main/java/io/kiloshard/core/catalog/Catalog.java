@@ -73,7 +73,7 @@ public record Catalog(
   /**
    * Whether {@code sql} may name a table that differs in {@code other} or matches {@code filter}.
    */
-  public boolean namesChangedTable(String sql, Catalog other, Predicate<Table> filter) {
+  public boolean referencesChangedTable(String sql, Catalog other, Predicate<Table> filter) {
     String text = normalizeText(sql);
     return Stream.concat(tables.stream(), other.tables.stream())
         .filter(table -> text.contains(normalizeText(table.name().name())) || text.contains("u&"))

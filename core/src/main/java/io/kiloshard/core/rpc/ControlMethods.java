@@ -27,7 +27,8 @@ public final class ControlMethods {
   private final Semaphore permits = new Semaphore(MAX_CONCURRENT_CALLS);
 
   /** Registers {@code method}, before or after the server starts. See also {@link Empty}. */
-  public <Q> ControlMethods register(String method, Class<Q> requestType, Handler<Q> handler) {
+  public <Q> ControlMethods registerMethod(
+      String method, Class<Q> requestType, Handler<Q> handler) {
     if (handlers.putIfAbsent(method, json -> handler.handleCall(Json.decode(json, requestType)))
         != null) {
       throw new IllegalStateException("control method " + method + " is already registered");

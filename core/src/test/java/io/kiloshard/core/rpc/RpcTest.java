@@ -120,14 +120,15 @@ class RpcTest {
   @Test
   void deliversControlRepliesErrorsAndTimeouts() {
     SqlException error = SqlException.unsupported("message é", "hint");
-    methods.register("double", Integer.class, value -> value * 2);
-    methods.register(
+    methods.registerMethod("double", Integer.class, value -> value * 2);
+    methods.registerMethod(
         "fail",
         Empty.class,
         _ -> {
           throw error;
         });
-    methods.register("block", Empty.class, request -> unblocked.thenApply(_ -> request).join());
+    methods.registerMethod(
+        "block", Empty.class, request -> unblocked.thenApply(_ -> request).join());
     try (var client = new ControlClient(SECURITY)) {
       assertThat(client.call(address, "double", 21, Integer.class)).isEqualTo(42);
       assertThatThrownBy(() -> client.call(address, "fail", new Empty(), Empty.class))

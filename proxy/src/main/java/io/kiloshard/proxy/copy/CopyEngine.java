@@ -57,7 +57,7 @@ public final class CopyEngine {
     // The shard rejects unknown names, and reveals a stale catalog before the client sends data.
     return context
         .getGateway()
-        .describe(ShardStatement.of(ShardStatement.Access.READ, query))
+        .describeStatement(ShardStatement.of(ShardStatement.Access.READ, query))
         .thenApply(
             _ ->
                 new CopyIn(

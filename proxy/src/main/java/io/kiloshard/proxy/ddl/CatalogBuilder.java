@@ -107,7 +107,7 @@ final class CatalogBuilder {
     if (previous == null || previousTable == null) {
       return placement == null
           ? createTable(relation, Kind.UNSHARDED, null, null, null)
-          : placeTable(relation, placement);
+          : applyPlacement(relation, placement);
     }
     Set<String> convertedColumns =
         relation.oid() == after.targetOid() ? change.convertedColumns() : Set.of();
@@ -124,7 +124,7 @@ final class CatalogBuilder {
     if (placement == null || !placement.replacesExisting()) {
       return table;
     }
-    Table placed = placeTable(relation, placement);
+    Table placed = applyPlacement(relation, placement);
     if (placed.kind() == table.kind()
         && Objects.equals(placed.shardKey(), table.shardKey())
         && Objects.equals(placed.parent(), table.parent())) {
@@ -134,7 +134,7 @@ final class CatalogBuilder {
     return placed;
   }
 
-  private Table placeTable(Relation relation, Placement placement) {
+  private Table applyPlacement(Relation relation, Placement placement) {
     String requestedKey = placement.shardKey();
     if (requestedKey == null) {
       return createTable(

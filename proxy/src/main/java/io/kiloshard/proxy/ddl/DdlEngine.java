@@ -84,7 +84,7 @@ public final class DdlEngine {
       QueryContext context, DdlStatement.GlobalIndex index) {
     return context
         .getGateway()
-        .describe(ShardStatement.of(Access.READ, "SELECT"))
+        .describeStatement(ShardStatement.of(Access.READ, "SELECT"))
         .thenCompose(
             _ ->
                 index.localIndex() instanceof DdlStatement.ConcurrentIndex

@@ -31,11 +31,11 @@ public final class MembershipService {
   public static void registerMethods(
       ControlMethods methods, ClusterConfig config, ShardClient client) {
     var service = new MembershipService(config, client);
-    methods.register(
+    methods.registerMethod(
         MembershipChange.ADD_METHOD,
         MembershipChange.class,
         change -> service.setMembership(change, true));
-    methods.register(
+    methods.registerMethod(
         MembershipChange.REMOVE_METHOD,
         MembershipChange.class,
         change -> service.setMembership(change, false));

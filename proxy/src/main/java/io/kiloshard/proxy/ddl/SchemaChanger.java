@@ -50,7 +50,7 @@ final class SchemaChanger {
     int firstShardId = catalog.shardIds().getFirst();
     CompletableFuture<ShardSchema> before = ShardSchema.readSchema(access, firstShardId, change);
     CompletableFuture<List<Result>> results =
-        before.thenCompose(schema -> executeOnMembers(fixTime(change.sql(), schema)));
+        before.thenCompose(schema -> executeOnMembers(substituteTime(change.sql(), schema)));
     return results
         .thenCompose(_ -> ShardSchema.readSchema(access, firstShardId, change))
         .thenCompose(
@@ -61,9 +61,9 @@ final class SchemaChanger {
         .thenApply(_ -> results.join().getFirst());
   }
 
-  private String fixTime(String sql, ShardSchema before) {
+  private String substituteTime(String sql, ShardSchema before) {
     Optional<Relation> target = before.findRelation(before.targetOid());
-    return BackfillTime.fixTime(
+    return BackfillTime.substituteTime(
         sql,
         catalog,
         Instant.EPOCH.plusNanos(context.getTransactionStartMicros() * 1000),

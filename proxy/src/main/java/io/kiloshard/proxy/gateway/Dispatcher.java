@@ -315,7 +315,7 @@ final class Dispatcher {
             && lastCall.copyData() == null
             && !statement.spansCatalogs)
         || !planned.shardIds().equals(newest.shardIds())
-        || planned.namesChangedTable(lastCall.statement().sql(), newest, _ -> false)) {
+        || planned.referencesChangedTable(lastCall.statement().sql(), newest, _ -> false)) {
       return false;
     }
     statement.spansCatalogs = true;

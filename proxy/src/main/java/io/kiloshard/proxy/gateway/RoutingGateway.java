@@ -81,7 +81,7 @@ abstract class RoutingGateway implements ShardGateway {
   }
 
   @Override
-  public CompletableFuture<Description> describe(ShardStatement statement) {
+  public CompletableFuture<Description> describeStatement(ShardStatement statement) {
     if (hasWritten()) {
       return sendDescribe(statement);
     }

@@ -41,7 +41,7 @@ public interface ShardGateway extends ScatterGateway {
   void stageCatalog(Catalog catalog);
 
   /** Describes a statement, on the home bucket's shard if it is available. */
-  CompletableFuture<Description> describe(ShardStatement statement);
+  CompletableFuture<Description> describeStatement(ShardStatement statement);
 
   /** Runs a statement on the owner of one bucket. */
   CompletableFuture<Result> execute(int bucket, ShardCall call);

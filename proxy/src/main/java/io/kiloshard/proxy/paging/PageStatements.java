@@ -183,10 +183,10 @@ final class PageStatements {
     var splicer = new Splicer(sql);
     for (Token token : Lexer.tokenize(sql)) {
       if (token.kind() == TokenKind.PARAMETER && Integer.parseInt(token.value()) == oldNumber) {
-        splicer.replace(new Span(token.start(), token.end()), "$" + newNumber);
+        splicer.replaceSpan(new Span(token.start(), token.end()), "$" + newNumber);
       }
     }
-    return splicer.render(new Span(0, sql.length()));
+    return splicer.renderSpan(new Span(0, sql.length()));
   }
 
   private static Parameters appendCounts(Parameters parameters, long... counts) {

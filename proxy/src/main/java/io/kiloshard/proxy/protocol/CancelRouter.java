@@ -32,7 +32,7 @@ final class CancelRouter {
     this.connections = connections;
     this.controlClient = controlClient;
     proxies = config.getNodes(Role.PROXY);
-    methods.register(
+    methods.registerMethod(
         METHOD,
         CancelKey.class,
         key -> {

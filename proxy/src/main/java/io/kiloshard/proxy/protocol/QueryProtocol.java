@@ -277,7 +277,7 @@ final class QueryProtocol {
         .execute(execute.rowLimit(), precedesSync)
         .thenCompose(
             result -> {
-              portal.getStatement().fixDescription();
+              portal.getStatement().pinDescription();
               if (isDescribeDeferred) {
                 isDescribeDeferred = false;
                 writeRowDescription(portal.getStatement(), portal.getParameters());
@@ -296,7 +296,7 @@ final class QueryProtocol {
   }
 
   private void writeRowDescription(ClientStatement statement, Parameters parameters) {
-    Description description = statement.fixDescription();
+    Description description = statement.pinDescription();
     if (description.fields() != null) {
       BackendMessages.writeRowDescription(output.getBuffer(), description.fields(), parameters);
     } else {

@@ -48,8 +48,9 @@ public final class SqlListener {
                 config.getInt(Setting.MAX_MESSAGE_BYTES), Runtime.getRuntime().maxMemory()));
     Gauge.builder("kiloshard.proxy.connections", connections::getConnectionCount)
         .register(registry);
-    methods.register(SessionActivity.LIST_METHOD, Empty.class, _ -> connections.listSessions());
-    methods.register(
+    methods.registerMethod(
+        SessionActivity.LIST_METHOD, Empty.class, _ -> connections.listSessions());
+    methods.registerMethod(
         SessionActivity.INTERRUPT_METHOD,
         SessionActivity.Interruption.class,
         connections::interruptSession);

@@ -153,6 +153,6 @@ public final class QueryEngine {
       QueryContext context, String sql, int[] parameterTypes) {
     return context
         .getGateway()
-        .describe(ShardStatement.of(ShardStatement.Access.READ, sql, parameterTypes));
+        .describeStatement(ShardStatement.of(ShardStatement.Access.READ, sql, parameterTypes));
   }
 }

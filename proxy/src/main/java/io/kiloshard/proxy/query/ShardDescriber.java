@@ -43,7 +43,7 @@ final class ShardDescriber implements ColumnDescriber {
           .thenComposeAsync(
               _ ->
                   gateway
-                      .describe(query)
+                      .describeStatement(query)
                       .thenCompose(
                           description -> probeColumns(query, requireNonNull(description.fields()))),
               eventLoop)

@@ -104,7 +104,7 @@ final class StatementRewriter {
   private NextStep rewriteNames(Parsed parsed) {
     if (key.catalog().views().isEmpty()
         && !NowLiterals.containsLiteral(parsed.tokens)
-        && !namesSystemObject(parsed.tokens)) {
+        && !referencesSystemObject(parsed.tokens)) {
       return rewriteValues(parsed);
     }
     Analysis analysis = analyzeStatement(sql, parsed.statement);
@@ -127,7 +127,7 @@ final class StatementRewriter {
         : () -> prepareRewritten(summedSql, types).thenApply(ShardSumQuery::bindStatistics);
   }
 
-  private static boolean namesSystemObject(List<Token> tokens) {
+  private static boolean referencesSystemObject(List<Token> tokens) {
     for (Token token : tokens) {
       if (token.isIdentifier() && token.value().startsWith("pg_")) {
         return true;

@@ -51,7 +51,7 @@ public final class ClientStatement {
   }
 
   /** Returns the description, with which every later plan must then agree. */
-  public Description fixDescription() {
+  public Description pinDescription() {
     // FETCH and EXECUTE return whatever their name refers to at the time.
     if (fixedDescription == null || isLateBound()) {
       fixedDescription = requireNonNull(plan).getDescription();
@@ -108,7 +108,7 @@ public final class ClientStatement {
             "bind message has %d result formats but query has %d columns"
                 .formatted(formatCount, fields.size()));
       }
-      fixDescription();
+      pinDescription();
     }
   }
 

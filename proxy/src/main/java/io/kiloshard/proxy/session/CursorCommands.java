@@ -97,7 +97,7 @@ final class CursorCommands {
                   .thenApply(Result::ofCommand));
     }
     List<Description.Field> fields =
-        requireNonNullElse(portal.getStatement().fixDescription().fields(), List.of());
+        requireNonNullElse(portal.getStatement().pinDescription().fields(), List.of());
     return new LocalQuery(
         new Description(new int[0], fields),
         parameters -> {

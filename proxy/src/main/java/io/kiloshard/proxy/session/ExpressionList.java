@@ -21,7 +21,7 @@ record ExpressionList(Session session, ClientStatement statement) {
   }
 
   Description getDescription() {
-    return statement.fixDescription();
+    return statement.pinDescription();
   }
 
   /** Returns each expression's value, with null for NULL. */

@@ -76,7 +76,7 @@ public final class Portal {
       session.setFetchSize(statement.returnsRows() ? rowLimit : QueryContext.ALL_ROWS);
       return reader.awaitBatch(statement.execute(session, parameters));
     }
-    if (state != State.READY || statement.fixDescription().fields() == null) {
+    if (state != State.READY || statement.pinDescription().fields() == null) {
       throw new SqlException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "the portal cannot be run again");
     }

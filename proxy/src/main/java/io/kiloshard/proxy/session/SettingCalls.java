@@ -52,7 +52,7 @@ final class SettingCalls {
         CallReplacer.replaceAll(
             text.sql(),
             Lexer.tokenize(text.sql()),
-            (name, cursor) -> isFunctionName(name) && cursor.accept("(") ? callStart : null));
+            (name, cursor) -> isFunctionName(name) && cursor.acceptTokens("(") ? callStart : null));
   }
 
   private static boolean isFunctionName(Token token) {

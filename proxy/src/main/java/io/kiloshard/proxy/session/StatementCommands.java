@@ -103,7 +103,7 @@ final class StatementCommands {
       throw SqlException.unsupported(
           "EXECUTE of a prepared EXECUTE is not supported", "Execute the inner statement.");
     }
-    Description description = statement.fixDescription();
+    Description description = statement.pinDescription();
     if (command.arguments().size() != description.parameterTypes().length) {
       throw new SqlException(
           SqlState.SYNTAX_ERROR,

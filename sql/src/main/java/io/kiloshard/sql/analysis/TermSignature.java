@@ -25,7 +25,7 @@ public record TermSignature(List<Object> parts) {
     var parts = new ArrayList<Object>();
     var splicer = new Splicer(sql);
     maskColumns(block, expression, splicer, parts);
-    for (Token token : Lexer.tokenize(splicer.render(expression.span()))) {
+    for (Token token : Lexer.tokenize(splicer.renderSpan(expression.span()))) {
       parts.add(token.kind());
       parts.add(token.value());
     }
@@ -51,7 +51,7 @@ public record TermSignature(List<Object> parts) {
     SourceColumn column = block.findColumn(expression);
     if (column != null) {
       columns.add(column);
-      splicer.replace(expression.span(), "column");
+      splicer.replaceSpan(expression.span(), "column");
     }
     expression.getChildren().forEach(child -> maskColumns(block, child, splicer, columns));
   }

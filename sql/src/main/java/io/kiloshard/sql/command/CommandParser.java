@@ -44,7 +44,7 @@ public final class CommandParser {
       }
       case "rollback", "abort" -> {
         skipTransactionNoise(cursor);
-        yield cursor.accept("to")
+        yield cursor.acceptTokens("to")
             ? new Command.RollbackToSavepoint(parseSavepointName(cursor))
             : new Command.Rollback(parseChain(cursor));
       }
@@ -56,7 +56,7 @@ public final class CommandParser {
       case "prepare" -> parsePrepare(cursor);
       case "execute" -> new Command.Execute(cursor.expectIdentifier(), parseOptionalList(cursor));
       case "deallocate" -> {
-        cursor.accept("prepare");
+        cursor.acceptTokens("prepare");
         yield new Command.Deallocate(parseNameOrAll(cursor));
       }
       case "declare" -> CursorParser.parseDeclare(cursor);
@@ -86,14 +86,14 @@ public final class CommandParser {
   /** Returns the text of each element of a parenthesized list, if one is next. */
   static List<String> parseOptionalList(TokenCursor cursor) {
     var elements = new ArrayList<String>();
-    if (cursor.accept("(") && !cursor.accept(")")) {
+    if (cursor.acceptTokens("(") && !cursor.acceptTokens(")")) {
       do {
         int start = cursor.peek().start();
         do {
           cursor.skipBalanced();
         } while (!cursor.isAtAny(",", ")"));
         elements.add(cursor.getSql().substring(start, cursor.getPreviousEnd()));
-      } while (cursor.accept(","));
+      } while (cursor.acceptTokens(","));
       cursor.expectTokens(")");
     }
     return elements;
@@ -114,10 +114,10 @@ public final class CommandParser {
   }
 
   private static Command parseDiscard(TokenCursor cursor) {
-    if (cursor.accept("plans")) {
+    if (cursor.acceptTokens("plans")) {
       return new Command.NoOperation("DISCARD PLANS");
     }
-    if (cursor.accept("sequences")) {
+    if (cursor.acceptTokens("sequences")) {
       return new Command.NoOperation("DISCARD SEQUENCES");
     }
     if (cursor.acceptAny("temp", "temporary")) {
@@ -135,18 +135,18 @@ public final class CommandParser {
   }
 
   private static boolean parseChain(TokenCursor cursor) {
-    return !cursor.accept("and", "no", "chain") && cursor.accept("and", "chain");
+    return !cursor.acceptTokens("and", "no", "chain") && cursor.acceptTokens("and", "chain");
   }
 
   private static String parseSavepointName(TokenCursor cursor) {
     if (cursor.peek(1).isIdentifier()) {
-      cursor.accept("savepoint");
+      cursor.acceptTokens("savepoint");
     }
     return cursor.expectIdentifier();
   }
 
   private static @Nullable String parseNameOrAll(TokenCursor cursor) {
-    return cursor.accept("all") ? null : cursor.expectIdentifier();
+    return cursor.acceptTokens("all") ? null : cursor.expectIdentifier();
   }
 
   private static SqlException createTwoPhaseCommitError() {

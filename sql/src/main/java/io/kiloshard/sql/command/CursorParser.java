@@ -11,14 +11,15 @@ final class CursorParser {
   static Command parseDeclare(TokenCursor cursor) {
     String name = cursor.expectIdentifier();
     boolean isBinary = false;
-    while (!cursor.accept("cursor")) {
+    while (!cursor.acceptTokens("cursor")) {
       isBinary |= cursor.isAt("binary");
       // SCROLL is accepted because only a backward FETCH needs it, and that is refused.
       if (!cursor.acceptAny("binary", "insensitive", "asensitive", "scroll")) {
         cursor.expectTokens("no", "scroll");
       }
     }
-    boolean isHoldable = !cursor.accept("without", "hold") && cursor.accept("with", "hold");
+    boolean isHoldable =
+        !cursor.acceptTokens("without", "hold") && cursor.acceptTokens("with", "hold");
     cursor.expectTokens("for");
     if (!cursor.isAtAny("select", "values", "with", "table", "(")) {
       throw cursor.createSyntaxError();
@@ -29,8 +30,8 @@ final class CursorParser {
   static Command parseFetch(TokenCursor cursor, boolean isMove) {
     long rowCount = 1;
     boolean isNameNext = cursor.peek(1).kind() == TokenKind.END;
-    if (!isNameNext && !cursor.accept("next")) {
-      cursor.accept("forward");
+    if (!isNameNext && !cursor.acceptTokens("next")) {
+      cursor.acceptTokens("forward");
       rowCount = parseRowCount(cursor);
     }
     cursor.acceptAny("from", "in");
@@ -38,7 +39,7 @@ final class CursorParser {
   }
 
   private static long parseRowCount(TokenCursor cursor) {
-    if (cursor.accept("all")) {
+    if (cursor.acceptTokens("all")) {
       return Long.MAX_VALUE;
     }
     long rowCount = 1;

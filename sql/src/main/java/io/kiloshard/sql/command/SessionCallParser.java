@@ -76,10 +76,10 @@ public final class SessionCallParser {
   }
 
   private static List<SessionCall> parseSelect(TokenCursor cursor) {
-    if (!cursor.accept("select")) {
+    if (!cursor.acceptTokens("select")) {
       return List.of();
     }
-    cursor.accept("*", "from");
+    cursor.acceptTokens("*", "from");
     var calls = new ArrayList<SessionCall>();
     do {
       SessionCall.Kind kind =
@@ -91,12 +91,12 @@ public final class SessionCallParser {
       }
       List<String> arguments = CommandParser.parseOptionalList(cursor);
       boolean hasAlias =
-          cursor.accept("as")
+          cursor.acceptTokens("as")
               || cursor.peek().isIdentifier() && !cursor.isAtAny("isnull", "notnull");
       calls.add(
           new SessionCall(
               kind, arguments, hasAlias ? cursor.expectIdentifier() : kind.getFunctionName()));
-    } while (calls.size() < MAX_CALL_COUNT && cursor.accept(","));
+    } while (calls.size() < MAX_CALL_COUNT && cursor.acceptTokens(","));
     boolean mixesRowCounts =
         calls.size() > 1
             && calls.stream().anyMatch(call -> call.kind() == SessionCall.Kind.NEXT_IDS);

@@ -16,25 +16,25 @@ final class SettingParser {
   private SettingParser() {}
 
   static Command parseSet(TokenCursor cursor) {
-    boolean isLocal = cursor.accept("local");
+    boolean isLocal = cursor.acceptTokens("local");
     if (!cursor.peek(1).is("characteristics") && !cursor.peek(1).is("authorization")) {
-      cursor.accept("session");
+      cursor.acceptTokens("session");
     }
-    if (cursor.accept("session", "characteristics", "as", "transaction")) {
+    if (cursor.acceptTokens("session", "characteristics", "as", "transaction")) {
       return new Command.SetSessionCharacteristics(TransactionModes.parse(cursor));
     }
     if (cursor.isAt("transaction", "snapshot")) {
       throw SqlException.unsupported(
           "SET TRANSACTION SNAPSHOT is not supported", "Read through a single connection.");
     }
-    if (cursor.accept("transaction")) {
+    if (cursor.acceptTokens("transaction")) {
       return new Command.SetTransaction(TransactionModes.parse(cursor));
     }
-    if (cursor.accept("constraints")) {
+    if (cursor.acceptTokens("constraints")) {
       do {
         cursor.expectQualifiedName();
-      } while (cursor.accept(","));
-      if (!cursor.accept("deferred")) {
+      } while (cursor.acceptTokens(","));
+      if (!cursor.acceptTokens("deferred")) {
         cursor.expectTokens("immediate");
       }
       return new Command.SetConstraints(cursor.getSql());
@@ -53,13 +53,13 @@ final class SettingParser {
   }
 
   static Command parseReset(TokenCursor cursor) {
-    return cursor.accept("all")
+    return cursor.acceptTokens("all")
         ? new Command.ResetAll()
         : new Command.SetParameter(parseName(cursor), null, false, "RESET");
   }
 
   static Command parseShow(TokenCursor cursor) {
-    return cursor.accept("all") ? new Command.ShowAll() : new Command.Show(parseName(cursor));
+    return cursor.acceptTokens("all") ? new Command.ShowAll() : new Command.Show(parseName(cursor));
   }
 
   private static String parseName(TokenCursor cursor) {
@@ -73,34 +73,35 @@ final class SettingParser {
 
   /** Parses the SQL-standard spellings of parameter names. */
   private static @Nullable String parseKeywordName(TokenCursor cursor) {
-    if (cursor.accept("time", "zone")) {
+    if (cursor.acceptTokens("time", "zone")) {
       return "timezone";
     }
-    if (cursor.accept("transaction", "isolation", "level")) {
+    if (cursor.acceptTokens("transaction", "isolation", "level")) {
       return "transaction_isolation";
     }
-    if (cursor.accept("session", "authorization")) {
+    if (cursor.acceptTokens("session", "authorization")) {
       return "session_authorization";
     }
-    if (cursor.accept("xml", "option")) {
+    if (cursor.acceptTokens("xml", "option")) {
       return "xmloption";
     }
     if (cursor.peek(1).is(".")) {
       return null;
     }
-    if (cursor.accept("schema")) {
+    if (cursor.acceptTokens("schema")) {
       return "search_path";
     }
-    return cursor.accept("names") ? "client_encoding" : null;
+    return cursor.acceptTokens("names") ? "client_encoding" : null;
   }
 
   private static @Nullable String parseValue(TokenCursor cursor, String name) {
-    if (cursor.accept("default") || (name.equals("timezone") && cursor.accept("local"))) {
+    if (cursor.acceptTokens("default")
+        || (name.equals("timezone") && cursor.acceptTokens("local"))) {
       return null;
     }
-    if (name.equals("timezone") && cursor.accept("interval")) {
+    if (name.equals("timezone") && cursor.acceptTokens("interval")) {
       String offset = cursor.expectValue(TokenKind.STRING);
-      cursor.accept("hour", "to", "minute");
+      cursor.acceptTokens("hour", "to", "minute");
       return "INTERVAL '" + offset + "'";
     }
     var value = new StringJoiner(", ");
@@ -109,7 +110,7 @@ final class SettingParser {
       boolean needsQuotes =
           name.equals("search_path") && !PLAIN_IDENTIFIER.matcher(element).matches();
       value.add(needsQuotes ? '"' + element.replace("\"", "\"\"") + '"' : element);
-    } while (cursor.accept(","));
+    } while (cursor.acceptTokens(","));
     return value.toString();
   }
 

@@ -12,30 +12,30 @@ public record TransactionModes(@Nullable String isolationLevel, @Nullable Boolea
     String isolationLevel = null;
     Boolean isReadOnly = null;
     while (!cursor.isAtEnd() && !cursor.isAt(";")) {
-      if (cursor.accept("isolation", "level")) {
+      if (cursor.acceptTokens("isolation", "level")) {
         isolationLevel = parseIsolationLevel(cursor);
-      } else if (cursor.accept("read", "only")) {
+      } else if (cursor.acceptTokens("read", "only")) {
         isReadOnly = true;
-      } else if (cursor.accept("read", "write")) {
+      } else if (cursor.acceptTokens("read", "write")) {
         isReadOnly = false;
       } else {
         // DEFERRABLE only trades a serialization failure for a wait, so it is accepted unused.
-        cursor.accept("not");
+        cursor.acceptTokens("not");
         cursor.expectTokens("deferrable");
       }
-      cursor.accept(",");
+      cursor.acceptTokens(",");
     }
     return new TransactionModes(isolationLevel, isReadOnly);
   }
 
   private static String parseIsolationLevel(TokenCursor cursor) {
-    if (cursor.accept("serializable")) {
+    if (cursor.acceptTokens("serializable")) {
       return "serializable";
     }
-    if (cursor.accept("repeatable", "read")) {
+    if (cursor.acceptTokens("repeatable", "read")) {
       return "repeatable read";
     }
-    if (cursor.accept("read", "uncommitted")) {
+    if (cursor.acceptTokens("read", "uncommitted")) {
       return "read uncommitted";
     }
     cursor.expectTokens("read", "committed");

@@ -21,14 +21,14 @@ public final class CopyParser {
 
   private CopyStatement parseStatement() {
     cursor.expectTokens("copy");
-    if (cursor.accept("binary")) {
+    if (cursor.acceptTokens("binary")) {
       options.addOption("format", List.of("binary"));
     }
     String query = cursor.isAt("(") ? parseQuery() : null;
     List<String> tableName = query == null ? cursor.expectQualifiedName() : List.of();
     List<String> columns =
         query == null && cursor.isAt("(") ? cursor.expectIdentifierList() : List.of();
-    boolean isInput = query == null && cursor.accept("from");
+    boolean isInput = query == null && cursor.acceptTokens("from");
     if (!isInput) {
       cursor.expectTokens("to");
     }
@@ -40,11 +40,11 @@ public final class CopyParser {
     if (!cursor.acceptAny("stdin", "stdout")) {
       throw cursor.createSyntaxError();
     }
-    if (cursor.accept("using", "delimiters") || cursor.accept("delimiters")) {
+    if (cursor.acceptTokens("using", "delimiters") || cursor.acceptTokens("delimiters")) {
       options.addOption("delimiter", List.of(cursor.expectValue(TokenKind.STRING)));
     }
-    cursor.accept("with");
-    if (cursor.accept("(")) {
+    cursor.acceptTokens("with");
+    if (cursor.acceptTokens("(")) {
       parseOptionList();
     } else {
       while (!cursor.isAtEnd() && !cursor.isAtAny("where", ";")) {
@@ -71,12 +71,13 @@ public final class CopyParser {
       String name = cursor.expectIdentifier();
       if (cursor.isAt("(")) {
         options.addOption(name, cursor.expectIdentifierList());
-      } else if (cursor.isAtAny(",", ")") || name.equals("force_quote") && cursor.accept("*")) {
+      } else if (cursor.isAtAny(",", ")")
+          || name.equals("force_quote") && cursor.acceptTokens("*")) {
         options.addOption(name, List.of());
       } else {
         options.addOption(name, List.of(cursor.next().value()));
       }
-    } while (cursor.accept(","));
+    } while (cursor.acceptTokens(","));
     cursor.expectTokens(")");
   }
 
@@ -87,11 +88,11 @@ public final class CopyParser {
       options.addOption(cursor.next().value(), List.of());
     } else if (cursor.isAtAny("delimiter", "null", "quote", "escape", "encoding")) {
       String name = cursor.next().value();
-      cursor.accept("as");
+      cursor.acceptTokens("as");
       options.addOption(name, List.of(cursor.expectValue(TokenKind.STRING)));
-    } else if (cursor.accept("force", "quote")) {
-      options.addOption("force_quote", cursor.accept("*") ? List.of() : parseColumns());
-    } else if (cursor.accept("force", "not", "null")) {
+    } else if (cursor.acceptTokens("force", "quote")) {
+      options.addOption("force_quote", cursor.acceptTokens("*") ? List.of() : parseColumns());
+    } else if (cursor.acceptTokens("force", "not", "null")) {
       options.addOption("force_not_null", parseColumns());
     } else {
       cursor.expectTokens("force", "null");
@@ -103,7 +104,7 @@ public final class CopyParser {
     var columns = new ArrayList<String>();
     do {
       columns.add(cursor.expectIdentifier());
-    } while (cursor.accept(","));
+    } while (cursor.acceptTokens(","));
     return columns;
   }
 }

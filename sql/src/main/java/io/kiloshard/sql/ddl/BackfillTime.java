@@ -35,31 +35,33 @@ public final class BackfillTime {
   }
 
   /** Returns any statement other than ALTER TABLE unchanged. */
-  public static String fixTime(
+  public static String substituteTime(
       String sql, Catalog catalog, Instant time, Predicate<String> isExistingColumn) {
     var rewrite = new BackfillTime(sql, catalog, time);
-    return rewrite.cursor.accept("alter", "table") ? rewrite.rewriteActions(isExistingColumn) : sql;
+    return rewrite.cursor.acceptTokens("alter", "table")
+        ? rewrite.rewriteActions(isExistingColumn)
+        : sql;
   }
 
   private String rewriteActions(Predicate<String> isExistingColumn) {
-    cursor.accept("if", "exists");
-    cursor.accept("only");
+    cursor.acceptTokens("if", "exists");
+    cursor.acceptTokens("only");
     cursor.expectQualifiedName();
-    cursor.accept("*");
+    cursor.acceptTokens("*");
     do {
-      if (cursor.accept("add")) {
-        cursor.accept("column");
-        boolean ifNotExists = cursor.accept("if", "not", "exists");
+      if (cursor.acceptTokens("add")) {
+        cursor.acceptTokens("column");
+        boolean ifNotExists = cursor.acceptTokens("if", "not", "exists");
         String column = cursor.next().value();
         if (!(ifNotExists && isExistingColumn.test(column)) && skipPastKeyword("default")) {
           rewriteDefault(column);
         }
-      } else if (cursor.accept("alter") && skipPastKeyword("using")) {
+      } else if (cursor.acceptTokens("alter") && skipPastKeyword("using")) {
         rewriteExpression(expression -> TimeTextGuard.guardExpression(expression, catalog), ",");
       }
       skipUntilAny(",");
-    } while (cursor.accept(","));
-    return splicer.render(new Span(0, cursor.getPreviousEnd())) + restoringActions;
+    } while (cursor.acceptTokens(","));
+    return splicer.renderSpan(new Span(0, cursor.getPreviousEnd())) + restoringActions;
   }
 
   private void rewriteDefault(String column) {
@@ -94,23 +96,23 @@ public final class BackfillTime {
     if (fixed.equals(expression)) {
       return null;
     }
-    splicer.replace(new Span(start, cursor.getPreviousEnd()), fixed);
+    splicer.replaceSpan(new Span(start, cursor.getPreviousEnd()), fixed);
     return expression;
   }
 
   /** Searches the current action. SET DEFAULT in a foreign key is not a default. */
   private boolean skipPastKeyword(String keyword) {
     skipUntilAny(",", "set", keyword);
-    while (cursor.accept("set")) {
+    while (cursor.acceptTokens("set")) {
       cursor.skipBalanced();
       skipUntilAny(",", "set", keyword);
     }
-    return cursor.accept(keyword);
+    return cursor.acceptTokens(keyword);
   }
 
   private void skipUntilAny(String... terminators) {
     while (!cursor.isAtEnd() && !cursor.isAt(";") && !cursor.isAtAny(terminators)) {
-      if (cursor.accept("case")) {
+      if (cursor.acceptTokens("case")) {
         skipCaseExpression();
       } else {
         cursor.skipBalanced();

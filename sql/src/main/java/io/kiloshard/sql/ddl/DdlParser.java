@@ -69,7 +69,7 @@ public final class DdlParser {
     }
     return switch (command) {
       case "CREATE" -> parseCreate();
-      case "ALTER" -> cursor.accept("table") ? parseAlterTable() : parseOtherObject(command);
+      case "ALTER" -> cursor.acceptTokens("table") ? parseAlterTable() : parseOtherObject(command);
       case "DO" -> DoBlockParser.parseBlock(cursor);
       case "DROP" -> parseDrop();
       case "TRUNCATE" -> new DdlStatement.Truncate(sql);
@@ -82,15 +82,15 @@ public final class DdlParser {
   }
 
   private DdlStatement parseCreate() {
-    if (cursor.accept("table")) {
+    if (cursor.acceptTokens("table")) {
       return parseCreateTable();
     }
-    boolean unique = cursor.accept("unique");
+    boolean unique = cursor.acceptTokens("unique");
     DdlStatement globalIndex = cursor.isAt("index") ? parseGlobalIndex(new TokenCursor(sql)) : null;
     if (globalIndex != null) {
       return globalIndex;
     }
-    return cursor.accept("index", "concurrently")
+    return cursor.acceptTokens("index", "concurrently")
         ? parseConcurrentIndex(unique)
         : parseOtherObject("CREATE");
   }
@@ -100,8 +100,8 @@ public final class DdlParser {
     boolean ifNotExists = false;
     List<String> table = List.of();
     while (!scan.isAtEnd() && !scan.isAt("with", "(")) {
-      ifNotExists |= scan.accept("if", "not", "exists");
-      if (scan.accept("on", "only") || scan.accept("on")) {
+      ifNotExists |= scan.acceptTokens("if", "not", "exists");
+      if (scan.acceptTokens("on", "only") || scan.acceptTokens("on")) {
         table = scan.expectQualifiedName();
       } else {
         scan.skipBalanced();
@@ -109,7 +109,7 @@ public final class DdlParser {
     }
     int clauseStart = scan.peek().start();
     StorageOptions options =
-        scan.accept("with") ? StorageOptions.parse(scan, Set.of("global")) : null;
+        scan.acceptTokens("with") ? StorageOptions.parse(scan, Set.of("global")) : null;
     if (options == null || options.extracted().isEmpty()) {
       return null;
     }
@@ -127,20 +127,20 @@ public final class DdlParser {
     if (cursor.isAt("(")) {
       cursor.skipBalanced();
     }
-    return cursor.accept("index", "concurrently") || cursor.accept("index")
+    return cursor.acceptTokens("index", "concurrently") || cursor.acceptTokens("index")
         ? new DdlStatement.Reindex(sql, cursor.expectQualifiedName())
         : new DdlStatement.Maintenance(sql, "REINDEX");
   }
 
   private DdlStatement parseDrop() {
     // A plain drop is atomic across shards, and its lock wait is bounded.
-    return cursor.accept("index", "concurrently")
+    return cursor.acceptTokens("index", "concurrently")
         ? new SchemaChange("DROP INDEX" + sql.substring(cursor.getPreviousEnd()))
         : parseOtherObject("DROP");
   }
 
   private DdlStatement parseOtherObject(String command) {
-    cursor.accept("or", "replace");
+    cursor.acceptTokens("or", "replace");
     if (cursor.isAtAny(
             "table",
             "view",
@@ -165,7 +165,7 @@ public final class DdlParser {
   }
 
   private DdlStatement parseCreateTable() {
-    cursor.accept("if", "not", "exists");
+    cursor.acceptTokens("if", "not", "exists");
     String table = parseTableName();
     var change = new SchemaChange(sql, table, null, Set.of());
     while (!cursor.isAtEnd()) {
@@ -175,7 +175,7 @@ public final class DdlParser {
             "Create the table, then use INSERT ... SELECT.");
       }
       int clauseStart = cursor.peek().start();
-      if (cursor.accept("with")) {
+      if (cursor.acceptTokens("with")) {
         StorageOptions options = StorageOptions.parse(cursor, TABLE_OPTIONS);
 
         String shardSql =
@@ -191,10 +191,10 @@ public final class DdlParser {
   }
 
   private DdlStatement parseAlterTable() {
-    cursor.accept("if", "exists");
-    cursor.accept("only");
+    cursor.acceptTokens("if", "exists");
+    cursor.acceptTokens("only");
     String table = parseTableName();
-    cursor.accept("*");
+    cursor.acceptTokens("*");
     String shardSql = sql;
     Placement placement = null;
     var convertedColumns = new HashSet<String>();
@@ -210,8 +210,8 @@ public final class DdlParser {
                   + formatLockingAction(options)
                   + sql.substring(cursor.getPreviousEnd());
         }
-      } else if (cursor.accept("alter")) {
-        cursor.accept("column");
+      } else if (cursor.acceptTokens("alter")) {
+        cursor.acceptTokens("column");
         String column = cursor.expectIdentifier();
         if (skipToUsingClause()) {
           convertedColumns.add(column);
@@ -220,7 +220,7 @@ public final class DdlParser {
       while (skipToUsingClause()) {
         cursor.next();
       }
-    } while (cursor.accept(","));
+    } while (cursor.acceptTokens(","));
     return new SchemaChange(shardSql, table, placement, convertedColumns);
   }
 
@@ -241,13 +241,13 @@ public final class DdlParser {
   }
 
   private DdlStatement parseConcurrentIndex(boolean unique) {
-    boolean ifNotExists = cursor.accept("if", "not", "exists");
+    boolean ifNotExists = cursor.acceptTokens("if", "not", "exists");
     String name = cursor.isAt("on") ? null : cursor.expectIdentifier();
     cursor.expectTokens("on");
-    cursor.accept("only");
+    cursor.acceptTokens("only");
     String table = parseTableName();
     String definition = sql.substring(cursor.getPreviousEnd());
-    if (cursor.accept("using")) {
+    if (cursor.acceptTokens("using")) {
       cursor.next();
     }
     cursor.expectTokens("(");
@@ -259,7 +259,7 @@ public final class DdlParser {
       while (!cursor.isAtAny(",", ")")) {
         cursor.skipBalanced();
       }
-    } while (cursor.accept(","));
+    } while (cursor.acceptTokens(","));
     return new DdlStatement.ConcurrentIndex(name, unique, ifNotExists, table, definition, columns);
   }
 

@@ -24,10 +24,10 @@ final class DoBlockParser {
       throw createError();
     }
     String body = outer.next().value();
-    outer.accept("language", "plpgsql");
-    outer.accept(";");
+    outer.acceptTokens("language", "plpgsql");
+    outer.acceptTokens(";");
     var cursor = new TokenCursor(body);
-    if (!outer.isAtEnd() || !cursor.accept("begin") || !cursor.isAtAny("create", "alter")) {
+    if (!outer.isAtEnd() || !cursor.acceptTokens("begin") || !cursor.isAtAny("create", "alter")) {
       throw createError();
     }
     int start = cursor.peek().start();
@@ -47,14 +47,14 @@ final class DoBlockParser {
   }
 
   private static boolean acceptHandler(TokenCursor cursor) {
-    boolean isValid = cursor.accept(";", "exception", "when");
+    boolean isValid = cursor.acceptTokens(";", "exception", "when");
     do {
       isValid &=
           cursor.acceptAny(
               "duplicate_object", "duplicate_column", "duplicate_table", "duplicate_schema");
-    } while (cursor.accept("or"));
-    isValid &= cursor.accept("then", "null", ";", "end");
-    cursor.accept(";");
+    } while (cursor.acceptTokens("or"));
+    isValid &= cursor.acceptTokens("then", "null", ";", "end");
+    cursor.acceptTokens(";");
     return isValid && cursor.isAtEnd();
   }
 

@@ -24,7 +24,7 @@ record StorageOptions(Map<String, String> extracted, List<String> remaining) {
     do {
       Token name = cursor.next();
       if (name.isIdentifier() && extractedNames.contains(name.value())) {
-        String value = cursor.accept("=") ? cursor.next().value() : "true";
+        String value = cursor.acceptTokens("=") ? cursor.next().value() : "true";
         if (options.extracted.put(name.value(), value) != null) {
           throw new SqlException(
               SqlState.INVALID_PARAMETER_VALUE,
@@ -36,7 +36,7 @@ record StorageOptions(Map<String, String> extracted, List<String> remaining) {
         }
         options.remaining.add(cursor.getSql().substring(name.start(), cursor.getPreviousEnd()));
       }
-    } while (cursor.accept(","));
+    } while (cursor.acceptTokens(","));
     cursor.expectTokens(")");
     return options;
   }

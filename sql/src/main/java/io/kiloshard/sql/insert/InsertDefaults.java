@@ -94,21 +94,21 @@ public final class InsertDefaults {
         rows.stream()
             .map(row -> row.cells().get(index))
             .filter(cell -> cell instanceof Expression.DefaultValue)
-            .forEach(cell -> splicer.replace(cell.span(), formatDefault(column)));
+            .forEach(cell -> splicer.replaceSpan(cell.span(), formatDefault(column)));
       }
     }
     if (!names.equals(insert.columns())) {
-      splicer.replace(
+      splicer.replaceSpan(
           insert.columnsSpan(),
           names.stream().map(SqlText::quoteIdentifier).collect(joining(", ", "(", ")")));
     }
     String addedText = String.join(", ", addedCells);
     if (rows.isEmpty()) {
-      splicer.replace(insert.sourceSpan(), "VALUES (" + addedText + ")");
+      splicer.replaceSpan(insert.sourceSpan(), "VALUES (" + addedText + ")");
     } else if (!addedCells.isEmpty()) {
-      rows.forEach(row -> splicer.insert(row.span().end() - 1, ", " + addedText));
+      rows.forEach(row -> splicer.insertText(row.span().end() - 1, ", " + addedText));
     }
-    String expanded = splicer.render(insert.span());
+    String expanded = splicer.renderSpan(insert.span());
     return expanded.equals(insert.span().getText(sql)) ? null : expanded;
   }
 

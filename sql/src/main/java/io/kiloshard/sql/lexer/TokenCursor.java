@@ -70,7 +70,7 @@ public final class TokenCursor {
   }
 
   /** Consumes the whole sequence if it is next, and otherwise nothing. */
-  public boolean accept(String... sequence) {
+  public boolean acceptTokens(String... sequence) {
     boolean matches = isAt(sequence);
     index += matches ? sequence.length : 0;
     return matches;
@@ -94,7 +94,7 @@ public final class TokenCursor {
 
   public void expectTokens(String... sequence) {
     for (String expected : sequence) {
-      if (!accept(expected)) {
+      if (!acceptTokens(expected)) {
         throw createSyntaxError();
       }
     }
@@ -157,7 +157,7 @@ public final class TokenCursor {
     var names = new ArrayList<String>();
     do {
       names.add(expectIdentifier());
-    } while (accept(separator));
+    } while (acceptTokens(separator));
     return names;
   }
 }

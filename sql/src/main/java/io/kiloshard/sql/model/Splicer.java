@@ -15,17 +15,17 @@ public final class Splicer {
     this.sql = sql;
   }
 
-  public void replace(Span span, String text) {
+  public void replaceSpan(Span span, String text) {
     edits.add(new Edit(span.start(), span.end(), text));
   }
 
   /** Insertions at one offset keep the order of the calls. */
-  public void insert(int offset, String text) {
+  public void insertText(int offset, String text) {
     edits.add(new Edit(offset, offset, text));
   }
 
   /** Returns the text of {@code span} with the edits that lie inside it. */
-  public String render(Span span) {
+  public String renderSpan(Span span) {
     edits.sort(Comparator.comparingInt(Edit::start).thenComparingInt(Edit::end));
     var text = new StringBuilder();
     int offset = span.start();

@@ -42,8 +42,8 @@ public record KeysetRewrite(String sql, Map<Integer, Integer> equalParameters) {
       String condition = keys.size() < 2 ? null : formatCondition(sql, keys, conjunct);
       if (condition != null) {
         var splicer = new Splicer(sql);
-        splicer.replace(conjunct.span(), condition);
-        return new KeysetRewrite(splicer.render(statement.span()), equalParameters);
+        splicer.replaceSpan(conjunct.span(), condition);
+        return new KeysetRewrite(splicer.renderSpan(statement.span()), equalParameters);
       }
     }
     return null;
@@ -152,8 +152,8 @@ public record KeysetRewrite(String sql, Map<Integer, Integer> equalParameters) {
           != expectedIndex) {
         return false;
       }
-      splicer.replace(parameter.span(), expectedParameter.span().getText(sql));
+      splicer.replaceSpan(parameter.span(), expectedParameter.span().getText(sql));
     }
-    return splicer.render(value.span()).equals(expected.span().getText(sql));
+    return splicer.renderSpan(value.span()).equals(expected.span().getText(sql));
   }
 }

@@ -12,13 +12,13 @@ public record ExplainCommand(boolean analyzes, String statement) {
   /** Returns null if the tokens are not an EXPLAIN. Options that only add detail are ignored. */
   public static @Nullable ExplainCommand parseCommand(String sql, List<Token> tokens) {
     var cursor = new TokenCursor(sql, tokens);
-    if (!cursor.accept("explain")) {
+    if (!cursor.acceptTokens("explain")) {
       return null;
     }
     boolean analyzes = cursor.acceptAny("analyze", "analyse");
-    cursor.accept("verbose");
+    cursor.acceptTokens("verbose");
     if (Stream.of("select", "with", "values", "table", "(").noneMatch(cursor.peek(1)::is)
-        && cursor.accept("(")) {
+        && cursor.acceptTokens("(")) {
       do {
         if (cursor.acceptAny("analyze", "analyse")) {
           analyzes = parseFlag(cursor);
@@ -28,7 +28,7 @@ public record ExplainCommand(boolean analyzes, String statement) {
         } else {
           parseFormat(cursor);
         }
-      } while (cursor.accept(","));
+      } while (cursor.acceptTokens(","));
       cursor.expectTokens(")");
     }
     if (cursor.isAtEnd() || cursor.isAtAny("explain", "copy")) {

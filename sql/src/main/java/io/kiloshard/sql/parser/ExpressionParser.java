@@ -195,10 +195,10 @@ final class ExpressionParser {
     if (!cursor.next().is("is")) {
       return Operator.OTHER;
     }
-    cursor.accept("not");
-    if (cursor.accept("distinct", "from")) {
+    cursor.acceptTokens("not");
+    if (cursor.acceptTokens("distinct", "from")) {
       operands.add(parseAbove(Precedence.IS));
-    } else if (cursor.accept("json")) {
+    } else if (cursor.acceptTokens("json")) {
       cursor.acceptAny("value", "scalar", "array", "object");
     } else if (!cursor.acceptAny("null", "true", "false", "unknown", "document")) {
       cursor.acceptAny("nfc", "nfd", "nfkc", "nfkd");
@@ -208,8 +208,8 @@ final class ExpressionParser {
   }
 
   private Operator parseMembership(List<Expression> operands) {
-    boolean isNegated = cursor.accept("not");
-    if (cursor.accept("in")) {
+    boolean isNegated = cursor.acceptTokens("not");
+    if (cursor.acceptTokens("in")) {
       if (parser.isAtParenthesizedQuery()) {
         operands.add(parser.operands.parseSubquery());
         return isNegated ? Operator.OTHER : Operator.IN_QUERY;
@@ -217,7 +217,7 @@ final class ExpressionParser {
       operands.addAll(parser.parseParenthesized(this::parseExpressions));
       return isNegated ? Operator.OTHER : Operator.IN_LIST;
     }
-    if (cursor.accept("between")) {
+    if (cursor.acceptTokens("between")) {
       cursor.acceptAny("symmetric", "asymmetric");
       operands.add(parseAbove(Precedence.NOT));
       cursor.expectTokens("and");
@@ -225,7 +225,7 @@ final class ExpressionParser {
       cursor.expectTokens("similar", "to");
     }
     operands.add(parseRightOperand(Precedence.MEMBERSHIP));
-    if (cursor.accept("escape")) {
+    if (cursor.acceptTokens("escape")) {
       operands.add(parseArithmetic());
     }
     return Operator.OTHER;

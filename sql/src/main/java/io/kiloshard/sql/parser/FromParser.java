@@ -25,7 +25,7 @@ final class FromParser {
 
   /** Parses the items after {@code keyword} if that is next. */
   List<FromItem> parseClause(String keyword) {
-    return cursor.accept(keyword) ? parser.parseList(this::parseJoins) : List.of();
+    return cursor.acceptTokens(keyword) ? parser.parseList(this::parseJoins) : List.of();
   }
 
   /** Parses the target of an INSERT, whose alias needs AS, or of an UPDATE or DELETE. */
@@ -33,7 +33,7 @@ final class FromParser {
     int start = parser.getOffset();
     TableReference table = parseTableName();
     boolean hasAlias =
-        cursor.accept("as")
+        cursor.acceptTokens("as")
             || (allowsBareAlias && !cursor.isAt("set") && Keywords.isColumnName(cursor.peek()));
     Alias alias = hasAlias ? new Alias(cursor.expectIdentifier(), List.of()) : null;
     return new TableReference(
@@ -52,19 +52,19 @@ final class FromParser {
   }
 
   private Join parseJoin(FromItem left) {
-    boolean isCross = cursor.accept("cross");
-    boolean isNatural = cursor.accept("natural");
+    boolean isCross = cursor.acceptTokens("cross");
+    boolean isNatural = cursor.acceptTokens("natural");
     JoinType type = JoinType.INNER;
     if (cursor.isAtAny("inner", "left", "right", "full")) {
       type = JoinType.valueOf(cursor.next().value().toUpperCase(Locale.ROOT));
-      cursor.accept("outer");
+      cursor.acceptTokens("outer");
     }
     cursor.expectTokens("join");
     boolean isQualified = !isCross && !isNatural;
     FromItem right = isQualified ? parseJoins() : parsePrimary();
     Expression condition = null;
     List<String> usingColumns = List.of();
-    if (isQualified && cursor.accept("using")) {
+    if (isQualified && cursor.acceptTokens("using")) {
       usingColumns = cursor.expectIdentifierList();
     } else if (isQualified) {
       cursor.expectTokens("on");
@@ -76,7 +76,7 @@ final class FromParser {
 
   private FromItem parsePrimary() {
     int start = parser.getOffset();
-    boolean isLateral = cursor.accept("lateral");
+    boolean isLateral = cursor.acceptTokens("lateral");
     if (parser.isAtParenthesizedQuery()) {
       Expression.Subquery subquery = parser.operands.parseSubquery();
       Alias alias = parseAlias();
@@ -86,7 +86,7 @@ final class FromParser {
     if (cursor.isAt("(")) {
       return parseParenthesizedJoin(start);
     }
-    if (cursor.accept("rows", "from")) {
+    if (cursor.acceptTokens("rows", "from")) {
       return parseFunctionTable(
           start, parser.parseParenthesized(parser.expressions::parseExpressions));
     }
@@ -95,12 +95,12 @@ final class FromParser {
     }
     TableReference table = parseTableName();
     Alias alias = parseAlias();
-    boolean isSampled = cursor.accept("tablesample");
+    boolean isSampled = cursor.acceptTokens("tablesample");
     if (isSampled) {
       cursor.expectQualifiedName();
       do {
         parseSampleArgument();
-      } while (cursor.accept("repeatable"));
+      } while (cursor.acceptTokens("repeatable"));
     }
     return new TableReference(
         parser.getSpanFrom(start), table.nameSpan(), table.names(), alias, isSampled);
@@ -142,25 +142,25 @@ final class FromParser {
   }
 
   private FromItem parseFunctionTable(int start, List<Expression> calls) {
-    boolean hasOrdinality = cursor.accept("with", "ordinality");
+    boolean hasOrdinality = cursor.acceptTokens("with", "ordinality");
     Alias alias = parseAlias();
     return new FromItem.FunctionTable(parser.getSpanFrom(start), calls, hasOrdinality, alias);
   }
 
   private TableReference parseTableName() {
-    boolean isParenthesized = cursor.accept("only") && cursor.accept("(");
+    boolean isParenthesized = cursor.acceptTokens("only") && cursor.acceptTokens("(");
     if (!Keywords.isColumnName(cursor.peek())) {
       throw cursor.createSyntaxError();
     }
     int start = parser.getOffset();
     List<String> names = cursor.expectQualifiedName();
     Span nameSpan = parser.getSpanFrom(start);
-    cursor.accept(isParenthesized ? ")" : "*");
+    cursor.acceptTokens(isParenthesized ? ")" : "*");
     return new TableReference(nameSpan, nameSpan, names, null, false);
   }
 
   private @Nullable Alias parseAlias() {
-    if (!cursor.accept("as") && !Keywords.isColumnName(cursor.peek())) {
+    if (!cursor.acceptTokens("as") && !Keywords.isColumnName(cursor.peek())) {
       return null;
     }
     String name = cursor.isAt("(") ? "" : cursor.expectIdentifier();

@@ -35,21 +35,21 @@ final class FunctionParser {
   /** Parses from the opening parenthesis of a call that begins at {@code start}. */
   Expression parseCall(int start, List<String> names) {
     cursor.expectTokens("(");
-    boolean isDistinct = !cursor.accept("all") && cursor.accept("distinct");
+    boolean isDistinct = !cursor.acceptTokens("all") && cursor.acceptTokens("distinct");
     List<Expression> arguments =
-        cursor.accept("*") || cursor.isAt(")") ? List.of() : parseArguments(names.getLast());
+        cursor.acceptTokens("*") || cursor.isAt(")") ? List.of() : parseArguments(names.getLast());
     List<Expression> orderBy = parseSortExpressions();
     cursor.expectTokens(")");
-    if (cursor.accept("within", "group")) {
+    if (cursor.acceptTokens("within", "group")) {
       orderBy = parser.parseParenthesized(this::parseSortExpressions);
     }
     Expression filter = null;
-    if (cursor.accept("filter", "(", "where")) {
+    if (cursor.acceptTokens("filter", "(", "where")) {
       filter = parser.expressions.parseExpression();
       cursor.expectTokens(")");
     }
     Window window = null;
-    if (cursor.accept("over")) {
+    if (cursor.acceptTokens("over")) {
       window =
           cursor.isAt("(")
               ? parseWindow()
@@ -66,7 +66,7 @@ final class FunctionParser {
             ? null
             : cursor.expectIdentifier();
     List<Expression> partitionBy =
-        cursor.accept("partition", "by") ? parser.expressions.parseExpressions() : List.of();
+        cursor.acceptTokens("partition", "by") ? parser.expressions.parseExpressions() : List.of();
     var orderAndFrame = new ArrayList<>(parseSortExpressions());
     if (cursor.acceptAny("rows", "range", "groups")) {
       parseFrame(orderAndFrame);
@@ -76,14 +76,14 @@ final class FunctionParser {
   }
 
   private void parseFrame(List<Expression> offsets) {
-    cursor.accept("between");
+    cursor.acceptTokens("between");
     do {
       if (!cursor.acceptAny("current", "unbounded")) {
         offsets.add(parser.expressions.parseExpression());
       }
       cursor.acceptAny("row", "preceding", "following");
-    } while (cursor.accept("and"));
-    if (cursor.accept("exclude")) {
+    } while (cursor.acceptTokens("and"));
+    if (cursor.acceptTokens("exclude")) {
       cursor.acceptAny("current", "no");
       cursor.acceptAny("row", "group", "ties", "others");
     }
@@ -103,12 +103,12 @@ final class FunctionParser {
           parseSeparated(this::parseArgument, ",", "from", "for", "placing", "similar", "escape");
       case "trim" -> {
         cursor.acceptAny("both", "leading", "trailing");
-        cursor.accept("from");
+        cursor.acceptTokens("from");
         yield parseSeparated(this::parseArgument, ",", "from");
       }
       case "normalize" -> {
         Expression text = parseArgument();
-        if (cursor.accept(",")) {
+        if (cursor.acceptTokens(",")) {
           cursor.expectIdentifier();
         }
         yield List.of(text);
@@ -127,7 +127,7 @@ final class FunctionParser {
   }
 
   private Expression parseArgument() {
-    cursor.accept("variadic");
+    cursor.acceptTokens("variadic");
     if (cursor.peek(1).is("=>") || cursor.peek(1).is(":=")) {
       cursor.expectIdentifier();
       cursor.next();

@@ -33,14 +33,14 @@ final class OperandParser {
     int start = parser.getOffset();
     Expression operand = parsePrimary();
     while (true) {
-      if (cursor.accept("::")) {
+      if (cursor.acceptTokens("::")) {
         operand = TypeName.parseType(parser).createCast(parser.getSpanFrom(start), operand);
       } else if (cursor.isAt("[")) {
         var operands = new ArrayList<>(List.of(operand));
         parseSubscript(operands);
         operand = createOperation(start, Operator.SUBSCRIPT, operands);
-      } else if (cursor.accept(".")) {
-        String field = cursor.accept("*") ? null : cursor.expectIdentifier();
+      } else if (cursor.acceptTokens(".")) {
+        String field = cursor.acceptTokens("*") ? null : cursor.expectIdentifier();
         operand = new Expression.FieldSelection(parser.getSpanFrom(start), operand, field);
       } else {
         return operand;
@@ -55,7 +55,7 @@ final class OperandParser {
     if (!cursor.isAt(":")) {
       bounds.add(parser.expressions.parseExpression());
     }
-    if (cursor.accept(":") && !cursor.isAt("]")) {
+    if (cursor.acceptTokens(":") && !cursor.isAt("]")) {
       bounds.add(parser.expressions.parseExpression());
     }
     cursor.expectTokens("]");
@@ -116,7 +116,7 @@ final class OperandParser {
   private Expression parseName() {
     Token first = cursor.peek();
     int start = first.start();
-    if (cursor.accept("collation", "for")) {
+    if (cursor.acceptTokens("collation", "for")) {
       return parser.functions.parseCall(start, List.of("pg_collation_for"));
     }
     if (!(cursor.peek(1).is("(") ? Keywords.isFunctionName(first) : Keywords.isColumnName(first))) {
@@ -132,11 +132,11 @@ final class OperandParser {
     cursor.setIndex(firstIndex);
     var names = new ArrayList<String>();
     do {
-      if (cursor.accept("*")) {
+      if (cursor.acceptTokens("*")) {
         return new Expression.Star(parser.getSpanFrom(start), names);
       }
       names.add(cursor.expectIdentifier());
-    } while (cursor.accept("."));
+    } while (cursor.acceptTokens("."));
     return cursor.isAt("(")
         ? parser.functions.parseCall(start, names)
         : new ColumnReference(parser.getSpanFrom(start), names);
@@ -151,7 +151,7 @@ final class OperandParser {
     while (cursor.acceptAny("when", "then")) {
       operands.add(parser.expressions.parseExpression());
     }
-    boolean hasElse = cursor.accept("else");
+    boolean hasElse = cursor.acceptTokens("else");
     if (hasElse) {
       operands.add(parser.expressions.parseExpression());
     }
@@ -172,7 +172,7 @@ final class OperandParser {
   private Expression parseRow() {
     int start = cursor.next().start();
     List<Expression> fields =
-        cursor.accept("(", ")")
+        cursor.acceptTokens("(", ")")
             ? List.of()
             : parser.parseParenthesized(parser.expressions::parseExpressions);
     return createOperation(start, Operator.ROW, fields);

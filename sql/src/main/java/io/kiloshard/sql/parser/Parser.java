@@ -72,7 +72,7 @@ public final class Parser {
     var elements = new ArrayList<T>();
     do {
       elements.add(elementParser.get());
-    } while (cursor.accept(","));
+    } while (cursor.acceptTokens(","));
     return elements;
   }
 

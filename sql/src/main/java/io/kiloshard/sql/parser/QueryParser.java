@@ -35,8 +35,8 @@ final class QueryParser {
     while (cursor.isAtAny("union", "intersect", "except")) {
       isUnionAll &= cursor.isAt("union", "all");
       cursor.next();
-      isDistinct &= !cursor.accept("all");
-      cursor.accept("distinct");
+      isDistinct &= !cursor.acceptTokens("all");
+      cursor.acceptTokens("distinct");
       operands.add(parseSetOperand());
     }
     Query inner =
@@ -52,7 +52,7 @@ final class QueryParser {
 
   /** Parses ORDER BY if it is next. */
   List<SortItem> parseOrderBy() {
-    return cursor.accept("order", "by") ? parser.parseList(this::parseSortItem) : List.of();
+    return cursor.acceptTokens("order", "by") ? parser.parseList(this::parseSortItem) : List.of();
   }
 
   private Query parseSetOperand() {
@@ -60,7 +60,7 @@ final class QueryParser {
     if (cursor.isAt("(")) {
       return parser.parseParenthesized(this::parseQuery);
     }
-    if (cursor.accept("values")) {
+    if (cursor.acceptTokens("values")) {
       List<QueryBody.ValuesRow> rows = parser.parseList(this::parseValuesRow);
       return wrapBody(new QueryBody.Values(parser.getSpanFrom(start), rows));
     }
@@ -81,17 +81,17 @@ final class QueryParser {
     boolean withTies = inner.withTies();
     Span locking = inner.locking();
     while (true) {
-      if (limit == null && cursor.accept("limit")) {
-        limit = cursor.accept("all") ? null : parser.expressions.parseExpression();
-      } else if (limit == null && cursor.accept("fetch")) {
+      if (limit == null && cursor.acceptTokens("limit")) {
+        limit = cursor.acceptTokens("all") ? null : parser.expressions.parseExpression();
+      } else if (limit == null && cursor.acceptTokens("fetch")) {
         limit = parseFetchCount();
-        withTies = cursor.accept("with", "ties");
-        cursor.accept("only");
-      } else if (offset == null && cursor.accept("offset")) {
+        withTies = cursor.acceptTokens("with", "ties");
+        cursor.acceptTokens("only");
+      } else if (offset == null && cursor.acceptTokens("offset")) {
         offset = parser.expressions.parseExpression();
         cursor.acceptAny("row", "rows");
       } else if (locking == null && cursor.isAt("for")) {
-        locking = cursor.accept("for", "read", "only") ? null : parseLocking();
+        locking = cursor.acceptTokens("for", "read", "only") ? null : parseLocking();
       } else {
         Span span = parser.getSpanFrom(start);
         return new Query(span, with, inner.body(), orderBy, limit, offset, withTies, locking);
@@ -111,17 +111,17 @@ final class QueryParser {
 
   private Span parseLocking() {
     int start = parser.getOffset();
-    while (cursor.accept("for")) {
-      cursor.accept("no");
-      cursor.accept("key");
-      if (!cursor.accept("share")) {
+    while (cursor.acceptTokens("for")) {
+      cursor.acceptTokens("no");
+      cursor.acceptTokens("key");
+      if (!cursor.acceptTokens("share")) {
         cursor.expectTokens("update");
       }
-      if (cursor.accept("of")) {
+      if (cursor.acceptTokens("of")) {
         parser.parseList(cursor::expectQualifiedName);
       }
-      if (!cursor.accept("nowait")) {
-        cursor.accept("skip", "locked");
+      if (!cursor.acceptTokens("nowait")) {
+        cursor.acceptTokens("skip", "locked");
       }
     }
     return parser.getSpanFrom(start);
@@ -130,13 +130,14 @@ final class QueryParser {
   private SortItem parseSortItem() {
     Expression expression = parser.expressions.parseExpression();
     int optionsStart = cursor.getPreviousEnd();
-    boolean usesOperator = cursor.accept("using");
+    boolean usesOperator = cursor.acceptTokens("using");
     if (usesOperator) {
       parser.expressions.skipOperator();
     }
-    boolean descending = !cursor.accept("asc") && cursor.accept("desc");
+    boolean descending = !cursor.acceptTokens("asc") && cursor.acceptTokens("desc");
     boolean nullsFirst =
-        cursor.accept("nulls", "first") || (!cursor.accept("nulls", "last") && descending);
+        cursor.acceptTokens("nulls", "first")
+            || (!cursor.acceptTokens("nulls", "last") && descending);
     return new SortItem(
         expression, descending, nullsFirst, parser.getSpanFrom(optionsStart), usesOperator);
   }

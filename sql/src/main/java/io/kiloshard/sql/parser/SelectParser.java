@@ -40,8 +40,8 @@ final class SelectParser {
       from = parser.fromItems.parseClause("table");
     } else {
       cursor.expectTokens("select");
-      isDistinct = !cursor.accept("all") && cursor.accept("distinct");
-      if (isDistinct && cursor.accept("on")) {
+      isDistinct = !cursor.acceptTokens("all") && cursor.acceptTokens("distinct");
+      if (isDistinct && cursor.acceptTokens("on")) {
         distinctOn = parser.parseParenthesized(parser.expressions::parseExpressions);
       }
       items = isAtEmptySelectList() ? List.of() : parseItems();
@@ -53,9 +53,9 @@ final class SelectParser {
     }
     Expression where = parser.statements.parseWhere();
     int whereEnd = cursor.getPreviousEnd();
-    Span groupBySpan = cursor.accept("group", "by") ? parseGroupBy() : null;
-    Expression having = cursor.accept("having") ? parser.expressions.parseExpression() : null;
-    Span windowsSpan = cursor.accept("window") ? parseWindows() : null;
+    Span groupBySpan = cursor.acceptTokens("group", "by") ? parseGroupBy() : null;
+    Expression having = cursor.acceptTokens("having") ? parser.expressions.parseExpression() : null;
+    Span windowsSpan = cursor.acceptTokens("window") ? parseWindows() : null;
     return new QueryBody.Select(
         parser.getSpanFrom(start),
         isDistinct,
@@ -84,10 +84,10 @@ final class SelectParser {
   private SelectItem parseItem() {
     int start = parser.getOffset();
     Expression expression =
-        cursor.accept("*")
+        cursor.acceptTokens("*")
             ? new Expression.Star(parser.getSpanFrom(start), List.of())
             : parser.expressions.parseExpression();
-    boolean hasAlias = cursor.accept("as") || Keywords.isFunctionName(cursor.peek());
+    boolean hasAlias = cursor.acceptTokens("as") || Keywords.isFunctionName(cursor.peek());
     String alias = hasAlias ? cursor.expectIdentifier() : null;
     return new SelectItem(parser.getSpanFrom(start), expression, alias);
   }
@@ -102,9 +102,9 @@ final class SelectParser {
   private Expression parseGroupingElement() {
     int start = parser.getOffset();
     List<Expression> elements;
-    if (cursor.accept("(", ")")) {
+    if (cursor.acceptTokens("(", ")")) {
       elements = List.of();
-    } else if (cursor.accept("grouping", "sets")
+    } else if (cursor.acceptTokens("grouping", "sets")
         || (cursor.peek(1).is("(") && cursor.acceptAny("rollup", "cube"))) {
       elements = parser.parseParenthesized(() -> parser.parseList(this::parseGroupingElement));
     } else {
@@ -120,7 +120,7 @@ final class SelectParser {
       String name = cursor.expectIdentifier();
       cursor.expectTokens("as");
       windows.put(name, parser.functions.parseWindow());
-    } while (cursor.accept(","));
+    } while (cursor.acceptTokens(","));
     return parser.getSpanFrom(start);
   }
 }

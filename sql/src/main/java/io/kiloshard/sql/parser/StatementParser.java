@@ -30,7 +30,7 @@ final class StatementParser {
   Statement parseStatement() {
     int start = parser.getOffset();
     List<CommonTable> with = parseWith();
-    if (cursor.accept("insert", "into")) {
+    if (cursor.acceptTokens("insert", "into")) {
       return parseInsert(start, with);
     }
     if (cursor.isAtAny("update", "delete")) {
@@ -65,15 +65,15 @@ final class StatementParser {
       throw SqlException.unsupported(
           "WHERE CURRENT OF is not supported", "Identify the row by its primary key.");
     }
-    return cursor.accept("where") ? parser.expressions.parseExpression() : null;
+    return cursor.acceptTokens("where") ? parser.expressions.parseExpression() : null;
   }
 
   private CommonTable parseCommonTable(int start, boolean isRecursive) {
     String name = cursor.expectIdentifier();
     List<String> columnNames = cursor.isAt("(") ? cursor.expectIdentifierList() : List.of();
     cursor.expectTokens("as");
-    cursor.accept("not");
-    cursor.accept("materialized");
+    cursor.acceptTokens("not");
+    cursor.acceptTokens("materialized");
     int bodyStart = parser.getOffset();
     Statement body = parser.parseParenthesized(this::parseStatement);
     if (cursor.isAtAny("search", "cycle")) {
@@ -93,12 +93,12 @@ final class StatementParser {
     List<String> columns = hasColumns ? cursor.expectIdentifierList() : List.of();
     Span columnsSpan = parser.getSpanFrom(columnsStart);
     String overriding = null;
-    if (cursor.accept("overriding")) {
+    if (cursor.acceptTokens("overriding")) {
       overriding = cursor.expectIdentifier();
       cursor.expectTokens("value");
     }
     int sourceStart = parser.getOffset();
-    Query source = cursor.accept("default", "values") ? null : parser.queries.parseQuery();
+    Query source = cursor.acceptTokens("default", "values") ? null : parser.queries.parseQuery();
     Span sourceSpan = parser.getSpanFrom(sourceStart);
     Insert.OnConflict onConflict = cursor.isAt("on") ? parseOnConflict() : null;
     List<SelectItem> returning = parseReturning();
@@ -119,13 +119,13 @@ final class StatementParser {
   private Insert.OnConflict parseOnConflict() {
     int start = parser.getOffset();
     cursor.expectTokens("on", "conflict");
-    if (cursor.accept("on", "constraint")) {
+    if (cursor.acceptTokens("on", "constraint")) {
       cursor.expectIdentifier();
     } else if (parser.skipGroup()) {
       parseWhere();
     }
     List<Assignment> assignments = List.of();
-    if (!cursor.accept("do", "nothing")) {
+    if (!cursor.acceptTokens("do", "nothing")) {
       cursor.expectTokens("do", "update");
       assignments = parseAssignments();
     }
@@ -134,7 +134,7 @@ final class StatementParser {
   }
 
   private Modification parseModification(int start, List<CommonTable> with) {
-    boolean isUpdate = cursor.accept("update");
+    boolean isUpdate = cursor.acceptTokens("update");
     if (!isUpdate) {
       cursor.expectTokens("delete", "from");
     }
@@ -169,7 +169,7 @@ final class StatementParser {
   private String parseColumn(List<Expression> subscripts) {
     String column = cursor.expectIdentifier();
     while (cursor.isAtAny("[", ".")) {
-      if (cursor.accept(".")) {
+      if (cursor.acceptTokens(".")) {
         cursor.expectIdentifier();
       } else {
         parser.operands.parseSubscript(subscripts);
@@ -179,6 +179,6 @@ final class StatementParser {
   }
 
   private List<SelectItem> parseReturning() {
-    return cursor.accept("returning") ? new SelectParser(parser).parseItems() : List.of();
+    return cursor.acceptTokens("returning") ? new SelectParser(parser).parseItems() : List.of();
   }
 }

@@ -12,7 +12,7 @@ record TypeName(String name, boolean hasModifier, boolean isArray) {
     TokenCursor cursor = parser.cursor;
     TypeName element = parseElementType(parser);
     boolean hasFields = element.skipIntervalFields(parser);
-    boolean isArray = cursor.accept("array");
+    boolean isArray = cursor.acceptTokens("array");
     while (cursor.isAt("[")) {
       cursor.skipBalanced();
       isArray = true;
@@ -25,7 +25,7 @@ record TypeName(String name, boolean hasModifier, boolean isArray) {
     TokenCursor cursor = parser.cursor;
     boolean isKeyword = cursor.peek().kind() == TokenKind.WORD && !cursor.peek(1).is(".");
     var qualifiedName = new StringBuilder(cursor.expectIdentifier());
-    while (cursor.peek(1).isIdentifier() && cursor.accept(".")) {
+    while (cursor.peek(1).isIdentifier() && cursor.acceptTokens(".")) {
       qualifiedName.append('.').append(cursor.expectIdentifier());
     }
     String name = qualifiedName.toString();
@@ -35,10 +35,10 @@ record TypeName(String name, boolean hasModifier, boolean isArray) {
       name = name.substring("pg_catalog.".length());
     }
     boolean hasModifier = parser.skipGroup();
-    if (cursor.accept("with", "time", "zone")) {
+    if (cursor.acceptTokens("with", "time", "zone")) {
       name += "tz";
     } else {
-      cursor.accept("without", "time", "zone");
+      cursor.acceptTokens("without", "time", "zone");
     }
     return new TypeName(name, hasModifier, false);
   }
@@ -65,11 +65,11 @@ record TypeName(String name, boolean hasModifier, boolean isArray) {
       case "bigint" -> "int8";
       case "real" -> "float4";
       case "float" -> "float8";
-      case "double" -> cursor.accept("precision") ? "float8" : firstWord;
+      case "double" -> cursor.acceptTokens("precision") ? "float8" : firstWord;
       case "dec", "decimal" -> "numeric";
       case "boolean" -> "bool";
-      case "bit" -> cursor.accept("varying") ? "varbit" : firstWord;
-      case "char", "character", "nchar" -> cursor.accept("varying") ? "varchar" : "bpchar";
+      case "bit" -> cursor.acceptTokens("varying") ? "varbit" : firstWord;
+      case "char", "character", "nchar" -> cursor.acceptTokens("varying") ? "varchar" : "bpchar";
       case "national" ->
           cursor.acceptAny("char", "character") ? parseStandardName(cursor, "char") : firstWord;
       default -> firstWord;

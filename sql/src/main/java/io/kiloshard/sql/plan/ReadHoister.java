@@ -45,13 +45,13 @@ public final class ReadHoister {
       if (hoistedSpans.add(read.getItem().span())) {
         String name = "kiloshard_read_" + hoistedSpans.size();
         entries.append(" %s AS (%s),".formatted(name, formatRead(analysis, read)));
-        splicer.replace(read.getItem().span(), name + " AS " + read.getQualifier());
+        splicer.replaceSpan(read.getItem().span(), name + " AS " + read.getQualifier());
       }
     }
     int entryStart = findFirstWriteOffset(analysis);
-    splicer.insert(
+    splicer.insertText(
         entryStart + (sql.startsWith(",", entryStart) ? "," : "WITH").length(), entries.toString());
-    return splicer.render(new Span(0, sql.length()));
+    return splicer.renderSpan(new Span(0, sql.length()));
   }
 
   /** With parameters of one bucket, such a statement has one snapshot and no size limit. */

@@ -327,13 +327,13 @@ final class SplitPlanner {
     if (select.groupBySpan() != null) {
       var splicer = new Splicer(planner.getSql());
       for (Block.Grouping grouping : block.getGroupings()) {
-        splicer.replace(
+        splicer.replaceSpan(
             grouping.span(),
             grouping.outputIndex() < 0
                 ? termFormatter.apply(grouping.term())
                 : Integer.toString(grouping.outputIndex() + 1));
       }
-      sql.append(" GROUP BY ").append(splicer.render(select.groupBySpan()));
+      sql.append(" GROUP BY ").append(splicer.renderSpan(select.groupBySpan()));
       dependentIndexes.forEach(index -> sql.append(", ").append(Intermediate.formatColumn(index)));
     }
     if (select.having() != null) {

@@ -102,7 +102,7 @@ public final class StagedWritePlanner {
       if (entry.body() instanceof Query && !isReferenced(analysis, entry)) {
         continue;
       }
-      String prefix = splicer.render(new Span(root.span().start(), entry.span().start())) + ' ';
+      String prefix = splicer.renderSpan(new Span(root.span().start(), entry.span().start())) + ' ';
       var probe = new SqlTemplate(prefix + formatOutputQuery(analysis, entry.body())).renderSql();
       List<ResultColumn> columns =
           describer.describeColumns(
@@ -116,7 +116,7 @@ public final class StagedWritePlanner {
       stages.add(
           new Stage(
               new SqlTemplate(prefix + entry.body().span().getText(sql)).renderSql(), columns));
-      splicer.replace(
+      splicer.replaceSpan(
           entry.bodySpan(),
           columns.isEmpty()
               ? "(SELECT)"
@@ -131,7 +131,7 @@ public final class StagedWritePlanner {
                   IntStream.of(types), columns.stream().mapToInt(ResultColumn::getArrayType))
               .toArray();
     }
-    return new Plan(stages, new SqlTemplate(splicer.render(root.span())).renderSql(), types);
+    return new Plan(stages, new SqlTemplate(splicer.renderSpan(root.span())).renderSql(), types);
   }
 
   private static boolean isReferenced(Analysis analysis, CommonTable entry) {

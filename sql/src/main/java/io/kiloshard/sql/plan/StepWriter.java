@@ -46,14 +46,14 @@ record StepWriter(QueryPlanner planner, Anchor anchor, int filterParameter, Stri
 
   String renderSpan(Block block, Span span, Map<Span, String> replacements) {
     var splicer = new Splicer(planner.getSql());
-    replacements.forEach(splicer::replace);
+    replacements.forEach(splicer::replaceSpan);
     addEdits(
         splicer,
         block,
         part ->
             span.contains(part)
                 && replacements.keySet().stream().noneMatch(replaced -> replaced.contains(part)));
-    return splicer.render(span);
+    return splicer.renderSpan(span);
   }
 
   String renderTerm(Block block, Term term) {
@@ -78,10 +78,10 @@ record StepWriter(QueryPlanner planner, Anchor anchor, int filterParameter, Stri
   }
 
   private void addEdits(Splicer splicer, Block block, Predicate<Span> isRendered) {
-    block.getStatement().with().forEach(entry -> splicer.replace(entry.span(), ""));
+    block.getStatement().with().forEach(entry -> splicer.replaceSpan(entry.span(), ""));
     QueryBody.Select select = block.getSelect();
     if (select != null && select.isTableCommand()) {
-      splicer.replace(
+      splicer.replaceSpan(
           new Span(select.span().start(), select.from().getFirst().span().start()),
           "SELECT * FROM ");
     }
@@ -103,15 +103,15 @@ record StepWriter(QueryPlanner planner, Anchor anchor, int filterParameter, Stri
     if (subquery != null && source.getItem() instanceof FromItem.DerivedTable derived) {
       addSubqueryEdits(splicer, subquery, derived.querySpan());
     } else if (subquery != null) {
-      splicer.replace(span, renderCommonTable(source, subquery));
+      splicer.replaceSpan(span, renderCommonTable(source, subquery));
     } else if (!anchor.coversSource(source)) {
-      splicer.replace(span, planner.getFetcher().renderFetchedTable(source, anchor));
+      splicer.replaceSpan(span, planner.getFetcher().renderFetchedTable(source, anchor));
       if (block.groupsByPrimaryKey(source)) {
         // An intermediate result has no primary key, so the dependent columns must be grouped too.
         int groupByEnd = requireNonNull(requireNonNull(block.getSelect()).groupBySpan()).end();
         source
             .getGroupableColumns()
-            .forEach(column -> splicer.insert(groupByEnd, ", " + column.getSql()));
+            .forEach(column -> splicer.insertText(groupByEnd, ", " + column.getSql()));
       }
     } else if (anchor.tables().contains(source)) {
       addAnchorFilters(splicer, block, source);
@@ -120,7 +120,7 @@ record StepWriter(QueryPlanner planner, Anchor anchor, int filterParameter, Stri
 
   private void addSubqueryEdits(Splicer splicer, Block subquery, Span span) {
     if (needsOwnPlan(subquery)) {
-      splicer.replace(span, '(' + renderPlanned(subquery) + ')');
+      splicer.replaceSpan(span, '(' + renderPlanned(subquery) + ')');
     } else {
       addEdits(splicer, subquery, part -> true);
     }
@@ -186,12 +186,12 @@ record StepWriter(QueryPlanner planner, Anchor anchor, int filterParameter, Stri
     Expression where =
         select != null ? select.where() : ((Modification) block.getStatement()).where();
     if (where != null) {
-      splicer.insert(where.span().start(), "(");
-      splicer.insert(where.span().end(), ") AND " + filter);
+      splicer.insertText(where.span().start(), "(");
+      splicer.insertText(where.span().end(), ") AND " + filter);
     } else {
       int offset =
           select != null ? select.whereEnd() : ((Modification) block.getStatement()).whereEnd();
-      splicer.insert(offset, " WHERE " + filter);
+      splicer.insertText(offset, " WHERE " + filter);
     }
   }
 }

@@ -43,15 +43,15 @@ public final class WriteGuard {
           if (locatesRow(table, column)) {
             Span value = findValue(assignment, index).span();
             String oldValue = target.getQualifier() + '.' + SqlText.quoteIdentifier(column);
-            splicer.insert(value.start(), "kiloshard.keep_key(" + oldValue + ", ");
-            splicer.insert(
+            splicer.insertText(value.start(), "kiloshard.keep_key(" + oldValue + ", ");
+            splicer.insertText(
                 value.end(),
                 ", " + SqlText.quoteLiteral(column) + (table.isDistributed() ? ")" : ", true)"));
           }
         }
       }
     }
-    return splicer.render(new Span(0, sql.length()));
+    return splicer.renderSpan(new Span(0, sql.length()));
   }
 
   /** The primary key of a reference table finds a changed row in the other copies. */

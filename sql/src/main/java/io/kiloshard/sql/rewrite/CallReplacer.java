@@ -24,10 +24,10 @@ public interface CallReplacer {
       }
       String replacement = replacer.replaceCall(cursor.next(), cursor);
       if (replacement != null) {
-        splicer.replace(new Span(start, cursor.getPreviousEnd()), replacement);
+        splicer.replaceSpan(new Span(start, cursor.getPreviousEnd()), replacement);
         isChanged = true;
       }
     }
-    return isChanged ? splicer.render(new Span(0, sql.length())) : null;
+    return isChanged ? splicer.renderSpan(new Span(0, sql.length())) : null;
   }
 }

@@ -64,7 +64,7 @@ public final class LiteralTemplate {
   }
 
   public String getSql() {
-    return splicer.render(new Span(0, sql.length()));
+    return splicer.renderSpan(new Span(0, sql.length()));
   }
 
   public int[] getParameterTypes() {
@@ -102,11 +102,11 @@ public final class LiteralTemplate {
   private void visitValue(@Nullable Expression expression) {
     switch (expression) {
       case Literal literal when literal.kind() == LiteralKind.STRING ->
-          splicer.replace(literal.span(), addParameter(literal, TypeOids.UNSPECIFIED));
+          splicer.replaceSpan(literal.span(), addParameter(literal, TypeOids.UNSPECIFIED));
       case Literal literal when literal.kind() == LiteralKind.NUMBER -> {
         int type = getNumberType(literal.value());
         if (type != TypeOids.UNSPECIFIED) {
-          splicer.replace(literal.span(), addParameter(literal, type));
+          splicer.replaceSpan(literal.span(), addParameter(literal, type));
         }
       }
       case Expression.Cast cast when !cast.hasModifier() -> visitCast(cast);
@@ -125,7 +125,7 @@ public final class LiteralTemplate {
     } else if (List.of("timestamptz", "timestamp", "date", "uuid").contains(cast.typeName())
         && ((Literal) cast.operand()).kind() == LiteralKind.STRING) {
       String parameter = addParameter((Literal) cast.operand(), TypeOids.UNSPECIFIED);
-      splicer.replace(cast.span(), parameter + "::" + cast.typeName());
+      splicer.replaceSpan(cast.span(), parameter + "::" + cast.typeName());
     }
   }
 

@@ -59,7 +59,7 @@ public final class NowLiterals {
     if (target != null) {
       replaceAssignedValues(statement, target, splicer);
     }
-    return splicer.render(new Span(0, sql.length()));
+    return splicer.renderSpan(new Span(0, sql.length()));
   }
 
   /**
@@ -69,11 +69,13 @@ public final class NowLiterals {
     var castTypes = new HashMap<Integer, Integer>();
     var cursor = new TokenCursor("", tokens);
     while (!cursor.isAtEnd()) {
-      boolean isInCast = cursor.accept("cast", "(");
+      boolean isInCast = cursor.acceptTokens("cast", "(");
       Token token = cursor.next();
       if (token.kind() == TokenKind.PARAMETER) {
         boolean isCast =
-            isInCast && cursor.accept("as") ? cursor.isAtAny(TYPE_NAMES) : acceptTimeCast(cursor);
+            isInCast && cursor.acceptTokens("as")
+                ? cursor.isAtAny(TYPE_NAMES)
+                : acceptTimeCast(cursor);
         castTypes.merge(
             Integer.parseInt(token.value()) - 1,
             isCast ? requireNonNull(TYPE_OIDS.get(cursor.peek().value())) : TypeOids.UNSPECIFIED,
@@ -90,10 +92,11 @@ public final class NowLiterals {
         cursor.getIndex() >= 3
             && cursor.peek(-2).is("(")
             && !Keywords.isFunctionName(cursor.peek(-3));
-    if ((cursor.accept("::", "text") || cursor.accept("::", "varchar")) && isParenthesized) {
-      cursor.accept(")");
+    if ((cursor.acceptTokens("::", "text") || cursor.acceptTokens("::", "varchar"))
+        && isParenthesized) {
+      cursor.acceptTokens(")");
     }
-    return cursor.accept("::") && cursor.isAtAny(TYPE_NAMES);
+    return cursor.acceptTokens("::") && cursor.isAtAny(TYPE_NAMES);
   }
 
   private static void replaceCastOperands(TokenCursor cursor, Splicer splicer) {
@@ -103,18 +106,18 @@ public final class NowLiterals {
       if (token.is(".")) {
         cursor.next();
       } else if (isTypeName && isLiteral(cursor.peek())) {
-        splicer.replace(
+        splicer.replaceSpan(
             new Span(token.start(), cursor.next().end()),
             "(" + REPLACEMENT + "::" + token.value() + ")");
       } else if (isLiteral(token) && acceptTimeCast(cursor)) {
-        splicer.replace(new Span(token.start(), token.end()), REPLACEMENT);
+        splicer.replaceSpan(new Span(token.start(), token.end()), REPLACEMENT);
       } else if (token.is("cast")
-          && cursor.accept("(")
+          && cursor.acceptTokens("(")
           && isLiteral(cursor.peek())
           && cursor.peek(1).is("as")) {
         Token literal = cursor.next();
-        if (cursor.accept("as") && cursor.isAtAny(TYPE_NAMES)) {
-          splicer.replace(new Span(literal.start(), literal.end()), REPLACEMENT);
+        if (cursor.acceptTokens("as") && cursor.isAtAny(TYPE_NAMES)) {
+          splicer.replaceSpan(new Span(literal.start(), literal.end()), REPLACEMENT);
         }
       }
     }
@@ -148,7 +151,7 @@ public final class NowLiterals {
             .findColumn(columnName)
             .filter(column -> TYPE_OIDS.containsValue(column.typeOid()))
             .isPresent()) {
-      splicer.replace(literal.span(), REPLACEMENT);
+      splicer.replaceSpan(literal.span(), REPLACEMENT);
     }
   }
 

@@ -24,12 +24,12 @@ public final class ParameterCasts {
               ? typeNames.get(Integer.parseInt(token.value()) - 1)
               : null;
       if (typeName != null) {
-        splicer.replace(
+        splicer.replaceSpan(
             new Span(token.start(), token.end()), "($" + token.value() + "::" + typeName + ")");
       }
     }
     keepOutputNames(new TokenCursor(sql), splicer);
-    return splicer.render(new Span(0, sql.length()));
+    return splicer.renderSpan(new Span(0, sql.length()));
   }
 
   /** A cast would name an output that is only a parameter after its type. */
@@ -38,7 +38,7 @@ public final class ParameterCasts {
       if (cursor.peek().kind() == TokenKind.PARAMETER) {
         Token parameter = cursor.next();
         if (cursor.isAtEnd() || cursor.isAtAny(",", "from")) {
-          splicer.insert(parameter.end(), " AS \"?column?\"");
+          splicer.insertText(parameter.end(), " AS \"?column?\"");
         }
       }
       while (!cursor.isAtEnd() && !cursor.isAtAny(",", "from", "group", "order")) {

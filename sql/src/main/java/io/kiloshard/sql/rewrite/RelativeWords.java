@@ -61,9 +61,9 @@ public final class RelativeWords {
           WORD.matcher(literal.value())
               .replaceAll(match -> replacer.apply(index.getAndIncrement(), match.group()));
       if (!value.equals(literal.value())) {
-        splicer.replace(new Span(literal.start(), literal.end()), SqlText.quoteLiteral(value));
+        splicer.replaceSpan(new Span(literal.start(), literal.end()), SqlText.quoteLiteral(value));
       }
     }
-    return splicer.render(new Span(0, sql.length()));
+    return splicer.renderSpan(new Span(0, sql.length()));
   }
 }

@@ -41,7 +41,7 @@ public final class SessionRelations {
         splicer,
         analysis.sql(),
         name -> name.schema().equals("pg_catalog") && name.name().matches("pg_(settings|cursors)"));
-    return splicer.render(new Span(0, analysis.sql().length()));
+    return splicer.renderSpan(new Span(0, analysis.sql().length()));
   }
 
   /** Accepts the query with which psycopg tests whether a cursor exists. */

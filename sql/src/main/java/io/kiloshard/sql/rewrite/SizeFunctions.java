@@ -30,7 +30,7 @@ public final class SizeFunctions {
   private static @Nullable String replaceCall(Token name, TokenCursor cursor, int parameterNumber) {
     if (name.is(".")) {
       cursor.next();
-    } else if (name.isIdentifier() && NAMES.contains(name.value()) && cursor.accept("(")) {
+    } else if (name.isIdentifier() && NAMES.contains(name.value()) && cursor.acceptTokens("(")) {
       return "kiloshard.%s($%d, ".formatted(name.value(), parameterNumber);
     }
     return null;

@@ -40,7 +40,7 @@ public final class StatisticsRelations {
     analysis.root().getSubtreeSources().forEach(rewrite::rewriteSource);
     return rewrite.replacedSpans.isEmpty()
         ? null
-        : rewrite.splicer.render(new Span(0, analysis.sql().length()));
+        : rewrite.splicer.renderSpan(new Span(0, analysis.sql().length()));
   }
 
   private void rewriteSource(Source source) {
@@ -79,7 +79,7 @@ public final class StatisticsRelations {
     String visibleName = ((FromItem.TableReference) source.getItem()).getVisibleName();
     if ((names.size() == 1 || names.get(names.size() - 2).equals(visibleName))
         && replacedSpans.add(span)) {
-      splicer.replace(
+      splicer.replaceSpan(
           span,
           "kiloshard.%s($%d, %s.oid)"
               .formatted(column.getName(), parameterNumber, source.getQualifier()));

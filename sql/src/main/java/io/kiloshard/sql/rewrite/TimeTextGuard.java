@@ -82,13 +82,13 @@ public final class TimeTextGuard {
       }
     }
     for (Wrapper wrapper : wrappers) {
-      splicer.insert(wrapper.operand.start(), wrapper.prefix);
+      splicer.insertText(wrapper.operand.start(), wrapper.prefix);
     }
     for (Wrapper wrapper : wrappers.reversed()) {
-      splicer.insert(wrapper.operand.end(), wrapper.suffix);
+      splicer.insertText(wrapper.operand.end(), wrapper.suffix);
     }
     for (SelectItem item : renamedItems) {
-      splicer.insert(
+      splicer.insertText(
           item.span().end(), " AS " + SqlText.quoteIdentifier(ColumnNames.getOutputName(item)));
     }
   }
@@ -110,7 +110,7 @@ public final class TimeTextGuard {
   }
 
   public String getSql() {
-    return splicer.render(new Span(0, sql.length()));
+    return splicer.renderSpan(new Span(0, sql.length()));
   }
 
   public Set<ParameterCast> getParameterCasts() {
@@ -237,7 +237,7 @@ public final class TimeTextGuard {
   private void supplyCurrentDate(FunctionCall call) {
     var cursor = new TokenCursor(call.span().getText(sql));
     cursor.expectQualifiedName();
-    splicer.replace(
+    splicer.replaceSpan(
         new Span(call.span().start(), call.span().start() + cursor.next().end()),
         "kiloshard.age(current_date, ");
   }

@@ -45,11 +45,11 @@ public final class TransactionTime {
                 .orElse("");
         if (assignment.findValue(index) instanceof Expression.DefaultValue value
             && usesStartTime(expression, Lexer.tokenize(expression))) {
-          splicer.replace(value.span(), expression);
+          splicer.replaceSpan(value.span(), expression);
         }
       }
     }
-    String expanded = splicer.render(new Span(0, sql.length()));
+    String expanded = splicer.renderSpan(new Span(0, sql.length()));
     return expanded.equals(sql) ? null : expanded;
   }
 
@@ -79,7 +79,7 @@ public final class TransactionTime {
         (name, cursor) ->
             name.isIdentifier()
                     && name.value().equals("statement_timestamp")
-                    && cursor.accept("(", ")")
+                    && cursor.acceptTokens("(", ")")
                 ? "kiloshard.statement_timestamp($" + parameterNumber + "::timestamptz)"
                 : null);
   }
@@ -91,7 +91,7 @@ public final class TransactionTime {
       cursor.skipBalanced();
     } else if (name.isIdentifier()
         && (name.value().equals("now") || name.value().equals("transaction_timestamp"))
-        && cursor.accept("(", ")")) {
+        && cursor.acceptTokens("(", ")")) {
       type = "timestamptz";
     } else if ((name.is("as") || name.is(".")) && cursor.peek().isIdentifier()) {
       cursor.next();

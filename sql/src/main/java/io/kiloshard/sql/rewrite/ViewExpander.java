@@ -69,7 +69,7 @@ public final class ViewExpander {
     analysis.root().getSubtreeSources().forEach(ViewExpander::checkExpandable);
 
     removeColumnSchemas(splicer, analysis);
-    return splicer.render(new Span(0, analysis.sql().length()));
+    return splicer.renderSpan(new Span(0, analysis.sql().length()));
   }
 
   private static void checkExpandable(Source source) {
@@ -110,7 +110,7 @@ public final class ViewExpander {
     for (var cursor = new TokenCursor(sql); !cursor.isAtEnd(); cursor.next()) {
       var name = new TableName(cursor.peek().value(), cursor.peek(2).value());
       if (cursor.peek(1).is(".") && cursor.peek(3).is(".") && isReplaced.test(name)) {
-        splicer.replace(new Span(cursor.peek().start(), cursor.peek(2).start()), "");
+        splicer.replaceSpan(new Span(cursor.peek().start(), cursor.peek(2).start()), "");
       }
     }
   }
@@ -131,11 +131,12 @@ public final class ViewExpander {
     var reference = (FromItem.TableReference) source.getItem();
     QueryBody.Select select = source.getBlock().getSelect();
     if (select != null && select.isTableCommand()) {
-      splicer.replace(new Span(select.span().start(), reference.span().start()), "SELECT * FROM ");
+      splicer.replaceSpan(
+          new Span(select.span().start(), reference.span().start()), "SELECT * FROM ");
     }
     List<String> columnNames =
         reference.alias() == null ? List.of() : reference.alias().columnNames();
-    splicer.replace(
+    splicer.replaceSpan(
         reference.span(),
         "("
             + query

@@ -26,8 +26,8 @@ class ParserTest {
   /** Puts brackets around each operation and cast. */
   private static void markOperations(Expression expression, Splicer splicer) {
     if (expression instanceof Expression.Operation || expression instanceof Expression.Cast) {
-      splicer.insert(expression.span().start(), "{");
-      splicer.insert(expression.span().end(), "}");
+      splicer.insertText(expression.span().start(), "{");
+      splicer.insertText(expression.span().end(), "}");
     }
     expression.getChildren().forEach(child -> markOperations(child, splicer));
   }
@@ -53,7 +53,7 @@ class ParserTest {
     var select = (QueryBody.Select) ((Query) Parser.parseStatement(sql)).body();
     var splicer = new Splicer(sql);
     markOperations(select.items().getFirst().expression(), splicer);
-    assertThat(splicer.render(select.items().getFirst().span())).isEqualTo(expected);
+    assertThat(splicer.renderSpan(select.items().getFirst().span())).isEqualTo(expected);
   }
 
   @ParameterizedTest
