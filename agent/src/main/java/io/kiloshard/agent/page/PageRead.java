@@ -26,9 +26,11 @@ final class PageRead {
   /** A listing holds this multiple of the rows that a page needs, for the pages that follow. */
   private static final int READ_AHEAD_FACTOR = 3;
 
+  /** The second refresh that a request waits for has started after its arrival. */
+  private static final int MAX_REFRESH_WAIT_COUNT = 2;
+
   private static final int MAX_FETCHED_BYTES = 2 << 20;
-  private static final ShardReply NOT_MERGED =
-      new ShardReply.NotExecuted(ShardReply.Reason.NOT_MERGED);
+  static final ShardReply NOT_MERGED = new ShardReply.NotExecuted(ShardReply.Reason.NOT_MERGED);
 
   private final PageCache cache;
   private final PageSource source;
@@ -36,6 +38,11 @@ final class PageRead {
   private final ReadPage request;
   private final List<Assignment> assignments;
   private @Nullable ShardReply refusal;
+
+  /** The listing's versions when the request arrived, if it has waited for another refresh. */
+  private long @Nullable [] arrivalVersions;
+
+  private int refreshWaitCount;
   private boolean isFirstRound = true;
   private int queryCount;
   private int fetchedRowCount;
@@ -60,7 +67,7 @@ final class PageRead {
     CompletableFuture<RowBatch> page =
         prefix == null || lookup == null || !cache.isEnabled()
             ? readFromShards()
-            : readThroughCache(prefix, lookup);
+            : readThroughCache(lookup);
     isFirstRound = false;
     return page.handle(
         (rows, failure) -> {
@@ -80,14 +87,23 @@ final class PageRead {
         .thenApply(rows -> rows.copyRows(0, request.rowCount()));
   }
 
-  private CompletableFuture<RowBatch> readThroughCache(
-      PageQuery.Prefix prefix, PageCall.Lookup lookup) {
+  private CompletableFuture<RowBatch> readThroughCache(PageCall.Lookup lookup) {
     var key = Listing.Key.of(request);
     Listing found = cache.findListing(lookup, key, plan.getComparator());
     Listing.Snapshot snapshot = found == null ? null : found.getSnapshot();
     int start = snapshot == null ? 0 : plan.countRowsBeforePage(snapshot.rows(), lookup);
     int end = start + request.rowCount();
     boolean isCovered = snapshot != null && snapshot.rows().coversRows(end);
+    if (found != null && snapshot != null && isCovered && isCurrent(found, snapshot)) {
+      recordRead(found);
+      return slicePage(snapshot.rows(), start);
+    }
+    if (found != null
+        && found.refreshCount > 0
+        && source.serializesRefreshes()
+        && refreshWaitCount++ < MAX_REFRESH_WAIT_COUNT) {
+      return awaitRefresh(found).thenCompose(_ -> readThroughCache(lookup));
+    }
     // A cursor beyond the known rows may be at any depth.
     boolean isDepthKnown =
         lookup.cursor().length == 0 || snapshot != null && snapshot.rows().coversRows(start + 1);
@@ -99,17 +115,27 @@ final class PageRead {
       return readFromShards();
     }
     Listing listing = found != null ? found : cache.createListing(lookup, key);
+    return refreshListing(listing, isCovered ? snapshot : null, start)
+        .thenCompose(rows -> slicePage(rows, plan.countRowsBeforePage(rows, lookup)));
+  }
+
+  /**
+   * Queries the stale shards of {@code snapshot}, or all without one, for a page at {@code start}.
+   */
+  private CompletableFuture<SortedRows> refreshListing(
+      Listing listing, Listing.@Nullable Snapshot snapshot, int start) {
+    int end = start + request.rowCount();
 
     long[] versions = cache.readVersions(listing);
     GroupMerge.ShardReader reader =
-        shareQueries(createReader(prefix.statement(), lookup.parameters()), listing, versions);
+        shareQueries(
+            createReader(listing.key.prefix().statement(), listing.key.parameters()),
+            listing,
+            versions);
     CompletableFuture<SortedRows> current;
-    if (snapshot != null && isCovered) {
+    if (snapshot != null) {
       BitSet staleIndexes = findStaleShards(snapshot.versions(), versions);
-      if (staleIndexes.isEmpty()) {
-        recordRead(listing);
-        return slicePage(snapshot.rows(), start);
-      }
+
       // Each refresh costs in proportion to the depth, which therefore decays after a deep read.
       int neededCount = Math.min(start + request.rowCount() * READ_AHEAD_FACTOR, MAX_CACHED_ROWS);
       listing.maxRowCount =
@@ -126,15 +152,37 @@ final class PageRead {
       current = createMerge(reader, end, listing.maxRowCount).readAllShards();
     }
     listing.refreshCount++;
-    return current
-        .whenComplete((_, _) -> listing.refreshCount--)
-        .thenCompose(
-            rows -> {
-              recordRead(listing);
-              listing.setSnapshot(new Listing.Snapshot(rows, versions));
-              cache.updateSize(listing);
-              return slicePage(rows, plan.countRowsBeforePage(rows, lookup));
-            });
+    CompletableFuture<SortedRows> stored =
+        current
+            .whenComplete((_, _) -> listing.refreshCount--)
+            .thenApply(
+                rows -> {
+                  recordRead(listing);
+                  listing.setSnapshot(new Listing.Snapshot(rows, versions));
+                  cache.updateSize(listing);
+                  return rows;
+                });
+    listing.lastRefresh = stored.handle((_, failure) -> failure == null);
+    return stored;
+  }
+
+  /** After a failed refresh, the waiting requests must not fail one after another. */
+  private CompletableFuture<Void> awaitRefresh(Listing listing) {
+    if (arrivalVersions == null) {
+      arrivalVersions = cache.readVersions(listing);
+    }
+    return listing.lastRefresh.thenAccept(
+        succeeded -> {
+          if (!succeeded) {
+            refreshWaitCount = MAX_REFRESH_WAIT_COUNT;
+          }
+        });
+  }
+
+  /** Tests whether {@code snapshot} has every write from before the request's arrival. */
+  private boolean isCurrent(Listing listing, Listing.Snapshot snapshot) {
+    long[] versions = arrivalVersions != null ? arrivalVersions : cache.readVersions(listing);
+    return findStaleShards(snapshot.versions(), versions).isEmpty();
   }
 
   /** Must follow a successful query, which proves that writes may return the same columns. */
@@ -149,7 +197,7 @@ final class PageRead {
     var staleIndexes = new BitSet();
     for (int index = 0; index < versions.length; index++) {
 
-      if (cachedVersions[index] != versions[index] || !canServeReads(index)) {
+      if (cachedVersions[index] < versions[index] || !canServeReads(index)) {
         staleIndexes.set(index);
       }
     }

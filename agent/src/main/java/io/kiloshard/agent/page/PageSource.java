@@ -19,6 +19,11 @@ public interface PageSource {
     return 0;
   }
 
+  /** Whether a read waits for a refresh of its listing in progress, instead of starting its own. */
+  default boolean serializesRefreshes() {
+    return false;
+  }
+
   /** Makes the shard's queued statements skip their wait for a larger batch. */
   void expediteBatches(int shardId);
 }

@@ -29,7 +29,7 @@ final class SharedPageRead implements PageSource {
   private final List<Assignment> assignments;
 
   /** The proxy's query ID is unique only within its own connection. */
-  private final long forwardedQueryId;
+  final long forwardedQueryId;
 
   private final BitSet undecidedIndexes = new BitSet();
   private final BitSet leasedIndexes = new BitSet();
@@ -106,7 +106,7 @@ final class SharedPageRead implements PageSource {
   @Override
   public void dispatchRequest(ShardRequest query, Consumer<ShardReply> querySink) {
     if (isCancelled) {
-      querySink.accept(new ShardReply.NotExecuted(ShardReply.Reason.NOT_MERGED));
+      querySink.accept(PageRead.NOT_MERGED);
       return;
     }
     queriedShardIds.set(query.shardId());
@@ -130,6 +130,12 @@ final class SharedPageRead implements PageSource {
   @Override
   public int getMinListingRowCount() {
     return Math.min(LISTING_ROWS_PER_SHARD * assignments.size(), MAX_INITIAL_ROW_COUNT);
+  }
+
+  /** A busy listing gets dozens of reads in one round trip, and each would repeat the merge. */
+  @Override
+  public boolean serializesRefreshes() {
+    return true;
   }
 
   /** Other agents pace these queries like any read. */

@@ -91,7 +91,11 @@ public final class SharedPageService {
     readsByQueryId.values().stream()
         .filter(read -> read.origin.equals(origin) && queryIdFilter.test(read.request.queryId()))
         .toList()
-        .forEach(SharedPageRead::cancelQueries);
+        .forEach(
+            read -> {
+              read.cancelQueries();
+              sendReply(read, PageRead.NOT_MERGED);
+            });
   }
 
   private void startOrEnqueueRead(SharedPageRead read) {
@@ -134,23 +138,30 @@ public final class SharedPageService {
   private void startRead(SharedPageRead read) {
     ShardRequest.ReadPage leased = read.createLeasedRequest();
     if (leased.group().getAssignments().isEmpty()) {
-      finishRead(read, leased, new ShardReply.NotExecuted(ShardReply.Reason.NOT_MERGED));
+      sendReply(read, PageRead.NOT_MERGED);
     } else {
       pages.readPage(read, leased, reply -> finishRead(read, leased, reply));
     }
   }
 
-  private void finishRead(SharedPageRead read, ShardRequest.ReadPage leased, ShardReply reply) {
-    readsByQueryId.remove(leased.queryId());
-    if (!(reply instanceof ShardReply.Page page)) {
+  private void sendReply(SharedPageRead read, ShardReply reply) {
+    if (readsByQueryId.remove(read.forwardedQueryId) != null) {
       read.replySink.accept(reply);
+    }
+  }
+
+  private void finishRead(SharedPageRead read, ShardRequest.ReadPage leased, ShardReply reply) {
+
+    if (!(reply instanceof ShardReply.Page page)) {
+      sendReply(read, reply);
       return;
     }
     RowFormat format = Listing.createFormat(Listing.Key.of(leased));
     if (format != null) {
       subscriber.recordRead(format);
     }
-    read.replySink.accept(
+    sendReply(
+        read,
         new ShardReply.SharedPage(
             page, read.request.group().getBuckets().subtract(leased.group().getBuckets())));
   }
