@@ -17,7 +17,8 @@ Unless a row says otherwise, the rejected options below were not built. Nothing 
 
 A wrapper would change a parameter's inferred type, so the proxy checks those values. The first version
 also parsed the defaults of added columns, and took `GENERATED BY DEFAULT AS IDENTITY` for one. No test
-had that statement; the differential test below found it.
+had that statement; the differential test below found it. It also wrapped casts to every unfamiliar type, which
+hid expression indexes such as `(email::citext)`. The catalog now lists the types that contain a time.
 
 ## Locking cursors
 

@@ -121,8 +121,9 @@ SELECT json_build_object('relations', coalesce(json_agg(relation), '[]'),
                              JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace
                             WHERE c.oid >= 16384 AND nspname <> 'kiloshard' AND relkind = 'v'),
                          'time_type_names', ARRAY(
-                           SELECT typname FROM pg_catalog.pg_type
-                            WHERE CASE WHEN oid >= 16384 AND typtype IN ('d', 'r', 'm')
+                           SELECT unnest(ARRAY[typname::text, '_' || typname]) FROM pg_catalog.pg_type
+                            WHERE CASE WHEN oid >= 16384 AND (typtype IN ('d', 'r', 'm') OR typrelid IN (
+                                              SELECT oid FROM pg_catalog.pg_class WHERE relkind = 'c'))
                                        THEN kiloshard.contains_type(oid, '^(date|time)') END),
                          'target_oid', coalesce(to_regclass($1)::oid::int8, 0),
                          'parent_oid', coalesce(to_regclass($2)::oid::int8, 0))

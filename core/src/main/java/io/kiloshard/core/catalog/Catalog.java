@@ -16,8 +16,7 @@ import org.jspecify.annotations.Nullable;
  *     requests for buckets stay valid while it is unchanged
  * @param shardIds the member shards in ascending order: those that have every table and a copy of
  *     each reference table
- * @param timeTypeNames the user-defined domains and ranges over a date or time, without their
- *     schema
+ * @param timeTypeNames the user-defined types that contain a date or time, without their schema
  */
 public record Catalog(
     int formatVersion,

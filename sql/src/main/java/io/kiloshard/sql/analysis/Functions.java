@@ -36,7 +36,7 @@ public final class Functions {
   private static final Pattern HOME_WRITERS =
       Pattern.compile(
           "nextval|setval|pg_(try_)?advisory_xact_lock(_shared)?"
-              + "|txid_(current\\w*|status)|pg_(current_(xact_id\\w*|snapshot)|xact_status)");
+              + "|txid_(current(_snapshot)?|status)|pg_(current_(xact_id|snapshot)|xact_status)");
 
   /** These read object identifiers or server state, which differ between shards. */
   private static final Pattern HOME_READERS =

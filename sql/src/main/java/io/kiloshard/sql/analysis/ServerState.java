@@ -20,7 +20,7 @@ public final class ServerState {
       Pattern.compile(
           "pg_(stat_get_\\w+|lock_status|\\w*blocking_pids|show_all_settings|cursor|prepared_(statement|xact)"
               + "|get_replication_slots|control_(checkpoint|recovery)|last_committed_xact|xact_commit_timestamp\\w*"
-              + "|relation_filepath)|inet_server_(addr|port)");
+              + "|relation_filepath|current_xact_id_if_assigned)|txid_current_if_assigned|inet_server_(addr|port)");
 
   private ServerState() {}
 

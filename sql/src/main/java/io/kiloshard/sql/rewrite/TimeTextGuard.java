@@ -5,7 +5,10 @@ import static java.util.stream.Collectors.joining;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.catalog.SqlText;
+import io.kiloshard.core.catalog.Table;
+import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.catalog.TypeOids;
+import io.kiloshard.core.catalog.View;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.sql.analysis.Analysis;
 import io.kiloshard.sql.analysis.Block;
@@ -35,14 +38,8 @@ import java.util.stream.Stream;
  * PostgreSQL inlines that function away.
  */
 public final class TimeTextGuard {
-  private static final Pattern STRING_TYPES = Pattern.compile("text|varchar|bpchar|name");
   private static final Pattern TIME_TYPES =
-      Pattern.compile("date|time(stamp)?(tz)?|(date|ts|tstz)(multi)?range");
-
-  /** The common types that are neither strings nor times. A shard classifies all others. */
-  private static final Pattern PLAIN_TYPES =
-      Pattern.compile(
-          "int[248]|float[48]|numeric|bool|uuid|jsonb?|bytea|interval|oid|reg(class|config|type)");
+      Pattern.compile("_?(date|time(stamp)?(tz)?|(date|ts|tstz)(multi)?range)");
 
   private static final Pattern RECORD_FUNCTIONS =
       Pattern.compile("jsonb?_(to|populate)_record(set)?|populate_record");
@@ -53,7 +50,7 @@ public final class TimeTextGuard {
           "check_time_(text|fields)|now|current_(date|timestamp)|date_trunc|to_(date|timestamp)");
 
   private final String sql;
-  private final List<String> timeTypeNames;
+  private final Catalog catalog;
   private final Splicer splicer;
 
   /** Outer wrappers precede inner ones. */
@@ -71,7 +68,7 @@ public final class TimeTextGuard {
   private record Wrapper(Span operand, String prefix, String suffix) {}
 
   public TimeTextGuard(Analysis analysis, Catalog catalog) {
-    timeTypeNames = catalog.timeTypeNames();
+    this.catalog = catalog;
     sql = analysis.sql();
     splicer = new Splicer(sql);
     // A WITH entry is bound once for each reference to it.
@@ -119,16 +116,13 @@ public final class TimeTextGuard {
 
   private void guardConversion(Expression conversion, Block block) {
     if (conversion instanceof Cast cast) {
-      if (!STRING_TYPES.matcher(cast.typeName()).matches()
-          && !PLAIN_TYPES.matcher(cast.typeName()).matches()) {
+      if (isTimeType(cast.typeName()) || isRowType(cast.typeName())) {
         guardOperand(cast.operand(), cast.typeName(), block);
       }
     } else if (conversion instanceof FunctionCall call && !call.arguments().isEmpty()) {
       if (RECORD_FUNCTIONS.matcher(call.getName()).matches()) {
         guardDocument(call, block);
-      } else if (call.arguments().size() == 1
-          && (TIME_TYPES.matcher(call.getName()).matches()
-              || timeTypeNames.contains(call.getName()))) {
+      } else if (call.arguments().size() == 1 && isTimeType(call.getName())) {
         guardOperand(call.arguments().getFirst(), String.join(".", call.names()), block);
       } else if (call.arguments().size() == 1 && call.getName().equals("age")) {
         supplyCurrentDate(call);
@@ -155,13 +149,27 @@ public final class TimeTextGuard {
     }
   }
 
-  private static boolean mayBeText(Expression operand, Block block) {
+  private boolean isTimeType(String typeName) {
+    return TIME_TYPES.matcher(typeName).matches()
+        || catalog.timeTypeNames().contains(removeSchema(typeName));
+  }
+
+  private boolean isRowType(String typeName) {
+    return Stream.concat(
+            catalog.tables().stream().map(Table::name), catalog.views().stream().map(View::name))
+        .map(TableName::name)
+        .anyMatch(removeSchema(typeName)::equals);
+  }
+
+  private static String removeSchema(String typeName) {
+    return typeName.substring(typeName.lastIndexOf('.') + 1);
+  }
+
+  private boolean mayBeText(Expression operand, Block block) {
     return switch (operand) {
       case Expression.Literal _, Expression.Star _ -> false;
       case Expression.FieldSelection selection -> selection.field() != null;
-      case Cast cast ->
-          !TIME_TYPES.matcher(cast.typeName()).matches()
-              && !PLAIN_TYPES.matcher(cast.typeName()).matches();
+      case Cast cast -> !isTimeType(cast.typeName());
       case FunctionCall call -> !isSafeCall(call);
       case Expression.ColumnReference _ -> {
         SourceColumn column = block.findColumn(operand);

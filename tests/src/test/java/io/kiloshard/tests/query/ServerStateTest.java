@@ -40,6 +40,7 @@ class ServerStateTest {
         "TABLE pg_cursors",
         "SELECT * FROM pg_lock_status()",
         "SELECT pg_blocking_pids(1)",
+        "SELECT txid_current_if_assigned()",
         "SELECT pg_stat_get_live_tuples(1259)",
         "SELECT pg_current_wal_lsn()",
         "SELECT inet_server_port()",

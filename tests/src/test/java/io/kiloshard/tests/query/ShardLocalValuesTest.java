@@ -34,6 +34,7 @@ class ShardLocalValuesTest {
         "SET search_path = shard_local",
         "CREATE TYPE level AS ENUM ('low', 'high')",
         "CREATE TYPE pair AS (x int, y int)",
+        "CREATE TYPE event AS (at timestamptz)",
         "CREATE DOMAIN stamp AS timestamptz DEFAULT now()",
         "CREATE TABLE samples (id int PRIMARY KEY, at timestamptz, note text, location pair) WITH (shard_key = 'id')",
         "INSERT INTO samples SELECT n, now(), repeat('x', 500), (1, 2)::pair FROM generate_series(1, 200) n");
@@ -155,6 +156,8 @@ class ShardLocalValuesTest {
         "CAST(upper(word) AS date)",
         "(word || '')::stamp",
         "date(word)",
+        "format('(1,%s,,)', word)::samples",
+        "format('(%s)', word)::event",
         "word::varchar::time",
         "ARRAY[word]::date[]",
         "string_to_array(word, ',')::date[]",
@@ -195,6 +198,12 @@ class ShardLocalValuesTest {
                 connection,
                 "SELECT note FROM json_populate_record(NULL::samples, '{\"note\": \"now\", \"at\": \"epoch\"}')"))
         .isEqualTo("now");
+  }
+
+  @Test
+  void castToATypeWithoutTimeStillMatchesAnExpressionIndex() throws SQLException {
+    String query = "SELECT note::inet, note::level, note::pair FROM samples";
+    assertThat(Sql.queryRows(connection, "EXPLAIN " + query).toString()).contains(query);
   }
 
   @Test
