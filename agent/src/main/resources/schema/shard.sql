@@ -55,19 +55,20 @@ CREATE TABLE kiloshard.epochs (
 CREATE SEQUENCE kiloshard.commit_marks CACHE 33;
 SELECT setval('kiloshard.commit_marks', 1);
 
--- A client that takes values only adds marks: any 33 consecutive calls include one fetch.
-GRANT USAGE ON SEQUENCE kiloshard.commit_marks TO PUBLIC;
-
--- Precedes every commit. The planner inlines it, which PL/pgSQL or SECURITY DEFINER would prevent.
--- nextval fails in a read-only transaction, whose commit is flushed only if it has written WAL.
-DO $$
+-- Precedes every commit. All names are qualified, because a SET clause would slow each call.
+CREATE FUNCTION kiloshard.mark_commit() RETURNS bigint LANGUAGE plpgsql SECURITY DEFINER AS $$
+DECLARE
+  mark bigint := 0;
 BEGIN
-  EXECUTE format($function$
-    CREATE FUNCTION kiloshard.mark_commit() RETURNS bigint
-    RETURN CASE WHEN current_setting('transaction_read_only') = 'off' THEN greatest(%s)
-                WHEN pg_logical_emit_message(true, 'kiloshard.commit', '') IS NOT NULL THEN 0 END
-    $function$, (SELECT string_agg('nextval(''kiloshard.commit_marks'')', ', ')
-                   FROM generate_series(1, 33)));
+  IF pg_catalog.current_setting('transaction_read_only')::boolean THEN
+    -- nextval would fail. PostgreSQL flushes a commit only if its transaction has written WAL.
+    PERFORM pg_catalog.pg_logical_emit_message(true, 'kiloshard.commit', '');
+  ELSE
+    FOR call_count IN 1..33 LOOP
+      mark := pg_catalog.nextval('kiloshard.commit_marks');
+    END LOOP;
+  END IF;
+  RETURN mark;
 END
 $$;
 
