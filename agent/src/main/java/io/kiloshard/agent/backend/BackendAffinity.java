@@ -14,7 +14,8 @@ import java.util.Optional;
 final class BackendAffinity {
   private final Channel channel;
   private final int pid;
-  private int excludedCpu = LoopPinner.NO_CPU;
+  private boolean isAssigned;
+  private int excludedCpu;
 
   BackendAffinity(Channel channel, int pid) {
     this.channel = channel;
@@ -22,19 +23,27 @@ final class BackendAffinity {
   }
 
   void excludeCpu(int cpu) {
-    if (cpu == excludedCpu) {
+    if (isAssigned && cpu == excludedCpu) {
       return;
     }
+    isAssigned = true;
     excludedCpu = cpu;
     findServerPid()
         .ifPresent(
             serverPid -> {
-              BitSet cpus = CpuAffinity.getCpus(serverPid);
+              BitSet cpus = findBackendCpus(serverPid);
               if (cpu != LoopPinner.NO_CPU) {
                 cpus.clear(cpu);
               }
               CpuAffinity.setCpus(pid, cpus);
             });
+  }
+
+  /** A server with a subset of the agent's CPUs has been confined to the background CPUs. */
+  private static BitSet findBackendCpus(int serverPid) {
+    BitSet serverCpus = CpuAffinity.getCpus(serverPid);
+    BitSet agentCpus = CpuAffinity.getProcessCpus();
+    return serverCpus.stream().allMatch(agentCpus::get) ? agentCpus : serverCpus;
   }
 
   /** Is empty unless the backend's PID is valid here, and not one of another host or namespace. */

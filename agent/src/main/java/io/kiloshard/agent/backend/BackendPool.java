@@ -272,7 +272,9 @@ public final class BackendPool {
   }
 
   private void grantLease(Quota quota, Waiter waiter, Backend backend) {
-    backend.affinity.excludeCpu(pinner.getCpu());
+    if (pinner.isEnabled()) {
+      backend.affinity.excludeCpu(pinner.getCpu());
+    }
     if (backend.getSettings().equals(waiter.settings())) {
       waiter.lease().complete(backend);
       return;

@@ -8,11 +8,15 @@ import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Role;
 import io.kiloshard.core.config.Setting;
+import io.kiloshard.core.cpu.BackgroundCpus;
+import io.kiloshard.core.cpu.CpuAffinity;
+import io.kiloshard.core.cpu.LoopPinner;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,12 +35,14 @@ public final class Supervisor {
   private static final Logger LOG = LoggerFactory.getLogger(Supervisor.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final Duration LOG_ROTATION_INTERVAL = Duration.ofSeconds(10);
+  private static final Duration AFFINITY_INTERVAL = Duration.ofMillis(500);
   private static final Duration STABLE_UPTIME = Duration.ofSeconds(30);
   private static final int MAX_BACKOFF_INTERVALS = 20;
 
   private final Map<String, Thread> nodeThreads = new HashMap<>();
   private final RunDirectory runDirectory;
   private volatile LocalCluster cluster;
+  private BitSet shardCpus = new BitSet();
   private FileTime configModificationTime = FileTime.fromMillis(0);
 
   public Supervisor(LocalCluster cluster) {
@@ -47,6 +53,10 @@ public final class Supervisor {
   /** Runs until the process is terminated or the data directory is deleted. */
   public void superviseNodes() throws InterruptedException {
     new PeriodicTask(LOG_ROTATION_INTERVAL, runDirectory::rotateLogs).startThread("log-rotation");
+    if (cluster.getConfig().getBoolean(Setting.PIN_BUSY_EVENT_LOOPS)
+        && LoopPinner.isHostSuitable()) {
+      new PeriodicTask(AFFINITY_INTERVAL, this::assignShardCpus).startThread("shard-affinity");
+    }
     while (Files.exists(Path.of(cluster.getConfig().dataDirectory()))) {
       reloadConfig();
       nodeThreads.values().removeIf(thread -> !thread.isAlive());
@@ -58,6 +68,18 @@ public final class Supervisor {
     }
     // The pid files are gone, so no command could stop the nodes any more.
     ProcessHandle.current().children().forEach(ProcessHandle::destroy);
+  }
+
+  /** Autovacuum workers inherit these CPUs. The agents give their backends the others too. */
+  private void assignShardCpus() {
+    BitSet cpus = BackgroundCpus.findCpus();
+    if (!cpus.equals(shardCpus)) {
+      shardCpus = cpus;
+      cluster.getLocalNodes().stream()
+          .filter(node -> node.role() == Role.SHARD)
+          .flatMap(node -> runDirectory.findProcess(node.name()).stream())
+          .forEach(server -> CpuAffinity.setCpus((int) server.pid(), cpus));
+    }
   }
 
   private void reloadConfig() {

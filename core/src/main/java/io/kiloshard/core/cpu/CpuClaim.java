@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A CPU that no other event loop of the host has claimed. The lock is the abstract name of a socket
- * that never listens, so it needs no file and ends with the process.
+ * that is never read, so it needs no file and ends with the process.
  */
 record CpuClaim(int cpu, Socket lock) implements AutoCloseable {
   /** Claims a random one of {@code cpus}. Returns null if all are claimed. */
@@ -19,15 +19,28 @@ record CpuClaim(int cpu, Socket lock) implements AutoCloseable {
     var candidates = new ArrayList<>(cpus.stream().boxed().toList());
     Collections.shuffle(candidates);
     for (int cpu : candidates) {
-      var claim = new CpuClaim(cpu, Socket.newSocketDomain());
+      var claim = new CpuClaim(cpu, Socket.newSocketDomainDgram());
       try {
-        claim.lock.bind(new DomainSocketAddress("\0kiloshard-cpu-" + cpu));
+        claim.lock.bind(createAddress(cpu));
         return claim;
       } catch (IOException alreadyClaimed) {
         claim.close();
       }
     }
     return null;
+  }
+
+  /** Connecting, unlike binding, cannot make a concurrent claim fail. */
+  static boolean isClaimed(int cpu) {
+    try (var probe = new CpuClaim(cpu, Socket.newSocketDomainDgram())) {
+      return probe.lock.connect(createAddress(cpu));
+    } catch (IOException unbound) {
+      return false;
+    }
+  }
+
+  private static DomainSocketAddress createAddress(int cpu) {
+    return new DomainSocketAddress("\0kiloshard-cpu-" + cpu);
   }
 
   BitSet toCpus() {

@@ -2,8 +2,6 @@ package io.kiloshard.core.cpu;
 
 import io.netty.channel.epoll.Epoll;
 import io.netty.util.concurrent.EventExecutor;
-import java.io.File;
-import java.util.BitSet;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -26,23 +24,35 @@ public final class LoopPinner {
   /** A loop that waits this much shares its CPU with a thread that does not move away. */
   private static final double CONTENDED_WAIT_SHARE = 0.45;
 
+  private final boolean isEnabled;
   private @Nullable CpuClaim claim;
   private @Nullable ThreadTimes lastTimes;
 
-  /** Returns a pinner that never pins unless {@code isEnabled} and the host is suitable. */
-  public static LoopPinner start(EventExecutor loop, boolean isEnabled) {
-    var pinner = new LoopPinner();
+  LoopPinner(boolean isEnabled) {
+    this.isEnabled = isEnabled;
+  }
+
+  public static boolean isHostSuitable() {
     int cpuCount = Runtime.getRuntime().availableProcessors();
     // Under a CPU quota, other containers use the same CPUs.
-    if (isEnabled
-        && Epoll.isAvailable()
+    return Epoll.isAvailable()
         && cpuCount >= MIN_CPU_COUNT
-        && cpuCount == CpuAffinity.getProcessCpus().cardinality()) {
+        && cpuCount == CpuAffinity.getProcessCpus().cardinality();
+  }
+
+  /** Returns a pinner that never pins unless {@code isEnabled} and the host is suitable. */
+  public static LoopPinner start(EventExecutor loop, boolean isEnabled) {
+    var pinner = new LoopPinner(isEnabled && isHostSuitable());
+    if (pinner.isEnabled) {
       loop.scheduleWithFixedDelay(
               pinner::sampleLoad, 0, SAMPLE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)
           .addListener(_ -> pinner.replaceClaim(null));
     }
     return pinner;
+  }
+
+  public boolean isEnabled() {
+    return isEnabled;
   }
 
   /** Returns the loop's CPU, or {@link #NO_CPU}. */
@@ -51,12 +61,14 @@ public final class LoopPinner {
   }
 
   void recordSample(double runShare, double waitShare) {
+    boolean isIdle = runShare < IDLE_RUN_SHARE;
     if (claim != null) {
-      unpinChildThreads(claim.toCpus());
+      BackgroundCpus.assignThreads(
+          isIdle ? CpuAffinity.getProcessCpus() : BackgroundCpus.findCpus(), claim.toCpus());
     }
-    if (runShare < IDLE_RUN_SHARE) {
+    if (isIdle) {
       replaceClaim(null);
-    } else if (claim == null ? runShare > BUSY_RUN_SHARE : waitShare > CONTENDED_WAIT_SHARE) {
+    } else if (waitShare > CONTENDED_WAIT_SHARE || claim == null && runShare > BUSY_RUN_SHARE) {
       replaceClaim(CpuClaim.claimCpu(CpuAffinity.getProcessCpus()));
     }
   }
@@ -78,17 +90,5 @@ public final class LoopPinner {
     }
     claim = newClaim;
     CpuAffinity.setCpus(0, claim == null ? CpuAffinity.getProcessCpus() : claim.toCpus());
-  }
-
-  /** A thread inherits the affinity of its creator, and the loop can start pool threads. */
-  private static void unpinChildThreads(BitSet loopCpus) {
-    String[] threadIds = new File("/proc/self/task").list();
-    for (String name : Objects.requireNonNullElse(threadIds, new String[0])) {
-      int threadId = Integer.parseInt(name);
-      if (CpuAffinity.getCpus(threadId).equals(loopCpus)) {
-        CpuAffinity.setCpus(threadId, CpuAffinity.getProcessCpus());
-      }
-    }
-    CpuAffinity.setCpus(0, loopCpus);
   }
 }

@@ -17,7 +17,8 @@ class LoopPinnerTest {
 
   @Test
   void pinsOnlyTheBusyThreadUntilItIsIdle() throws Exception {
-    var pinner = new LoopPinner();
+    assumeTrue(CpuAffinity.getProcessCpus().cardinality() > 1);
+    var pinner = new LoopPinner(true);
     try (var childThread = Executors.newSingleThreadExecutor()) {
       pinner.recordSample(0.9, 0);
       assumeTrue(pinner.getCpu() != LoopPinner.NO_CPU, "other processes have claimed every CPU");
@@ -27,6 +28,11 @@ class LoopPinnerTest {
       pinner.recordSample(0.9, 0);
 
       assertThat(CpuAffinity.getCpus(0).stream()).containsExactly(pinner.getCpu());
+      assertThat(childThread.submit(() -> CpuAffinity.getCpus(0)).get())
+          .matches(cpus -> !cpus.get(pinner.getCpu()) || cpus.equals(CpuAffinity.getProcessCpus()));
+
+      pinner.recordSample(0, 0);
+
       assertThat(childThread.submit(() -> CpuAffinity.getCpus(0)).get())
           .isEqualTo(CpuAffinity.getProcessCpus());
     } finally {
@@ -43,7 +49,9 @@ class LoopPinnerTest {
       try (CpuClaim claim = CpuClaim.claimCpu(absentCpu)) {
         assertThat(claim.toCpus()).isEqualTo(absentCpu);
         assertThat(CpuClaim.claimCpu(absentCpu)).isNull();
+        assertThat(CpuClaim.isClaimed(claim.cpu())).isTrue();
       }
+      assertThat(CpuClaim.isClaimed(absentCpu.nextSetBit(0))).isFalse();
     }
   }
 }
