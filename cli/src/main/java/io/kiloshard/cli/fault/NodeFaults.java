@@ -69,7 +69,10 @@ final class NodeFaults {
     Path oldCopy = directory.resolveSibling(node.name() + ".old");
     Path original = directory.resolveSibling(node.name() + ".original");
     if (useOldCopy) {
-      copyDirectory(node, directory, oldCopy);
+      long startNanos = System.nanoTime();
+      while (!tryCopyDirectory(node, directory, oldCopy)) {
+        waitBeforeRetry(startNanos, node.name() + " is not running");
+      }
       Thread.sleep(COPY_AGE);
     }
     waitUntilReplicated(node);
@@ -151,17 +154,25 @@ final class NodeFaults {
     Thread.sleep(POLL_INTERVAL);
   }
 
-  /** Pauses the node, so that the copy is what a crash would leave. */
-  private void copyDirectory(NodeConfig node, Path source, Path target)
+  /**
+   * Pauses the node, so that the copy is what a crash would leave. Returns false if no process was
+   * paused, because the supervisor then may have renamed {@code source} for a repair.
+   */
+  private boolean tryCopyDirectory(NodeConfig node, Path source, Path target)
       throws IOException, InterruptedException {
-    signalNode("STOP", node);
+    List<Long> pids = listPids(cluster, node);
+    Signals.sendSignal("STOP", pids);
     try {
       // A system call that is in progress completes before its process stops.
       Thread.sleep(POLL_INTERVAL);
+      if (pids.isEmpty() || !listPids(cluster, node).contains(pids.getFirst())) {
+        return false;
+      }
       PostgresInstallation.runToCompletion(
           new ProcessBuilder("cp", "-a", source.toString(), target.toString()), "");
+      return true;
     } finally {
-      signalNode("CONT", node);
+      Signals.sendSignal("CONT", pids);
     }
   }
 
