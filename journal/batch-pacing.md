@@ -84,3 +84,6 @@ The limit by statements in progress went from 60 µs each to 120 µs each beyond
 old one held an open loop of 25,000 a second at a 3 ms interval; a trial with four agents used 469 µs per
 operation there. A shard that receives 20 statements sooner gets a shorter interval, so that hosts with few
 shards keep their latency.
+
+That limit holds closed loops of 100 to 300 connections near 30,000 operations a second. With 55 µs, the medians of three trials on a busy
+host rose by 16% at 128 connections and 18% at 256, but the `transfer` p99 at 256 went from 29 to 50 ms. It stays at 120 µs.

@@ -50,4 +50,27 @@ take CPUs from PostgreSQL while the agents idle. So each loop decides for itself
 - Nothing is pinned on fewer than 8 CPUs, or under a CPU quota.
 
 A new thread inherits its creator's affinity, and an event loop starts the carriers of virtual threads. The loop
-therefore unpins its children twice a second.
+therefore sets the other threads' CPUs twice a second.
+
+## Background threads
+
+Pinning caused stalls of its own. Every few seconds, one second had a p99 of 25 to 60 ms instead of 17. Samples in
+25 ms intervals showed a collector, a compiler or an ANALYZE running for about 100 ms at such times. The explanation
+that fits is that a loop's CPU has the fewest runnable threads, so Linux moves them there, and the loop cannot leave.
+
+`BackgroundCpus` now finds the CPUs that no loop has claimed. Each JVM gives them to its other threads, and the supervisor
+gives them to the PostgreSQL servers, whose autovacuum workers inherit them. `transfer` p99 in ms, on an otherwise idle
+machine, in alternating 3-second trials that set the same affinities with a script:
+
+| Agents, ops/s | Without | With |
+|---|---|---|
+| 2, 60,000 | 42, 16, 48, 41 and 20, 29, 55, 21 | 18, 17, 25, 20 |
+| 3, 60,000 | 106, 35, 49 | 17, 19, 42 |
+| 3, 66,000 | 25, 44, 34 | 20, 22, 457 |
+| 2, 60,000, one trial of 25 s | 39 | 24 |
+
+The script's last two trials collapsed to 18,600 and 26,520 ops/s. The loops had chosen other CPUs by then, and agents derived
+their backends' CPUs from the confined server's, which would explain it. They now use their own.
+
+These showed no gain beyond the noise of four or five such trials: a 0.1 ms time slice for the backends of transactions, a
+0.2 ms slice for the loops, nice value 10 for the backends' sessions, and closing the proxies' CPUs to backends.

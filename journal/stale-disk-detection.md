@@ -40,7 +40,7 @@ on a busy host, sorted, so compare the lowest.
 
 `DISCARD SEQUENCES` would also drop the caches of users' sequences at every commit. The plain expression
 needs a grant on the sequence to clients. The chosen form costs about 12 µs for each commit, which a batch
-shares.
+shares. [With cold caches](cold-caches.md) it is 8% of the backends' CPU time.
 
 The counter is `epoch << 32 | marks since the epoch began`. Each activation stores its epoch and the
 position of the sequence. A disk has a mark if it knows the epoch and began the next one at or above

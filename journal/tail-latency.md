@@ -86,10 +86,29 @@ that serves a few thousand statements a second.
 That machine did expose a defect: a transaction that took over a batch's backend changed its settings under the
 batch's 50 ms timeout, and failed with 57014.
 
-## What remains
+## Stalls of a second or two
 
-Stalls of a second or two still decide the score. In one 40-second profile at 50,000 a second on a busy host, the
-p99 of one second rose from about 20 to 80 ms with a burst of compilation, and to 206 ms with a third more CPU time
-in the shards. Autovacuum was then analyzing about one shard a second, at 0.1 s of CPU time each. Each agent's loop
-was 68% busy, so it recovers slowly. Next to try: three agents now that loops are pinned, and whether the 50 ms
-batch timeout prolongs a stall.
+In one 40-second profile at 50,000 a second, the p99 of one second rose from about 20 to 80 ms with a burst of compilation,
+and to 206 ms with a third more CPU time in the shards. A timeline of CPU time by thread and of disk requests found three causes.
+
+1. **[Background threads](cpu-affinity.md#background-threads) on a loop's CPU.**
+2. **Slow batches made more batches.** Once a batch took 8 ms, reads left the write batches, which is meant for a slow disk.
+   On a saturated host it doubled the wake-ups. The limit is now at least two batch intervals. In four alternating closed-loop trials
+   on a busy host, the median rose from 63,259 to 71,782 operations a second. An idle host at 60,000 showed no difference.
+3. **Flushes of other processes.** While another cluster copied its data directories, a flush took 0.3 ms instead of 0.12, and
+   the p99 was 54 to 239 ms for 12 s. `shard add` did the same, and now copies one directory at a time.
+
+The 50 ms batch timeout was a wrong guess: no statement ran alone during these runs. New WAL segments were another, at a steady
+three a second.
+
+Four alternating 3-second trials at 60,000 a second on an idle machine, by their medians:
+
+| Variant | Shard CPU, µs | `get_order` p99, ms | `transfer` p50 / p99, ms |
+|---|--:|--:|--:|
+| 13 ms interval, measured twice | 87, 88 | 24.8, 18.7 | 8.9 / 41, 8.4 / 25 |
+| 16 ms interval; **15 ms** is now the default | 80 | 20.4 | 7.5 / 20 |
+| Each message of a transaction flushed at once | 90 | 21.5 | 8.7 / 36 |
+| A second backend after 13 ms instead of 5 | 92 | 26.5 | 9.1 / 44 |
+
+Three agents reached 94,000 to 102,000 in a closed loop against 83,000 to 87,000 for two, in one run each. Their tail at 60,000 and
+66,000 was no better, so the default stays.
