@@ -282,3 +282,37 @@ LANGUAGE sql STABLE AS $$
                           WHEN kiloshard.remove_unit(reset_value, unit) <> boot_val THEN 'client'
                           WHEN value = reset_value THEN 'default' END))) merged
 $$;
+
+-- A session-level lock belongs to another backend, so the session would wait for itself.
+CREATE FUNCTION kiloshard.check_advisory_key(key text, held_keys jsonb) RETURNS void
+  LANGUAGE plpgsql AS $$
+BEGIN
+  IF jsonb_exists(held_keys, key) THEN
+    RAISE feature_not_supported USING
+      MESSAGE = format('holding advisory lock (%s) at both session and transaction level is not supported', key),
+      HINT = 'Take the lock at one level only.';
+  END IF;
+END
+$$;
+
+-- Each transaction-level advisory lock function, with that check for the session's locks.
+DO $$
+DECLARE
+  definition text;
+BEGIN
+  FOR definition IN
+    SELECT format($function$
+             CREATE FUNCTION kiloshard.%1$I(session jsonb, %2$s) RETURNS %3$s LANGUAGE plpgsql STRICT AS $body$
+             BEGIN
+               PERFORM kiloshard.check_advisory_key(concat_ws(',', %4$s), session -> 'advisory_lock_keys');
+               %5$s pg_catalog.%1$I(%4$s);
+             END $body$ $function$,
+             proname, pg_get_function_arguments(oid), prorettype::regtype,
+             CASE pronargs WHEN 1 THEN '$2' ELSE '$2, $3' END,
+             CASE prorettype WHEN 'void'::regtype THEN 'PERFORM' ELSE 'RETURN' END)
+      FROM pg_proc WHERE proname ~ '^pg_(try_)?advisory_xact_lock'
+  LOOP
+    EXECUTE definition;
+  END LOOP;
+END
+$$;

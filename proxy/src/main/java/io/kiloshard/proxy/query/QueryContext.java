@@ -34,7 +34,7 @@ public interface QueryContext {
 
   boolean isReadOnly();
 
-  /** Returns the JSON document from which {@code pg_settings} and {@code pg_cursors} read. */
+  /** Returns the JSON document with the session's settings, cursors and advisory locks. */
   byte[] describeSession();
 
   /**

@@ -24,9 +24,9 @@ import io.kiloshard.sql.plan.StagedWritePlanner;
 import io.kiloshard.sql.plan.WriteGuard;
 import io.kiloshard.sql.rewrite.LiteralTemplate;
 import io.kiloshard.sql.rewrite.NowLiterals;
+import io.kiloshard.sql.rewrite.RedirectedFunctions;
 import io.kiloshard.sql.rewrite.RelativeWords;
 import io.kiloshard.sql.rewrite.SessionRelations;
-import io.kiloshard.sql.rewrite.SizeFunctions;
 import io.kiloshard.sql.rewrite.StatisticsRelations;
 import io.kiloshard.sql.rewrite.TimeTextGuard;
 import io.kiloshard.sql.rewrite.TransactionTime;
@@ -152,14 +152,15 @@ final class StatementRewriter {
   }
 
   private NextStep rewriteValues(Parsed parsed) {
-    String sizedSql = SizeFunctions.replaceCalls(sql, parsed.tokens, parsed.parameterCount + 1);
+    String sizedSql =
+        RedirectedFunctions.replaceSizeCalls(sql, parsed.tokens, parsed.parameterCount + 1);
     if (sizedSql != null) {
       return () -> prepareRewritten(sizedSql, types).thenApply(ShardSumQuery::bindSizes);
     }
     LiteralTemplate template =
         parsed.parameterCount == 0 ? LiteralTemplate.extractLiterals(sql, parsed.statement) : null;
     if (template == null) {
-      return resolveRelativeTimes(parsed);
+      return guardAdvisoryLocks(parsed);
     }
     return () ->
         prepareRewritten(template.getSql(), template.getParameterTypes())
@@ -170,7 +171,15 @@ final class StatementRewriter {
                             query.getDescription().parameterTypes(),
                             key.catalog())
                         ? completedFuture(BoundQuery.bindLiterals(query, template.getParameters()))
-                        : runStage(() -> resolveRelativeTimes(parsed)));
+                        : runStage(() -> guardAdvisoryLocks(parsed)));
+  }
+
+  private NextStep guardAdvisoryLocks(Parsed parsed) {
+    String guardedSql =
+        RedirectedFunctions.replaceAdvisoryLockCalls(sql, parsed.tokens, parsed.parameterCount + 1);
+    return guardedSql == null
+        ? resolveRelativeTimes(parsed)
+        : () -> prepareRewritten(guardedSql, types).thenApply(BoundQuery::bindSession);
   }
 
   /** A statement is cached under its own text only if it has no relative time. */

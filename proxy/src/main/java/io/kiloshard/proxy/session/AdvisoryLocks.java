@@ -14,6 +14,8 @@ import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.proxy.gateway.Futures;
 import io.kiloshard.proxy.gateway.SessionGateway;
 import io.kiloshard.proxy.gateway.ShardClient;
+import io.kiloshard.proxy.gateway.ShardGateway;
+import io.kiloshard.proxy.query.QueryContext;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,8 +35,20 @@ final class AdvisoryLocks {
   private static final ShardCall CHECK_TRANSACTION =
       ShardCall.ofText(ShardStatement.Access.WRITE, "SHOW transaction_isolation");
 
+  private static final String CHECK_TRANSACTION_LOCKS =
+      """
+      SELECT kiloshard.check_advisory_key($1, jsonb_agg(CASE objsubid
+               WHEN 1 THEN ((classid::int8 << 32) | objid::int8)::text
+               ELSE classid::int4 || ',' || objid::int4 END))
+        FROM pg_catalog.pg_locks WHERE locktype = 'advisory' AND pid = pg_backend_pid()
+      """;
+
   /** A lock's identity: one bigint or two integers, in text format. */
-  record LockKey(List<String> values, boolean isShared) {}
+  record LockKey(List<String> values, boolean isShared) {
+    String formatValues() {
+      return String.join(",", values);
+    }
+  }
 
   private static final class HeldLock {
     final SessionGateway gateway;
@@ -55,14 +69,34 @@ final class AdvisoryLocks {
     this.client = client;
   }
 
+  List<String> listHeldKeys() {
+    return heldLocks.keySet().stream().map(LockKey::formatValues).toList();
+  }
+
   /** Returns whether the lock was acquired, which is always so if the call {@code waits}. */
-  CompletableFuture<Boolean> acquireLock(LockKey key, boolean waits, SessionSettings settings) {
+  CompletableFuture<Boolean> acquireLock(LockKey key, boolean waits, QueryContext session) {
     HeldLock held = heldLocks.get(key);
     if (held != null) {
       held.holdCount++;
       return completedFuture(true);
     }
     checkNewLock(key);
+    return checkTransactionLocks(key, session.getGateway())
+        .thenCompose(_ -> acquireWithRetry(key, waits, session.getSettings()));
+  }
+
+  /** The lock's own transaction would wait forever for a lock of the client's transaction. */
+  private static CompletableFuture<?> checkTransactionLocks(LockKey key, ShardGateway gateway) {
+    return gateway.hasWritten()
+        ? gateway.execute(
+            Buckets.HOME_BUCKET,
+            ShardCall.ofText(
+                ShardStatement.Access.READ, CHECK_TRANSACTION_LOCKS, key.formatValues()))
+        : CompletableFuture.allOf();
+  }
+
+  private CompletableFuture<Boolean> acquireWithRetry(
+      LockKey key, boolean waits, SessionSettings settings) {
     // The lock's transaction is not the client's, so the client cannot retry it.
     return acquireNewLock(key, waits, settings)
         .exceptionallyCompose(

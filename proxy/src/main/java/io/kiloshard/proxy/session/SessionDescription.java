@@ -6,8 +6,9 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** The state of a session that system views show, and that no shared backend knows. */
-record SessionDescription(List<Parameter> settings, Set<String> cursors) {
+/** The state of a session that no shared backend knows. */
+record SessionDescription(
+    List<Parameter> settings, Set<String> cursors, List<String> advisoryLockKeys) {
   record Parameter(String name, @Nullable String value, @Nullable String resetValue) {}
 
   static SessionDescription describeSession(Session session) {
@@ -23,6 +24,7 @@ record SessionDescription(List<Parameter> settings, Set<String> cursors) {
                         SettingCommands.findLocalValue(session, name),
                         resetValues.findValue(name)))
             .toList(),
-        session.getPortals().getPortalNames());
+        session.getPortals().getPortalNames(),
+        session.getAdvisoryLocks().listHeldKeys());
   }
 }

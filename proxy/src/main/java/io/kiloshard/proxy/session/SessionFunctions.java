@@ -152,13 +152,11 @@ final class SessionFunctions {
       case CURRENT_SETTING ->
           readSetting(arguments.getFirst(), arguments.size() == 2 && arguments.get(1).equals("t"));
       case PG_BACKEND_PID -> completedFuture(session.getClient().getProcessId());
-      case PG_ADVISORY_LOCK ->
-          locks.acquireLock(exclusiveKey, true, session.getSettings()).thenApply(_ -> "");
+      case PG_ADVISORY_LOCK -> locks.acquireLock(exclusiveKey, true, session).thenApply(_ -> "");
       case PG_ADVISORY_LOCK_SHARED ->
-          locks.acquireLock(sharedKey, true, session.getSettings()).thenApply(_ -> "");
-      case PG_TRY_ADVISORY_LOCK -> locks.acquireLock(exclusiveKey, false, session.getSettings());
-      case PG_TRY_ADVISORY_LOCK_SHARED ->
-          locks.acquireLock(sharedKey, false, session.getSettings());
+          locks.acquireLock(sharedKey, true, session).thenApply(_ -> "");
+      case PG_TRY_ADVISORY_LOCK -> locks.acquireLock(exclusiveKey, false, session);
+      case PG_TRY_ADVISORY_LOCK_SHARED -> locks.acquireLock(sharedKey, false, session);
       case PG_ADVISORY_UNLOCK -> locks.releaseLock(exclusiveKey);
       case PG_ADVISORY_UNLOCK_SHARED -> locks.releaseLock(sharedKey);
       case PG_ADVISORY_UNLOCK_ALL -> locks.releaseAll().thenApply(_ -> "");

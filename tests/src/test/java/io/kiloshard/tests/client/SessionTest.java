@@ -33,6 +33,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Session state, cancellation and timeouts, as pgjdbc sees them. */
 class SessionTest {
@@ -171,6 +172,24 @@ class SessionTest {
     first.close();
     executeSql(second, "SELECT pg_advisory_lock(77)");
     assertThat(queryString(second, "SELECT pg_advisory_unlock(77)")).isEqualTo("t");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"78", "-5000000000", "-1, hashtext('job')"})
+  void refusesAdvisoryLockThatTheSessionHoldsAtTheOtherLevel(String key) throws SQLException {
+    String sessionLock = "SELECT pg_advisory_lock(" + key + ")";
+    String transactionLock = "SELECT pg_catalog.pg_advisory_xact_lock(" + key + ")";
+    executeSql(first, "SET statement_timeout = '20s'", sessionLock);
+
+    assertSqlState("0A000", first, transactionLock);
+    assertSqlState("0A000", first, "SELECT pg_try_advisory_xact_lock_shared(" + key + ")");
+    assertThat(queryString(first, "SELECT pg_try_advisory_xact_lock(?)", 79L)).isEqualTo("t");
+
+    executeSql(first, "SELECT pg_advisory_unlock_all()", "BEGIN");
+    assertThat(queryString(first, transactionLock)).isEmpty();
+    assertThat(queryString(first, "SELECT pg_try_advisory_lock(80)")).isEqualTo("t");
+    assertSqlState("0A000", first, sessionLock);
+    executeSql(first, "ROLLBACK", "SELECT pg_advisory_unlock_all()");
   }
 
   @Test

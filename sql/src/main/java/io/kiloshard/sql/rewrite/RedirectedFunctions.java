@@ -1,0 +1,60 @@
+package io.kiloshard.sql.rewrite;
+
+import io.kiloshard.sql.lexer.Token;
+import io.kiloshard.sql.lexer.TokenCursor;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Redirects built-in functions to those of the same name in schema {@code kiloshard}, whose first
+ * argument is a parameter with state that one shard lacks.
+ */
+public final class RedirectedFunctions {
+  private static final Set<String> SIZE_NAMES =
+      Set.of(
+          "pg_relation_size",
+          "pg_table_size",
+          "pg_indexes_size",
+          "pg_total_relation_size",
+          "pg_database_size");
+
+  private static final Set<String> ADVISORY_LOCK_NAMES =
+      Set.of(
+          "pg_advisory_xact_lock",
+          "pg_advisory_xact_lock_shared",
+          "pg_try_advisory_xact_lock",
+          "pg_try_advisory_xact_lock_shared");
+
+  private RedirectedFunctions() {}
+
+  /** Returns the rewritten text, or null if the statement calls no size function. */
+  public static @Nullable String replaceSizeCalls(
+      String sql, List<Token> tokens, int parameterNumber) {
+    return replaceCalls(SIZE_NAMES, sql, tokens, parameterNumber);
+  }
+
+  /**
+   * Returns the rewritten text, or null if the statement takes no transaction-level advisory lock.
+   */
+  public static @Nullable String replaceAdvisoryLockCalls(
+      String sql, List<Token> tokens, int parameterNumber) {
+    return replaceCalls(ADVISORY_LOCK_NAMES, sql, tokens, parameterNumber);
+  }
+
+  private static @Nullable String replaceCalls(
+      Set<String> names, String sql, List<Token> tokens, int parameterNumber) {
+    return CallReplacer.replaceAll(
+        sql, tokens, (name, cursor) -> replaceCall(names, name, cursor, parameterNumber));
+  }
+
+  private static @Nullable String replaceCall(
+      Set<String> names, Token name, TokenCursor cursor, int parameterNumber) {
+    if (name.is(".")) {
+      cursor.next();
+    } else if (name.isIdentifier() && names.contains(name.value()) && cursor.acceptTokens("(")) {
+      return "kiloshard.%s($%d, ".formatted(name.value(), parameterNumber);
+    }
+    return null;
+  }
+}
