@@ -8,14 +8,12 @@ import io.kiloshard.core.error.StaleCatalogException;
 import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.shard.Isolation;
 import io.kiloshard.core.shard.Parameters;
-import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.proxy.gateway.Futures;
 import io.kiloshard.proxy.gateway.SessionGateway;
 import io.kiloshard.proxy.gateway.ShardClient;
 import io.kiloshard.proxy.gateway.ShardGateway;
-import io.kiloshard.proxy.query.QueryContext;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -74,7 +72,7 @@ final class AdvisoryLocks {
   }
 
   /** Returns whether the lock was acquired, which is always so if the call {@code waits}. */
-  CompletableFuture<Boolean> acquireLock(LockKey key, boolean waits, QueryContext session) {
+  CompletableFuture<Boolean> acquireLock(LockKey key, boolean waits, Session session) {
     HeldLock held = heldLocks.get(key);
     if (held != null) {
       held.holdCount++;
@@ -82,7 +80,7 @@ final class AdvisoryLocks {
     }
     checkNewLock(key);
     return checkTransactionLocks(key, session.getGateway())
-        .thenCompose(_ -> acquireWithRetry(key, waits, session.getSettings()));
+        .thenCompose(_ -> acquireWithRetry(key, waits, session));
   }
 
   /** The lock's own transaction would wait forever for a lock of the client's transaction. */
@@ -95,20 +93,21 @@ final class AdvisoryLocks {
         : CompletableFuture.allOf();
   }
 
-  private CompletableFuture<Boolean> acquireWithRetry(
-      LockKey key, boolean waits, SessionSettings settings) {
+  private CompletableFuture<Boolean> acquireWithRetry(LockKey key, boolean waits, Session session) {
     // The lock's transaction is not the client's, so the client cannot retry it.
-    return acquireNewLock(key, waits, settings)
+    return acquireNewLock(key, waits, session)
         .exceptionallyCompose(
             failure ->
                 SqlException.from(failure).hasSqlState(SqlState.SERIALIZATION_FAILURE)
-                    ? acquireNewLock(key, waits, settings)
+                    ? acquireNewLock(key, waits, session)
                     : CompletableFuture.failedFuture(failure));
   }
 
-  private CompletableFuture<Boolean> acquireNewLock(
-      LockKey key, boolean waits, SessionSettings settings) {
-    var lock = new HeldLock(new SessionGateway(shardClient, settings, client::sendNotice));
+  private CompletableFuture<Boolean> acquireNewLock(LockKey key, boolean waits, Session session) {
+    // Nothing would release a lock that is acquired after the session has closed.
+    session.checkNotCancelled();
+    var lock =
+        new HeldLock(new SessionGateway(shardClient, session.getSettings(), client::sendNotice));
     heldLocks.put(key, lock);
     acquiringGateway = lock.gateway;
     lock.gateway.begin(Isolation.READ_COMMITTED);

@@ -228,10 +228,15 @@ public final class Session implements QueryContext {
         () -> retryOnStaleCatalog(() -> startAttempt(attempt), MAX_STALE_CATALOG_RETRIES));
   }
 
-  private <T> CompletableFuture<T> startAttempt(Supplier<CompletableFuture<T>> attempt) {
+  /** Throws if the running statement has been cancelled or the client has disconnected. */
+  void checkNotCancelled() {
     if (cancellation != null) {
       throw cancellation;
     }
+  }
+
+  private <T> CompletableFuture<T> startAttempt(Supplier<CompletableFuture<T>> attempt) {
+    checkNotCancelled();
     if (hasStartedCopy) {
       throw new SqlException(SqlState.SERIALIZATION_FAILURE, "the schema changed during COPY");
     }

@@ -12,8 +12,10 @@ import io.kiloshard.core.config.Role;
 import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.testing.Polling;
 import io.kiloshard.pgwire.client.ClientConnector;
+import io.kiloshard.pgwire.client.FrontendMessages;
 import io.kiloshard.pgwire.client.ServerSession;
 import io.kiloshard.tests.harness.TestCluster;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -27,6 +29,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -190,6 +194,21 @@ class SessionTest {
     assertThat(queryString(first, "SELECT pg_try_advisory_lock(80)")).isEqualTo("t");
     assertSqlState("0A000", first, sessionLock);
     executeSql(first, "ROLLBACK", "SELECT pg_advisory_unlock_all()");
+  }
+
+  @Test
+  void sessionThatDisconnectsDuringAnAdvisoryLockCallLeavesNoLock() throws SQLException {
+    ByteBuf query = Unpooled.buffer();
+    FrontendMessages.writeQuery(query, "SELECT pg_try_advisory_lock(81)");
+    for (int delayMicros = 0; delayMicros < 4000; delayMicros += 50) {
+      try (var client = new WireClient(TestCluster.getShared().getUrls().getFirst())) {
+        client.sendBytes(query);
+        LockSupport.parkNanos(TimeUnit.MICROSECONDS.toNanos(delayMicros));
+      }
+    }
+
+    executeSql(second, "SET statement_timeout = '20s'", "SELECT pg_advisory_lock(81)");
+    assertThat(queryString(second, "SELECT pg_advisory_unlock(81)")).isEqualTo("t");
   }
 
   @Test
