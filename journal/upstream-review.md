@@ -44,6 +44,15 @@ Each was reproduced before its fix unless the row says otherwise, and each has a
 | A read needs no pinned backend | `pg_current_xact_id()` assigns an ID | Two IDs in one transaction (from reading) | The call pins |
 | Batched writes cannot observe their shared commit | They share `xmin` | Optimistic locking by `xmin` could miss an update (from reading) | A statement that names it runs alone |
 
+A later reading, of the changes after 304fc04 and the code around them, added these:
+
+| Assumption | What upstream does | Effect | Fix |
+|---|---|---|---|
+| A closed session takes no further lock | A session's locks end with it | A client that disconnected while a shard evaluated its argument left an advisory lock that nothing released | The acquisition checks for the disconnect |
+| The two levels of advisory locks are independent | A session never conflicts with itself | Taking one key at both levels waited forever (already known) | Refused |
+| The home shard's transaction ID is the transaction's | Any write assigns one | `txid_current_if_assigned()` was NULL after a write elsewhere | Refused |
+| A grant on the commit mark sequence is invisible | `information_schema.sequences` lists what a role may use | Clients saw the sequence and could advance it | The grant is removed (no test) |
+
 ## Other mismatches
 
 | Subject | Mismatch | Fix |
@@ -63,6 +72,7 @@ Each was reproduced before its fix unless the row says otherwise, and each has a
 | Protocol | Parse, Describe and Flush started the idle-in-transaction timeout | Only a transaction or a portal does |
 | Protocol | An error's position counted from its statement | It counts from the query |
 | SCRAM | NFKC is only part of SASLprep, so some Unicode passwords could not log in | A SASLprep library |
+| Planner | An expression index matches only the same expression. The guard for relative times wrapped casts to `citext`, which gave a sequential scan: 36 ms for 20,000 rows | Only casts to types that contain a time are guarded |
 | Settings | `client_min_messages = error` hid the warning by which an agent notices an unreplicated commit, and did not hide the proxy's warnings | The proxy filters |
 | Settings | RESET accepted unknown names. ROLLBACK TO did not undo READ ONLY on a shard that joined later | Both as in PostgreSQL |
 
@@ -86,5 +96,7 @@ were left at first. [silent-differences.md](silent-differences.md) closes them.
 | Without a retry policy, Curator leaves an orphaned election node or loses a watch | 45 restarts of a one-member ensemble, some longer than the session timeout: one leader and a working watch after each. `SessionExpiryTest` keeps two |
 | An empty member votes despite `db.autocreate=false` | It reports zxid -1, which the election ignores. The `initialize` file is deleted on use |
 | Error paths leak buffers | No report at level paranoid after 200 killed, cancelled, unauthenticated or malformed connections, then 82,298 checked operations with 30 shard faults and 69 moves. None at e870a54 either, after 253,015 operations with 81 moves. TLS was off |
+| The shared page cache accepts any commit counter of its lease's epoch, which an old disk could repeat | An epoch is at least the time in seconds, so a restored disk gets a new one |
+| The guard for relative times breaks GROUP BY, DISTINCT ON or an ON CONFLICT target | Each ran with the expected result |
 | Internal TLS does not verify host names | `TlsConfig` sets the HTTPS algorithm, and each handler gets the peer's name |
 | Outer joins, windows, grouping sets, shadowing WITH queries, `char(n)` comparisons or operator precedence make routing unsound | Every such statement had PostgreSQL's answer |
