@@ -30,7 +30,7 @@ final class GroupMerge {
   private final int maxRowCount;
   private final int[] limits;
   private final RowBatch[] batches;
-  private SortedRows known = SortedRows.NONE;
+  private SortedRows known = SortedRows.createEmpty();
 
   /**
    * Shards are read again until {@code minRowCount} rows are certain. More are kept if they are.
@@ -67,7 +67,10 @@ final class GroupMerge {
       for (int index = staleIndexes.nextSetBit(0);
           index >= 0;
           index = staleIndexes.nextSetBit(index + 1)) {
-        limits[index] = (int) FetchSizes.roundLimit(rows.countRows(index) + REFRESH_MARGIN_ROWS);
+        // A shard whose buckets have changed has no known rows.
+        int knownCount = rows.countRows(index);
+        int expectedCount = knownCount > 0 ? knownCount : 2 * rows.getRowCount() / limits.length;
+        limits[index] = (int) FetchSizes.roundLimit(expectedCount + REFRESH_MARGIN_ROWS);
       }
     }
     return readAndMerge(staleIndexes);
@@ -104,17 +107,16 @@ final class GroupMerge {
     while (true) {
       int knownEnd =
           heap.isEmpty()
-              ? known.rows().length
+              ? known.getRowCount()
               : known.findRowIndex(knownCount, heap.peekRow(), false);
       int copyCount = Math.min(knownEnd - knownCount, maxRowCount - rowCount);
-      System.arraycopy(known.rows(), knownCount, rows, rowCount, copyCount);
-      System.arraycopy(known.shardIndexes(), knownCount, shardIndexes, rowCount, copyCount);
+      known.copyTo(knownCount, rows, shardIndexes, rowCount, copyCount);
       knownCount += copyCount;
       rowCount += copyCount;
       if (rowCount == maxRowCount || heap.isEmpty() || !known.coversRows(knownCount + 1)) {
         boolean isComplete =
-            heap.isEmpty() && known.isComplete() && knownCount == known.rows().length;
-        return completedFuture(SortedRows.copyOf(rows, shardIndexes, rowCount, isComplete));
+            heap.isEmpty() && known.isComplete() && knownCount == known.getRowCount();
+        return completedFuture(new SortedRows(rows, shardIndexes, rowCount, isComplete));
       }
       int shardIndex = heap.peekRow().getSourceIndex();
       rows[rowCount] = heap.peekRow().copyRow();
@@ -122,7 +124,7 @@ final class GroupMerge {
       if (!heap.removeRow() && batches[shardIndex].rowCount() == limits[shardIndex]) {
         return rowCount < minRowCount
             ? refillShard(shardIndex)
-            : completedFuture(SortedRows.copyOf(rows, shardIndexes, rowCount, false));
+            : completedFuture(new SortedRows(rows, shardIndexes, rowCount, false));
       }
     }
   }

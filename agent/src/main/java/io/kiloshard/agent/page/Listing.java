@@ -150,7 +150,7 @@ final class Listing {
     for (Change change : changes) {
       if (versions[change.shardIndex()] == change.oldVersion()) {
         versions[change.shardIndex()] = change.newVersion();
-        rows = rows.withRow(change.row(), change.shardIndex(), comparator, maxRowCount);
+        rows.putRow(change.row(), change.shardIndex(), comparator, maxRowCount);
       }
     }
     snapshot = new Snapshot(rows, versions);

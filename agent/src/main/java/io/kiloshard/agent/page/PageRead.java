@@ -1,5 +1,6 @@
 package io.kiloshard.agent.page;
 
+import static io.kiloshard.agent.page.ListingPolicy.MAX_READ_ROW_COUNT;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.kiloshard.core.error.SqlException;
@@ -20,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One page request. It queries only the shards whose cached rows are not current. */
 final class PageRead {
-  /** Pages that end after this many rows of the group are read from the shards. */
-  private static final int MAX_CACHED_ROWS = 1024;
+  /** A listing whose stale shards have more rows than this is read again from its start. */
+  private static final int MAX_REFRESHED_ROW_COUNT = 4096;
 
   /** A listing holds this multiple of the rows that a page needs, for the pages that follow. */
   private static final int READ_AHEAD_FACTOR = 3;
@@ -34,6 +35,7 @@ final class PageRead {
 
   private final PageCache cache;
   private final PageSource source;
+  private final ListingPolicy policy;
   private final PagePlan plan;
   private final ReadPage request;
   private final List<Assignment> assignments;
@@ -51,6 +53,7 @@ final class PageRead {
   PageRead(PageCache cache, PageSource source, PagePlan plan, ReadPage request) {
     this.cache = cache;
     this.source = source;
+    policy = source.getListingPolicy();
     this.plan = plan;
     this.request = request;
     assignments = request.group().getAssignments();
@@ -100,17 +103,17 @@ final class PageRead {
     }
     if (found != null
         && found.refreshCount > 0
-        && source.serializesRefreshes()
+        && policy.serializesRefreshes()
         && refreshWaitCount++ < MAX_REFRESH_WAIT_COUNT) {
       return awaitRefresh(found).thenCompose(_ -> readThroughCache(lookup));
     }
     // A cursor beyond the known rows may be at any depth.
     boolean isDepthKnown =
         lookup.cursor().length == 0 || snapshot != null && snapshot.rows().coversRows(start + 1);
-    if (!isCovered && (!isDepthKnown || end > MAX_CACHED_ROWS)) {
+    if (!isCovered && (!isDepthKnown || end > MAX_READ_ROW_COUNT)) {
       if (found != null) {
         // Inserts push a busy partition's cursors deeper, so the rows that they displace are kept.
-        found.maxRowCount = Math.min(found.maxRowCount * 2, MAX_CACHED_ROWS);
+        found.maxRowCount = Math.min(found.maxRowCount * 2, policy.maxRowCount());
       }
       return readFromShards();
     }
@@ -133,23 +136,26 @@ final class PageRead {
             listing,
             versions);
     CompletableFuture<SortedRows> current;
-    if (snapshot != null) {
-      BitSet staleIndexes = findStaleShards(snapshot.versions(), versions);
+    BitSet staleIndexes =
+        snapshot == null ? new BitSet() : findStaleShards(snapshot.versions(), versions);
+    if (snapshot != null
+        && snapshot.rows().getRowCount() / versions.length * staleIndexes.cardinality()
+            <= MAX_REFRESHED_ROW_COUNT) {
 
       // Each refresh costs in proportion to the depth, which therefore decays after a deep read.
-      int neededCount = Math.min(start + request.rowCount() * READ_AHEAD_FACTOR, MAX_CACHED_ROWS);
+      int neededCount =
+          Math.min(start + request.rowCount() * READ_AHEAD_FACTOR, policy.maxRowCount());
       listing.maxRowCount =
-          Math.max(Math.max(neededCount, listing.maxRowCount - 1), source.getMinListingRowCount());
+          Math.max(Math.max(neededCount, listing.maxRowCount - 1), policy.minRowCount());
       current =
           createMerge(reader, listing.maxRowCount, listing.maxRowCount)
               .refreshShards(snapshot.rows(), staleIndexes);
     } else {
-      listing.maxRowCount =
-          Math.clamp(
-              Math.max((long) end * READ_AHEAD_FACTOR, source.getMinListingRowCount()),
-              listing.maxRowCount,
-              MAX_CACHED_ROWS);
-      current = createMerge(reader, end, listing.maxRowCount).readAllShards();
+      int neededCount =
+          Math.clamp((long) end * READ_AHEAD_FACTOR, policy.minRowCount(), MAX_READ_ROW_COUNT);
+      listing.maxRowCount = Math.max(listing.maxRowCount, neededCount);
+      int readCount = Math.min(listing.maxRowCount, MAX_READ_ROW_COUNT);
+      current = createMerge(reader, Math.min(end, readCount), readCount).readAllShards();
     }
     listing.refreshCount++;
     CompletableFuture<SortedRows> stored =
@@ -286,7 +292,8 @@ final class PageRead {
             fetchedBytes += completed.rows().length();
             rows.complete(completed.rows());
           } else {
-            refusal = reply instanceof ShardReply.Failed ? reply : NOT_MERGED;
+            refusal =
+                reply instanceof ShardReply.Failed || reply.isStaleCatalog() ? reply : NOT_MERGED;
             rows.cancel(false);
           }
         });

@@ -14,14 +14,8 @@ public interface PageSource {
 
   void dispatchRequest(ShardRequest request, Consumer<ShardReply> replySink);
 
-  /** Returns how many rows a listing holds even if its pages need fewer. */
-  default int getMinListingRowCount() {
-    return 0;
-  }
-
-  /** Whether a read waits for a refresh of its listing in progress, instead of starting its own. */
-  default boolean serializesRefreshes() {
-    return false;
+  default ListingPolicy getListingPolicy() {
+    return ListingPolicy.LOCAL;
   }
 
   /** Makes the shard's queued statements skip their wait for a larger batch. */

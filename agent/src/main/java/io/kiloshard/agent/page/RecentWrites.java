@@ -2,52 +2,77 @@ package io.kiloshard.agent.page;
 
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.shard.RowFormat;
 import io.kiloshard.core.shard.WrittenRow;
+import io.kiloshard.pgwire.value.DataRows;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
 
 /**
- * When one shard last acknowledged a write to each partition in each bucket. Writes that differ in
- * either touch different rows, so their commit order does not matter. Hash collisions only add
- * conflicts. Confined to the event loop.
+ * The writes that one shard has acknowledged last. Writes that differ in partition, bucket or sort
+ * key touch different rows, so their commit order does not matter. Confined to the event loop.
  */
 final class RecentWrites {
-  private static final int SLOT_COUNT = 2039;
+  static final int CAPACITY = 512;
+  private static final int TABLE_SLOT_COUNT = 251;
 
-  // These stand in for a bucket number.
-  private static final int ANY_BUCKET = -1;
-  private static final int SEVERAL_BUCKETS = -2;
-  private static final int WHOLE_TABLE = -3;
+  /** {@code keyHash} is that of the written row's last sort key, unless {@code format} is null. */
+  private record Write(
+      long time, long partitionHash, BucketSet buckets, @Nullable RowFormat format, int keyHash) {}
 
-  private final long[] writeTimes = new long[SLOT_COUNT];
+  /** The newest write is first. */
+  private final Deque<Write> writes = new ArrayDeque<>();
+
+  private final long[] tableWriteTimes = new long[TABLE_SLOT_COUNT];
+
+  /** The time of the last write that may have touched any row, or that has been forgotten. */
   private long shardWriteTime;
 
-  void recordWrite(long partitionHash, BucketSet buckets, long time) {
-    int bucket = buckets.size() == 1 ? buckets.findNext(0) : SEVERAL_BUCKETS;
-    writeTimes[getSlot(partitionHash, bucket)] = time;
-    writeTimes[getSlot(partitionHash, ANY_BUCKET)] = time;
+  void recordWrite(long partitionHash, BucketSet buckets, @Nullable WrittenRow row, long time) {
+    if (writes.size() == CAPACITY) {
+      recordShardWrite(writes.removeLast().time());
+    }
+    writes.addFirst(
+        row != null && row.format().projection().hasCanonicalLastKey()
+            ? new Write(time, partitionHash, buckets, row.format(), hashLastKey(row))
+            : new Write(time, partitionHash, buckets, null, 0));
   }
 
   void recordTableWrite(TableName table, long time) {
-    writeTimes[getSlot(table.hashCode(), WHOLE_TABLE)] = time;
+    tableWriteTimes[getTableSlot(table)] = time;
   }
 
   /** Records a write that may have touched any row of the shard. */
   void recordShardWrite(long time) {
-    shardWriteTime = time;
+    shardWriteTime = Math.max(shardWriteTime, time);
   }
 
-  /** Returns the time of the last write that may have touched {@code row}. */
-  long findWriteTime(long partitionHash, WrittenRow row) {
-    long partitionTime =
-        row.buckets().size() == 1
-            ? Math.max(
-                writeTimes[getSlot(partitionHash, row.buckets().findNext(0))],
-                writeTimes[getSlot(partitionHash, SEVERAL_BUCKETS)])
-            : writeTimes[getSlot(partitionHash, ANY_BUCKET)];
-    long tableTime = writeTimes[getSlot(row.format().table().hashCode(), WHOLE_TABLE)];
-    return Math.max(partitionTime, Math.max(tableTime, shardWriteTime));
+  /**
+   * Tests whether a write that was recorded after {@code startTime} may have touched {@code row}.
+   */
+  boolean mayConflict(long partitionHash, WrittenRow row, long startTime) {
+    for (Write write : writes) {
+      if (write.time() <= startTime) {
+        break;
+      }
+      if (write.partitionHash() == partitionHash
+          && write.buckets().intersects(row.buckets())
+          && (!row.format().equals(write.format()) || write.keyHash() == hashLastKey(row))) {
+        return true;
+      }
+    }
+    return Math.max(shardWriteTime, tableWriteTimes[getTableSlot(row.format().table())])
+        > startTime;
   }
 
-  private static int getSlot(long hash, int bucket) {
-    return Math.floorMod(hash + bucket, SLOT_COUNT);
+  private static int hashLastKey(WrittenRow row) {
+    byte[] data = row.data();
+    return Arrays.hashCode(DataRows.copyValue(data, 0, DataRows.getColumnCount(data, 0) - 1));
+  }
+
+  private static int getTableSlot(TableName table) {
+    return Math.floorMod(table.hashCode(), TABLE_SLOT_COUNT);
   }
 }

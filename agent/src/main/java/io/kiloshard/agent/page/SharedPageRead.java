@@ -17,11 +17,6 @@ import java.util.function.IntPredicate;
  * shard's lease is valid at any time after the request has arrived. Confined to the event loop.
  */
 final class SharedPageRead implements PageSource {
-  /** A page beyond the cached rows costs a message per shard, which outweighs this many rows. */
-  private static final int LISTING_ROWS_PER_SHARD = 4;
-
-  private static final int MAX_INITIAL_ROW_COUNT = 256;
-
   final Object origin;
   final ReadPage request;
   final Consumer<ShardReply> replySink;
@@ -128,14 +123,8 @@ final class SharedPageRead implements PageSource {
   }
 
   @Override
-  public int getMinListingRowCount() {
-    return Math.min(LISTING_ROWS_PER_SHARD * assignments.size(), MAX_INITIAL_ROW_COUNT);
-  }
-
-  /** A busy listing gets dozens of reads in one round trip, and each would repeat the merge. */
-  @Override
-  public boolean serializesRefreshes() {
-    return true;
+  public ListingPolicy getListingPolicy() {
+    return ListingPolicy.createShared(assignments.size());
   }
 
   /** Other agents pace these queries like any read. */

@@ -9,28 +9,61 @@ import java.util.BitSet;
 
 /**
  * The first rows of a sorted query over a group of shards. No row that is absent sorts before the
- * last one. Immutable.
- *
- * @param rows one DataRow message each, so that a refresh shares the rows that it keeps
- * @param shardIndexes for each row, the index in the group of the shard that it came from
- * @param isComplete whether the query has no further rows
- * @param rowBytes the total length of the rows, which are too scattered to sum for each write
+ * last one. Confined to the event loop.
  */
-record SortedRows(byte[][] rows, short[] shardIndexes, boolean isComplete, int rowBytes) {
-  static final SortedRows NONE = new SortedRows(new byte[0][], new short[0], true, 0);
-
+final class SortedRows {
   /** An array's header and padding, its reference and its shard index. */
   private static final int ROW_OVERHEAD_BYTES = 32;
 
-  /** Tests whether the first {@code rowCount} rows of the query are known. */
-  boolean coversRows(int rowCount) {
-    return isComplete || rowCount <= rows.length;
+  /** One DataRow message each, so that a refresh shares the rows that it keeps. */
+  private byte[][] rows;
+
+  /** For each row, the index in the group of the shard that it came from. */
+  private short[] shardIndexes;
+
+  /**
+   * The array index of the first row. New rows usually sort first, so the free space precedes it.
+   */
+  private int offset;
+
+  private int rowCount;
+  private boolean isComplete;
+
+  /** The total length of the rows, which are too scattered to sum for each write. */
+  private int rowBytes;
+
+  /**
+   * Copies the first {@code rowCount} elements. {@code isComplete} means that no more rows exist.
+   */
+  SortedRows(byte[][] rows, short[] shardIndexes, int rowCount, boolean isComplete) {
+    this.rows = Arrays.copyOf(rows, rowCount);
+    this.shardIndexes = Arrays.copyOf(shardIndexes, rowCount);
+    this.rowCount = rowCount;
+    this.isComplete = isComplete;
+    rowBytes = countBytes(0, rowCount);
+  }
+
+  static SortedRows createEmpty() {
+    return new SortedRows(new byte[0][], new short[0], 0, true);
+  }
+
+  int getRowCount() {
+    return rowCount;
+  }
+
+  boolean isComplete() {
+    return isComplete;
+  }
+
+  /** Tests whether the first {@code count} rows of the query are known. */
+  boolean coversRows(int count) {
+    return isComplete || count <= rowCount;
   }
 
   int countRows(int shardIndex) {
     int count = 0;
-    for (short index : shardIndexes) {
-      count += index == shardIndex ? 1 : 0;
+    for (int index = offset; index < offset + rowCount; index++) {
+      count += shardIndexes[index] == shardIndex ? 1 : 0;
     }
     return count;
   }
@@ -38,11 +71,11 @@ record SortedRows(byte[][] rows, short[] shardIndexes, boolean isComplete, int r
   /** Returns the index of the first row that does not precede {@code bound}. */
   int findRowIndex(int startIndex, RowCursor bound, boolean skipsEqualRows) {
     int low = startIndex;
-    int high = rows.length;
+    int high = rowCount;
     while (low < high) {
       // Most bounds are near the start, so the distance from it doubles until one is passed.
       int middle = Math.min((low + high) >>> 1, 2 * low - startIndex);
-      int order = bound.compareKeys(rows[middle]);
+      int order = bound.compareKeys(rows[offset + middle]);
       if (order > 0 || order == 0 && skipsEqualRows) {
         low = middle + 1;
       } else {
@@ -53,57 +86,76 @@ record SortedRows(byte[][] rows, short[] shardIndexes, boolean isComplete, int r
   }
 
   long estimateHeapBytes() {
-    return rowBytes + (long) ROW_OVERHEAD_BYTES * rows.length;
+    return rowBytes + (long) ROW_OVERHEAD_BYTES * rowCount;
   }
 
   /** Copies up to {@code maxRowCount} rows into one batch. */
   RowBatch copyRows(int startIndex, int maxRowCount) {
-    int endIndex = Math.min(startIndex + maxRowCount, rows.length);
-    var output = new RowBatchBuilder(countBytes(rows, startIndex, endIndex));
+    int endIndex = Math.min(startIndex + maxRowCount, rowCount);
+    var output = new RowBatchBuilder(countBytes(startIndex, endIndex));
     for (int index = startIndex; index < endIndex; index++) {
-      output.appendRow(rows[index], 0);
+      output.appendRow(rows[offset + index], 0);
     }
     return output.build();
   }
 
+  /** Copies references to {@code count} rows, and their shard indexes. */
+  void copyTo(
+      int startIndex, byte[][] targetRows, short[] targetShardIndexes, int targetIndex, int count) {
+    System.arraycopy(rows, offset + startIndex, targetRows, targetIndex, count);
+    System.arraycopy(shardIndexes, offset + startIndex, targetShardIndexes, targetIndex, count);
+  }
+
   /** Adds {@code row}, or replaces the one with its sort key, which must be unique. */
-  SortedRows withRow(byte[] row, int shardIndex, RowComparator comparator, int maxRowCount) {
+  void putRow(byte[] row, int shardIndex, RowComparator comparator, int maxRowCount) {
     RowCursor cursor = comparator.createCursor(new RowBatch(row, 0, row.length, 1));
     int index = findRowIndex(0, cursor, false);
     if (!coversRows(index + 1)) {
-      return this;
+      return;
     }
-    int tailStart = index < rows.length && cursor.compareKeys(rows[index]) == 0 ? index + 1 : index;
-    int fullCount = index + 1 + rows.length - tailStart;
-    int rowCount = Math.max(Math.min(fullCount, maxRowCount), index + 1);
-    int tailCount = rowCount - index - 1;
-    byte[][] newRows = Arrays.copyOf(rows, rowCount);
-    short[] newIndexes = Arrays.copyOf(shardIndexes, rowCount);
-    newRows[index] = row;
-    newIndexes[index] = (short) shardIndex;
-    System.arraycopy(rows, tailStart, newRows, index + 1, tailCount);
-    System.arraycopy(shardIndexes, tailStart, newIndexes, index + 1, tailCount);
-    int removedBytes =
-        countBytes(rows, index, tailStart) + countBytes(rows, tailStart + tailCount, rows.length);
-    return new SortedRows(
-        newRows,
-        newIndexes,
-        isComplete && rowCount == fullCount,
-        rowBytes + row.length - removedBytes);
+    if (index < rowCount && cursor.compareKeys(rows[offset + index]) == 0) {
+      rowBytes -= rows[offset + index].length;
+    } else {
+      if (offset == 0) {
+        reallocateArrays(Math.max(maxRowCount, index));
+      }
+      copyTo(0, rows, shardIndexes, offset - 1, index);
+      offset--;
+      rowCount++;
+    }
+    rows[offset + index] = row;
+    shardIndexes[offset + index] = (short) shardIndex;
+    rowBytes += row.length;
   }
 
-  /** Returns the first rows of the query over the remaining shards. */
+  /** Drops the rows beyond {@code maxRowCount}, and makes space for an eighth more. */
+  private void reallocateArrays(int maxRowCount) {
+    if (rowCount > maxRowCount) {
+      rowBytes -= countBytes(maxRowCount, rowCount);
+      rowCount = maxRowCount;
+      isComplete = false;
+    }
+    int newOffset = rowCount / 8 + 1;
+    byte[][] newRows = new byte[newOffset + rowCount][];
+    short[] newIndexes = new short[newRows.length];
+    copyTo(0, newRows, newIndexes, newOffset, rowCount);
+    rows = newRows;
+    shardIndexes = newIndexes;
+    offset = newOffset;
+  }
+
+  /** Returns a copy with the first rows of the query over the remaining shards. */
   SortedRows withoutShards(BitSet removedIndexes) {
-    byte[][] keptRows = new byte[rows.length][];
-    short[] keptIndexes = new short[rows.length];
+    byte[][] keptRows = new byte[rowCount][];
+    short[] keptIndexes = new short[rowCount];
     int keptCount = 0;
-    for (int index = 0; index < rows.length; index++) {
+    for (int index = offset; index < offset + rowCount; index++) {
       if (!removedIndexes.get(shardIndexes[index])) {
         keptRows[keptCount] = rows[index];
         keptIndexes[keptCount++] = shardIndexes[index];
       }
     }
-    return copyOf(keptRows, keptIndexes, keptCount, isComplete);
+    return new SortedRows(keptRows, keptIndexes, keptCount, isComplete);
   }
 
   /** Gives shard {@code i} the index {@code newIndexes[i]}, or removes it if that is negative. */
@@ -113,24 +165,16 @@ record SortedRows(byte[][] rows, short[] shardIndexes, boolean isComplete, int r
       removedIndexes.set(index, newIndexes[index] < 0);
     }
     SortedRows result = withoutShards(removedIndexes);
-    for (int index = 0; index < result.rows.length; index++) {
+    for (int index = 0; index < result.rowCount; index++) {
       result.shardIndexes[index] = (short) newIndexes[result.shardIndexes[index]];
     }
     return result;
   }
 
-  static SortedRows copyOf(byte[][] rows, short[] shardIndexes, int rowCount, boolean isComplete) {
-    return new SortedRows(
-        Arrays.copyOf(rows, rowCount),
-        Arrays.copyOf(shardIndexes, rowCount),
-        isComplete,
-        countBytes(rows, 0, rowCount));
-  }
-
-  private static int countBytes(byte[][] rows, int startIndex, int endIndex) {
+  private int countBytes(int startIndex, int endIndex) {
     int byteCount = 0;
     for (int index = startIndex; index < endIndex; index++) {
-      byteCount += rows[index].length;
+      byteCount += rows[offset + index].length;
     }
     return byteCount;
   }

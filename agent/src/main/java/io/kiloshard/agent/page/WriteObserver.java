@@ -111,11 +111,11 @@ public final class WriteObserver {
   /** Overlapping writes to one row may have committed in either order, so they only invalidate. */
   private void recordWrite(Write write, long partitionHash, @Nullable WrittenRow row) {
     WrittenRow orderedRow =
-        row != null && recentWrites.findWriteTime(partitionHash, row) <= write.startTime()
+        row != null && !recentWrites.mayConflict(partitionHash, row, write.startTime())
             ? row
             : null;
     cache.recordWrite(shardId, partitionHash, orderedRow);
-    recentWrites.recordWrite(partitionHash, write.request().buckets(), cache.getClock());
+    recentWrites.recordWrite(partitionHash, write.request().buckets(), row, cache.getClock());
     publisher.publishWrite(partitionHash, orderedRow);
   }
 

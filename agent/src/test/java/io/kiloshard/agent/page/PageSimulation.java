@@ -49,11 +49,11 @@ class PageSimulation implements PageSource {
   private static final PageQuery QUERY =
       new PageQuery(
           ShardStatement.of(Access.READ, "page"),
-          List.of(new SortKey(0, TypeOids.INT8, false, false)),
+          List.of(new SortKey(1, TypeOids.INT8, false, false)),
           new PageQuery.Prefix(
               ShardStatement.of(Access.READ, "prefix"),
               TABLE,
-              new PageQuery.Projection(List.of("key", "value"), List.of("key"), 0)));
+              new PageQuery.Projection(List.of("value", "key"), List.of("key"), 0, true)));
   static final int PARTITION_COUNT = 3;
   static final long NO_CURSOR = -1;
 
@@ -230,7 +230,7 @@ class PageSimulation implements PageSource {
         inTransaction ? _ -> {} : acknowledge,
         (observed, replySink) -> {
           List<Long> row =
-              List.of(key % PARTITION_COUNT, key, value)
+              List.of(key % PARTITION_COUNT, value, key)
                   .subList(0, observed.equals(request) ? 1 : 3);
           Runnable reply = () -> replySink.accept(createReply(List.of(row)));
           if (inTransaction) {
@@ -257,7 +257,7 @@ class PageSimulation implements PageSource {
       NavigableMap<Long, Long> rows, long partition, long cursor) {
     return rows.tailMap(cursor, false).entrySet().stream()
         .filter(row -> row.getKey() % PARTITION_COUNT == partition && isListed(row.getKey()))
-        .map(row -> List.of(row.getKey(), row.getValue()));
+        .map(row -> List.of(row.getValue(), row.getKey()));
   }
 
   /** Apart from the keys that are written meanwhile, the page must equal the committed rows. */
@@ -301,8 +301,8 @@ class PageSimulation implements PageSource {
           var expected = new TreeMap<>(committedRows);
           expected.keySet().removeAll(unstableKeys);
           page.stream()
-              .filter(row -> unstableKeys.contains(row.getFirst()))
-              .forEach(row -> expected.put(row.getFirst(), row.getLast()));
+              .filter(row -> unstableKeys.contains(row.getLast()))
+              .forEach(row -> expected.put(row.getLast(), row.getFirst()));
           List<List<Long>> expectedPage =
               selectRows(expected, partition, cursor).limit(rowCount).toList();
           if (!page.equals(expectedPage)) {
@@ -331,7 +331,7 @@ class PageSimulation implements PageSource {
         () -> {
           List<List<Long>> rows =
               selectRows(committedRows, partition, cursor)
-                  .filter(row -> shardByKey.get(row.getFirst()) == request.shardId())
+                  .filter(row -> shardByKey.get(row.getLast()) == request.shardId())
                   .limit(limit)
                   .toList();
           events.add(() -> replySink.accept(createReply(rows)));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.PageQuery;
+import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.core.shard.RowFormat;
 import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.core.shard.WrittenRow;
@@ -19,35 +20,53 @@ class RecentWritesTest {
   private final RecentWrites writes = new RecentWrites();
 
   @Test
-  void ignoresOtherBucketsPartitionsAndTables() {
-    writes.recordWrite(PARTITION_HASH, BucketSet.of(2), 1);
-    writes.recordWrite(PARTITION_HASH + 500, BucketSet.of(1), 2);
-    writes.recordTableWrite(new TableName("public", "other"), 3);
+  void ignoresOtherKeysBucketsPartitionsAndTables() {
+    writes.recordWrite(PARTITION_HASH, BucketSet.of(2), null, 1);
+    writes.recordWrite(PARTITION_HASH + 1, BucketSet.of(1), null, 2);
+    writes.recordWrite(PARTITION_HASH, BucketSet.of(1), createRow(8, true), 3);
+    writes.recordTableWrite(new TableName("public", "other"), 4);
 
-    assertThat(findWriteTime(BucketSet.of(1))).isZero();
+    assertThat(writes.mayConflict(PARTITION_HASH, createRow(7, true), 0)).isFalse();
   }
 
   @Test
   void findsEveryWriteThatCanIncludeTheRow() {
-    writes.recordWrite(PARTITION_HASH, BucketSet.of(1), 1);
-    assertThat(findWriteTime(BucketSet.of(1))).isEqualTo(1);
-    assertThat(findWriteTime(BucketSet.of(0, 1))).isEqualTo(1);
+    WrittenRow row = createRow(7, true);
+    writes.recordWrite(PARTITION_HASH, BucketSet.of(1), createRow(7, true), 1);
+    assertLastConflict(row, 1);
 
-    writes.recordWrite(PARTITION_HASH, BucketSet.of(0, 1), 2);
-    assertThat(findWriteTime(BucketSet.of(1))).isEqualTo(2);
+    writes.recordWrite(PARTITION_HASH, BucketSet.of(0, 1), null, 2);
+    assertLastConflict(row, 2);
 
     writes.recordTableWrite(TABLE, 3);
-    assertThat(findWriteTime(BucketSet.of(1))).isEqualTo(3);
+    assertLastConflict(row, 3);
 
     writes.recordShardWrite(4);
-    assertThat(findWriteTime(BucketSet.of(1))).isEqualTo(4);
+    assertLastConflict(row, 4);
+
+    writes.recordWrite(PARTITION_HASH, BucketSet.of(1), createRow(8, false), 5);
+    assertLastConflict(createRow(7, false), 5);
   }
 
-  private long findWriteTime(BucketSet buckets) {
-    var projection = new PageQuery.Projection(List.of("key"), List.of("key"), 0);
+  @Test
+  void treatsAForgottenWriteAsAConflict() {
+    for (int time = 1; time <= RecentWrites.CAPACITY + 1; time++) {
+      writes.recordWrite(PARTITION_HASH + 1, BucketSet.of(2), null, time);
+    }
+
+    assertLastConflict(createRow(7, true), 1);
+  }
+
+  private void assertLastConflict(WrittenRow row, long expectedTime) {
+    assertThat(writes.mayConflict(PARTITION_HASH, row, expectedTime - 1)).isTrue();
+    assertThat(writes.mayConflict(PARTITION_HASH, row, expectedTime)).isFalse();
+  }
+
+  private static WrittenRow createRow(int key, boolean isCanonical) {
+    var projection = new PageQuery.Projection(List.of("key"), List.of("key"), 0, isCanonical);
     var format =
         new RowFormat(TABLE, projection, List.of(), new SessionSettings("user", Map.of()), 1);
-    return writes.findWriteTime(
-        PARTITION_HASH, new WrittenRow(format, buckets, new byte[0], new byte[0]));
+    RowBatch row = RowBatch.encodeRows(List.<byte[][]>of(new byte[][] {{(byte) key}}));
+    return new WrittenRow(format, BucketSet.of(1), new byte[0], row.data());
   }
 }

@@ -131,6 +131,22 @@ class SharedPageServiceTest {
   }
 
   @Example
+  void cursorStaysCachedWhileInsertsPushItThousandsOfRowsDeep() {
+    var simulation = new SharedPageSimulation(new Random(1), 1, 8, 1 << 20, 0);
+    simulation.countQueriesOfRead(0, NO_CURSOR);
+    long key = 3_000L * PageSimulation.PARTITION_COUNT;
+
+    long cursor = key - 30L * PageSimulation.PARTITION_COUNT;
+    for (int insertCount = 0; insertCount < 2_500; insertCount++) {
+      key -= PageSimulation.PARTITION_COUNT;
+      simulation.startWrite(key, false, false);
+      simulation.countQueriesOfRead(0, cursor);
+    }
+    assertThat(simulation.countQueriesOfRead(0, cursor)).isZero();
+    assertThat(simulation.violations).isEmpty();
+  }
+
+  @Example
   void writesStopWaitingForAListingThatIsNoLongerRead() {
     SharedPageSimulation simulation = createWarmSimulation();
     for (int writeCount = 0; writeCount < 200; writeCount++) {

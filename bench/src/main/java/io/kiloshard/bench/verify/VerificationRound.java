@@ -29,10 +29,14 @@ public final class VerificationRound {
   private final List<Workload> workloads;
   private volatile boolean stopped;
 
-  public VerificationRound(List<Endpoint> endpoints, SplittableRandom random) {
+  public VerificationRound(
+      List<Endpoint> endpoints, SplittableRandom random, boolean changesSchema) {
     this.endpoints = endpoints;
     this.random = random;
-    workloads = createWorkloads(random.nextBoolean());
+    workloads =
+        createWorkloads(random.nextBoolean()).stream()
+            .filter(workload -> changesSchema || !(workload instanceof SchemaWorkload))
+            .toList();
   }
 
   /** Returns a key below {@code keyCount}. Of 64 keys, key 0 is drawn a quarter of the time. */

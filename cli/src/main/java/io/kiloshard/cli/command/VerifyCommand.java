@@ -71,6 +71,11 @@ final class VerifyCommand implements Callable<Integer> {
       description = "Clients for each workload (default ${DEFAULT-VALUE}).")
   int clientsPerWorkload;
 
+  @Option(
+      names = "--skip-schema-changes",
+      description = "Omit the periodic DDL, which restarts bucket moves and empties page caches.")
+  boolean skipsSchemaChanges;
+
   @Option(names = "--seed", description = "Seed of the traffic and the faults. Default: random.")
   long seed = new SplittableRandom().nextInt(Integer.MAX_VALUE);
 
@@ -98,7 +103,7 @@ final class VerifyCommand implements Callable<Integer> {
     for (int remainingSeconds = durationSeconds;
         remainingSeconds > 0 && report.isSuccessful();
         remainingSeconds -= ROUND_SECONDS) {
-      var round = new VerificationRound(endpoints, random.split());
+      var round = new VerificationRound(endpoints, random.split(), !skipsSchemaChanges);
       round.runRound(
           clientsPerWorkload,
           Duration.ofSeconds(Math.min(remainingSeconds, ROUND_SECONDS)),

@@ -25,6 +25,11 @@ public record PageQuery(ShardStatement statement, List<SortKey> sortKeys, @Nulla
    * The table columns that a prefix returns, of which the last are {@code sortColumns}.
    *
    * @param partitionIndex the index of its column in {@link WriteScope#partitionColumns}
+   * @param hasCanonicalLastKey whether equal values of the last sort column have equal bytes
    */
-  public record Projection(List<String> columns, List<String> sortColumns, int partitionIndex) {}
+  public record Projection(
+      List<String> columns,
+      List<String> sortColumns,
+      int partitionIndex,
+      boolean hasCanonicalLastKey) {}
 }

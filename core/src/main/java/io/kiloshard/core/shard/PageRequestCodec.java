@@ -117,14 +117,15 @@ final class PageRequestCodec {
   static void writeProjection(ByteBuf output, PageQuery.Projection projection) {
     WireValues.writeList(output, projection.columns(), WireValues::writeString);
     WireValues.writeList(output, projection.sortColumns(), WireValues::writeString);
-    output.writeInt(projection.partitionIndex());
+    output.writeInt(projection.partitionIndex()).writeBoolean(projection.hasCanonicalLastKey());
   }
 
   static PageQuery.Projection readProjection(ByteBuf input) {
     return new PageQuery.Projection(
         WireValues.readList(input, WireValues::readString),
         WireValues.readList(input, WireValues::readString),
-        input.readInt());
+        input.readInt(),
+        input.readBoolean());
   }
 
   private static void writeGroup(ByteBuf output, ShardGroup group) {

@@ -148,6 +148,11 @@ final class Dispatcher {
   private CompletableFuture<Optional<ShardResult>> sendPageRequest(
       ShardGroup group, ShardRequest request) {
     return sendRequest(null, request.shardId(), false, _ -> request)
+        .thenCompose(
+            reply ->
+                reply.isStaleCatalog()
+                    ? reloadCatalog(request.shardId(), group.getBuckets()).thenApply(_ -> reply)
+                    : CompletableFuture.completedFuture(reply))
         .thenApply(
             reply -> {
               BucketSet buckets = group.getBuckets();

@@ -145,10 +145,14 @@ public final class CacheablePagePlanner {
             .noneMatch(index -> index.unique() && keyNames.containsAll(index.getColumnNames()))) {
       return null;
     }
+    int lastTypeOid = sortColumns.getLast().typeOid();
     return new PageQuery.Projection(
         columns.stream().map(Column::name).toList(),
         sortColumns.stream().map(Column::name).toList(),
-        Invalidation.listPartitionColumns(table).indexOf(partitionColumn));
+        Invalidation.listPartitionColumns(table).indexOf(partitionColumn),
+        lastTypeOid == TypeOids.INT4
+            || lastTypeOid == TypeOids.INT8
+            || lastTypeOid == TypeOids.UUID);
   }
 
   /** Accepts a condition that removes exactly the rows before some position in the sort order. */
