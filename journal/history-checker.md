@@ -54,6 +54,14 @@ find such a defect; `CommitSimulationTest` covers it in every build.
 | After the last founding shard was removed, no proxy or agent could start: routing version 0 was built from no shards | The ninth round with `resize`, at a `cluster_restart` | Version 0 then lists the added shards |
 | ZooKeeper does not flush its first snapshot. After a power loss about a minute after founding, `snapshot.0` was empty on all three members, and none could start | Power loss on separate machines. SIGKILL keeps the page cache, so no local fault shows it | A member flushes its snapshot before it votes |
 
+## A false alarm
+
+With 3 agents, 3 replicated shards and the shared page cache, a run at aed3941 ended after 923,001
+operations with "a fault did not end". The `old_disk` fault had tried to copy a directory that the
+supervisor had renamed for `pg_rewind`. The injector now copies only while it holds the node's process
+paused, and no check changed. The same arguments at 227f284 (`--seed 31 --duration 480`, without
+partitions, full disks or cluster restarts) gave no violation in 967,592 operations and 76 faults.
+
 ## Wrong guesses
 
 - **More load finds more.** Both old-disk defects need a shard that is idle.
