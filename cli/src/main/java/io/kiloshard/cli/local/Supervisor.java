@@ -38,8 +38,12 @@ public final class Supervisor {
   private static final Duration AFFINITY_INTERVAL = Duration.ofMillis(500);
   private static final Duration STABLE_UPTIME = Duration.ofSeconds(30);
   private static final int MAX_BACKOFF_INTERVALS = 20;
+  private static final int MIN_CONCURRENT_PROXY_STARTS = 8;
 
   private final Map<String, Thread> nodeThreads = new HashMap<>();
+  private final StartLimiter proxyStarts =
+      new StartLimiter(
+          Math.max(MIN_CONCURRENT_PROXY_STARTS, Runtime.getRuntime().availableProcessors()));
   private final RunDirectory runDirectory;
   private volatile LocalCluster cluster;
   private BitSet shardCpus = new BitSet();
@@ -111,7 +115,7 @@ public final class Supervisor {
     long startNanos = System.nanoTime();
     String cause;
     try {
-      Optional<Process> process = runDirectory.launchProcess(name, prepareProcess(cluster, name));
+      Optional<Process> process = launchNode(cluster.getConfig().getNode(name));
       if (process.isEmpty()) {
         return;
       }
@@ -130,6 +134,14 @@ public final class Supervisor {
       Thread.sleep(
           POLL_INTERVAL.multipliedBy(Math.min(2 * previousFailureCount, MAX_BACKOFF_INTERVALS)));
     }
+  }
+
+  private Optional<Process> launchNode(NodeConfig node) throws IOException, InterruptedException {
+    StartLimiter.Launcher launcher =
+        () -> runDirectory.launchProcess(node.name(), prepareProcess(cluster, node.name()));
+    return node.role() == Role.PROXY
+        ? proxyStarts.startProcess(launcher, node.getRpcAddress())
+        : launcher.launchProcess();
   }
 
   private static ProcessBuilder prepareProcess(LocalCluster cluster, String name)
