@@ -69,7 +69,8 @@ final class GroupMerge {
           index = staleIndexes.nextSetBit(index + 1)) {
         // A shard whose buckets have changed has no known rows.
         int knownCount = rows.countRows(index);
-        int expectedCount = knownCount > 0 ? knownCount : 2 * rows.getRowCount() / limits.length;
+        int expectedCount =
+            knownCount > 0 ? knownCount : rows.getRowCount() * 5 / 4 / limits.length;
         limits[index] = (int) FetchSizes.roundLimit(expectedCount + REFRESH_MARGIN_ROWS);
       }
     }

@@ -113,7 +113,10 @@ final class Listing {
   }
 
   int getMaxChangeCount() {
-    return Math.max(MIN_CHANGE_CAPACITY, CHANGE_CAPACITY_PER_SHARD * writeTimes.length);
+    // A listing is deep because it gets many writes, also during one refresh.
+    return Math.max(
+        Math.max(MIN_CHANGE_CAPACITY, maxRowCount / 8),
+        CHANGE_CAPACITY_PER_SHARD * writeTimes.length);
   }
 
   long estimateHeapBytes() {

@@ -16,13 +16,17 @@ import io.kiloshard.core.shard.ShardRequest.ReadPage;
 import io.kiloshard.core.shard.ShardStatement;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** One page request. It queries only the shards whose cached rows are not current. */
 final class PageRead {
-  /** A listing whose stale shards have more rows than this is read again from its start. */
-  private static final int MAX_REFRESHED_ROW_COUNT = 4096;
+  /** A deep listing whose stale shards hold more than this is read again from its start. */
+  private static final int MAX_REFRESHED_BYTES = 4 << 20;
+
+  /** The same for one shard, whose rows must fit in one reply. */
+  private static final int MAX_REFRESHED_SHARD_BYTES = 256 << 10;
 
   /** A listing holds this multiple of the rows that a page needs, for the pages that follow. */
   private static final int READ_AHEAD_FACTOR = 3;
@@ -32,6 +36,9 @@ final class PageRead {
 
   private static final int MAX_FETCHED_BYTES = 2 << 20;
   static final ShardReply NOT_MERGED = new ShardReply.NotExecuted(ShardReply.Reason.NOT_MERGED);
+
+  /** The refusal of a request whose listing was replaced while it waited, as after a cutover. */
+  static final ShardReply EVICTED = new ShardReply.NotExecuted(ShardReply.Reason.NOT_OWNER);
 
   private final PageCache cache;
   private final PageSource source;
@@ -49,6 +56,7 @@ final class PageRead {
   private int queryCount;
   private int fetchedRowCount;
   private long fetchedBytes;
+  private long maxFetchedBytes = MAX_FETCHED_BYTES;
 
   PageRead(PageCache cache, PageSource source, PagePlan plan, ReadPage request) {
     this.cache = cache;
@@ -101,11 +109,10 @@ final class PageRead {
       recordRead(found);
       return slicePage(snapshot.rows(), start);
     }
-    if (found != null
-        && found.refreshCount > 0
-        && policy.serializesRefreshes()
-        && refreshWaitCount++ < MAX_REFRESH_WAIT_COUNT) {
-      return awaitRefresh(found).thenCompose(_ -> readThroughCache(lookup));
+    if (found != null && found.refreshCount > 0 && policy.serializesRefreshes()) {
+      return refreshWaitCount++ < MAX_REFRESH_WAIT_COUNT
+          ? awaitRefresh(found).thenCompose(_ -> readThroughCache(lookup))
+          : readFromShards();
     }
     // A cursor beyond the known rows may be at any depth.
     boolean isDepthKnown =
@@ -138,18 +145,19 @@ final class PageRead {
     CompletableFuture<SortedRows> current;
     BitSet staleIndexes =
         snapshot == null ? new BitSet() : findStaleShards(snapshot.versions(), versions);
-    if (snapshot != null
-        && snapshot.rows().getRowCount() / versions.length * staleIndexes.cardinality()
-            <= MAX_REFRESHED_ROW_COUNT) {
-
+    if (snapshot != null && isRefreshable(snapshot.rows(), staleIndexes.cardinality())) {
       // Each refresh costs in proportion to the depth, which therefore decays after a deep read.
       int neededCount =
           Math.min(start + request.rowCount() * READ_AHEAD_FACTOR, policy.maxRowCount());
       listing.maxRowCount =
           Math.max(Math.max(neededCount, listing.maxRowCount - 1), policy.minRowCount());
+      int keptCount =
+          Math.min(
+              listing.maxRowCount,
+              Math.max(snapshot.rows().getRowCount() * 9 / 8, MAX_READ_ROW_COUNT));
+      maxFetchedBytes += keptCount > MAX_READ_ROW_COUNT ? 2 * MAX_REFRESHED_BYTES : 0;
       current =
-          createMerge(reader, listing.maxRowCount, listing.maxRowCount)
-              .refreshShards(snapshot.rows(), staleIndexes);
+          createMerge(reader, keptCount, keptCount).refreshShards(snapshot.rows(), staleIndexes);
     } else {
       int neededCount =
           Math.clamp((long) end * READ_AHEAD_FACTOR, policy.minRowCount(), MAX_READ_ROW_COUNT);
@@ -172,6 +180,13 @@ final class PageRead {
     return stored;
   }
 
+  private boolean isRefreshable(SortedRows rows, int staleCount) {
+    long shardBytes = rows.estimateHeapBytes() / assignments.size();
+    return rows.getRowCount() <= MAX_READ_ROW_COUNT
+        || shardBytes <= MAX_REFRESHED_SHARD_BYTES
+            && shardBytes * staleCount <= MAX_REFRESHED_BYTES;
+  }
+
   /** After a failed refresh, the waiting requests must not fail one after another. */
   private CompletableFuture<Void> awaitRefresh(Listing listing) {
     if (arrivalVersions == null) {
@@ -179,6 +194,10 @@ final class PageRead {
     }
     return listing.lastRefresh.thenAccept(
         succeeded -> {
+          if (listing.isEvicted) {
+            refusal = EVICTED;
+            throw new CancellationException();
+          }
           if (!succeeded) {
             refreshWaitCount = MAX_REFRESH_WAIT_COUNT;
           }
@@ -287,7 +306,7 @@ final class PageRead {
         reply -> {
           if (reply instanceof ShardReply.Completed completed
               && completed.notices().isEmpty()
-              && fetchedBytes < MAX_FETCHED_BYTES) {
+              && fetchedBytes < maxFetchedBytes) {
             fetchedRowCount += completed.rows().rowCount();
             fetchedBytes += completed.rows().length();
             rows.complete(completed.rows());

@@ -6,6 +6,8 @@ import io.kiloshard.core.shard.ShardGroup.Assignment;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardRequest;
 import io.kiloshard.core.shard.ShardRequest.ReadPage;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -30,6 +32,7 @@ final class SharedPageRead implements PageSource {
   private final BitSet leasedIndexes = new BitSet();
   private final BitSet queriedShardIds = new BitSet();
   private boolean isCancelled;
+  int restartCount;
 
   SharedPageRead(
       ChangeSubscriber subscriber,
@@ -46,10 +49,7 @@ final class SharedPageRead implements PageSource {
     undecidedIndexes.set(0, assignments.size());
   }
 
-  /**
-   * Returns true once each shard is either leased or left to the proxy. That applies to a shard
-   * that lacks some of its assigned buckets, and to one without a lease unless {@code isAwaited}.
-   */
+  /** Returns true once each shard has had a valid lease or fails {@code isAwaited}. */
   boolean checkLeases(long nowNanos, IntPredicate isAwaited) {
     for (int index = undecidedIndexes.nextSetBit(0);
         index >= 0;
@@ -58,28 +58,40 @@ final class SharedPageRead implements PageSource {
       HeldLease lease = subscriber.requestLease(shard.shardId(), nowNanos);
       if (lease != null || !isAwaited.test(shard.shardId())) {
         undecidedIndexes.clear(index);
-        leasedIndexes.set(index, lease != null && lease.buckets.containsAll(shard.buckets()));
+        leasedIndexes.set(index, lease != null);
       }
     }
     return undecidedIndexes.isEmpty();
   }
 
-  /** Returns the request for the leased shards. */
+  /**
+   * Returns the request for the leased shards, with the buckets of their leases. With each proxy's
+   * own routing, a listing would change its group for every page after a cutover.
+   */
   ReadPage createLeasedRequest() {
-    boolean isWhole = leasedIndexes.cardinality() == assignments.size();
+    var leased = new ArrayList<Assignment>(assignments.size());
+    long[] commitCounters = new long[assignments.size()];
+    BucketSet uncovered = request.group().getBuckets();
+    for (int index = leasedIndexes.nextSetBit(0);
+        index >= 0;
+        index = leasedIndexes.nextSetBit(index + 1)) {
+      int shardId = assignments.get(index).shardId();
+      BucketSet buckets = uncovered.intersect(getLease(shardId).buckets);
+      if (!buckets.isEmpty()) {
+        uncovered = uncovered.subtract(buckets);
+        commitCounters[leased.size()] = request.commitCounters()[index];
+        leased.add(new Assignment(shardId, buckets));
+      }
+    }
     return new ReadPage(
-        isWhole
-            ? request.group()
-            : new ShardGroup(leasedIndexes.stream().mapToObj(assignments::get).toList()),
+        leased.equals(assignments) ? request.group() : new ShardGroup(leased),
         request.call(),
         request.rowCount(),
         request.settings(),
         request.catalogVersion(),
         forwardedQueryId,
         request.holdBudgetMillis(),
-        isWhole
-            ? request.commitCounters()
-            : leasedIndexes.stream().mapToLong(index -> request.commitCounters()[index]).toArray());
+        Arrays.copyOf(commitCounters, leased.size()));
   }
 
   void cancelQueries() {

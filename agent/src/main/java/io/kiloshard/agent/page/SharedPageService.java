@@ -30,6 +30,7 @@ public final class SharedPageService {
 
   private static final long RETRY_INTERVAL_MILLIS = 50;
   private static final int MAX_WAITING_COUNT = 8192;
+  private static final int MAX_RESTART_COUNT = 8;
 
   /** The time from which reads have found a shard without a lease after {@code expiryNanos}. */
   private record Lapse(long expiryNanos, long startNanos) {}
@@ -152,6 +153,10 @@ public final class SharedPageService {
 
   private void finishRead(SharedPageRead read, ShardRequest.ReadPage leased, ShardReply reply) {
 
+    if (reply.equals(PageRead.EVICTED) && ++read.restartCount <= MAX_RESTART_COUNT) {
+      startRead(read);
+      return;
+    }
     if (!(reply instanceof ShardReply.Page page)) {
       sendReply(read, reply);
       return;

@@ -74,6 +74,7 @@ class PageSimulation implements PageSource {
   int refusedReadCount;
 
   int queryCount;
+  int maxQueryLimit;
   boolean servesReads = true;
   ShardGroup group;
   private int nextMovedBucket = 100;
@@ -327,6 +328,7 @@ class PageSimulation implements PageSource {
     long partition = DataRows.getLong(call.parameters().values()[0], 0);
     long cursor = DataRows.getLong(call.parameters().values()[1], 0);
     int limit = Integer.parseInt(call.statement().sql().replaceAll("\\D", ""));
+    maxQueryLimit = Math.max(maxQueryLimit, limit);
     events.add(
         () -> {
           List<List<Long>> rows =

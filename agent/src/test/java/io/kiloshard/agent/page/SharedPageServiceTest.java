@@ -147,6 +147,20 @@ class SharedPageServiceTest {
   }
 
   @Example
+  void deepCursorsDoNotEnlargeTheQueriesOfARefresh() {
+    var simulation = new SharedPageSimulation(new Random(1), 1, 16, 1 << 20, 3_000);
+    simulation.countQueriesOfRead(0, NO_CURSOR);
+    for (int readCount = 0; readCount < 10; readCount++) {
+      simulation.countQueriesOfRead(0, 2_900);
+    }
+    simulation.shardPublishers.forEach(ShardPublisher::publishShardChange);
+    simulation.runAllEvents();
+
+    assertThat(simulation.countQueriesOfRead(0, NO_CURSOR)).isGreaterThanOrEqualTo(16);
+    assertThat(simulation.maxQueryLimit).isLessThanOrEqualTo(128);
+  }
+
+  @Example
   void writesStopWaitingForAListingThatIsNoLongerRead() {
     SharedPageSimulation simulation = createWarmSimulation();
     for (int writeCount = 0; writeCount < 200; writeCount++) {
