@@ -44,7 +44,9 @@ Each was reproduced before its fix unless the row says otherwise, and each has a
 | A read needs no pinned backend | `pg_current_xact_id()` assigns an ID | Two IDs in one transaction (from reading) | The call pins |
 | Batched writes cannot observe their shared commit | They share `xmin` | Optimistic locking by `xmin` could miss an update (from reading) | A statement that names it runs alone |
 
-A later reading, of the changes after 304fc04 and the code around them, added these:
+A later reading, of the changes from 304fc04 to 545fbcd and the code around them, added these. It
+relied on a running PostgreSQL 15 cluster, and reopened only ZooKeeper's source. The same model wrote the
+standby removal and the advisory lock fixes in that range, so those have had no second reading.
 
 | Assumption | What upstream does | Effect | Fix |
 |---|---|---|---|
