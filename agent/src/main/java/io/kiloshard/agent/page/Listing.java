@@ -80,8 +80,8 @@ final class Listing {
   /** The readers that will store a snapshot. */
   int refreshCount;
 
-  /** Completes with whether the newest of those readers has stored its snapshot. */
-  CompletableFuture<Boolean> lastRefresh = CompletableFuture.completedFuture(true);
+  /** Completes when the newest of those readers has stored its snapshot or has failed. */
+  CompletableFuture<?> lastRefresh = CompletableFuture.completedFuture(true);
 
   /** The writes that other agents have published since the last read. */
   int unreadWriteCount;

@@ -31,8 +31,8 @@ final class PageRead {
   /** A listing holds this multiple of the rows that a page needs, for the pages that follow. */
   private static final int READ_AHEAD_FACTOR = 3;
 
-  /** The second refresh that a request waits for has started after its arrival. */
-  private static final int MAX_REFRESH_WAIT_COUNT = 2;
+  /** The second refresh that a request waits for has started after its arrival, but it may fail. */
+  private static final int MAX_REFRESH_WAIT_COUNT = 4;
 
   private static final int MAX_FETCHED_BYTES = 2 << 20;
   static final ShardReply NOT_MERGED = new ShardReply.NotExecuted(ShardReply.Reason.NOT_MERGED);
@@ -176,7 +176,7 @@ final class PageRead {
                   cache.updateSize(listing);
                   return rows;
                 });
-    listing.lastRefresh = stored.handle((_, failure) -> failure == null);
+    listing.lastRefresh = stored.handle((_, _) -> true);
     return stored;
   }
 
@@ -187,19 +187,15 @@ final class PageRead {
             && shardBytes * staleCount <= MAX_REFRESHED_BYTES;
   }
 
-  /** After a failed refresh, the waiting requests must not fail one after another. */
   private CompletableFuture<Void> awaitRefresh(Listing listing) {
     if (arrivalVersions == null) {
       arrivalVersions = cache.readVersions(listing);
     }
-    return listing.lastRefresh.thenAccept(
-        succeeded -> {
+    return listing.lastRefresh.thenRun(
+        () -> {
           if (listing.isEvicted) {
             refusal = EVICTED;
             throw new CancellationException();
-          }
-          if (!succeeded) {
-            refreshWaitCount = MAX_REFRESH_WAIT_COUNT;
           }
         });
   }

@@ -59,7 +59,6 @@ final class Scatter {
       PageCall call,
       int rowCount) {
     var scatter = new Scatter(view, dispatcher, callFactory);
-    dispatcher.checkOverload(buckets);
     RoutingIndex routing = view.getRouting();
     PageCall.Lookup lookup = call.lookup();
     if (lookup != null && view.sharesPageCache(buckets)) {
@@ -68,6 +67,7 @@ final class Scatter {
           new Assignment(shardId, buckets),
           () -> dispatcher.tryReadSharedPage(shardId, routing.getAllShards(), call, rowCount));
     } else {
+      dispatcher.checkOverload(buckets);
       for (ShardGroup group : routing.assignToAgents(buckets)) {
         scatter.sendPart(
             new Assignment(group.getAssignments().getFirst().shardId(), group.getBuckets()),
