@@ -71,14 +71,15 @@ final class SharedPageRead implements PageSource {
   ReadPage createLeasedRequest() {
     var leased = new ArrayList<Assignment>(assignments.size());
     long[] commitCounters = new long[assignments.size()];
-    BucketSet uncovered = request.group().getBuckets();
+    BucketSet released = findReleasedBuckets();
     for (int index = leasedIndexes.nextSetBit(0);
         index >= 0;
         index = leasedIndexes.nextSetBit(index + 1)) {
       int shardId = assignments.get(index).shardId();
-      BucketSet buckets = uncovered.intersect(getLease(shardId).buckets);
+      BucketSet buckets =
+          getLease(shardId).buckets.intersect(assignments.get(index).buckets().union(released));
       if (!buckets.isEmpty()) {
-        uncovered = uncovered.subtract(buckets);
+        released = released.subtract(buckets);
         commitCounters[leased.size()] = request.commitCounters()[index];
         leased.add(new Assignment(shardId, buckets));
       }
@@ -92,6 +93,24 @@ final class SharedPageRead implements PageSource {
         forwardedQueryId,
         request.holdBudgetMillis(),
         Arrays.copyOf(commitCounters, leased.size()));
+  }
+
+  /**
+   * Returns the buckets that their assigned shard no longer claims. Another shard's claim is not
+   * enough, because an old disk can claim a bucket that has moved.
+   */
+  private BucketSet findReleasedBuckets() {
+    BucketSet released = BucketSet.EMPTY;
+    for (int index = leasedIndexes.nextSetBit(0);
+        index >= 0;
+        index = leasedIndexes.nextSetBit(index + 1)) {
+      Assignment shard = assignments.get(index);
+      BucketSet claimed = getLease(shard.shardId()).buckets;
+      if (!claimed.containsAll(shard.buckets())) {
+        released = released.union(shard.buckets().subtract(claimed));
+      }
+    }
+    return released;
   }
 
   void cancelQueries() {

@@ -76,6 +76,10 @@ class PageSimulation implements PageSource {
   int queryCount;
   int maxQueryLimit;
   boolean servesReads = true;
+
+  /** Buckets that every lease claims, as one from an old disk can. */
+  BucketSet wronglyClaimedBuckets = BucketSet.EMPTY;
+
   ShardGroup group;
   private int nextMovedBucket = 100;
 
@@ -118,7 +122,10 @@ class PageSimulation implements PageSource {
             () ->
                 group.getAssignments().stream()
                     .filter(assignment -> assignment.shardId() == shardId)
-                    .map(assignment -> new ChangeBatch.Lease(shardId, 0, assignment.buckets()))
+                    .map(
+                        assignment ->
+                            new ChangeBatch.Lease(
+                                shardId, 0, assignment.buckets().union(wronglyClaimedBuckets)))
                     .findAny());
     publisher.addShard(shard);
     shardPublishers.add(shard);

@@ -161,6 +161,16 @@ class SharedPageServiceTest {
   }
 
   @Example
+  void readsABucketWithTwoClaimsFromTheShardThatTheProxyNames() {
+    var simulation = new SharedPageSimulation(new Random(1), 1, 2, 1 << 20, 3_000);
+    simulation.wronglyClaimedBuckets = BucketSet.of(1);
+    simulation.countQueriesOfRead(0, NO_CURSOR);
+
+    assertThat(simulation.refusedReadCount + simulation.pendingReadCount).isZero();
+    assertThat(simulation.violations).isEmpty();
+  }
+
+  @Example
   void writesStopWaitingForAListingThatIsNoLongerRead() {
     SharedPageSimulation simulation = createWarmSimulation();
     for (int writeCount = 0; writeCount < 200; writeCount++) {
