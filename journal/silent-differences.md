@@ -68,7 +68,6 @@ six refusals. The others were aimed at the planner's assumptions:
 | `SET key = 'A'` on a reference row with the `citext` key `'a'` | The update was ignored | Refused |
 | `PREPARE p(domain)` | The domain's constraints were not checked | The type comes from a parameter's description |
 | `DEFAULT statement_timestamp()` | One value for each shard | The proxy supplies it |
-| `CHECK (at <= now())` | It read the shard's clock, and accepted `now()` plus one microsecond | Refused |
 
 The new tests were run against the code before these changes, and failed there. The one for transaction
 IDs passed, presumably because new shards have equal counters, and now advances one counter first. The
@@ -86,5 +85,8 @@ MERGE would need all of the first option and a parser, and stays refused.
 
 ## Left as it is
 
+- `now()` in a CHECK constraint reads the shard's clock. `CHECK (at <= now())` accepted `now()` plus one
+  microsecond. Commit 581947e refused it, and was reverted: that broke working schemas with constraints such as
+  `born <= CURRENT_DATE`, also on unsharded tables, and PostgreSQL itself assumes that a CHECK is immutable.
 - Across shards, a query with a parameter of a NOT NULL domain fails with `23502`, because the planner
   probes types with NULL parameters.

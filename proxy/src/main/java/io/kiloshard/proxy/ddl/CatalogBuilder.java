@@ -46,7 +46,6 @@ final class CatalogBuilder {
             .withTimeTypeNames(after.timeTypeNames());
     next.views().forEach(view -> ViewExpander.checkSupported(view, next));
     after.relations().forEach(relation -> PlacementRules.checkRelation(next, relation));
-    ClockRules.createConstraintCheck(change.sql()).ifPresent(rowChecks::add);
     ClockRules.createLiteralCheck(change.sql()).ifPresent(rowChecks::add);
     if (change.sql().toLowerCase(Locale.ROOT).contains("cache")) {
       rowChecks.add(createSequenceCacheCheck());

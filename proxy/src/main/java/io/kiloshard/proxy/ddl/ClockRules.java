@@ -28,33 +28,7 @@ final class ClockRules {
          WHERE age(writer) <= 0 AND tree ~ ':(const|result)type (1082|1083|1114|1184|1266|3908|3910|3912) ')
       """;
 
-  /**
-   * Finds a call that reads a start time, outside the literals and quoted names of a CHECK
-   * constraint.
-   */
-  private static final String TIMED_CONSTRAINT_QUERY =
-      """
-      SELECT EXISTS (
-        SELECT FROM pg_catalog.pg_constraint
-         WHERE contype = 'c' AND regexp_replace(pg_get_constraintdef(oid), $$'[^']*'|"[^"]*"$$, '', 'g')
-               ~ '\\m((now|(transaction|statement)_timestamp)\\(|CURRENT_(DATE|TIME)|LOCALTIME)')
-      """;
-
   private ClockRules() {}
-
-  /** A shard evaluates a CHECK constraint with its own clock, and again when the row moves. */
-  static Optional<RowCheck> createConstraintCheck(String sql) {
-    if (!TransactionTime.usesStartTime(sql, Lexer.tokenize(sql))) {
-      return Optional.empty();
-    }
-    return Optional.of(
-        new RowCheck(
-            TIMED_CONSTRAINT_QUERY,
-            "f",
-            SqlException.unsupported(
-                "the current time in a CHECK constraint is not supported across shards",
-                "Compare with a column whose default is now() or CURRENT_DATE.")));
-  }
 
   /** PostgreSQL converts a literal such as 'today' once, and a new shard would convert it later. */
   static Optional<RowCheck> createLiteralCheck(String sql) {

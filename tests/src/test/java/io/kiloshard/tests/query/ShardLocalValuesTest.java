@@ -138,8 +138,6 @@ class ShardLocalValuesTest {
         "ALTER TABLE samples ALTER at SET DEFAULT 'now'",
         "ALTER TABLE samples ADD CHECK (at > 'yesterday')",
         "ALTER TABLE samples ALTER at SET DEFAULT 'tomorrow 9:00 am'",
-        "ALTER TABLE samples ADD CHECK (at <= now())",
-        "CREATE DOMAIN birthday AS date CHECK (VALUE <= current_date)",
         "ALTER TABLE samples ADD seen_at stamp",
         "ALTER TABLE samples ALTER at SET DEFAULT ('now'::text)::date",
         "ALTER TABLE samples ALTER note TYPE date USING concat('to', 'day', left(note, 0))::date",
@@ -309,7 +307,7 @@ class ShardLocalValuesTest {
   void statementTimestampDefaultHasOneValueInAllChunks() throws SQLException {
     Sql.executeSql(
         connection,
-        "CREATE TABLE stamped (id int, at timestamptz DEFAULT statement_timestamp(), CHECK (id::text <> 'now()')) WITH (shard_key = 'id')",
+        "CREATE TABLE stamped (id int, at timestamptz DEFAULT statement_timestamp()) WITH (shard_key = 'id')",
         "INSERT INTO stamped SELECT generate_series(1, 16100)");
     assertThat(Sql.queryLong(connection, "SELECT count(DISTINCT at) FROM stamped")).isOne();
   }
