@@ -90,3 +90,9 @@ with 2,048 also had a busier physical host than the others, and each count ran o
 connections is not separated from the variation between runs. Stalls of about 200 ms at low rates appear
 here and on the baseline. Their cause was not found; garbage collection, checkpoints and the creation of
 WAL segments are untested candidates.
+
+## Near misses in short trials
+
+A 5-second trial has about 4,000 transfers. Three such trials missed the limit with 26.2 to 26.8 ms, and the next one passed with
+24.8 ms at a rate whose 60-second p99 was only 19.9. A short trial now rules out a rate only above 30 ms, for every system. The score
+still needs 25 ms over 60 s.

@@ -12,6 +12,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ScoreSearch {
   private static final double MAX_P99_MILLIS = 25;
+
+  /** A short trial has few samples of the rarest class, so a near miss rules out no rate. */
+  private static final double MAX_SHORT_TRIAL_P99_MILLIS = 30;
+
   private static final double MAX_ERROR_SHARE = 0.0001;
 
   /** Arrivals that were never sent have no latency, so they get half of the 1% above p99. */
@@ -57,7 +61,8 @@ public final class ScoreSearch {
       if (rate == 0 || score != null && !triesAllRates) {
         break;
       }
-      if (runTrial(rate, stepDuration).meetsObjective && score == null) {
+      if (meetsObjective(runTrial(rate, stepDuration).report, MAX_SHORT_TRIAL_P99_MILLIS)
+          && score == null) {
         Trial trial = runTrial(rate, fullDuration);
         score = trial.meetsObjective ? trial.report : null;
       }
@@ -67,16 +72,16 @@ public final class ScoreSearch {
 
   private Trial runTrial(double rate, Duration duration) throws InterruptedException {
     RunReport report = runner.runTrial(rate, duration).requireCorrectAnswers();
-    var trial = new Trial(rate, meetsObjective(report), report);
+    var trial = new Trial(rate, meetsObjective(report, MAX_P99_MILLIS), report);
     trials.add(trial);
     progressListener.accept(trial);
     return trial;
   }
 
-  private static boolean meetsObjective(RunReport report) {
+  private static boolean meetsObjective(RunReport report, double maxP99Millis) {
     double operationCount = report.operationsPerSecond() * report.seconds();
     return report.getErrorCount() < MAX_ERROR_SHARE * operationCount
         && report.unsentCount() <= MAX_UNSENT_SHARE * operationCount
-        && report.getWorstP99Millis() <= MAX_P99_MILLIS;
+        && report.getWorstP99Millis() <= maxP99Millis;
   }
 }

@@ -31,6 +31,14 @@ class ScoreSearchTest {
   }
 
   @Test
+  void runsFullTrialAfterNearMiss() throws InterruptedException {
+    var outcome =
+        findScore(
+            (recorder, _, duration) -> recordTransfer(recorder, !duration.equals(FULL_DURATION)));
+    assertThat(outcome.score().operationsPerSecond()).isBetween(950.0, 951.0);
+  }
+
+  @Test
   void givesNoScoreWithErrorsOrBacklog() throws InterruptedException {
     assertThat(findScore((recorder, _, _) -> recorder.errorCounts.put("53300", 2L)).score())
         .isNull();
