@@ -39,11 +39,15 @@ final class BackendAffinity {
             });
   }
 
-  /** A server with a subset of the agent's CPUs has been confined to the background CPUs. */
+  /** The supervisor confines its child servers to the background CPUs, and keeps all itself. */
   private static BitSet findBackendCpus(int serverPid) {
-    BitSet serverCpus = CpuAffinity.getCpus(serverPid);
-    BitSet agentCpus = CpuAffinity.getProcessCpus();
-    return serverCpus.stream().allMatch(agentCpus::get) ? agentCpus : serverCpus;
+    return CpuAffinity.getCpus(
+        ProcessHandle.of(serverPid)
+            .flatMap(ProcessHandle::parent)
+            .filter(
+                parent -> parent.info().command().equals(ProcessHandle.current().info().command()))
+            .map(supervisor -> (int) supervisor.pid())
+            .orElse(serverPid));
   }
 
   /** Is empty unless the backend's PID is valid here, and not one of another host or namespace. */

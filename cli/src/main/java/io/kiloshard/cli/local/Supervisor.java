@@ -74,7 +74,7 @@ public final class Supervisor {
     ProcessHandle.current().children().forEach(ProcessHandle::destroy);
   }
 
-  /** Autovacuum workers inherit these CPUs. The agents give their backends the others too. */
+  /** Autovacuum workers inherit these CPUs. Agents give backends those of the server's parent. */
   private void assignShardCpus() {
     BitSet cpus = BackgroundCpus.findCpus();
     if (!cpus.equals(shardCpus)) {
@@ -82,8 +82,17 @@ public final class Supervisor {
       cluster.getLocalNodes().stream()
           .filter(node -> node.role() == Role.SHARD)
           .flatMap(node -> runDirectory.findProcess(node.name()).stream())
-          .forEach(server -> CpuAffinity.setCpus((int) server.pid(), cpus));
+          .forEach(
+              server ->
+                  CpuAffinity.setCpus(
+                      (int) server.pid(), isAdopted(server) ? CpuAffinity.getProcessCpus() : cpus));
     }
+  }
+
+  private static boolean isAdopted(ProcessIdentity process) {
+    return !ProcessHandle.of(process.pid())
+        .flatMap(ProcessHandle::parent)
+        .equals(Optional.of(ProcessHandle.current()));
   }
 
   private void reloadConfig() {
