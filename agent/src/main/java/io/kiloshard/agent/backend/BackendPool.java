@@ -243,7 +243,8 @@ public final class BackendPool {
   }
 
   private boolean servesTransactions(Quota quota) {
-    return quota.leaseCount.equals(quotas[Purpose.EXCLUSIVE.ordinal()].leaseCount);
+    return quota.equals(quotas[Purpose.EXCLUSIVE.ordinal()])
+        || quota.equals(quotas[Purpose.JOINING.ordinal()]);
   }
 
   /**

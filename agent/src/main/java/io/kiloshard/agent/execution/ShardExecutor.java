@@ -19,7 +19,6 @@ import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.LoadReport;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.PreparedName;
-import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardReply.Completed;
@@ -41,7 +40,6 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Serves the proxies' requests for one shard runtime. Confined to the event loop. */
 public final class ShardExecutor {
@@ -54,31 +52,19 @@ public final class ShardExecutor {
 
   private static final long COPY_BACKEND_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
 
-  /**
-   * Reads do not join the batches of a queue whose commits take longer than this and than two batch
-   * intervals. Batches that wait for a CPU are slow too, and more batches would prolong that.
-   */
-  private static final long MIXED_BATCH_LIMIT_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
-
-  /** Below this batch interval, waiting for a commit would dominate the latency of a read. */
-  private static final long MIXED_BATCH_MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
-
   final StallDetector stallDetector;
 
   private final ShardResources shard;
-  private final boolean mixesReadsAndWrites;
   private final TransactionTable transactions;
   private final Map<ShardStatement, StatementProfile> profiles = new HashMap<>();
-  private final Map<SessionSettings, StatementBatcher> readBatchers = new HashMap<>();
-  private final Map<SessionSettings, StatementBatcher> writeBatchers = new HashMap<>();
+  private final BatchQueues batchQueues;
 
   private boolean draining;
 
   private ShardExecutor(ShardResources shard) {
     this.shard = shard;
-    mixesReadsAndWrites =
-        shard.runtime().getAgent().getConfig().getBoolean(Setting.BATCH_READS_WITH_WRITES);
     transactions = new TransactionTable(shard);
+    batchQueues = new BatchQueues(shard, transactions::executeAlone);
     stallDetector = new StallDetector(shard.runtime(), shard.requests());
   }
 
@@ -189,9 +175,7 @@ public final class ShardExecutor {
   }
 
   public boolean hasBacklog() {
-    long nowNanos = System.nanoTime();
-    return Stream.concat(readBatchers.values().stream(), writeBatchers.values().stream())
-        .anyMatch(batcher -> batcher.hasBacklog(nowNanos));
+    return batchQueues.hasBacklog(System.nanoTime());
   }
 
   public boolean isIdle() {
@@ -251,8 +235,7 @@ public final class ShardExecutor {
   }
 
   void expediteBatches() {
-    readBatchers.values().forEach(StatementBatcher::expediteBatch);
-    writeBatchers.values().forEach(StatementBatcher::expediteBatch);
+    batchQueues.expediteBatches();
   }
 
   /** Ends the statements and open transactions of a connection that has closed. */
@@ -354,39 +337,11 @@ public final class ShardExecutor {
   }
 
   private void runAutocommit(PendingStatement statement) {
-    if (!statement.isBatchable()) {
-      transactions.executeAlone(statement);
-      return;
-    }
-    StatementBatcher batcher = selectBatcher(statement);
-    if (batcher.isOverloaded(statement.receivedNanos)) {
-      statement.abort(shard.createOverloadError("is overloaded"));
+    if (statement.isBatchable()) {
+      batchQueues.addStatement(statement);
     } else {
-      batcher.addStatement(statement);
+      transactions.executeAlone(statement);
     }
-  }
-
-  private StatementBatcher selectBatcher(PendingStatement statement) {
-    SessionSettings settings = statement.request.settings();
-    if (statement.mayWrite()) {
-      return getBatcher(writeBatchers, settings);
-    }
-    long intervalNanos = shard.pacer().getIntervalNanos();
-    StatementBatcher writeBatcher =
-        mixesReadsAndWrites && intervalNanos >= MIXED_BATCH_MIN_INTERVAL_NANOS
-            ? writeBatchers.get(settings)
-            : null;
-    return writeBatcher != null
-            && writeBatcher.isFasterThan(
-                Math.max(MIXED_BATCH_LIMIT_NANOS, 2 * intervalNanos), statement.receivedNanos)
-        ? writeBatcher
-        : getBatcher(readBatchers, settings);
-  }
-
-  private StatementBatcher getBatcher(
-      Map<SessionSettings, StatementBatcher> batchers, SessionSettings settings) {
-    return batchers.computeIfAbsent(
-        settings, key -> new StatementBatcher(shard, key, transactions::executeAlone));
   }
 
   private StatementProfile getProfile(ShardStatement statement) {
@@ -433,10 +388,7 @@ public final class ShardExecutor {
     shard.hotBuckets().removeExpired(nowNanos);
     shard.pool().removeExpired(nowNanos);
     shard.barrier().removeFinished();
-    for (var batchers : List.of(readBatchers.values(), writeBatchers.values())) {
-      batchers.forEach(StatementBatcher::removeFinished);
-      batchers.removeIf(StatementBatcher::isIdle);
-    }
+    batchQueues.removeFinished();
     if (shard.commitCounter().isNearlyExhausted()) {
       shard.runtime().restart("the commit counter needs a new epoch");
     }

@@ -1,0 +1,84 @@
+package io.kiloshard.agent.execution;
+
+import io.kiloshard.core.config.Setting;
+import io.kiloshard.core.shard.SessionSettings;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** Chooses among the {@link StatementBatcher}s of one shard. Confined to the event loop. */
+final class BatchQueues {
+  /**
+   * Reads do not join the batches of a queue whose commits take longer than this and than two batch
+   * intervals. Batches that wait for a CPU are slow too, and more batches would prolong that.
+   */
+  private static final long MIXED_BATCH_LIMIT_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
+
+  /** Below this batch interval, waiting for a commit would dominate the latency of a read. */
+  private static final long MIXED_BATCH_MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+  private final ShardResources shard;
+  private final Consumer<PendingStatement> isolatedRunner;
+  private final boolean mixesReadsAndWrites;
+  private final Map<SessionSettings, StatementBatcher> readBatchers = new HashMap<>();
+  private final Map<SessionSettings, StatementBatcher> writeBatchers = new HashMap<>();
+
+  BatchQueues(ShardResources shard, Consumer<PendingStatement> isolatedRunner) {
+    this.shard = shard;
+    this.isolatedRunner = isolatedRunner;
+    mixesReadsAndWrites =
+        shard.runtime().getAgent().getConfig().getBoolean(Setting.BATCH_READS_WITH_WRITES);
+  }
+
+  void addStatement(PendingStatement statement) {
+    StatementBatcher batcher = selectBatcher(statement);
+    if (batcher.isOverloaded(statement.receivedNanos)) {
+      statement.abort(shard.createOverloadError("is overloaded"));
+    } else {
+      batcher.addStatement(statement);
+    }
+  }
+
+  boolean hasBacklog(long nowNanos) {
+    return Stream.concat(readBatchers.values().stream(), writeBatchers.values().stream())
+        .anyMatch(batcher -> batcher.hasBacklog(nowNanos));
+  }
+
+  void expediteBatches() {
+    readBatchers.values().forEach(StatementBatcher::expediteBatch);
+    writeBatchers.values().forEach(StatementBatcher::expediteBatch);
+  }
+
+  void removeFinished() {
+    for (var batchers : List.of(readBatchers.values(), writeBatchers.values())) {
+      batchers.forEach(StatementBatcher::removeFinished);
+      batchers.removeIf(StatementBatcher::isIdle);
+    }
+  }
+
+  private StatementBatcher selectBatcher(PendingStatement statement) {
+    SessionSettings settings = statement.request.settings();
+    if (statement.mayWrite()) {
+      return getBatcher(writeBatchers, settings);
+    }
+    long intervalNanos = shard.pacer().getIntervalNanos();
+    StatementBatcher writeBatcher =
+        mixesReadsAndWrites && intervalNanos >= MIXED_BATCH_MIN_INTERVAL_NANOS
+            ? writeBatchers.get(settings)
+            : null;
+    return writeBatcher != null
+            && writeBatcher.isFasterThan(
+                Math.max(MIXED_BATCH_LIMIT_NANOS, 2 * intervalNanos), statement.receivedNanos)
+        ? writeBatcher
+        : getBatcher(readBatchers, settings);
+  }
+
+  private StatementBatcher getBatcher(
+      Map<SessionSettings, StatementBatcher> batchers, SessionSettings settings) {
+    return batchers.computeIfAbsent(
+        settings, key -> new StatementBatcher(shard, key, isolatedRunner));
+  }
+}
