@@ -3,6 +3,7 @@ package io.kiloshard.agent;
 import io.kiloshard.agent.execution.CommitWitness;
 import io.kiloshard.agent.execution.ProxyConnection;
 import io.kiloshard.agent.execution.ShardExecutor;
+import io.kiloshard.agent.move.OwnershipStore;
 import io.kiloshard.agent.move.ShardMoves;
 import io.kiloshard.agent.pacing.BatchPacer;
 import io.kiloshard.agent.page.ChangePublisher;
@@ -193,7 +194,10 @@ public final class AgentServer implements AutoCloseable {
                         request.nodeName() + " is not the primary of a shard"));
     try (Connection connection =
         new ShardDatabase(context.getConfig(), shard.getPrimaryNode()).openConnection()) {
+      connection.setAutoCommit(false);
       ShardSchema.acceptDataLoss(connection, shard);
+      OwnershipStore.adoptMoves(connection, context.getRoutingTable());
+      connection.commit();
     }
     retryActivation(shard);
     return new Empty();

@@ -7,6 +7,7 @@ import io.kiloshard.core.routing.RoutingTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -135,6 +136,26 @@ public record Ownership(
         .filter(isAbandoned)
         .forEach(attempt -> transitions.add(current -> current.endImport(attempt)));
     return transitions;
+  }
+
+  /**
+   * Takes over the moves that an old disk has missed, so that each bucket has one owner again. A
+   * bucket that has moved here keeps only the rows that the disk has.
+   */
+  Ownership adoptMoves(RoutingTable table) {
+    var newClaims = new TreeMap<Integer, BucketOwner>();
+    table.getBuckets(shardId).stream()
+        .forEach(bucket -> newClaims.put(bucket, table.getOwner(bucket)));
+    RoutingTable newest = table.withOwners(claims);
+    claims.forEach(claim -> newClaims.put(claim.bucket(), newest.getOwner(claim.bucket())));
+    BucketSet owned = newest.getBuckets(shardId);
+    return new Ownership(
+        formatVersion,
+        shardId,
+        List.copyOf(newClaims.values()),
+        present.union(owned),
+        imports.stream().filter(attempt -> !attempt.buckets().intersects(owned)).toList(),
+        releases);
   }
 
   Ownership recordDeletion(BucketSet buckets) {

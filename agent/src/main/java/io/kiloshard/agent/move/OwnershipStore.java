@@ -4,6 +4,7 @@ import io.kiloshard.agent.execution.CommitMarker;
 import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.json.Json;
+import io.kiloshard.core.routing.RoutingTable;
 import io.kiloshard.core.shard.InitializeShard;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
@@ -17,12 +18,12 @@ public final class OwnershipStore {
 
   OwnershipStore(ShardRuntime runtime) throws SQLException {
     this.runtime = runtime;
-    String document =
-        runtime.withConnection(
-            connection ->
-                Queries.queryValue(
-                    connection, String.class, "SELECT document FROM kiloshard.ownership"));
-    ownership = Json.decode(document.getBytes(StandardCharsets.UTF_8), Ownership.class);
+    ownership = runtime.withConnection(OwnershipStore::readRecord);
+  }
+
+  /** Stores the moves of {@code table} that a disk has missed. The shard must not be serving. */
+  public static void adoptMoves(Connection connection, RoutingTable table) throws SQLException {
+    writeRecord(connection, readRecord(connection).adoptMoves(table));
   }
 
   public static void insertInitialRecord(Connection connection, InitializeShard request)
@@ -70,6 +71,12 @@ public final class OwnershipStore {
       throw runtime.createClosedError();
     }
     return next;
+  }
+
+  private static Ownership readRecord(Connection connection) throws SQLException {
+    String document =
+        Queries.queryValue(connection, String.class, "SELECT document FROM kiloshard.ownership");
+    return Json.decode(document.getBytes(StandardCharsets.UTF_8), Ownership.class);
   }
 
   private static Ownership writeRecord(Connection connection, Ownership next) throws SQLException {
