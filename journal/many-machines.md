@@ -90,14 +90,46 @@ A rejection costs the loop the same system calls as a statement, so it gives lit
 The two busiest shards hold merchants 1 and 2, and also buyers 1 and 2, because equal keys share a bucket. The first
 got 33,220 statements a second against a mean of 17,700.
 
+## 7. Fewer messages did not make the scaling linear
+
+`shared-page-cache.md` cut the messages per operation at 64 shards from 2.35 to 1.23, and the CPU per operation from 952 to 626 µs
+on the same VMs. The guess was that this would reach 80% of linear. It gave 56%, because 8 shards gained too. With 12 proxies
+and 8 agents, a connection carries 900 requests a second and many share a packet. With 96 and 64 it carries 63.
+
+| Shards | 8 | 16 | 32 | 64 | 64, global index |
+|---|--:|--:|--:|--:|--:|
+| Packets per operation | 1.80 | 2.28 | 2.80 | 3.10 | 5.12 |
+| CPU µs per operation | 372 | 406 | 548 | 626 | 952 |
+| CPU µs per packet | 207 | 178 | 196 | 202 | 186 |
+
+At 64 shards nearly every message has its own packet, so this cost should stop growing. That was not measured.
+
+## 8. Errors during a growth
+
+| Error | Finding | Change |
+|---|---|---|
+| 25 with 40001 | From its fourth try on, a cutover aborted whatever was open after 250 ms. On a shard with a queue, that includes short transactions. Read from the code | Only a transaction that has blocked four tries is aborted. The main job had no 40001 in the seven growths since; the checker had two in one of them, cause unknown |
+| 53300 on a slow source | Copies and deletions kept a quarter of a stream however long the clients' queue was | They pause while 64 statements have queued for 50 ms. The gain was not measured, and a VM that lost a quarter of its CPU time still rejected statements, before the growth too |
+
+## 9. COPY on 1,024 shards
+
+Eight COPY streams open eight backends on every shard at once. 192 shards on two cores with ten streams reproduced the failure,
+and each fix showed the next.
+
+1. The wait for a new backend counted toward the queue timeout of 5 s. A COPY now has 60 s for it.
+2. The stall detector took the slow commits for a failed disk, and refused the COPY. It now lets a COPY wait.
+3. Recovery took 18 prepared parts of live transactions for orphans after 3 s. They had been decided, so it committed them; a slower
+   PREPARE would have meant a rollback. That probably explains one earlier rollback on a saturated host. A COPY whose proxy is connected now has 60 s.
+
 ## What breaks first at ten times the target
 
 These are reasoned from the runs, not measured.
 
 1. **The busiest merchant.** It has a tenth of all orders, and its index entries are in one bucket, whose writes
-   commit one batch at a time. They would have to be split over several buckets.
+   commit one batch at a time. They would have to be split over several buckets. With the shared cache, one agent gets
+   all its pages and changes instead.
 2. **An agent's one event loop.** It used 0.7 cores at 33,000 statements a second.
-3. **A page's fan-out.** Merchant pages are 6.4% of operations and half of all statements. Entries that held whole rows
-   would make a page one statement, but every UPDATE would have to mark its entry first.
+3. **A page's fan-out.** With a global index, merchant pages are 6.4% of operations and half of all statements. With the
+   shared cache, each miss would be 640 queries, and each agent would hold 640 leases.
 4. **1,024 buckets.** On 640 shards some would own twice as many as others.
 5. **Connections.** 3,000 proxies and 640 agents make 1.9 million, with almost no shared system calls.

@@ -67,7 +67,16 @@ reproduced it, one run each:
 operations a second each, four warm proxies needed 1.2 to 1.4 cores without it and 0.85 to 1.0 with it.
 
 The largest of 300 proxies then had 151 MB, probably one that had served the load's COPY and filled its 96 MB heap.
-With the minimum heap at 80 MB, the largest of 75 had 142 MB after the same load.
+With the minimum heap at 80 MB, the largest of 75 had 142 MB after the same load, and the largest of 300 had 141 MB in two runs.
+
+Killing all 300 under load on 16 busy cores gave 3,074 errors with 53000 beside the closed connections. Probably the 300 starting JVMs
+starved the agents and ID servers beyond their timeouts. The supervisor now starts one proxy per core at a time. One run each, the
+second on a busier host:
+
+| Starts | 53000 | First operations after | All proxies ready after |
+|---|--:|--:|--:|
+| All at once | 3,074 | About 23 s | 90 s |
+| 16 at a time | 0 | About 6 s | 147 s |
 
 ## Large messages
 
