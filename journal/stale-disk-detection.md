@@ -55,6 +55,14 @@ transaction IDs and asks a returning disk for their status. Those IDs cannot hav
 mark's WAL record carries them. The next mark passes this knowledge on to the other witnesses, and
 `CommitMarker` makes one when writes stop.
 
+## Repair after an accepted loss
+
+An accepted disk first served at once. Its reference tables then differed from the other shards', and
+pages omitted the rows whose global index entries it had lost. Accepting now negates the shard's catalog
+version, so the existing version check rejects client statements. One transaction replaces the reference
+rows, stores the current catalog and marks all global indexes as not ready; the ordinary build follows.
+The DDL log is not replayed, because its statements were validated against other rows and it omits TRUNCATE.
+
 ## Wrong guesses
 
 - **Epochs that count by one.** Stop, copy, start (epoch 6), write, stop, restore, start: the

@@ -10,6 +10,18 @@ CREATE TABLE kiloshard.ddl_log (
   entry   text NOT NULL
 );
 
+-- A negative version marks a shard whose data loss is accepted but not repaired. Only the repair,
+-- which disables triggers with suspend_foreign_keys, may replace that catalog.
+CREATE FUNCTION kiloshard.reject_catalog_change() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+  RAISE 'a shard has lost commits and is not repaired yet'
+    USING ERRCODE = '53000', HINT = 'Complete "kiloshard node accept-data-loss".';
+END
+$$;
+
+CREATE TRIGGER require_repair BEFORE UPDATE ON kiloshard.catalog
+FOR EACH ROW WHEN (OLD.version < 0) EXECUTE FUNCTION kiloshard.reject_catalog_change();
+
 -- Serializes schema changes, and returns the newest catalog.
 CREATE FUNCTION kiloshard.lock_catalog(token text) RETURNS text
 LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$

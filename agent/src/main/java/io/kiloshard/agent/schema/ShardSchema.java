@@ -80,7 +80,10 @@ public final class ShardSchema {
     return createStaleError(shard);
   }
 
-  /** Lets a stale shard serve again, and voids the commit counters of all epochs so far. */
+  /**
+   * Lets a stale shard be activated for its repair, and voids the commit counters of all epochs so
+   * far.
+   */
   public static void acceptDataLoss(Connection connection, ShardInfo shard) throws SQLException {
     String sql =
         """
@@ -93,6 +96,14 @@ public final class ShardSchema {
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           shard.name() + " is not known to lack commits");
     }
+    Catalog marked = readCatalog(connection).markForRepair();
+    // A prepared schema change on the old disk would hold the row lock indefinitely.
+    Queries.execute(connection, "SET LOCAL lock_timeout = '5s'");
+    Queries.execute(
+        connection,
+        "UPDATE kiloshard.catalog SET version = ?, document = convert_from(?, 'UTF8') WHERE version > 0",
+        marked.version(),
+        Json.encode(marked));
   }
 
   private static SqlException createStaleError(ShardInfo shard) {

@@ -9,6 +9,9 @@ import io.kiloshard.agent.TestAgent;
 import io.kiloshard.agent.TestProxy;
 import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.schema.EpochFence;
+import io.kiloshard.agent.schema.ShardRoles;
+import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.json.Json;
 import io.kiloshard.core.shard.AcceptDataLoss;
 import io.kiloshard.core.shard.ShardReply.Completed;
 import io.kiloshard.core.shard.ShardRequest.Participation;
@@ -16,6 +19,7 @@ import io.kiloshard.core.shard.ShardRequest.Step;
 import io.kiloshard.core.shard.ShardStatement.Access;
 import io.kiloshard.core.testing.Polling;
 import io.kiloshard.core.testing.TestPostgres;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -238,6 +242,28 @@ class ShardRestartTest extends AgentFixture {
     assertThat(proxy.runRead("SELECT 1")).isEqualTo("UNAVAILABLE");
     agent.callControlMethod(AcceptDataLoss.METHOD, new AcceptDataLoss("shard-0"));
     agent.waitForEpochAfter(0);
+    assertThat(proxy.runRead("SELECT 1")).isEqualTo("UNAVAILABLE");
+    storeRepairedCatalog();
+  }
+
+  /** Does what a proxy's repair does for a shard without reference tables. */
+  private void storeRepairedCatalog() {
+    Catalog repaired = agent.getRuntime().getCatalog().withVersion(proxy.catalogVersion);
+    Participation repair = createTransaction();
+    String token = ShardRoles.deriveToken(agent.getConfig());
+    proxy
+        .sendStatement(repair, Access.DDL, "SELECT kiloshard.suspend_foreign_keys($1)", token)
+        .join();
+    proxy
+        .sendStatement(
+            repair,
+            Access.DDL,
+            "SELECT kiloshard.store_catalog($1, $2, $3)",
+            token,
+            Long.toString(repaired.version()),
+            new String(Json.encode(repaired), StandardCharsets.UTF_8))
+        .join();
+    assertThat(proxy.runStep(repair, Step.COMMIT)).isEqualTo("COMMIT");
   }
 
   private long fetchTicket(Participation transaction) {

@@ -3,6 +3,9 @@ package io.kiloshard.cli.command;
 import io.kiloshard.cli.local.LocalCluster;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
+import io.kiloshard.core.config.Role;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.rpc.ControlClient;
 import io.kiloshard.core.rpc.Empty;
 import io.kiloshard.core.rpc.RpcSecurity;
@@ -19,6 +22,12 @@ final class NodeCommand {
   /** A healthy node stays unready while nodes that it depends on are stopped. */
   private static final Duration READINESS_TIMEOUT = Duration.ofSeconds(15);
 
+  /** A repair scans every table that has a global index. */
+  private static final Duration REPAIR_TIMEOUT = Duration.ofDays(1);
+
+  private static final Duration REPAIR_RETRY_DELAY = Duration.ofSeconds(1);
+  private static final int MIN_REPAIR_ATTEMPTS = 5;
+
   @Command(name = "stop", description = "Stop a node and keep it down.")
   void stopNode(@Parameters(paramLabel = "NAME") String name, @Mixin ClusterOptions options)
       throws IOException, InterruptedException {
@@ -31,20 +40,59 @@ final class NodeCommand {
       name = "accept-data-loss",
       description = "Let a shard serve from a disk that lacks acknowledged commits.")
   void acceptDataLoss(@Parameters(paramLabel = "NAME") String name, @Mixin ClusterOptions options)
-      throws IOException {
+      throws IOException, InterruptedException {
     ClusterConfig config = options.readConfig();
     String agentName = config.getNode(name).agent();
     if (agentName == null) {
       throw new IllegalArgumentException("node " + name + " does not have role shard");
     }
     try (var client = new ControlClient(RpcSecurity.from(config))) {
-      client.call(
-          config.getNode(agentName).getRpcAddress(),
-          AcceptDataLoss.METHOD,
-          new AcceptDataLoss(name),
-          Empty.class);
+      String outcome = "Accepted the data loss of " + name;
+      try {
+        client.call(
+            config.getNode(agentName).getRpcAddress(),
+            AcceptDataLoss.METHOD,
+            new AcceptDataLoss(name),
+            Empty.class);
+      } catch (SqlException e) {
+        if (!e.hasSqlState(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE)) {
+          throw e;
+        }
+        // An interrupted run may have accepted the loss without completing the repair.
+        outcome = name + " has no further data loss to accept";
+      }
+      repairDataLoss(client, config.getNodes(Role.PROXY));
+      options
+          .getProgressOutput()
+          .println(outcome + "; reference tables and global indexes are complete");
     }
-    options.getProgressOutput().println("Accepted the data loss of " + name);
+  }
+
+  /** Retries on the next proxy, since a proxy may be down or the shard not activated yet. */
+  private static void repairDataLoss(ControlClient client, List<NodeConfig> proxies)
+      throws InterruptedException {
+    int maxAttempts = Math.max(MIN_REPAIR_ATTEMPTS, 2 * proxies.size());
+    for (int attempt = 0; ; attempt++) {
+      NodeConfig proxy = proxies.get(attempt % proxies.size());
+      try {
+        client.call(
+            proxy.getRpcAddress(),
+            AcceptDataLoss.REPAIR_METHOD,
+            new Empty(),
+            Empty.class,
+            REPAIR_TIMEOUT);
+        return;
+      } catch (SqlException e) {
+        if (e.hasSqlState(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE)) {
+          throw e;
+        }
+        if (attempt + 1 == maxAttempts) {
+          throw e.withField(
+              'M', "the repair is incomplete, so run this command again: " + e.getMessage());
+        }
+      }
+      Thread.sleep(REPAIR_RETRY_DELAY);
+    }
   }
 
   @Command(name = "start", description = "Start a stopped node.")

@@ -47,6 +47,24 @@ public record Catalog(
         formatVersion, version + 1, version + 1, shardIds, newTables, views, timeTypeNames);
   }
 
+  /** Returns this catalog with {@code newVersion} as both its version and its schema version. */
+  public Catalog withVersion(long newVersion) {
+    return new Catalog(
+        formatVersion, newVersion, newVersion, shardIds, tables, views, timeTypeNames);
+  }
+
+  /**
+   * Negates the version, for a shard that has lost commits. No request has a negative version, so
+   * the agent rejects all client statements until a repair stores a new catalog.
+   */
+  public Catalog markForRepair() {
+    return withVersion(-Math.abs(version));
+  }
+
+  public boolean needsRepair() {
+    return version < 0;
+  }
+
   public Catalog withViews(List<View> newViews) {
     return new Catalog(
         formatVersion, version, schemaVersion, shardIds, tables, newViews, timeTypeNames);

@@ -56,15 +56,30 @@ record CatalogAccess(ShardGateway gateway, String token) {
   }
 
   private CompletableFuture<Catalog> lockCatalog(int shardId) {
-    return queryValue(shardId, "SELECT kiloshard.lock_catalog($1)", token)
+    return lockShardCatalog(shardId)
         .thenCompose(
-            json -> {
-              Catalog catalog = Json.decode(json.getBytes(StandardCharsets.UTF_8), Catalog.class);
+            catalog -> {
               int firstShardId = catalog.shardIds().getFirst();
               return firstShardId == shardId
                   ? CompletableFuture.completedFuture(catalog)
                   : lockCatalog(firstShardId);
             });
+  }
+
+  /** Locks and returns the copy of the catalog on {@code shardId}. */
+  CompletableFuture<Catalog> lockShardCatalog(int shardId) {
+    return queryValue(shardId, "SELECT kiloshard.lock_catalog($1)", token)
+        .thenApply(json -> Json.decode(json.getBytes(StandardCharsets.UTF_8), Catalog.class));
+  }
+
+  /** Returns the version of the last DDL log entry on {@code shardId}, or 0, as text. */
+  CompletableFuture<String> readLogVersion(int shardId) {
+    return queryValue(
+        shardId, "SELECT coalesce(max(version), 0) FROM kiloshard.read_ddl_log($1)", token);
+  }
+
+  CompletableFuture<Result> suspendForeignKeys(int shardId) {
+    return execute(shardId, "SELECT kiloshard.suspend_foreign_keys($1)", token);
   }
 
   CompletableFuture<Void> storeCatalog(List<Integer> shardIds, Catalog catalog) {

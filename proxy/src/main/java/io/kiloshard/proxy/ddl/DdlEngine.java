@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 
 /** Runs schema statements on all shards, inside the client's transaction if it has one. */
 public final class DdlEngine {
@@ -110,14 +111,21 @@ public final class DdlEngine {
       ShardGateway gateway,
       SessionSettings settings,
       BiFunction<CatalogAccess, Catalog, CompletableFuture<Result>> body) {
+    return runCatalogTransaction(
+        gateway,
+        settings,
+        access -> access.lockCatalog().thenCompose(catalog -> body.apply(access, catalog)));
+  }
+
+  /** As {@link #changeCatalog}, for a {@code body} that locks the catalog itself. */
+  CompletableFuture<Result> runCatalogTransaction(
+      ShardGateway gateway,
+      SessionSettings settings,
+      Function<CatalogAccess, CompletableFuture<Result>> body) {
     return gateway
         .withSettings(LOCK_TIMEOUT)
         .withSettings(settings.getValues())
-        .runAtomically(
-            transaction -> {
-              var access = new CatalogAccess(transaction, token);
-              return access.lockCatalog().thenCompose(catalog -> body.apply(access, catalog));
-            });
+        .runAtomically(transaction -> body.apply(new CatalogAccess(transaction, token)));
   }
 
   private static CompletableFuture<Result> lockTables(QueryContext context, String sql) {

@@ -10,6 +10,7 @@ import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.Result;
+import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.proxy.gateway.Futures;
 import io.kiloshard.proxy.gateway.ShardGateway;
 import io.kiloshard.proxy.index.EntryStore;
@@ -81,7 +82,8 @@ record GlobalIndexBuilder(DdlEngine engine, QueryContext context) {
     }
     TableName entries = found.get();
     return finishStatement(
-        completeIndex(entries).thenCompose(_ -> openStore(entries).removeOrphans(getGateway())),
+        completeIndex(entries)
+            .thenCompose(_ -> openStore(getGateway(), entries).removeOrphans(getGateway())),
         result);
   }
 
@@ -119,24 +121,57 @@ record GlobalIndexBuilder(DdlEngine engine, QueryContext context) {
   }
 
   private CompletableFuture<Result> completeIndex(TableName entries) {
-    boolean isReady = findIndex(getGateway().getCatalog(), entries).index().isReady();
+    return completeIndex(engine, getGateway(), context.getSettings(), entries);
+  }
+
+  private static CompletableFuture<Result> completeIndex(
+      DdlEngine engine, ShardGateway gateway, SessionSettings settings, TableName entries) {
+    boolean isReady = findIndex(refreshCatalog(gateway).getCatalog(), entries).index().isReady();
     CompletableFuture<?> indexed =
-        isReady ? completedFuture(DONE) : openStore(entries).indexExistingRows(getGateway());
+        isReady
+            ? completedFuture(DONE)
+            : openStore(gateway, entries).indexExistingRows(refreshCatalog(gateway));
     return indexed.thenCompose(
         _ ->
             engine.changeCatalog(
-                getGateway(),
-                context.getSettings(),
-                (access, catalog) -> {
-                  EntryTable current = findIndex(catalog, entries);
-                  GlobalIndex index = current.index();
-                  return storeIndex(
-                      access,
-                      catalog,
-                      current.table(),
-                      new GlobalIndex(
-                          index.name(), entries, index.columns(), true, index.epoch() + 1));
-                }));
+                refreshCatalog(gateway),
+                settings,
+                (access, catalog) ->
+                    storeNextEpoch(access, catalog, entries, /* isReady= */ true)));
+  }
+
+  /** Marks every global index of the transaction's catalog as not ready, so reads do not use it. */
+  static CompletableFuture<Void> invalidateIndexes(CatalogAccess access) {
+    return Futures.runSequentially(
+        listIndexes(access.gateway().getCatalog()).toList(),
+        index ->
+            storeNextEpoch(
+                access, access.gateway().getCatalog(), index.entries(), /* isReady= */ false));
+  }
+
+  /** Builds every global index that is not ready. */
+  static CompletableFuture<Void> completeIndexes(
+      DdlEngine engine, ShardGateway gateway, SessionSettings settings) {
+    return Futures.runSequentially(
+        listIndexes(refreshCatalog(gateway).getCatalog())
+            .filter(index -> !index.isReady())
+            .toList(),
+        index -> completeIndex(engine, gateway, settings, index.entries()));
+  }
+
+  private static Stream<GlobalIndex> listIndexes(Catalog catalog) {
+    return catalog.tables().stream().flatMap(table -> table.globalIndexes().stream());
+  }
+
+  private static CompletableFuture<Result> storeNextEpoch(
+      CatalogAccess access, Catalog catalog, TableName entries, boolean isReady) {
+    EntryTable current = findIndex(catalog, entries);
+    GlobalIndex index = current.index();
+    return storeIndex(
+        access,
+        catalog,
+        current.table(),
+        new GlobalIndex(index.name(), entries, index.columns(), isReady, index.epoch() + 1));
   }
 
   /**
@@ -166,8 +201,8 @@ record GlobalIndexBuilder(DdlEngine engine, QueryContext context) {
         .thenApply(_ -> DONE);
   }
 
-  private EntryStore openStore(TableName entries) {
-    Catalog catalog = getGateway().getCatalog();
+  private static EntryStore openStore(ShardGateway gateway, TableName entries) {
+    Catalog catalog = refreshCatalog(gateway).getCatalog();
     EntryTable current = findIndex(catalog, entries);
     return new EntryStore(catalog, current.table(), current.index());
   }
@@ -193,10 +228,14 @@ record GlobalIndexBuilder(DdlEngine engine, QueryContext context) {
         .orElseThrow(GlobalIndexBuilder::createConcurrentChangeError);
   }
 
-  /** Each step must see the catalog that the previous one has committed. */
   private ShardGateway getGateway() {
-    context.getGateway().adoptNewestCatalog();
-    return context.getGateway();
+    return refreshCatalog(context.getGateway());
+  }
+
+  /** Each step must see the catalog that the previous one has committed. */
+  private static ShardGateway refreshCatalog(ShardGateway gateway) {
+    gateway.adoptNewestCatalog();
+    return gateway;
   }
 
   private static SqlException createConcurrentChangeError() {

@@ -8,15 +8,19 @@ import io.kiloshard.core.config.UserConfig;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.rpc.ControlMethods;
+import io.kiloshard.core.rpc.Empty;
+import io.kiloshard.core.shard.AcceptDataLoss;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.SessionSettings;
+import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.proxy.gateway.SessionGateway;
 import io.kiloshard.proxy.gateway.ShardClient;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 
-/** Serves the controller's requests to add shards to the catalog's members or to remove them. */
+/** Serves the control requests that add, remove or repair the catalog's member shards. */
 public final class MembershipService {
   private final ClusterConfig config;
   private final DdlEngine engine;
@@ -39,10 +43,47 @@ public final class MembershipService {
         MembershipChange.REMOVE_METHOD,
         MembershipChange.class,
         change -> service.setMembership(change, false));
+    methods.registerMethod(
+        AcceptDataLoss.REPAIR_METHOD, Empty.class, _ -> service.repairDataLoss());
   }
 
   private MembershipChange.Reply setMembership(MembershipChange change, boolean member) {
     client.getView().updateRouting(change.routingTable());
+    runAsOwner(
+        (gateway, settings) ->
+            engine.changeCatalog(
+                gateway,
+                settings,
+                (access, catalog) ->
+                    applyChange(access, catalog, change.shardIds(), member)
+                        .thenApply(_ -> Result.ofCommand(""))));
+    return new MembershipChange.Reply(client.getView().getCatalog().version());
+  }
+
+  /** Each step finds its remaining work in the shards' catalogs, so a repeated call resumes. */
+  private Empty repairDataLoss() {
+    runAsOwner(
+        (gateway, settings) ->
+            engine.runCatalogTransaction(
+                gateway,
+                settings,
+                access ->
+                    new DataLossRepair(access, client.getView().getRoutingTable())
+                        .repairShards()
+                        .thenApply(_ -> Result.ofCommand(""))));
+    // If this proxy's catalog is stale, the description reloads it and fails, and the caller
+    // retries.
+    runAsOwner(
+        (gateway, _) ->
+            gateway.describeStatement(ShardStatement.of(ShardStatement.Access.READ, "SELECT")));
+    runAsOwner(
+        (gateway, settings) -> GlobalIndexBuilder.completeIndexes(engine, gateway, settings));
+    return new Empty();
+  }
+
+  /** Runs {@code action} on the event loop as a migration user, and blocks until it completes. */
+  private void runAsOwner(
+      BiFunction<SessionGateway, SessionSettings, CompletableFuture<?>> action) {
     UserConfig owner =
         config.users().stream()
             .filter(user -> user.access() == AccessLevel.MIGRATION)
@@ -54,19 +95,10 @@ public final class MembershipService {
                         "changing the shards requires a user with access level migration"));
     var settings = new SessionSettings(owner.name(), Map.of());
     CompletableFuture.supplyAsync(
-            () -> {
-              var gateway = new SessionGateway(client, settings, _ -> {});
-              return engine.changeCatalog(
-                  gateway,
-                  settings,
-                  (access, catalog) ->
-                      applyChange(access, catalog, change.shardIds(), member)
-                          .thenApply(_ -> Result.ofCommand("")));
-            },
+            () -> action.apply(new SessionGateway(client, settings, _ -> {}), settings),
             client.getEventLoop())
         .join()
         .join();
-    return new MembershipChange.Reply(client.getView().getCatalog().version());
   }
 
   private static CompletableFuture<Void> applyChange(

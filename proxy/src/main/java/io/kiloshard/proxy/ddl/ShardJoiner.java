@@ -22,18 +22,21 @@ final class ShardJoiner {
   private final int sourceShardId;
   private final int newShardId;
 
-  private ShardJoiner(CatalogAccess access, Catalog catalog, int newShardId) {
+  private ShardJoiner(CatalogAccess access, Catalog catalog, int sourceShardId, int newShardId) {
     this.access = access;
     this.catalog = catalog;
     this.newShardId = newShardId;
-    sourceShardId = catalog.shardIds().getFirst();
+    this.sourceShardId = sourceShardId;
   }
 
   /** Makes all of {@code newShardIds} members with one catalog version. */
   static CompletableFuture<Void> joinShards(
       CatalogAccess access, Catalog catalog, List<Integer> newShardIds) {
     List<ShardJoiner> joiners =
-        newShardIds.stream().map(shardId -> new ShardJoiner(access, catalog, shardId)).toList();
+        newShardIds.stream()
+            .map(
+                shardId -> new ShardJoiner(access, catalog, catalog.shardIds().getFirst(), shardId))
+            .toList();
     List<Integer> shardIds =
         Stream.concat(catalog.shardIds().stream(), newShardIds.stream()).toList();
     return Futures.mapConcurrently(
@@ -42,11 +45,32 @@ final class ShardJoiner {
         .thenCompose(_ -> access.storeCatalog(shardIds, catalog.changeMembers(shardIds)));
   }
 
-  private CompletableFuture<Void> copyReferenceTables() {
-    List<Table> referenceTables =
-        catalog.tables().stream().filter(table -> table.kind() == Table.Kind.REFERENCE).toList();
+  /**
+   * Overwrites the reference tables of {@code targetShardId}, whose foreign keys must be suspended.
+   */
+  static CompletableFuture<Void> replaceReferenceRows(
+      CatalogAccess access, Catalog catalog, int sourceShardId, int targetShardId) {
+    var joiner = new ShardJoiner(access, catalog, sourceShardId, targetShardId);
+    return Futures.runSequentially(
+            joiner.listReferenceTables(), table -> joiner.deleteRows(table.name().toSql()))
+        .thenCompose(_ -> joiner.copyReferenceTables());
+  }
+
+  /** The lock waits for prepared transactions, whose inserted rows the DELETE would not see. */
+  private CompletableFuture<Result> deleteRows(String tableName) {
     return access
-        .execute(newShardId, "SELECT kiloshard.suspend_foreign_keys($1)", access.token())
+        .execute(newShardId, "LOCK " + tableName + " IN EXCLUSIVE MODE")
+        .thenCompose(_ -> access.execute(newShardId, "DELETE FROM " + tableName));
+  }
+
+  private List<Table> listReferenceTables() {
+    return catalog.tables().stream().filter(table -> table.kind() == Table.Kind.REFERENCE).toList();
+  }
+
+  private CompletableFuture<Void> copyReferenceTables() {
+    List<Table> referenceTables = listReferenceTables();
+    return access
+        .suspendForeignKeys(newShardId)
         // Every writer needs the source's copy, so these locks hold writes until the shard is a
         // member.
         .thenCompose(
@@ -98,10 +122,7 @@ final class ShardJoiner {
   private CompletableFuture<Void> replayLog() {
     CompletableFuture<Result> entries =
         access
-            .queryValue(
-                newShardId,
-                "SELECT coalesce(max(version), 0) FROM kiloshard.read_ddl_log($1)",
-                access.token())
+            .readLogVersion(newShardId)
             .thenCompose(
                 lastVersion ->
                     access.execute(

@@ -1,0 +1,111 @@
+package io.kiloshard.proxy.ddl;
+
+import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.routing.RoutingTable;
+import io.kiloshard.core.routing.ShardInfo;
+import io.kiloshard.proxy.gateway.Futures;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The transaction that returns shards to service after {@code node accept-data-loss}. It replaces
+ * their reference rows and their catalog, and marks every global index as not ready.
+ */
+final class DataLossRepair {
+  /** If every member lost commits, proxies may cache catalog versions that no shard stores. */
+  private static final long LOST_VERSION_GAP = 1_000_000;
+
+  private final CatalogAccess access;
+  private final RoutingTable routingTable;
+  private final Map<Integer, Catalog> catalogsByShardId = new HashMap<>();
+
+  DataLossRepair(CatalogAccess access, RoutingTable routingTable) {
+    this.access = access;
+    this.routingTable = routingTable;
+  }
+
+  /** Repairs every member whose catalog {@linkplain Catalog#needsRepair needs it}, if any. */
+  CompletableFuture<Void> repairShards() {
+    // The first member's catalog may be outdated, so all are read. Ascending order locks that
+    // member first, as other catalog changes do.
+    List<Integer> shardIds =
+        routingTable.shards().stream()
+            .filter(shard -> shard.state() != ShardInfo.State.CREATING)
+            .map(ShardInfo::id)
+            .sorted()
+            .toList();
+    return Futures.runSequentially(
+            shardIds,
+            shardId ->
+                access
+                    .lockShardCatalog(shardId)
+                    .thenAccept(catalog -> catalogsByShardId.put(shardId, catalog)))
+        .thenCompose(_ -> repairMembers());
+  }
+
+  private CompletableFuture<Void> repairMembers() {
+    Comparator<Integer> byVersion =
+        Comparator.comparingLong(shardId -> Math.abs(getCatalog(shardId).version()));
+    Catalog newest = getCatalog(Collections.max(catalogsByShardId.keySet(), byVersion));
+    List<Integer> memberIds = newest.shardIds();
+    if (!catalogsByShardId.keySet().containsAll(memberIds)) {
+      throw new SqlException(
+          SqlState.UNAVAILABLE, "not all of the member shards " + memberIds + " are active");
+    }
+    List<Integer> targetIds =
+        memberIds.stream().filter(id -> getCatalog(id).needsRepair()).toList();
+    if (targetIds.isEmpty()) {
+      return CompletableFuture.allOf();
+    }
+    int sourceId =
+        memberIds.stream()
+            .filter(id -> !targetIds.contains(id))
+            .findFirst()
+            .orElseGet(() -> Collections.max(memberIds, byVersion));
+    long version =
+        Math.max(Math.abs(newest.version()), access.gateway().getCatalog().version())
+            + (targetIds.contains(sourceId) ? LOST_VERSION_GAP : 1);
+    return Futures.runSequentially(targetIds, targetId -> repairShard(newest, sourceId, targetId))
+        .thenCompose(_ -> access.storeCatalog(memberIds, newest.withVersion(version)))
+        .thenCompose(_ -> GlobalIndexBuilder.invalidateIndexes(access));
+  }
+
+  private CompletableFuture<Void> repairShard(Catalog catalog, int sourceId, int targetId) {
+    return checkSchema(sourceId, targetId)
+        // This also disables the trigger require_repair, and keeps deletes from cascading.
+        .thenCompose(_ -> access.suspendForeignKeys(targetId))
+        .thenCompose(
+            _ ->
+                sourceId == targetId
+                    ? CompletableFuture.allOf()
+                    : ShardJoiner.replaceReferenceRows(access, catalog, sourceId, targetId));
+  }
+
+  /** The DDL log is not replayed, because its statements were validated against other rows. */
+  private CompletableFuture<Void> checkSchema(int sourceId, int targetId) {
+    return Futures.mapConcurrently(List.of(sourceId, targetId), access::readLogVersion)
+        .thenAccept(
+            versions -> {
+              if (!versions.getFirst().equals(versions.getLast())) {
+                throw new SqlException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "the disk of %s lacks a schema change (its DDL log ends at version %s instead of %s); restore a newer disk"
+                        .formatted(
+                            routingTable.findShard(targetId).orElseThrow().name(),
+                            versions.getLast(),
+                            versions.getFirst()));
+              }
+            });
+  }
+
+  private Catalog getCatalog(int shardId) {
+    return Objects.requireNonNull(catalogsByShardId.get(shardId));
+  }
+}

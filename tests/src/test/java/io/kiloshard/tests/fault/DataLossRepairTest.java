@@ -1,0 +1,146 @@
+package io.kiloshard.tests.fault;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.testing.Polling;
+import io.kiloshard.tests.harness.Sql;
+import io.kiloshard.tests.harness.TestCluster;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class DataLossRepairTest {
+  private static final int MERCHANT_COUNT = 10;
+
+  @Test
+  void repeatedCommandRepairsReferenceTablesAndGlobalIndexes() throws Exception {
+    try (TestCluster cluster = TestCluster.builder().withShards(2).withProxies(1).start()) {
+      try (Connection connection = cluster.openConnection()) {
+        Sql.executeSql(
+            connection,
+            "CREATE TABLE rates (id int PRIMARY KEY, rate int) WITH (reference = true)",
+            "INSERT INTO rates VALUES (1, 10), (2, 20)",
+            "CREATE TABLE orders (id bigint PRIMARY KEY, merchant bigint NOT NULL, rate_id int REFERENCES rates ON DELETE CASCADE) WITH (shard_key = 'id')",
+            "CREATE INDEX by_merchant ON orders (merchant, id) WITH (global = true)",
+            formatInsert(1, 20));
+        OldDisks.restoreDiskAfter(
+            cluster,
+            "shard-0",
+            () ->
+                Sql.executeSql(
+                    connection,
+                    "UPDATE rates SET rate = 11 WHERE id = 1",
+                    "DELETE FROM rates WHERE id = 2",
+                    "INSERT INTO rates VALUES (3, 30)",
+                    formatInsert(21, 100)));
+      }
+
+      cluster.stopNode("proxy-0");
+      assertCommandFails(cluster, "shard-0", "the repair is incomplete");
+      cluster.startNode("proxy-0");
+      cluster.waitUntilReady();
+
+      try (Connection connection = cluster.openConnection()) {
+        Sql.assertSqlState(SqlState.UNAVAILABLE, connection, "SELECT count(*) FROM orders");
+
+        cluster.runCommand("node", "accept-data-loss", "shard-0");
+
+        assertThat(Sql.queryLong(connection, "SELECT count(*) FROM orders WHERE id <= 20"))
+            .isEqualTo(20);
+        assertIndexIsComplete(connection);
+        assertThat(Sql.executeUpdate(connection, "UPDATE rates SET rate = 31 WHERE id = 3"))
+            .isOne();
+      }
+      for (String nodeName : List.of("shard-0", "shard-1")) {
+        try (Connection shard = cluster.openShardConnection(nodeName)) {
+          assertThat(Sql.queryRows(shard, "SELECT * FROM rates ORDER BY id"))
+              .containsExactly(List.of("1", "11"), List.of("3", "31"));
+        }
+      }
+    }
+  }
+
+  @Test
+  void refusesDiskThatLacksSchemaChangeAndAcceptsNewerDisk() throws Exception {
+    try (TestCluster cluster = TestCluster.builder().withShards(2).withProxies(1).start();
+        Connection connection = cluster.openConnection()) {
+      Sql.executeSql(
+          connection,
+          "CREATE TABLE items (id bigint) WITH (shard_key = 'id')",
+          "INSERT INTO items SELECT generate_series(1, 10)");
+      Path oldDisk = OldDisks.copyDisk(cluster, "shard-1", ".old");
+      Sql.executeSql(connection, "ALTER TABLE items ADD price int DEFAULT 7");
+      Path newerDisk = OldDisks.copyDisk(cluster, "shard-1", ".newer");
+      Sql.executeSql(connection, "UPDATE items SET price = 7");
+      OldDisks.restoreDisk(cluster, "shard-1", oldDisk);
+      OldDisks.waitUntilStale(cluster, "shard-1");
+
+      assertCommandFails(cluster, "shard-1", "the disk of shard-1 lacks a schema change");
+
+      // A successful schema change would store the current catalog over the outdated schema.
+      Sql.assertSqlState(SqlState.UNAVAILABLE, connection, "CREATE TABLE notes (id int)");
+      Sql.assertSqlState(SqlState.UNAVAILABLE, connection, "SELECT count(*) FROM items");
+
+      OldDisks.restoreDisk(cluster, "shard-1", newerDisk);
+      Polling.waitUntil("the newer disk is marked as stale", () -> isStale(cluster, "shard-1"));
+      cluster.runCommand("node", "accept-data-loss", "shard-1");
+      assertThat(Sql.queryLong(connection, "SELECT sum(price) FROM items")).isEqualTo(70);
+    }
+  }
+
+  @Test
+  void onlyShardRevertsToTheSchemaOfItsDisk() throws Exception {
+    try (TestCluster cluster = TestCluster.builder().withShards(1).withProxies(1).start();
+        Connection connection = cluster.openConnection()) {
+      Sql.executeSql(
+          connection,
+          "CREATE TABLE rates (id int PRIMARY KEY) WITH (reference = true)",
+          "INSERT INTO rates VALUES (1)");
+      OldDisks.restoreDiskAfter(
+          cluster, "shard-0", () -> Sql.executeSql(connection, "ALTER TABLE rates ADD rate int"));
+
+      cluster.runCommand("node", "accept-data-loss", "shard-0");
+
+      Sql.executeSql(connection, "INSERT INTO rates VALUES (2)");
+      assertThat(Sql.queryRows(connection, "SELECT * FROM rates ORDER BY id"))
+          .containsExactly(List.of("1"), List.of("2"));
+    }
+  }
+
+  private static String formatInsert(int firstId, int lastId) {
+    return "INSERT INTO orders SELECT id, id %% %d, 1 FROM generate_series(%d, %d) id"
+        .formatted(MERCHANT_COUNT, firstId, lastId);
+  }
+
+  private static boolean isStale(TestCluster cluster, String nodeName) {
+    try (Connection shard = cluster.openShardConnection(nodeName)) {
+      return Sql.queryLong(shard, "SELECT count(*) FROM kiloshard.shard WHERE stale") == 1;
+    } catch (SQLException e) {
+      // PostgreSQL rejects connections during crash recovery.
+      return false;
+    }
+  }
+
+  private static void assertCommandFails(
+      TestCluster cluster, String nodeName, String expectedMessage) {
+    var result = cluster.tryCommand("node", "accept-data-loss", nodeName);
+    assertThat(result.exitCode()).isNotZero();
+    assertThat(result.toString()).contains(expectedMessage);
+  }
+
+  /** Only a query with LIMIT uses the index. */
+  private static void assertIndexIsComplete(Connection connection) throws SQLException {
+    for (int merchant = 0; merchant < MERCHANT_COUNT; merchant++) {
+      String query = "SELECT id, rate_id FROM orders WHERE merchant = " + merchant + " ORDER BY id";
+      String page = query + " LIMIT 20";
+      assertThat(Sql.queryRows(connection, page))
+          .isNotEmpty()
+          .isEqualTo(Sql.queryRows(connection, query));
+      assertThat(Sql.queryRows(connection, "EXPLAIN " + page).toString())
+          .contains("using global index by_merchant");
+    }
+  }
+}
