@@ -77,5 +77,9 @@ for 20 s. No profile covers that time, so these causes are read from the code an
 A cutover changes no row, so the remedy is to keep the rows: store each row's bucket, and hand the watches to the target. That is
 not built. A growth from 32 to 36 shards had 7,294 errors at 120,000 ops/s, before a rejected refresh stopped failing all pages.
 
+Commit c39ef39 starts at most one move a second, so that cutovers do not overlap. It is reverted, because one host could not show a gain.
+With 16 agents on 32 cores at 55,000 ops/s, a growth from 32 to 36 shards kept its throughput and had no error either way: the
+`merchant_page` p99 was 291 ms without it and 451 ms with it, in one run each. It has not run on many machines.
+
 **Schema changes.** Any DDL empties the cache, and refilling it costs a query per listing and shard. With the checker's DDL every
 3 s during a growth, 64 shards served 96,083 of 200,000 ops/s (`53105d3`). The global index has no such state.

@@ -24,18 +24,10 @@ class MoveRoundTest {
   }
 
   @Test
-  void limitsNewPairs() {
-    MoveRound round = createRound(Map.of(4, 3, 5, 3, 10, 3));
-
-    assertThat(round.selectAttempts(4, 0)).isEmpty();
-    assertThat(round.selectAttempts(4, 1)).hasSize(1);
-  }
-
-  @Test
   void countsRunningAttemptsTowardPairLimit() {
     reportAttempt(2, 3, 10);
 
-    assertThat(createRound(Map.of(4, 3, 8, 3, 5, 3, 10, 3)).selectAttempts(2, Integer.MAX_VALUE))
+    assertThat(createRound(Map.of(4, 3, 8, 3, 5, 3, 10, 3)).selectAttempts(2))
         .isEqualTo(
             Map.of(new ShardPair(0, 3), BucketSet.of(4, 8), new ShardPair(2, 3), BucketSet.of(10)));
   }
@@ -54,7 +46,7 @@ class MoveRoundTest {
 
     assertThat(round.findSourcesToCancel()).containsExactly(0);
     assertThat(round.findObsoleteMoves()).isEmpty();
-    assertThat(round.selectAttempts(4, Integer.MAX_VALUE)).isEmpty();
+    assertThat(round.selectAttempts(4)).isEmpty();
   }
 
   @Test
@@ -72,7 +64,7 @@ class MoveRoundTest {
             TABLE, MovePlan.EMPTY.withMoves(Map.of(4, 1, 6, 3)).withPaused(true), reports);
 
     assertThat(round.findSourcesToCancel()).containsExactly(0);
-    assertThat(round.selectAttempts(4, Integer.MAX_VALUE)).isEmpty();
+    assertThat(round.selectAttempts(4)).isEmpty();
     assertThat(round.findObsoleteMoves()).isEmpty();
   }
 
