@@ -70,3 +70,18 @@ The DDL log is not replayed, because its statements were validated against other
   least the seconds since 2025, so the lost epoch stays unknown to that disk.
 - **That the agent's file was tested.** The test agent kept its files inside the data directory, so
   restoring the old disk restored the witness too. The first test that restarted the agent showed it.
+
+## After an accepted loss
+
+`node accept-data-loss` only cleared the stale flag. Reviews and an independent checker then found that everything else on the old disk was
+old too, and silently so.
+
+| Old state | Effect | Fix |
+|---|---|---|
+| Bucket ownership | A moved bucket had two owners, or none | The shard adopts the routing table's newer claims |
+| Reference tables | Joins differed by shard | They are copied from a healthy shard before it serves |
+| Global index entries | Pages lacked rows of healthy shards | Every global index is rebuilt |
+| The schema | After unrelated DDL, the shard accepted a duplicate under a unique index | The disk is refused |
+
+The copy fails on a reference row that no longer satisfies a CHECK with `now()`, and no SQL can remove that row until the repair is complete.
+That is not fixed.
