@@ -78,6 +78,7 @@ the total. They caused 6.8 shard queries each, which was 31% of all statements.
 - **Two writes can be acknowledged in another order than they committed.** Finer rules by row key were
   considered, and each had a counterexample with three writes. The rule that remains is that a write which
   overlapped any other write to its partition and shard only invalidates. By calculation that is 5% of writes.
+  That was too many, and [a finer rule](cold-caches.md#agents) replaced it.
 - **A partition's hash is not enough any more.** A collision used to invalidate too much; now it would add a
   foreign row. The value is compared too.
 - **The row may be outside the reader's buckets** if the reader's routing is stale. The first draft missed this.

@@ -61,3 +61,18 @@ buckets, so **each cutover emptied the page cache**. `PageCache.regroupListing` 
 With that change, 16 idle cores with 64 shards at 38,500 ops/s had a p99 of 16 ms steady and 412 ms while rebalancing
 (`3cf6713`); there is no run without it on that host. The peak came in seconds 5 to 12. Joining shards also emptied every
 cache, because storing the catalog counted as a write to all tables. `89acf4f` fixes that.
+
+## First events
+
+At 35,000 ops/s on 64 shards, two joins and then three single moves gave these highest p99 of a second: 259 and 48 ms, then 214, 45 and
+65 ms. The deoptimization log shows dozens of discarded methods in agents and proxies at the first of each, and few afterwards. Among them
+are `CatalogBarrier.isRaised` and `PageCache.findListing`, which are inlined into most of the request path.
+
+| Options, one run each on a busy host | First join, ms | First move, ms |
+|---|--:|--:|
+| Defaults | 124 | 315 |
+| No speculation | 113 | 230 |
+| Less inlining | 175 | 98 |
+
+Neither removes the peaks, so code that runs for the first time probably matters too. Both [slow the event loops](cold-caches.md#compilation),
+and neither was adopted.
