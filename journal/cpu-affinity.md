@@ -49,8 +49,9 @@ take CPUs from PostgreSQL while the agents idle. So each loop decides for itself
   one quiet pair of trials (62,777 and 63,439).
 - Nothing is pinned on fewer than 8 CPUs, or under a CPU quota.
 
-A new thread inherits its creator's affinity, and an event loop starts the carriers of virtual threads. The loop
-therefore sets the other threads' CPUs twice a second.
+A new thread inherits its creator's affinity, and an event loop starts the carriers of virtual threads. One
+thread of each process therefore sets the other threads' CPUs twice a second. At first every pinned loop did that
+itself; the move off the loops was not timed.
 
 ## Background threads
 

@@ -7,6 +7,7 @@ import io.netty.channel.epoll.EpollDomainSocketChannel;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a local backend off the CPU of the event loop that wakes it. See journal/cpu-affinity.md.
@@ -14,7 +15,10 @@ import java.util.Optional;
 final class BackendAffinity {
   private final Channel channel;
   private final int pid;
-  private boolean isAssigned;
+
+  /** Is looked up on first use, and empty unless the backend is a local process. */
+  private @Nullable BitSet allowedCpus;
+
   private int excludedCpu;
 
   BackendAffinity(Channel channel, int pid) {
@@ -23,20 +27,19 @@ final class BackendAffinity {
   }
 
   void excludeCpu(int cpu) {
-    if (isAssigned && cpu == excludedCpu) {
+    if (allowedCpus == null) {
+      allowedCpus = findServerPid().map(BackendAffinity::findBackendCpus).orElseGet(BitSet::new);
+    } else if (cpu == excludedCpu) {
       return;
     }
-    isAssigned = true;
     excludedCpu = cpu;
-    findServerPid()
-        .ifPresent(
-            serverPid -> {
-              BitSet cpus = findBackendCpus(serverPid);
-              if (cpu != LoopPinner.NO_CPU) {
-                cpus.clear(cpu);
-              }
-              CpuAffinity.setCpus(pid, cpus);
-            });
+    var cpus = (BitSet) allowedCpus.clone();
+    if (cpu != LoopPinner.NO_CPU) {
+      cpus.clear(cpu);
+    }
+    if (!cpus.isEmpty()) {
+      CpuAffinity.setCpus(pid, cpus);
+    }
   }
 
   /** The supervisor confines its child servers to the background CPUs, and keeps all itself. */

@@ -24,12 +24,14 @@ public final class LoopPinner {
   /** A loop that waits this much shares its CPU with a thread that does not move away. */
   private static final double CONTENDED_WAIT_SHARE = 0.45;
 
-  private final boolean isEnabled;
+  /** Is null if pinning is disabled. */
+  private final @Nullable ThreadAffinities affinities;
+
   private @Nullable CpuClaim claim;
   private @Nullable ThreadTimes lastTimes;
 
-  LoopPinner(boolean isEnabled) {
-    this.isEnabled = isEnabled;
+  LoopPinner(@Nullable ThreadAffinities affinities) {
+    this.affinities = affinities;
   }
 
   public static boolean isHostSuitable() {
@@ -42,8 +44,9 @@ public final class LoopPinner {
 
   /** Returns a pinner that never pins unless {@code isEnabled} and the host is suitable. */
   public static LoopPinner start(EventExecutor loop, boolean isEnabled) {
-    var pinner = new LoopPinner(isEnabled && isHostSuitable());
-    if (pinner.isEnabled) {
+    var pinner =
+        new LoopPinner(isEnabled && isHostSuitable() ? ThreadAffinities.getInstance() : null);
+    if (pinner.isEnabled()) {
       loop.scheduleWithFixedDelay(
               pinner::sampleLoad, 0, SAMPLE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)
           .addListener(_ -> pinner.replaceClaim(null));
@@ -52,7 +55,7 @@ public final class LoopPinner {
   }
 
   public boolean isEnabled() {
-    return isEnabled;
+    return affinities != null;
   }
 
   /** Returns the loop's CPU, or {@link #NO_CPU}. */
@@ -61,12 +64,7 @@ public final class LoopPinner {
   }
 
   void recordSample(double runShare, double waitShare) {
-    boolean isIdle = runShare < IDLE_RUN_SHARE;
-    if (claim != null) {
-      BackgroundCpus.assignThreads(
-          isIdle ? CpuAffinity.getProcessCpus() : BackgroundCpus.findCpus(), claim.toCpus());
-    }
-    if (isIdle) {
+    if (runShare < IDLE_RUN_SHARE) {
       replaceClaim(null);
     } else if (waitShare > CONTENDED_WAIT_SHARE || claim == null && runShare > BUSY_RUN_SHARE) {
       replaceClaim(CpuClaim.claimCpu(CpuAffinity.getProcessCpus()));
@@ -82,13 +80,17 @@ public final class LoopPinner {
   }
 
   private void replaceClaim(@Nullable CpuClaim newClaim) {
-    if (Objects.equals(claim, newClaim)) {
+    if (affinities == null || Objects.equals(claim, newClaim)) {
       return;
     }
     if (claim != null) {
       claim.close();
     }
     claim = newClaim;
-    CpuAffinity.setCpus(0, claim == null ? CpuAffinity.getProcessCpus() : claim.toCpus());
+    if (claim == null) {
+      affinities.unpinCurrentThread();
+    } else {
+      affinities.pinCurrentThread(claim.toCpus());
+    }
   }
 }

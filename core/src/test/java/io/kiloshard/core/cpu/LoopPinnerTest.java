@@ -18,20 +18,22 @@ class LoopPinnerTest {
   @Test
   void pinsOnlyTheBusyThreadUntilItIsIdle() throws Exception {
     assumeTrue(CpuAffinity.getProcessCpus().cardinality() > 1);
-    var pinner = new LoopPinner(true);
+    var affinities = new ThreadAffinities();
+    var pinner = new LoopPinner(affinities);
     try (var childThread = Executors.newSingleThreadExecutor()) {
       pinner.recordSample(0.9, 0);
       assumeTrue(pinner.getCpu() != LoopPinner.NO_CPU, "other processes have claimed every CPU");
       assertThat(childThread.submit(() -> CpuAffinity.getCpus(0)).get().stream())
           .containsExactly(pinner.getCpu());
 
-      pinner.recordSample(0.9, 0);
+      affinities.assignUnpinnedThreads();
 
       assertThat(CpuAffinity.getCpus(0).stream()).containsExactly(pinner.getCpu());
       assertThat(childThread.submit(() -> CpuAffinity.getCpus(0)).get())
           .matches(cpus -> !cpus.get(pinner.getCpu()) || cpus.equals(CpuAffinity.getProcessCpus()));
 
       pinner.recordSample(0, 0);
+      affinities.assignUnpinnedThreads();
 
       assertThat(childThread.submit(() -> CpuAffinity.getCpus(0)).get())
           .isEqualTo(CpuAffinity.getProcessCpus());
