@@ -1,7 +1,6 @@
 package io.kiloshard.agent.backend;
 
 import io.kiloshard.core.error.SqlException;
-import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.SessionSettings;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -154,8 +153,7 @@ public final class Backend {
         .exceptionallyCompose(
             failure -> {
               SqlException error = SqlException.from(failure);
-              return error.hasSqlState(SqlState.QUERY_CANCELED)
-                      || error.hasSqlState(SqlState.LOCK_NOT_AVAILABLE)
+              return error.hasTimeoutSqlState()
                   ? applySettings(target)
                   : CompletableFuture.failedFuture(error);
             });

@@ -102,11 +102,10 @@ final class Batch {
   private void handleFailure(
       int index, SqlException error, Consumer<PendingStatement> isolatedRunner) {
     PendingStatement statement = statements.get(index);
-    boolean timedOut = error.hasSqlState(SqlState.QUERY_CANCELED);
-    if (timedOut) {
+    if (error.hasSqlState(SqlState.QUERY_CANCELED)) {
       statement.profile.recordBatchTimeout();
     }
-    if (timedOut || error.hasSqlState(SqlState.LOCK_NOT_AVAILABLE) || index > readCount) {
+    if (error.hasTimeoutSqlState() || index > readCount) {
       isolatedRunner.accept(statement);
     } else {
       statement.completeWithError(error);

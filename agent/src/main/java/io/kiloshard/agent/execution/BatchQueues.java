@@ -2,12 +2,12 @@ package io.kiloshard.agent.execution;
 
 import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.shard.SessionSettings;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /** Chooses among the {@link StatementBatcher}s of one shard. Confined to the event loop. */
 final class BatchQueues {
@@ -26,6 +26,9 @@ final class BatchQueues {
   private final Map<SessionSettings, StatementBatcher> readBatchers = new HashMap<>();
   private final Map<SessionSettings, StatementBatcher> writeBatchers = new HashMap<>();
 
+  /** The values of {@code readBatchers} and {@code writeBatchers}. */
+  private final List<StatementBatcher> allBatchers = new ArrayList<>();
+
   BatchQueues(ShardResources shard, Consumer<PendingStatement> isolatedRunner) {
     this.shard = shard;
     this.isolatedRunner = isolatedRunner;
@@ -43,20 +46,18 @@ final class BatchQueues {
   }
 
   boolean hasBacklog(long nowNanos) {
-    return Stream.concat(readBatchers.values().stream(), writeBatchers.values().stream())
-        .anyMatch(batcher -> batcher.hasBacklog(nowNanos));
+    return allBatchers.stream().anyMatch(batcher -> batcher.hasBacklog(nowNanos));
   }
 
   void expediteBatches() {
-    readBatchers.values().forEach(StatementBatcher::expediteBatch);
-    writeBatchers.values().forEach(StatementBatcher::expediteBatch);
+    allBatchers.forEach(StatementBatcher::expediteBatch);
   }
 
   void removeFinished() {
-    for (var batchers : List.of(readBatchers.values(), writeBatchers.values())) {
-      batchers.forEach(StatementBatcher::removeFinished);
-      batchers.removeIf(StatementBatcher::isIdle);
-    }
+    allBatchers.forEach(StatementBatcher::removeFinished);
+    allBatchers.removeIf(StatementBatcher::isIdle);
+    readBatchers.values().removeIf(StatementBatcher::isIdle);
+    writeBatchers.values().removeIf(StatementBatcher::isIdle);
   }
 
   private StatementBatcher selectBatcher(PendingStatement statement) {
@@ -78,7 +79,12 @@ final class BatchQueues {
 
   private StatementBatcher getBatcher(
       Map<SessionSettings, StatementBatcher> batchers, SessionSettings settings) {
-    return batchers.computeIfAbsent(
-        settings, key -> new StatementBatcher(shard, key, isolatedRunner));
+    StatementBatcher batcher = batchers.get(settings);
+    if (batcher == null) {
+      batcher = new StatementBatcher(shard, settings, isolatedRunner);
+      batchers.put(settings, batcher);
+      allBatchers.add(batcher);
+    }
+    return batcher;
   }
 }

@@ -76,6 +76,11 @@ public class SqlException extends RuntimeException {
     return getSqlState().equals(sqlState);
   }
 
+  /** Whether PostgreSQL's statement_timeout or lock_timeout raises this SQLSTATE. */
+  public boolean hasTimeoutSqlState() {
+    return hasSqlState(SqlState.QUERY_CANCELED) || hasSqlState(SqlState.LOCK_NOT_AVAILABLE);
+  }
+
   public Map<Character, String> getFields() {
     return Collections.unmodifiableMap(fields);
   }
