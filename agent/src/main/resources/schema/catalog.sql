@@ -11,7 +11,7 @@ CREATE TABLE kiloshard.ddl_log (
 );
 
 -- A negative version marks a shard whose data loss is accepted but not repaired. Only the repair,
--- which disables triggers with suspend_foreign_keys, may replace that catalog.
+-- which disables triggers with suspend_constraints, may replace that catalog.
 CREATE FUNCTION kiloshard.reject_catalog_change() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN
   RAISE 'a shard has lost commits and is not repaired yet'
@@ -58,13 +58,6 @@ BEGIN
     EXECUTE format('CREATE ROLE %I IN ROLE kiloshard_read_only', role_name);
   END IF;
 END
-$$;
-
--- Lets a new shard load reference tables in any order, until the transaction ends.
-CREATE FUNCTION kiloshard.suspend_foreign_keys(token text) RETURNS text
-LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
-  SELECT kiloshard.check_token(token);
-  SELECT set_config('session_replication_role', 'replica', true);
 $$;
 
 -- Prints a default so that it has the same meaning under the settings of any session.

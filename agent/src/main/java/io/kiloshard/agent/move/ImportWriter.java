@@ -1,9 +1,7 @@
 package io.kiloshard.agent.move;
 
-import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.ShardDatabase;
 import io.kiloshard.agent.schema.ShardRoles;
-import io.kiloshard.core.catalog.UnvalidatedConstraints;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.sql.Connection;
@@ -13,6 +11,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import org.postgresql.PGConnection;
@@ -27,17 +26,21 @@ final class ImportWriter implements AutoCloseable {
   /** Bounds both the wait for a silent target and the locks that a silent source holds there. */
   private static final int TIMEOUT_SECONDS = 30;
 
-  /**
-   * A NOT NULL or check violation, and a lock timeout or deadlock while dropping the constraint.
-   */
-  private static final Set<String> RETRIED_SQL_STATES = Set.of("23502", "23514", "55P03", "40P01");
+  /** A NOT NULL or CHECK violation, which a row that the source stores can cause. */
+  private static final Set<String> VIOLATION_SQL_STATES = Set.of("23502", "23514");
 
-  private static final int MAX_BATCH_ATTEMPTS = 20;
+  private static final String CHANGE_BATCH_KIND = "changes";
+  private static final String SET_OWNER_SQL = "SET SESSION AUTHORIZATION " + ShardRoles.OWNER_ROLE;
+  private static final String SUSPEND_CHECKS_SQL =
+      "RESET SESSION AUTHORIZATION; SELECT kiloshard.suspend_checks(); " + SET_OWNER_SQL;
 
   private final PGSimpleDataSource target;
   private final String recordBatchSql;
   private final Queue<Connection> idleConnections = new ConcurrentLinkedQueue<>();
   private final AtomicLong batchCount = new AtomicLong();
+
+  /** The kinds of batch that have had a violation: one for each table, and one for changes. */
+  private final Set<String> violatingBatchKinds = ConcurrentHashMap.newKeySet();
 
   ImportWriter(ShardDatabase database, UUID attemptId) throws SQLException {
     target = database.createDataSource();
@@ -45,9 +48,7 @@ final class ImportWriter implements AutoCloseable {
     target.setSocketTimeout(TIMEOUT_SECONDS);
     // Replica mode skips foreign keys. The role keeps users' expressions from running as superuser.
     target.setOptions(
-        // The short deadlock_timeout cancels an autovacuum before lock_timeout ends the wait for
-        // it.
-        "-c deadlock_timeout=100ms -c session_replication_role=replica -c idle_in_transaction_session_timeout="
+        "-c session_replication_role=replica -c idle_in_transaction_session_timeout="
             + TIMEOUT_SECONDS
             + "s");
     recordBatchSql = "SELECT kiloshard.record_import_batch('" + attemptId + "')";
@@ -59,32 +60,11 @@ final class ImportWriter implements AutoCloseable {
 
   /** The rows are durable only after {@link #flushCommits}. */
   void copyRows(String copySql, byte[] rows) throws SQLException {
-    for (int attemptCount = 1; ; attemptCount++) {
-      try {
-        copyBatch(copySql, rows, attemptCount > 1);
-        return;
-      } catch (SQLException e) {
-        if (attemptCount == MAX_BATCH_ATTEMPTS
-            || !RETRIED_SQL_STATES.contains(String.valueOf(e.getSQLState()))) {
-          throw e;
-        }
-      }
-    }
-  }
-
-  /** Dropping a constraint blocks the table's readers until the batch commits. */
-  private void copyBatch(String copySql, byte[] rows, boolean dropsUnvalidatedConstraints)
-      throws SQLException {
-    writeBatch(
+    writeRows(
+        copySql,
         statement -> {
-          statement.execute("BEGIN; SET LOCAL synchronous_commit = off");
-          String restoreSql = "";
-          if (dropsUnvalidatedConstraints) {
-            restoreSql = queryStatements(statement, UnvalidatedConstraints.RESTORE_QUERY);
-            statement.execute(
-                "SET LOCAL lock_timeout = '200ms';"
-                    + queryStatements(statement, UnvalidatedConstraints.DROP_QUERY));
-          }
+          statement.getConnection().setAutoCommit(false);
+          statement.execute("SET LOCAL synchronous_commit = off");
           try {
             statement
                 .getConnection()
@@ -94,12 +74,8 @@ final class ImportWriter implements AutoCloseable {
           } catch (IOException e) {
             throw new SQLException(e);
           }
-          statement.execute(restoreSql + ";" + recordBatchSql + "; COMMIT");
+          statement.execute(recordBatchSql);
         });
-  }
-
-  private static String queryStatements(Statement statement, String query) throws SQLException {
-    return String.join(";", Queries.queryColumn(statement.getConnection(), String.class, query));
   }
 
   /** Makes all earlier batches durable, and replicated if the target has a standby. */
@@ -109,7 +85,8 @@ final class ImportWriter implements AutoCloseable {
 
   /** Runs statements in one round trip and one transaction. Each must affect exactly one row. */
   void applyStatements(List<String> statements) throws SQLException {
-    writeBatch(
+    writeRows(
+        CHANGE_BATCH_KIND,
         statement -> {
           boolean isQuery = statement.execute(String.join(";", statements) + ";" + recordBatchSql);
           for (int index = 0; index < statements.size(); index++) {
@@ -128,15 +105,41 @@ final class ImportWriter implements AutoCloseable {
     void write(Statement statement) throws SQLException;
   }
 
+  /**
+   * Suspends checks only after a violation in a batch of {@code batchKind}, because such batches
+   * run one at a time and invalidate the target's cached plans.
+   */
+  private void writeRows(String batchKind, Batch batch) throws SQLException {
+    if (!violatingBatchKinds.contains(batchKind)) {
+      try {
+        writeBatch(batch);
+        return;
+      } catch (SQLException e) {
+        if (!VIOLATION_SQL_STATES.contains(String.valueOf(e.getSQLState()))) {
+          throw e;
+        }
+        violatingBatchKinds.add(batchKind);
+      }
+    }
+    writeBatch(
+        statement -> {
+          statement.getConnection().setAutoCommit(false);
+          statement.execute(SUSPEND_CHECKS_SQL);
+          batch.write(statement);
+        });
+  }
+
   private void writeBatch(Batch batch) throws SQLException {
     Connection idle = idleConnections.poll();
     Connection connection = idle != null ? idle : target.getConnection();
     try (Statement statement = connection.createStatement()) {
       statement.setEscapeProcessing(false);
       if (idle == null) {
-        statement.execute("SET SESSION AUTHORIZATION " + ShardRoles.OWNER_ROLE);
+        statement.execute(SET_OWNER_SQL);
       }
       batch.write(statement);
+      // Commits the transaction of a batch that has turned autocommit off.
+      connection.setAutoCommit(true);
     } catch (SQLException | RuntimeException e) {
       connection.close();
       throw e;

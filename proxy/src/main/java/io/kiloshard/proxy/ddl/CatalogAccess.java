@@ -72,14 +72,23 @@ record CatalogAccess(ShardGateway gateway, String token) {
         .thenApply(json -> Json.decode(json.getBytes(StandardCharsets.UTF_8), Catalog.class));
   }
 
+  /**
+   * Waits for the imports that have suspended constraints on {@code shardIds}, and excludes more.
+   */
+  CompletableFuture<?> lockShardCatalogs(List<Integer> shardIds) {
+    return Futures.mapConcurrently(
+        shardIds, shardId -> execute(shardId, "SELECT FROM kiloshard.lock_catalog($1)", token));
+  }
+
   /** Returns the version of the last DDL log entry on {@code shardId}, or 0, as text. */
   CompletableFuture<String> readLogVersion(int shardId) {
     return queryValue(
         shardId, "SELECT coalesce(max(version), 0) FROM kiloshard.read_ddl_log($1)", token);
   }
 
-  CompletableFuture<Result> suspendForeignKeys(int shardId) {
-    return execute(shardId, "SELECT kiloshard.suspend_foreign_keys($1)", token);
+  /** Disables foreign keys, triggers and CHECK constraints until the transaction ends. */
+  CompletableFuture<Result> suspendConstraints(int shardId) {
+    return execute(shardId, "SELECT kiloshard.suspend_constraints($1)", token);
   }
 
   CompletableFuture<Void> storeCatalog(List<Integer> shardIds, Catalog catalog) {

@@ -80,7 +80,7 @@ final class DataLossRepair {
   private CompletableFuture<Void> repairShard(Catalog catalog, int sourceId, int targetId) {
     return checkSchema(sourceId, targetId)
         // This also disables the trigger require_repair, and keeps deletes from cascading.
-        .thenCompose(_ -> access.suspendForeignKeys(targetId))
+        .thenCompose(_ -> access.suspendConstraints(targetId))
         .thenCompose(
             _ ->
                 sourceId == targetId

@@ -48,7 +48,10 @@ final class SchemaChanger {
   CompletableFuture<Result> applyChange(
       DdlStatement.SchemaChange change, List<String> replayStatements) {
     int firstShardId = catalog.shardIds().getFirst();
-    CompletableFuture<ShardSchema> before = ShardSchema.readSchema(access, firstShardId, change);
+    CompletableFuture<ShardSchema> before =
+        access
+            .lockShardCatalogs(catalog.shardIds())
+            .thenCompose(_ -> ShardSchema.readSchema(access, firstShardId, change));
     CompletableFuture<List<Result>> results =
         before.thenCompose(schema -> executeOnMembers(substituteTime(change.sql(), schema)));
     return results

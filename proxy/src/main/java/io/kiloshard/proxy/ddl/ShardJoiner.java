@@ -2,15 +2,12 @@ package io.kiloshard.proxy.ddl;
 
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.Table;
-import io.kiloshard.core.catalog.UnvalidatedConstraints;
 import io.kiloshard.core.json.Json;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.proxy.gateway.Futures;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Gives a new shard the schema and the reference rows, while the catalog is locked. */
@@ -70,7 +67,7 @@ final class ShardJoiner {
   private CompletableFuture<Void> copyReferenceTables() {
     List<Table> referenceTables = listReferenceTables();
     return access
-        .suspendForeignKeys(newShardId)
+        .suspendConstraints(newShardId)
         // Every writer needs the source's copy, so these locks hold writes until the shard is a
         // member.
         .thenCompose(
@@ -80,7 +77,7 @@ final class ShardJoiner {
                     table ->
                         access.execute(
                             sourceShardId, "LOCK " + table.name().toSql() + " IN SHARE MODE")))
-        .thenCompose(_ -> copyTables(referenceTables));
+        .thenCompose(_ -> Futures.runSequentially(referenceTables, this::copyRows));
   }
 
   /** The log can name a user who has since left the configuration. */
@@ -101,22 +98,6 @@ final class ShardJoiner {
                                 "SELECT kiloshard.create_missing_role($1, $2)",
                                 access.token(),
                                 new String(name, StandardCharsets.UTF_8))));
-  }
-
-  private CompletableFuture<Void> copyTables(List<Table> tables) {
-    Function<byte[], CompletableFuture<?>> executeSql =
-        sql -> access.execute(newShardId, new String(sql, StandardCharsets.UTF_8));
-    var restoreStatements = new ArrayList<byte[]>();
-    return access
-        .visitValues(
-            access.execute(newShardId, UnvalidatedConstraints.RESTORE_QUERY),
-            sql -> CompletableFuture.completedFuture(restoreStatements.add(sql)))
-        .thenCompose(
-            _ ->
-                access.visitValues(
-                    access.execute(newShardId, UnvalidatedConstraints.DROP_QUERY), executeSql))
-        .thenCompose(_ -> Futures.runSequentially(tables, this::copyRows))
-        .thenCompose(_ -> Futures.runSequentially(restoreStatements, executeSql));
   }
 
   private CompletableFuture<Void> replayLog() {

@@ -1,0 +1,73 @@
+-- A stored row can violate a CHECK constraint that reads the time, or any NOT VALID constraint.
+-- PostgreSQL has no setting that skips these, so a transaction that copies rows from another shard
+-- changes them in the system catalogs and undoes that as it commits. Other sessions never see the
+-- change, and no table is locked. journal/copied-row-checks.md has the alternatives.
+
+CREATE TABLE kiloshard.suspended_checks (
+  constraint_oid oid PRIMARY KEY,
+  expression     pg_node_tree,
+  -- The type pg_node_tree has no input function, so this constraint supplies the substitute.
+  CONSTRAINT always_true CHECK (true)
+);
+
+-- With is_enforced, restores a constraint; without, suspends it. expression is null for NOT NULL.
+CREATE FUNCTION kiloshard.replace_check(constraint_oid oid, expression pg_node_tree,
+                                        is_enforced boolean) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  changed record;
+BEGIN
+  UPDATE pg_constraint SET conbin = expression WHERE oid = constraint_oid
+  RETURNING conrelid, contype, conkey INTO STRICT changed;
+  IF changed.contype = 'n' THEN
+    UPDATE pg_attribute SET attnotnull = is_enforced
+     WHERE attrelid = changed.conrelid AND attnum = changed.conkey[1];
+  ELSE
+    -- A change in pg_constraint invalidates cached domains, but not a table's cached descriptor.
+    UPDATE pg_attribute SET attname = attname WHERE attrelid = changed.conrelid AND attname = 'ctid';
+  END IF;
+END
+$$;
+
+-- Suspends these constraints until the transaction ends. Only a superuser has the privileges.
+CREATE FUNCTION kiloshard.suspend_checks() RETURNS void
+LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+  -- Excludes schema changes, which fail on a concurrently updated row of a system catalog.
+  SELECT FROM kiloshard.catalog FOR UPDATE;
+  WITH saved AS (
+    INSERT INTO kiloshard.suspended_checks
+    SELECT oid, conbin FROM pg_constraint
+     WHERE oid >= 16384 AND connamespace <> 'kiloshard'::regnamespace
+       AND (contype = 'c' OR contype = 'n' AND NOT convalidated)
+        ON CONFLICT DO NOTHING
+    RETURNING *)
+  SELECT count(kiloshard.replace_check(
+                 constraint_oid, CASE WHEN expression IS NOT NULL THEN conbin END, false))
+    FROM saved, pg_constraint
+   WHERE conrelid = 'kiloshard.suspended_checks'::regclass AND conname = 'always_true';
+$$;
+
+CREATE FUNCTION kiloshard.restore_check() RETURNS trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM kiloshard.replace_check(NEW.constraint_oid, NEW.expression, true);
+  DELETE FROM kiloshard.suspended_checks WHERE constraint_oid = NEW.constraint_oid;
+  RETURN NULL;
+END
+$$;
+
+-- No transaction can commit or prepare with a suspended constraint.
+CREATE CONSTRAINT TRIGGER restore_check AFTER INSERT ON kiloshard.suspended_checks
+DEFERRABLE INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION kiloshard.restore_check();
+ALTER TABLE kiloshard.suspended_checks ENABLE ALWAYS TRIGGER restore_check;
+
+REVOKE EXECUTE ON FUNCTION kiloshard.replace_check, kiloshard.suspend_checks,
+  kiloshard.restore_check FROM PUBLIC;
+
+-- Lets a proxy copy reference rows as they are and in any order, until the transaction ends.
+CREATE FUNCTION kiloshard.suspend_constraints(token text) RETURNS text
+LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+  SELECT kiloshard.check_token(token);
+  SELECT kiloshard.suspend_checks();
+  SELECT set_config('session_replication_role', 'replica', true);
+$$;
