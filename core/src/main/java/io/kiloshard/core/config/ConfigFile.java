@@ -55,9 +55,11 @@ public final class ConfigFile {
   public static ClusterConfig readConfig(Path file) throws IOException {
     String text = Files.readString(file);
     try {
-      if (!(MAPPER.readTree(text) instanceof ObjectNode root)) {
+      if (!MAPPER.readTree(text).isObject()) {
         throw new ConfigException("", file + ":1: the file must contain a YAML mapping");
       }
+      // Binding keeps the text of each string. A parsed tree holds the password 012345 as 5349.
+      ObjectNode root = MAPPER.valueToTree(MAPPER.readValue(text, ClusterConfig.class));
       resolvePath(root, DATA_DIRECTORY_KEY, file);
       for (String key : List.of("certificate_file", "key_file", "ca_file")) {
         resolvePath(root.path("tls"), key, file);

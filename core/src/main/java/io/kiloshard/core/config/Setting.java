@@ -103,11 +103,14 @@ public enum Setting {
 
   /** Parses and range-checks {@code text}. A boolean yields 0 or 1. */
   long parseValue(String text) {
-    if (isBoolean && text.matches("(?i)true|false")) {
-      return Boolean.parseBoolean(text) ? 1 : 0;
+    if (isBoolean && text.matches("(?i)true|on|yes")) {
+      return 1;
     }
-    if (!isBoolean && text.matches("-?\\d{1,18}")) {
-      long value = Long.parseLong(text);
+    if (isBoolean && text.matches("(?i)false|off|no")) {
+      return 0;
+    }
+    if (!isBoolean && text.matches("-?(\\d_?){1,18}")) {
+      long value = Long.parseLong(text.replace("_", ""));
       if (value >= minimum && value <= maximum) {
         return value;
       }

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ConfigFileTest {
   private static final String SECRET = "0123456789abcdef0123456789abcdef";
@@ -67,6 +68,27 @@ class ConfigFileTest {
   void acceptsByteOrderMarkAndCrlf() throws IOException {
     assertThat(parseConfig("\uFEFF" + VALID_TEXT.replace("\n", "\r\n\r\n")))
         .isEqualTo(parseConfig(VALID_TEXT));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"012345", "1.50", "1_000", "1e3", "0x1F", "True", "yes", "+123"})
+  void keepsTextOfUnquotedPassword(String password) throws IOException {
+    ClusterConfig config = parseConfig(VALID_TEXT.replace("hunter2", password));
+
+    assertThat(config.users().getFirst().password()).isEqualTo(password);
+  }
+
+  @Test
+  void acceptsYamlSpellingsOfSettings() throws IOException {
+    ClusterConfig config =
+        parseConfig(
+            VALID_TEXT.replace(
+                "proxy_event_loops: 3",
+                "{pin_busy_event_loops: Off, shard_unix_sockets: yes, plan_cache_size: 20_000}"));
+
+    assertThat(config.getBoolean(Setting.PIN_BUSY_EVENT_LOOPS)).isFalse();
+    assertThat(config.getBoolean(Setting.SHARD_UNIX_SOCKETS)).isTrue();
+    assertThat(config.getInt(Setting.PLAN_CACHE_SIZE)).isEqualTo(20_000);
   }
 
   @Test
