@@ -1,5 +1,8 @@
 package io.kiloshard.tests.move;
 
+import java.util.stream.Collectors;
+import org.postgresql.PGConnection;
+import java.io.StringReader;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -25,6 +28,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -112,6 +116,38 @@ class MoveUnderLoadTest {
     }
   }
 
+  /** The long orphan age of a COPY must end with its proxy's heartbeats. */
+  @Test
+  void resolvesThePreparedCopyOfAPausedProxyAndMoves() throws Exception {
+    int sourceShardId = findOwner();
+    try (Connection blocker = cluster.openConnection(0);
+        Connection loader = cluster.openConnection(1)) {
+      // The deferred check waits for the blocker, so one shard cannot finish its part of the commit.
+      Sql.executeSql(blocker,
+          "CREATE TABLE loaded (id int UNIQUE INITIALLY DEFERRED) WITH (shard_key = 'id')",
+          "BEGIN", "INSERT INTO loaded VALUES (1)");
+      String rows = IntStream.range(0, 100).mapToObj(id -> id + "\n").collect(Collectors.joining());
+      var copy = new FutureTask<>(() -> loader.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY loaded FROM STDIN", new StringReader(rows)));
+      Thread.startVirtualThread(copy);
+      Polling.waitUntil("a part of the COPY is prepared", () -> countPreparedTransactions() > 0);
+
+      cluster.pauseNode("proxy-1");
+      try {
+        long startNanos = System.nanoTime();
+        Sql.executeSql(blocker, "COMMIT");
+        Polling.waitUntil("no part is prepared", () -> countPreparedTransactions() == 0);
+        timeBounds.checkBound("orphaned COPY", System.nanoTime() - startNanos, Duration.ofSeconds(5));
+        moveBucket((sourceShardId + 1) % SHARD_COUNT);
+      } finally {
+        cluster.resumeNode("proxy-1");
+      }
+      assertThatThrownBy(copy::get).hasCauseInstanceOf(SQLException.class);
+      assertThat(Sql.queryLong(blocker, "SELECT count(*) FROM loaded")).isOne();
+      Polling.waitUntil("the proxy has reconnected", () -> Sql.queryLong(loader, "SELECT count(*) FROM loaded") == 1);
+      Sql.executeSql(blocker, "DROP TABLE loaded");
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void cleansUpAndMovesAgainAfterTheTargetDies(boolean killsAgent) throws Exception {
@@ -130,6 +166,16 @@ class MoveUnderLoadTest {
   private void verifyLoad(MoveLoad load) throws Exception {
     load.stopAndVerify();
     timeBounds.checkBound("slowest write", load.getMaxWriteNanos(), Duration.ofSeconds(2));
+  }
+
+  private static long countPreparedTransactions() throws SQLException {
+    long count = 0;
+    for (int shardId = 0; shardId < SHARD_COUNT; shardId++) {
+      try (Connection shard = cluster.openShardConnection(getNode(shardId).name())) {
+        count += Sql.queryLong(shard, "SELECT count(*) FROM pg_prepared_xacts");
+      }
+    }
+    return count;
   }
 
   private static int startSlowMove() {
