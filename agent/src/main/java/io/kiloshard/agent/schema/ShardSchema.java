@@ -21,7 +21,7 @@ public final class ShardSchema {
 
   private static final int FORMAT_VERSION = 1;
   private static final List<String> SCRIPTS =
-      List.of("shard.sql", "catalog.sql", "checks.sql", "buckets.sql", "query.sql");
+      List.of("shard.sql", "catalog.sql", "checks.sql", "buckets.sql", "query.sql", "repair.sql");
 
   private ShardSchema() {}
 

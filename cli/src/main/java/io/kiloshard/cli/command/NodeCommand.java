@@ -22,7 +22,7 @@ final class NodeCommand {
   /** A healthy node stays unready while nodes that it depends on are stopped. */
   private static final Duration READINESS_TIMEOUT = Duration.ofSeconds(15);
 
-  /** A repair scans every table that has a global index. */
+  /** A repair scans every table that has a global index or a foreign key to a reference table. */
   private static final Duration REPAIR_TIMEOUT = Duration.ofDays(1);
 
   private static final Duration REPAIR_RETRY_DELAY = Duration.ofSeconds(1);
@@ -61,27 +61,32 @@ final class NodeCommand {
         // An interrupted run may have accepted the loss without completing the repair.
         outcome = name + " has no further data loss to accept";
       }
-      repairDataLoss(client, config.getNodes(Role.PROXY));
+      List<String> warnings = repairDataLoss(client, name, config.getNodes(Role.PROXY));
       options
           .getProgressOutput()
           .println(outcome + "; reference tables and global indexes are complete");
+      warnings.forEach(warning -> options.getProgressOutput().println("warning: " + warning));
     }
   }
 
-  /** Retries on the next proxy, since a proxy may be down or the shard not activated yet. */
-  private static void repairDataLoss(ControlClient client, List<NodeConfig> proxies)
-      throws InterruptedException {
+  /**
+   * Returns the warnings. Retries on the next proxy, since a proxy may be down or the shard not
+   * activated yet.
+   */
+  private static List<String> repairDataLoss(
+      ControlClient client, String nodeName, List<NodeConfig> proxies) throws InterruptedException {
     int maxAttempts = Math.max(MIN_REPAIR_ATTEMPTS, 2 * proxies.size());
     for (int attempt = 0; ; attempt++) {
       NodeConfig proxy = proxies.get(attempt % proxies.size());
       try {
-        client.call(
-            proxy.getRpcAddress(),
-            AcceptDataLoss.REPAIR_METHOD,
-            new Empty(),
-            Empty.class,
-            REPAIR_TIMEOUT);
-        return;
+        return client
+            .call(
+                proxy.getRpcAddress(),
+                AcceptDataLoss.REPAIR_METHOD,
+                new AcceptDataLoss(nodeName),
+                AcceptDataLoss.RepairReply.class,
+                REPAIR_TIMEOUT)
+            .warnings();
       } catch (SqlException e) {
         if (e.hasSqlState(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE)) {
           throw e;

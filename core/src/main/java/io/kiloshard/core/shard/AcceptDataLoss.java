@@ -1,5 +1,7 @@
 package io.kiloshard.core.shard;
 
+import java.util.List;
+
 /**
  * Asks an agent to activate a shard although its disk lacks acknowledged commits. The shard rejects
  * client statements until a proxy has run {@link #REPAIR_METHOD}.
@@ -7,6 +9,9 @@ package io.kiloshard.core.shard;
 public record AcceptDataLoss(String nodeName) {
   public static final String METHOD = "shard.accept_data_loss";
 
-  /** Repairs reference tables and global indexes. Idempotent; request and reply are empty. */
+  /** Repairs reference tables, sequences and global indexes. Idempotent; it takes this request. */
   public static final String REPAIR_METHOD = "catalog.repair_data_loss";
+
+  /** The inconsistencies that remain after the repair, and that only an operator can resolve. */
+  public record RepairReply(List<String> warnings) {}
 }

@@ -115,7 +115,7 @@ record CatalogAccess(ShardGateway gateway, String token) {
         formatJson(entry));
   }
 
-  private static String formatJson(Object value) {
+  static String formatJson(Object value) {
     return new String(Json.encode(value), StandardCharsets.UTF_8);
   }
 }

@@ -3,8 +3,11 @@ package io.kiloshard.proxy.ddl;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.routing.RoutingTable;
 import io.kiloshard.core.routing.ShardInfo;
+import io.kiloshard.core.shard.ShardCall;
+import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.proxy.gateway.Futures;
 import java.util.Collections;
 import java.util.Comparator;
@@ -16,7 +19,8 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * The transaction that returns shards to service after {@code node accept-data-loss}. It replaces
- * their reference rows and their catalog, and marks every global index as not ready.
+ * their reference rows and their catalog, advances their sequences, and marks every global index as
+ * not ready.
  */
 final class DataLossRepair {
   /** If every member lost commits, proxies may cache catalog versions that no shard stores. */
@@ -73,6 +77,10 @@ final class DataLossRepair {
         Math.max(Math.abs(newest.version()), access.gateway().getCatalog().version())
             + (targetIds.contains(sourceId) ? LOST_VERSION_GAP : 1);
     return Futures.runSequentially(targetIds, targetId -> repairShard(newest, sourceId, targetId))
+        .thenCompose(_ -> isHomeBucketIntact(targetIds))
+        .thenCompose(
+            isIntact ->
+                isIntact ? CompletableFuture.allOf() : advanceSequences(memberIds, targetIds))
         .thenCompose(_ -> access.storeCatalog(memberIds, newest.withVersion(version)))
         .thenCompose(_ -> GlobalIndexBuilder.invalidateIndexes(access));
   }
@@ -86,6 +94,35 @@ final class DataLossRepair {
                 sourceId == targetId
                     ? CompletableFuture.allOf()
                     : ShardJoiner.replaceReferenceRows(access, catalog, sourceId, targetId));
+  }
+
+  /** The routing table may be outdated, but a shard that needs the repair answers no query. */
+  private CompletableFuture<Boolean> isHomeBucketIntact(List<Integer> targetIds) {
+    return targetIds.contains(routingTable.getOwner(Buckets.HOME_BUCKET).shardId())
+        ? CompletableFuture.completedFuture(false)
+        : access
+            .gateway()
+            .withoutTransaction()
+            .execute(Buckets.HOME_BUCKET, ShardCall.ofText(ShardStatement.Access.READ, "SELECT"))
+            .handle((_, failure) -> failure == null);
+  }
+
+  /** Advances the sequences of {@code targetIds} past the values that any member's rows hold. */
+  private CompletableFuture<Void> advanceSequences(
+      List<Integer> memberIds, List<Integer> targetIds) {
+    return Futures.mapConcurrently(
+            memberIds,
+            shardId -> access.queryValue(shardId, "SELECT kiloshard.find_used_sequence_values()"))
+        .thenCompose(
+            valuesByMember ->
+                Futures.runSequentially(
+                    valuesByMember,
+                    values ->
+                        Futures.mapConcurrently(
+                            targetIds,
+                            targetId ->
+                                access.execute(
+                                    targetId, "SELECT kiloshard.advance_sequences($1)", values))));
   }
 
   /** The DDL log is not replayed, because its statements were validated against other rows. */

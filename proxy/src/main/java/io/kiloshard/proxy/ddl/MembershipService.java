@@ -8,7 +8,6 @@ import io.kiloshard.core.config.UserConfig;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.rpc.ControlMethods;
-import io.kiloshard.core.rpc.Empty;
 import io.kiloshard.core.shard.AcceptDataLoss;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.SessionSettings;
@@ -44,7 +43,7 @@ public final class MembershipService {
         MembershipChange.class,
         change -> service.setMembership(change, false));
     methods.registerMethod(
-        AcceptDataLoss.REPAIR_METHOD, Empty.class, _ -> service.repairDataLoss());
+        AcceptDataLoss.REPAIR_METHOD, AcceptDataLoss.class, service::repairDataLoss);
   }
 
   private MembershipChange.Reply setMembership(MembershipChange change, boolean member) {
@@ -61,7 +60,7 @@ public final class MembershipService {
   }
 
   /** Each step finds its remaining work in the shards' catalogs, so a repeated call resumes. */
-  private Empty repairDataLoss() {
+  private AcceptDataLoss.RepairReply repairDataLoss(AcceptDataLoss request) {
     runAsOwner(
         (gateway, settings) ->
             engine.runCatalogTransaction(
@@ -78,12 +77,16 @@ public final class MembershipService {
             gateway.describeStatement(ShardStatement.of(ShardStatement.Access.READ, "SELECT")));
     runAsOwner(
         (gateway, settings) -> GlobalIndexBuilder.completeIndexes(engine, gateway, settings));
-    return new Empty();
+    return new AcceptDataLoss.RepairReply(
+        runAsOwner(
+            (gateway, _) ->
+                DataLossReport.listWarnings(
+                    gateway, client.getView().getRoutingTable(), request.nodeName())));
   }
 
   /** Runs {@code action} on the event loop as a migration user, and blocks until it completes. */
-  private void runAsOwner(
-      BiFunction<SessionGateway, SessionSettings, CompletableFuture<?>> action) {
+  private <T> T runAsOwner(
+      BiFunction<SessionGateway, SessionSettings, CompletableFuture<T>> action) {
     UserConfig owner =
         config.users().stream()
             .filter(user -> user.access() == AccessLevel.MIGRATION)
@@ -94,7 +97,7 @@ public final class MembershipService {
                         SqlState.INSUFFICIENT_PRIVILEGE,
                         "changing the shards requires a user with access level migration"));
     var settings = new SessionSettings(owner.name(), Map.of());
-    CompletableFuture.supplyAsync(
+    return CompletableFuture.supplyAsync(
             () -> action.apply(new SessionGateway(client, settings, _ -> {}), settings),
             client.getEventLoop())
         .join()

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.testing.Polling;
+import io.kiloshard.tests.harness.CommandResult;
 import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
 import java.nio.file.Path;
@@ -15,8 +16,23 @@ import org.junit.jupiter.api.Test;
 class DataLossRepairTest {
   private static final int MERCHANT_COUNT = 10;
 
+  /** The first coupon no longer satisfies its constraint when the repair copies it. */
+  private static final String[] SEQUENCE_SCHEMA = {
+    "CREATE TABLE coupons (id serial PRIMARY KEY, rank int GENERATED ALWAYS AS IDENTITY (INCREMENT -10), expires timestamptz CHECK (expires > now())) WITH (reference = true)",
+    "INSERT INTO coupons (expires) VALUES ('infinity'), ('infinity')",
+    "BEGIN",
+    "LOCK coupons",
+    "UPDATE coupons SET expires = clock_timestamp() WHERE id = 1",
+    "COMMIT",
+    "CREATE TABLE redemptions (id int, coupon_id int REFERENCES coupons) WITH (shard_key = 'id')",
+    "INSERT INTO redemptions SELECT generate_series(1, 20), unnest(ARRAY[1, 2, 2, 2, 2, 2, 2, 2])",
+    "CREATE TABLE invoices (id int, number bigint) WITH (shard_key = 'id')",
+    "CREATE SEQUENCE invoice_numbers OWNED BY invoices.number",
+    "CREATE SEQUENCE tickets"
+  };
+
   @Test
-  void repeatedCommandRepairsReferenceTablesAndGlobalIndexes() throws Exception {
+  void repeatedCommandRepairsReferenceTablesSequencesAndGlobalIndexes() throws Exception {
     try (TestCluster cluster = TestCluster.builder().withShards(2).withProxies(1).start()) {
       try (Connection connection = cluster.openConnection()) {
         Sql.executeSql(
@@ -26,6 +42,7 @@ class DataLossRepairTest {
             "CREATE TABLE orders (id bigint PRIMARY KEY, merchant bigint NOT NULL, rate_id int REFERENCES rates ON DELETE CASCADE) WITH (shard_key = 'id')",
             "CREATE INDEX by_merchant ON orders (merchant, id) WITH (global = true)",
             formatInsert(1, 20));
+        Sql.executeSql(connection, SEQUENCE_SCHEMA);
         OldDisks.restoreDiskAfter(
             cluster,
             "shard-0",
@@ -35,6 +52,10 @@ class DataLossRepairTest {
                     "UPDATE rates SET rate = 11 WHERE id = 1",
                     "DELETE FROM rates WHERE id = 2",
                     "INSERT INTO rates VALUES (3, 30)",
+                    "DELETE FROM redemptions",
+                    "DELETE FROM coupons WHERE id = 2",
+                    "INSERT INTO coupons (expires) SELECT 'infinity' FROM generate_series(3, 100)",
+                    "INSERT INTO invoices SELECT n, nextval('invoice_numbers') FROM generate_series(1, 20) n",
                     formatInsert(21, 100)));
       }
 
@@ -46,7 +67,8 @@ class DataLossRepairTest {
       try (Connection connection = cluster.openConnection()) {
         Sql.assertSqlState(SqlState.UNAVAILABLE, connection, "SELECT count(*) FROM orders");
 
-        cluster.runCommand("node", "accept-data-loss", "shard-0");
+        assertWarningsMatchOrphans(cluster, connection);
+        assertSequencesAreAdvanced(connection);
 
         assertThat(Sql.queryLong(connection, "SELECT count(*) FROM orders WHERE id <= 20"))
             .isEqualTo(20);
@@ -108,6 +130,28 @@ class DataLossRepairTest {
       assertThat(Sql.queryRows(connection, "SELECT * FROM rates ORDER BY id"))
           .containsExactly(List.of("1"), List.of("2"));
     }
+  }
+
+  private static void assertWarningsMatchOrphans(TestCluster cluster, Connection connection)
+      throws SQLException {
+    CommandResult result = cluster.tryCommand("node", "accept-data-loss", "shard-0");
+    assertThat(result.exitCode()).as("%s", result).isZero();
+    String orphanQuery =
+        "SELECT * FROM public.redemptions t WHERE t.coupon_id IS NOT NULL AND NOT EXISTS (SELECT FROM public.coupons r WHERE r.id = t.coupon_id)";
+    int orphanCount = Sql.queryRows(connection, orphanQuery).size();
+    assertThat(orphanCount).isPositive();
+    assertThat(result.errorOutput().lines().filter(line -> line.startsWith("warning: ")))
+        .containsExactly(
+            "warning: %d rows violate foreign key redemptions_coupon_id_fkey; update or delete them: %s"
+                .formatted(orphanCount, orphanQuery),
+            "warning: sequence public.tickets may repeat values, because it fills no numeric column; advance it with setval");
+  }
+
+  private static void assertSequencesAreAdvanced(Connection connection) throws SQLException {
+    assertThat(Sql.queryRows(connection, "INSERT INTO coupons DEFAULT VALUES RETURNING id, rank"))
+        .containsExactly(List.of("101", "-1001"));
+    assertThat(Sql.queryLong(connection, "SELECT nextval('invoice_numbers')"))
+        .isEqualTo(Sql.queryLong(connection, "SELECT max(number) + 1 FROM invoices"));
   }
 
   private static String formatInsert(int firstId, int lastId) {

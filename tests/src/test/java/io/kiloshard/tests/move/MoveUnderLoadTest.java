@@ -1,8 +1,5 @@
 package io.kiloshard.tests.move;
 
-import java.util.stream.Collectors;
-import org.postgresql.PGConnection;
-import java.io.StringReader;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -22,6 +19,7 @@ import io.kiloshard.core.testing.TestPostgres;
 import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
 import io.kiloshard.tests.harness.TimeBounds;
+import java.io.StringReader;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -29,6 +27,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.FutureTask;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -36,6 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
 
 /**
  * Drives the agents directly, with the controllers stopped, so no routing update is ever published.
@@ -122,12 +122,21 @@ class MoveUnderLoadTest {
     int sourceShardId = findOwner();
     try (Connection blocker = cluster.openConnection(0);
         Connection loader = cluster.openConnection(1)) {
-      // The deferred check waits for the blocker, so one shard cannot finish its part of the commit.
-      Sql.executeSql(blocker,
+      // The deferred check waits for the blocker, so one shard cannot finish its part of the
+      // commit.
+      Sql.executeSql(
+          blocker,
           "CREATE TABLE loaded (id int UNIQUE INITIALLY DEFERRED) WITH (shard_key = 'id')",
-          "BEGIN", "INSERT INTO loaded VALUES (1)");
+          "BEGIN",
+          "INSERT INTO loaded VALUES (1)");
       String rows = IntStream.range(0, 100).mapToObj(id -> id + "\n").collect(Collectors.joining());
-      var copy = new FutureTask<>(() -> loader.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY loaded FROM STDIN", new StringReader(rows)));
+      var copy =
+          new FutureTask<>(
+              () ->
+                  loader
+                      .unwrap(PGConnection.class)
+                      .getCopyAPI()
+                      .copyIn("COPY loaded FROM STDIN", new StringReader(rows)));
       Thread.startVirtualThread(copy);
       Polling.waitUntil("a part of the COPY is prepared", () -> countPreparedTransactions() > 0);
 
@@ -136,14 +145,17 @@ class MoveUnderLoadTest {
         long startNanos = System.nanoTime();
         Sql.executeSql(blocker, "COMMIT");
         Polling.waitUntil("no part is prepared", () -> countPreparedTransactions() == 0);
-        timeBounds.checkBound("orphaned COPY", System.nanoTime() - startNanos, Duration.ofSeconds(5));
+        timeBounds.checkBound(
+            "orphaned COPY", System.nanoTime() - startNanos, Duration.ofSeconds(5));
         moveBucket((sourceShardId + 1) % SHARD_COUNT);
       } finally {
         cluster.resumeNode("proxy-1");
       }
       assertThatThrownBy(copy::get).hasCauseInstanceOf(SQLException.class);
       assertThat(Sql.queryLong(blocker, "SELECT count(*) FROM loaded")).isOne();
-      Polling.waitUntil("the proxy has reconnected", () -> Sql.queryLong(loader, "SELECT count(*) FROM loaded") == 1);
+      Polling.waitUntil(
+          "the proxy has reconnected",
+          () -> Sql.queryLong(loader, "SELECT count(*) FROM loaded") == 1);
       Sql.executeSql(blocker, "DROP TABLE loaded");
     }
   }
