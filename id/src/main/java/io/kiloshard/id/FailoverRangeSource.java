@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * and the other ranges are discarded. Confined to one event loop.
  */
 final class FailoverRangeSource implements RangeSource {
-  /** Silence is counted in ticks, so that a busy or paused client does not blame a server. */
+  /** Silence is counted in ticks, so that a busy or paused client suspects no server. */
   private static final int HEDGE_TICK_COUNT = 3;
 
   private static final long TICK_MILLIS = 1;

@@ -18,7 +18,10 @@ final class SegmentLeaser {
   /** The most that a restart adds to the distance between IDs and the clock. */
   static final long MIN_STEP_MILLIS = 500;
 
-  /** When demand outruns the clock, the lease covers this many times the recent consumption. */
+  /**
+   * When IDs advance faster than the clock, the lease covers this many times the recent
+   * consumption.
+   */
   private static final int DEMAND_FACTOR = 4;
 
   private final CeilingStore store;

@@ -12,7 +12,9 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
-/** Runs rival processes of one server number, and checks the order of their IDs at every tick. */
+/**
+ * Runs competing processes of one server number, and checks the order of their IDs at every tick.
+ */
 class SuccessionSimulationTest {
   private static final int TICK_MILLIS = 500;
 

@@ -18,10 +18,10 @@ final class HotBucketQueue {
   static final int MAX_RUNNING_COUNT = 12;
 
   /** A statement stops counting after this, so that one long lock does not block other rows. */
-  private static final long STALLED_TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long STALLED_PERMIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   /** The same while the queue advances. PostgreSQL does not serve a row's waiters in order. */
-  private static final long MAX_TURN_NANOS = TimeUnit.SECONDS.toNanos(3);
+  private static final long MAX_PERMIT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   private static final long MAX_BACKLOG_NANOS = TimeUnit.SECONDS.toNanos(3);
 
@@ -30,7 +30,7 @@ final class HotBucketQueue {
   private final Map<BucketSet, BucketQueue> queues = new HashMap<>();
 
   /** Runs {@code action}, which must finish {@code statement}, unless that is aborted first. */
-  void runInTurn(PendingStatement statement, Runnable action) {
+  void runWithPermit(PendingStatement statement, Runnable action) {
     BucketSet buckets = statement.request.buckets();
     // Only PostgreSQL applies lock_timeout.
     if (!statement.mayWrite()
@@ -76,14 +76,14 @@ final class HotBucketQueue {
         if (!statement.isFinished()) {
           running.add(statement);
           statement.waitStartNanos = System.nanoTime();
-          statement.turnRelease = () -> finishTurn(statement);
+          statement.permitRelease = () -> releasePermit(statement);
           waiter.action().run();
         }
       }
       isStarting = false;
     }
 
-    void finishTurn(PendingStatement statement) {
+    void releasePermit(PendingStatement statement) {
       running.remove(statement);
       hasProgressed = true;
       startWaiters();
@@ -95,9 +95,9 @@ final class HotBucketQueue {
         // Like a lock wait in PostgreSQL, a wait in a queue that advances has no timeout.
         waiters.forEach(waiter -> waiter.statement().waitStartNanos = nowNanos);
       }
-      long turnNanos = hasProgressed ? MAX_TURN_NANOS : STALLED_TURN_NANOS;
+      long permitNanos = hasProgressed ? MAX_PERMIT_NANOS : STALLED_PERMIT_NANOS;
       hasProgressed = false;
-      running.removeIf(statement -> nowNanos - statement.waitStartNanos > turnNanos);
+      running.removeIf(statement -> nowNanos - statement.waitStartNanos > permitNanos);
       startWaiters();
     }
   }

@@ -40,7 +40,7 @@ final class PendingStatement extends PendingRequest {
   BackendPool.@Nullable Purpose awaitedPurpose;
 
   /** Lets the next statement of a {@link HotBucketQueue} run. */
-  @Nullable Runnable turnRelease;
+  @Nullable Runnable permitRelease;
 
   PendingStatement(
       RequestRegistry registry,
@@ -119,8 +119,8 @@ final class PendingStatement extends PendingRequest {
     if (ticket != null) {
       ticket.release();
     }
-    if (turnRelease != null) {
-      turnRelease.run();
+    if (permitRelease != null) {
+      permitRelease.run();
     }
   }
 

@@ -30,7 +30,7 @@ final class StallDetector {
   private static final long COMMIT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   /**
-   * Intervals are counted instead of time, so that a pause of the agent is not blamed on the
+   * Intervals are counted instead of time, so that a pause of the agent is not attributed to the
    * server.
    */
   private static final int MAX_SILENT_INTERVAL_COUNT = 13;

@@ -111,16 +111,16 @@ final class Transaction {
     enqueueOpenRequest(
         statement,
         participation.mayBegin() && !participation.usesOtherShards()
-            ? () -> runInTurn(statement, admit)
+            ? () -> runWithPermit(statement, admit)
             : admit);
   }
 
-  private void runInTurn(PendingStatement statement, Runnable action) {
+  private void runWithPermit(PendingStatement statement, Runnable action) {
     if (statement.mayWrite() && shard.hotBuckets().isOverloaded(statement.request.buckets())) {
       statement.completeWithError(
           shard.createOverloadError("has too many transactions waiting for one bucket"));
     } else {
-      shard.hotBuckets().runInTurn(statement, action);
+      shard.hotBuckets().runWithPermit(statement, action);
     }
   }
 

@@ -11,7 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Tracks which agents answer. It counts unanswered pings instead of time, so that a pause of the
- * controller is not blamed on an agent. Thread-safe.
+ * controller is not attributed to an agent. Thread-safe.
  */
 final class AgentMonitor {
   static final Duration PING_INTERVAL = Duration.ofMillis(250);

@@ -46,7 +46,7 @@ interface ReplicaSet {
 
   void requireStandbys(String primary, Set<String> standbys);
 
-  /** Completes once every process of the server obeys the latest {@link #requireStandbys}. */
+  /** Completes once every process of the server applies the latest {@link #requireStandbys}. */
   Future<?> confirmRequiredStandbys(String primary);
 
   /** Makes {@code primary} keep the WAL that each other node still needs. */

@@ -24,7 +24,7 @@ final class StandbyManager {
   /** The read lease, plus 10% for clocks that run at different rates. */
   private static final long FENCE_MILLIS = Replication.READ_LEASE.toMillis() * 11 / 10;
 
-  /** A dying primary may lose its WAL senders first. Its standbys must then stay promotable. */
+  /** A failing primary may lose its WAL senders first. Its standbys must then stay promotable. */
   private static final long DISCONNECT_MILLIS = 400;
 
   /** A standby that finds no WAL to replay for this long has diverged or lost its WAL. */

@@ -14,9 +14,9 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 
 /**
- * One replicated shard with two controllers that both believe they lead. Each episode may begin by
- * giving one node an old disk, continues with random crashes, pauses and partitions, and must end
- * with a serving primary whose standbys are all promotable.
+ * One replicated shard with two controllers that both act as leader. Each round may begin by giving
+ * one node an old disk, continues with random crashes, pauses and partitions, and must end with a
+ * serving primary whose standbys are all promotable.
  */
 final class FailoverSimulation {
   /** A protocol rule that the simulated environment breaks, to show that the checks notice. */
@@ -60,7 +60,7 @@ final class FailoverSimulation {
 
   List<String> findViolations() {
     recoverShard();
-    for (int episode = 0; episode < 5 && violations.isEmpty(); episode++) {
+    for (int round = 0; round < 5 && violations.isEmpty(); round++) {
       if (random.nextBoolean()) {
         restoreOldDisk(chooseNode());
       }

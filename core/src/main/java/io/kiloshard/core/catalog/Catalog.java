@@ -7,7 +7,6 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The distributed schema. Every member shard stores it, and each change raises its version.
@@ -30,12 +29,10 @@ public record Catalog(
 
   public Catalog {
     Json.checkFormatVersion("the catalog", formatVersion, FORMAT_VERSION);
-    // An absent field decodes as 0, which would match a proxy that has not loaded any catalog.
-    schemaVersion = schemaVersion == 0 ? version : schemaVersion;
     shardIds = shardIds.stream().sorted().toList();
     tables = List.copyOf(tables);
-    views = views == null ? List.of() : List.copyOf(views);
-    timeTypeNames = timeTypeNames == null ? List.of() : List.copyOf(timeTypeNames);
+    views = List.copyOf(views);
+    timeTypeNames = List.copyOf(timeTypeNames);
   }
 
   public static Catalog createInitial(List<Integer> shardIds) {
@@ -108,27 +105,25 @@ public record Catalog(
     return tables.stream().filter(table -> table.name().equals(name)).findAny();
   }
 
-  /** Resolves a name as PostgreSQL does: in {@code schema} if given, else along the search path. */
-  public Optional<Table> resolveTable(
-      @Nullable String schema, String name, List<String> searchPath) {
-    return resolveName(schema, name, searchPath).flatMap(this::findTable);
+  /** Resolves the parts of a name as PostgreSQL does: in its schema, else along the search path. */
+  public Optional<Table> resolveTable(List<String> nameParts, List<String> searchPath) {
+    return resolveName(nameParts, searchPath).flatMap(this::findTable);
   }
 
-  public Optional<View> resolveView(@Nullable String schema, String name, List<String> searchPath) {
-    return resolveName(schema, name, searchPath).flatMap(this::findView);
+  public Optional<View> resolveView(List<String> nameParts, List<String> searchPath) {
+    return resolveName(nameParts, searchPath).flatMap(this::findView);
   }
 
   private Optional<View> findView(TableName name) {
     return views.stream().filter(view -> view.name().equals(name)).findAny();
   }
 
-  private Optional<TableName> resolveName(
-      @Nullable String schema, String name, List<String> searchPath) {
-    return (schema == null ? searchPath : List.of(schema))
-        .stream()
-            .map(candidate -> new TableName(candidate, name))
-            .filter(
-                candidate -> findTable(candidate).isPresent() || findView(candidate).isPresent())
-            .findFirst();
+  private Optional<TableName> resolveName(List<String> nameParts, List<String> searchPath) {
+    List<String> schemas =
+        nameParts.size() > 1 ? List.of(nameParts.get(nameParts.size() - 2)) : searchPath;
+    return schemas.stream()
+        .map(schema -> new TableName(schema, nameParts.getLast()))
+        .filter(candidate -> findTable(candidate).isPresent() || findView(candidate).isPresent())
+        .findFirst();
   }
 }

@@ -69,11 +69,17 @@ public record Table(
     return findColumn(Objects.requireNonNull(shardKey)).orElseThrow();
   }
 
-  /** Returns the SQL list of the columns that a copy of a row must supply. */
-  public String formatStoredColumns() {
+  /** Returns the names of the columns that a copy of a row must supply. */
+  public List<String> listStoredColumnNames() {
     return columns.stream()
         .filter(column -> column.generation() != Column.Generation.COMPUTED)
-        .map(column -> SqlText.quoteIdentifier(column.name()))
+        .map(Column::name)
+        .toList();
+  }
+
+  public String formatStoredColumns() {
+    return listStoredColumnNames().stream()
+        .map(SqlText::quoteIdentifier)
         .collect(Collectors.joining(", "));
   }
 

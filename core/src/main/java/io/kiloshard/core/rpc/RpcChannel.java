@@ -37,7 +37,7 @@ final class RpcChannel extends ByteToMessageDecoder {
   private static final WriteBufferWaterMark WATER_MARK =
       new WriteBufferWaterMark(8 << 20, 16 << 20);
 
-  // Silence is counted in ticks, not by the clock, so a local pause is not blamed on the peer.
+  // Silence is counted in ticks, not by the clock, so a local pause causes no timeout.
   private static final int TICK_MILLIS = 250;
   private static final int HEARTBEAT_INTERVAL_TICKS = 3;
   private static final int READ_TIMEOUT_TICKS = 12;

@@ -22,7 +22,6 @@ import io.kiloshard.proxy.index.EntryStore;
 import io.kiloshard.proxy.insert.RowRouter;
 import io.kiloshard.proxy.insert.RowsByBucket;
 import io.kiloshard.proxy.query.QueryContext;
-import io.kiloshard.proxy.reference.ReferenceCopies;
 import io.kiloshard.sql.copy.CopyOptions;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -92,7 +91,8 @@ final class CopyDistributor {
       ShardCall call = createCall(batch, values, rowIndexes, _ -> Buckets.HOME_BUCKET);
       CompletableFuture<Result> result =
           table.kind() == Table.Kind.REFERENCE
-              ? ReferenceCopies.executeOnShards(gateway, gateway.getCatalog().shardIds(), call)
+              ? gateway
+                  .executeOnShards(gateway.getCatalog().shardIds(), call)
                   .thenApply(List::getFirst)
               : gateway.execute(Buckets.HOME_BUCKET, call);
       return result

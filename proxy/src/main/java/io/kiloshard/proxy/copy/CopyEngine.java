@@ -2,7 +2,6 @@ package io.kiloshard.proxy.copy;
 
 import static java.util.stream.Collectors.joining;
 
-import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.error.SqlException;
@@ -35,16 +34,10 @@ public final class CopyEngine {
     }
     List<String> name = copy.tableName();
     Optional<Table> table =
-        context
-            .getGateway()
-            .getCatalog()
-            .resolveTable(
-                name.size() > 1 ? name.get(name.size() - 2) : null,
-                name.getLast(),
-                context.getSearchPath());
+        context.getGateway().getCatalog().resolveTable(name, context.getSearchPath());
     List<String> columns =
         copy.columns().isEmpty()
-            ? table.map(CopyEngine::listStoredColumns).orElse(List.of())
+            ? table.map(Table::listStoredColumnNames).orElse(List.of())
             : copy.columns();
     String query =
         "SELECT "
@@ -80,12 +73,5 @@ public final class CopyEngine {
     return engine
         .prepare(context, query, NO_PARAMETERS)
         .thenApply(source -> new CopyOut(source, copy.options(), context.getServerMajorVersion()));
-  }
-
-  private static List<String> listStoredColumns(Table table) {
-    return table.columns().stream()
-        .filter(column -> column.generation() != Column.Generation.COMPUTED)
-        .map(Column::name)
-        .toList();
   }
 }

@@ -102,8 +102,7 @@ record CatalogAccess(ShardGateway gateway, String token) {
                 Access.DDL,
                 WriteScope.ofTables(List.of())),
             Parameters.ofText(token, Long.toString(catalog.version()), formatJson(catalog)));
-    return Futures.mapConcurrently(shardIds, shardId -> gateway.executeOnShard(shardId, call))
-        .thenRun(() -> gateway.stageCatalog(catalog));
+    return gateway.executeOnShards(shardIds, call).thenRun(() -> gateway.stageCatalog(catalog));
   }
 
   CompletableFuture<Result> appendLogEntry(int shardId, DdlLogEntry entry) {

@@ -153,9 +153,7 @@ public final class DdlEngine {
     ShardGateway gateway = context.getGateway();
     ShardCall call =
         ShardCall.ofText(transactional ? Access.WRITE : Access.MAINTENANCE, maintenance.sql());
-    return Futures.mapConcurrently(
-            gateway.getCatalog().shardIds(), shardId -> gateway.executeOnShard(shardId, call))
-        .thenApply(List::getFirst);
+    return gateway.executeOnShards(gateway.getCatalog().shardIds(), call).thenApply(List::getFirst);
   }
 
   private static void requireAutocommit(QueryContext context, String command) {

@@ -221,10 +221,7 @@ record GlobalIndexBuilder(DdlEngine engine, QueryContext context) {
   private Table resolveTable(List<String> name) {
     return getGateway()
         .getCatalog()
-        .resolveTable(
-            name.size() > 1 ? name.get(name.size() - 2) : null,
-            name.getLast(),
-            context.getSearchPath())
+        .resolveTable(name, context.getSearchPath())
         .orElseThrow(GlobalIndexBuilder::createConcurrentChangeError);
   }
 

@@ -5,6 +5,7 @@ import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -51,6 +52,11 @@ public interface ShardGateway extends ScatterGateway {
 
   /** Runs a statement that needs no bucket on one of {@code Catalog.shardIds}. */
   CompletableFuture<Result> executeOnShard(int shardId, ShardCall call);
+
+  /** Runs a statement that returns no rows on each of {@code shardIds}, in parallel. */
+  default CompletableFuture<List<Result>> executeOnShards(List<Integer> shardIds, ShardCall call) {
+    return Futures.mapConcurrently(shardIds, shardId -> executeOnShard(shardId, call));
+  }
 
   /**
    * Makes the calls of {@code body} all-or-nothing. Outside a transaction it starts one, which

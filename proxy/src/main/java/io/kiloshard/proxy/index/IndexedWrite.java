@@ -40,7 +40,7 @@ public record IndexedWrite(
   public static CompletableFuture<PreparedQuery> addMaintenance(
       QueryEngine engine, QueryContext context, Analysis analysis, PreparedQuery plain) {
     for (Block write : analysis.writes()) {
-      Table table = write.getSources().getFirst().getTable();
+      Table table = write.findWrittenTable();
       if (table != null
           && !write.equals(analysis.root())
           && !listAffectedIndexes(table, write.getStatement()).isEmpty()) {
@@ -51,9 +51,7 @@ public record IndexedWrite(
     }
     Statement statement = analysis.root().getStatement();
     Table table =
-        analysis.writes().contains(analysis.root())
-            ? analysis.root().getSources().getFirst().getTable()
-            : null;
+        analysis.writes().contains(analysis.root()) ? analysis.root().findWrittenTable() : null;
     List<GlobalIndex> indexes = table == null ? List.of() : listAffectedIndexes(table, statement);
     // INSERT ... SELECT runs as a series of VALUES lists, each of which is planned here again.
     if (table == null

@@ -36,7 +36,7 @@ public final class RelativeTimeResolver {
 
   private static final String INVALID_WORD = "kiloshard";
 
-  /** Returns one verdict for each probe, and then the text for each of the relative words. */
+  /** Returns one result for each probe, and then the text for each of the relative words. */
   private static final String PROBE_QUERY =
 """
 SELECT (SELECT string_agg(coalesce(kiloshard.has_invalid_time(probe, $2)::int::text, '?'), '' ORDER BY position)

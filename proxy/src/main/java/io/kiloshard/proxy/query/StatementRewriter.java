@@ -298,8 +298,8 @@ final class StatementRewriter {
   }
 
   /**
-   * Lets a shard judge the statement before it is refused. That reveals a stale catalog, and gives
-   * an invalid statement PostgreSQL's own error.
+   * Lets a shard analyze the statement before it is refused. That reveals a stale catalog, and
+   * gives an invalid statement PostgreSQL's own error.
    */
   private CompletableFuture<PreparedQuery> confirmRefusal(SqlException refusal) {
     if (refusal.hasSqlState(SqlState.STATEMENT_TOO_COMPLEX)) {

@@ -2,10 +2,8 @@ package io.kiloshard.proxy.reference;
 
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.shard.Parameters;
-import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement;
-import io.kiloshard.proxy.gateway.Futures;
 import io.kiloshard.proxy.gateway.ShardGateway;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -24,12 +22,6 @@ public final class ReferenceCopies {
     List<Integer> shardIds = gateway.getCatalog().shardIds();
     return gateway
         .executeOnShard(shardIds.getFirst(), call)
-        .thenCompose(_ -> executeOnShards(gateway, shardIds.subList(1, shardIds.size()), call));
-  }
-
-  /** Runs a statement that returns no rows on each of the shards, in parallel. */
-  public static CompletableFuture<List<Result>> executeOnShards(
-      ShardGateway gateway, List<Integer> shardIds, ShardCall call) {
-    return Futures.mapConcurrently(shardIds, shardId -> gateway.executeOnShard(shardId, call));
+        .thenCompose(_ -> gateway.executeOnShards(shardIds.subList(1, shardIds.size()), call));
   }
 }

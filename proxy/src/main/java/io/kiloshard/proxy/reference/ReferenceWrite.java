@@ -116,7 +116,8 @@ public final class ReferenceWrite implements PreparedQuery {
         ShardStatement.ofTableWrite(table, plan.formatApplySql(rowCount), new int[values.length]);
 
     var call = new ShardCall(statement, new Parameters(ALL_BINARY, values, ALL_BINARY));
-    return ReferenceCopies.executeOnShards(gateway, shardIds, call)
+    return gateway
+        .executeOnShards(shardIds, call)
         .thenCompose(
             results -> {
               if (results.stream().anyMatch(result -> result.getAffectedRowCount() != rowCount)) {

@@ -4,7 +4,6 @@ import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement;
-import io.kiloshard.proxy.gateway.Futures;
 import io.kiloshard.proxy.gateway.ShardGateway;
 import io.kiloshard.proxy.query.PreparedQuery;
 import io.kiloshard.sql.command.Command;
@@ -42,8 +41,7 @@ final class CommandPlanner {
     }
     ShardGateway gateway = session.getGateway();
     ShardCall call = ShardCall.ofText(ShardStatement.Access.WRITE, sql);
-    return Futures.mapConcurrently(
-        gateway.getCatalog().shardIds(), shardId -> gateway.executeOnShard(shardId, call));
+    return gateway.executeOnShards(gateway.getCatalog().shardIds(), call);
   }
 
   private static CompletableFuture<String> discardAll(Session session) {

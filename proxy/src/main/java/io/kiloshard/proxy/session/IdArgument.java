@@ -12,8 +12,8 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The argument of a lone ID call, if it is an integer literal or a parameter. The proxy evaluates
- * it, so that an unavailable shard does not delay IDs.
+ * The argument of a standalone ID call, if it is an integer literal or a parameter. The proxy
+ * evaluates it, so that an unavailable shard does not delay IDs.
  */
 record IdArgument(SessionCall.Kind kind, String text) {
   private static final Pattern SIMPLE_VALUE = Pattern.compile("\\d{1,18}|\\$\\d{1,5}");

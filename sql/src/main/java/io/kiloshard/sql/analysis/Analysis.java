@@ -4,7 +4,6 @@ import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.sql.model.Expression;
-import io.kiloshard.sql.model.Query;
 import io.kiloshard.sql.model.Statement;
 import java.util.List;
 import java.util.Set;
@@ -84,6 +83,6 @@ public record Analysis(
 
   /** Returns the table that the outermost statement writes, or null for a query. */
   public @Nullable Table findTarget() {
-    return root.getStatement() instanceof Query ? null : root.getSources().getFirst().getTable();
+    return root.findWrittenTable();
   }
 }

@@ -1,5 +1,6 @@
 package io.kiloshard.sql.analysis;
 
+import io.kiloshard.core.catalog.Table;
 import io.kiloshard.sql.model.CommonTable;
 import io.kiloshard.sql.model.Expression;
 import io.kiloshard.sql.model.Expression.FunctionCall;
@@ -110,6 +111,11 @@ public final class Block {
   /** Returns the leaves of FROM. The first source of a write is its target. */
   public List<Source> getSources() {
     return sources;
+  }
+
+  /** Returns the table that this block writes, or null for a query or an unknown table. */
+  public @Nullable Table findWrittenTable() {
+    return getStatement() instanceof Query ? null : sources.getFirst().getTable();
   }
 
   /** Returns the sources of this block and of every block inside it. */

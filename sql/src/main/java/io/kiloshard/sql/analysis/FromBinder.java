@@ -47,9 +47,7 @@ final class FromBinder {
   /** A name outside the catalog is a system relation or a sequence, or the shard reports it. */
   Namespace bindTable(TableReference reference, Block block) {
     List<String> names = reference.names();
-    String schema = names.size() > 1 ? names.get(names.size() - 2) : null;
-    Table table =
-        binder.catalog.resolveTable(schema, names.getLast(), binder.searchPath).orElse(null);
+    Table table = binder.catalog.resolveTable(names, binder.searchPath).orElse(null);
     // Entries repeat column values, but do not share the privileges of the indexed table.
     if (table != null && table.name().name().startsWith(GlobalIndex.ENTRY_TABLE_PREFIX)) {
       throw SqlException.unsupported(
@@ -57,8 +55,7 @@ final class FromBinder {
     }
     Source source = block.addSource(reference);
     source.table = table;
-    source.view =
-        binder.catalog.resolveView(schema, names.getLast(), binder.searchPath).orElse(null);
+    source.view = binder.catalog.resolveView(names, binder.searchPath).orElse(null);
     if (table == null && source.view == null) {
       ServerState.checkRelation(names.getLast());
     }

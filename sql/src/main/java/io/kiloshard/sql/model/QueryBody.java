@@ -34,6 +34,14 @@ public sealed interface QueryBody {
     public boolean isTableCommand() {
       return !items.isEmpty() && items.getFirst().span().start() == span.start();
     }
+
+    /** Replaces the keyword of {@code TABLE name}, which accepts no subquery or alias. */
+    public void expandTableCommand(Splicer splicer) {
+      if (isTableCommand()) {
+        splicer.replaceSpan(
+            new Span(span.start(), from.getFirst().span().start()), "SELECT * FROM ");
+      }
+    }
   }
 
   /**

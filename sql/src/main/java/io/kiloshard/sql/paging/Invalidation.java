@@ -49,7 +49,7 @@ public record Invalidation(
   public static @Nullable WriteScope findTableScope(Analysis analysis) {
     var tables = new ArrayList<Table>();
     for (Block write : analysis.writes()) {
-      Table table = write.getSources().getFirst().getTable();
+      Table table = write.findWrittenTable();
       if (table == null) {
         return null;
       }
@@ -62,7 +62,7 @@ public record Invalidation(
     WriteScope tableScope = findTableScope(analysis);
     Table table =
         analysis.writes().equals(List.of(analysis.root()))
-            ? analysis.root().getSources().getFirst().getTable()
+            ? analysis.root().findWrittenTable()
             : null;
     List<Column> columns = table == null ? List.of() : listPartitionColumns(table);
     if (tableScope == null

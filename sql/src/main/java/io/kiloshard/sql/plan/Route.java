@@ -39,7 +39,7 @@ public record Route(BucketConstraint buckets, Access access) {
       return Access.READ;
     }
     for (Block write : analysis.writes()) {
-      Table table = write.getSources().getFirst().getTable();
+      Table table = write.findWrittenTable();
       if (table == null || table.hasDeferrableConstraints()) {
         return Access.WRITE;
       }

@@ -47,8 +47,7 @@ public final class StagedWritePlanner {
 
   static boolean canSplit(Analysis analysis) {
     return analysis.writes().stream().anyMatch(write -> write != analysis.root())
-        && analysis.writes().stream()
-            .allMatch(write -> write.getSources().getFirst().getTable() != null)
+        && analysis.writes().stream().allMatch(write -> write.findWrittenTable() != null)
         && !runsInOneBucket(analysis)
         && analysis.root().getStatement().with().stream()
             .noneMatch(entry -> entry.isRecursive() || !entry.body().with().isEmpty());
@@ -63,7 +62,7 @@ public final class StagedWritePlanner {
   }
 
   private static Stream<Source> findDependentSources(Analysis analysis, Block write) {
-    Table table = write.getSources().getFirst().getTable();
+    Table table = write.findWrittenTable();
     if (table == null) {
       return Stream.empty();
     }

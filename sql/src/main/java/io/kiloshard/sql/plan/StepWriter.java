@@ -80,10 +80,8 @@ record StepWriter(QueryPlanner planner, Anchor anchor, int filterParameter, Stri
   private void addEdits(Splicer splicer, Block block, Predicate<Span> isRendered) {
     block.getStatement().with().forEach(entry -> splicer.replaceSpan(entry.span(), ""));
     QueryBody.Select select = block.getSelect();
-    if (select != null && select.isTableCommand()) {
-      splicer.replaceSpan(
-          new Span(select.span().start(), select.from().getFirst().span().start()),
-          "SELECT * FROM ");
+    if (select != null) {
+      select.expandTableCommand(splicer);
     }
     for (Source source : block.getSources()) {
       if (isRendered.test(source.getItem().span())) {

@@ -3,7 +3,6 @@ package io.kiloshard.sql.reference;
 import static io.kiloshard.core.catalog.SqlText.quoteIdentifier;
 import static java.util.stream.Collectors.joining;
 
-import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.sql.analysis.Analysis;
@@ -35,11 +34,7 @@ public final class ReferenceWritePlan {
     this.table = table;
     Statement statement = analysis.root().getStatement();
     isInsert = statement instanceof Insert;
-    List<String> storedNames =
-        table.columns().stream()
-            .filter(column -> column.generation() != Column.Generation.COMPUTED)
-            .map(Column::name)
-            .toList();
+    List<String> storedNames = table.listStoredColumnNames();
     keyNames = table.findPrimaryKey().orElseThrow().getColumnNames();
     assignedNames =
         statement.getAssignments().stream()

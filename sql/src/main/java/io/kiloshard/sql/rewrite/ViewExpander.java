@@ -130,9 +130,8 @@ public final class ViewExpander {
   static void replaceRelation(Splicer splicer, Source source, String query) {
     var reference = (FromItem.TableReference) source.getItem();
     QueryBody.Select select = source.getBlock().getSelect();
-    if (select != null && select.isTableCommand()) {
-      splicer.replaceSpan(
-          new Span(select.span().start(), reference.span().start()), "SELECT * FROM ");
+    if (select != null) {
+      select.expandTableCommand(splicer);
     }
     List<String> columnNames =
         reference.alias() == null ? List.of() : reference.alias().columnNames();

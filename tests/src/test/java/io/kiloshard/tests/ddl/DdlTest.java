@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.kiloshard.core.config.NodeConfig;
-import io.kiloshard.core.config.Role;
 import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
 import java.sql.Connection;
@@ -209,12 +207,6 @@ class DdlTest {
   }
 
   private static List<String> queryEachShard(String sql) throws SQLException {
-    var values = new ArrayList<String>();
-    for (NodeConfig node : cluster.getConfig().getNodes(Role.SHARD)) {
-      try (Connection connection = cluster.openShardConnection(node.name())) {
-        values.add(Sql.queryString(connection, sql));
-      }
-    }
-    return values;
+    return cluster.queryShards(sql).stream().map(List::getFirst).toList();
   }
 }

@@ -6,6 +6,8 @@ import static io.kiloshard.tests.harness.Sql.queryString;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import java.io.StringReader;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -13,6 +15,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import org.postgresql.PGConnection;
 
 /** JDBC shorthands for tests. */
 public final class Sql {
@@ -32,6 +35,12 @@ public final class Sql {
     try (PreparedStatement statement = prepareStatement(connection, sql, parameters)) {
       return statement.executeUpdate();
     }
+  }
+
+  /** Runs a COPY FROM STDIN statement on {@code text}, and returns the row count. */
+  public static long copyText(Connection connection, String sql, String text)
+      throws SQLException, IOException {
+    return connection.unwrap(PGConnection.class).getCopyAPI().copyIn(sql, new StringReader(text));
   }
 
   /** Returns every row, with each value as text or null. */

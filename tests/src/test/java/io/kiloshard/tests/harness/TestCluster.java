@@ -113,6 +113,17 @@ public final class TestCluster implements AutoCloseable {
         formatJdbcUrl(config.getNode(nodeName)), config.createSuperuserProperties());
   }
 
+  /** Runs a query directly on every shard node, and returns all of their rows. */
+  public List<List<String>> queryShards(String sql, Object... parameters) throws SQLException {
+    var rows = new ArrayList<List<String>>();
+    for (NodeConfig node : getConfig().getNodes(Role.SHARD)) {
+      try (Connection connection = openShardConnection(node.name())) {
+        rows.addAll(Sql.queryRows(connection, sql, parameters));
+      }
+    }
+    return rows;
+  }
+
   /** Runs a {@code kiloshard} command with this cluster's --data-dir. */
   public CommandResult tryCommand(String... arguments) {
     List<String> allArguments = new ArrayList<>(List.of(arguments));

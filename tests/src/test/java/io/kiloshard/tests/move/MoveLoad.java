@@ -2,8 +2,6 @@ package io.kiloshard.tests.move;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kiloshard.core.config.NodeConfig;
-import io.kiloshard.core.config.Role;
 import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.testing.Polling;
 import io.kiloshard.tests.harness.Sql;
@@ -165,13 +163,7 @@ final class MoveLoad implements AutoCloseable {
   }
 
   private long sumOverShards(String sql) throws SQLException {
-    long sum = 0;
-    for (NodeConfig node : cluster.getConfig().getNodes(Role.SHARD)) {
-      try (Connection connection = cluster.openShardConnection(node.name())) {
-        sum += Sql.queryLong(connection, sql);
-      }
-    }
-    return sum;
+    return cluster.queryShards(sql).stream().mapToLong(row -> Long.parseLong(row.getFirst())).sum();
   }
 
   @Override

@@ -2,13 +2,10 @@ package io.kiloshard.tests.paging;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kiloshard.core.config.NodeConfig;
-import io.kiloshard.core.config.Role;
 import io.kiloshard.tests.harness.MirroredSchema;
 import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
 import java.io.IOException;
-import java.io.StringReader;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -23,7 +20,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.postgresql.PGConnection;
 
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class GlobalIndexTest {
@@ -76,12 +72,7 @@ class GlobalIndexTest {
     schema.assertSameOutcome(
         "COPY",
         database ->
-            database
-                .unwrap(PGConnection.class)
-                .getCopyAPI()
-                .copyIn(
-                    "COPY orders (merchant, id) FROM STDIN",
-                    new StringReader("29\t-10\n8\t-11\n")));
+            Sql.copyText(database, "COPY orders (merchant, id) FROM STDIN", "29\t-10\n8\t-11\n"));
 
     assertPagesAreExact();
   }
@@ -133,12 +124,7 @@ class GlobalIndexTest {
         "SELECT tablename FROM pg_tables WHERE schemaname = 'online' AND tablename <> 'events'";
     String listEntries =
         "SELECT key_0, key_1 FROM online." + Sql.queryString(connection, listEntryTables);
-    var entries = new ArrayList<List<String>>();
-    for (NodeConfig node : cluster.getConfig().getNodes(Role.SHARD)) {
-      try (Connection shard = cluster.openShardConnection(node.name())) {
-        entries.addAll(Sql.queryRows(shard, listEntries));
-      }
-    }
+    var entries = new ArrayList<>(cluster.queryShards(listEntries));
     entries.sort(Comparator.comparingLong(entry -> Long.parseLong(entry.getLast())));
     assertThat(entries)
         .isEqualTo(Sql.queryRows(connection, "SELECT type, id FROM online.events ORDER BY 2"));
@@ -168,13 +154,8 @@ class GlobalIndexTest {
             "SELECT tablename FROM pg_tables WHERE schemaname = 'indexed' AND tablename ~ '^kiloshard_index_'");
 
     Sql.assertSqlState("0A000", connection, "SELECT * FROM " + name);
-    var analyzedColumns = new ArrayList<List<String>>();
-    for (NodeConfig node : cluster.getConfig().getNodes(Role.SHARD)) {
-      try (Connection shard = cluster.openShardConnection(node.name())) {
-        analyzedColumns.addAll(
-            Sql.queryRows(shard, "SELECT attname FROM pg_stats WHERE tablename = ?", name));
-      }
-    }
+    List<List<String>> analyzedColumns =
+        cluster.queryShards("SELECT attname FROM pg_stats WHERE tablename = ?", name);
     assertThat(analyzedColumns).map(List::getFirst).containsOnly("bucket", "epoch");
   }
 

@@ -7,7 +7,6 @@ import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
 import io.kiloshard.tests.harness.TestClusterBuilder;
 import java.io.IOException;
-import java.io.StringReader;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.OffsetDateTime;
@@ -20,7 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.postgresql.PGConnection;
 
 /** Reads pages through one proxy while they change through another, and while buckets move. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -170,12 +168,7 @@ class PageCacheTest {
     schema.assertSameOutcome(
         "COPY",
         database ->
-            database
-                .unwrap(PGConnection.class)
-                .getCopyAPI()
-                .copyIn(
-                    "COPY orders (buyer, id, merchant) FROM STDIN",
-                    new StringReader("1\t-10\t1\n")));
+            Sql.copyText(database, "COPY orders (buyer, id, merchant) FROM STDIN", "1\t-10\t1\n"));
 
     assertPagesAreCurrent();
   }

@@ -4,8 +4,6 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.kiloshard.core.config.NodeConfig;
-import io.kiloshard.core.config.Role;
 import io.kiloshard.core.testing.Polling;
 import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
@@ -174,14 +172,7 @@ class RowLockTest {
   }
 
   private boolean hasLockWaiter() throws SQLException {
-    for (NodeConfig node : cluster.getConfig().getNodes(Role.SHARD)) {
-      try (Connection shard = cluster.openShardConnection(node.name())) {
-        if (Sql.queryLong(shard, "SELECT count(*) FROM pg_locks WHERE NOT granted") > 0) {
-          return true;
-        }
-      }
-    }
-    return false;
+    return !cluster.queryShards("SELECT pid FROM pg_locks WHERE NOT granted").isEmpty();
   }
 
   private long countLockedRows(String table) throws SQLException {

@@ -8,7 +8,6 @@ import io.kiloshard.tests.harness.MirroredSchema;
 import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
 import java.io.IOException;
-import java.io.Reader;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -18,7 +17,6 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.postgresql.PGConnection;
 
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class InsertTest {
@@ -182,12 +180,7 @@ class InsertTest {
 
   private void assertEmptyWritesFail(String expectedState) {
     Sql.assertSqlState(expectedState, connection, "INSERT INTO sealed SELECT id FROM sealed");
-    assertThatThrownBy(
-            () ->
-                connection
-                    .unwrap(PGConnection.class)
-                    .getCopyAPI()
-                    .copyIn("COPY sealed FROM STDIN", Reader.nullReader()))
+    assertThatThrownBy(() -> Sql.copyText(connection, "COPY sealed FROM STDIN", ""))
         .hasFieldOrPropertyWithValue("SQLState", expectedState);
   }
 }
