@@ -5,6 +5,7 @@ import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TableName;
+import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.pgwire.client.ResponseBodies;
 import io.netty.buffer.ByteBuf;
@@ -145,7 +146,7 @@ final class ChangeDecoder {
   private static String formatRowCondition(Relation relation, Map<String, @Nullable String> row) {
     if (!relation.fullIdentity) {
       return relation.identity.stream()
-          .map(column -> formatEquality(column, row))
+          .map(column -> formatKeyEquality(relation.table.findColumn(column).orElseThrow(), row))
           .collect(Collectors.joining(" AND "));
     }
     // Text is compared, because some types have no equality or a loose one. The key can use an
@@ -162,6 +163,12 @@ final class ChangeDecoder {
         + " WHERE "
         + condition
         + " LIMIT 1)";
+  }
+
+  /** Without the cast, PostgreSQL reads the literal for a composite type as an anonymous record. */
+  private static String formatKeyEquality(Column column, Map<String, @Nullable String> row) {
+    return formatEquality(column.name(), row)
+        + (TypeOids.isUserDefined(column.typeOid()) ? "::" + column.typeName() : "");
   }
 
   private static String formatEquality(String column, Map<String, @Nullable String> row) {

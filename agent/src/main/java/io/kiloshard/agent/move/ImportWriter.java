@@ -34,6 +34,10 @@ final class ImportWriter implements AutoCloseable {
   private static final String SUSPEND_CHECKS_SQL =
       "RESET SESSION AUTHORIZATION; SELECT kiloshard.suspend_checks(); " + SET_OWNER_SQL;
 
+  /** Makes the equality operators of extension types visible, which row conditions use. */
+  private static final String SET_SEARCH_PATH_SQL =
+      "SELECT set_config('search_path', string_agg(extnamespace::regnamespace::text, ',' ORDER BY extnamespace) || ',public', false) FROM pg_extension";
+
   private final PGSimpleDataSource target;
   private final String recordBatchSql;
   private final Queue<Connection> idleConnections = new ConcurrentLinkedQueue<>();
@@ -135,7 +139,7 @@ final class ImportWriter implements AutoCloseable {
     try (Statement statement = connection.createStatement()) {
       statement.setEscapeProcessing(false);
       if (idle == null) {
-        statement.execute(SET_OWNER_SQL);
+        statement.execute(SET_OWNER_SQL + ";" + SET_SEARCH_PATH_SQL);
       }
       batch.write(statement);
       // Commits the transaction of a batch that has turned autocommit off.

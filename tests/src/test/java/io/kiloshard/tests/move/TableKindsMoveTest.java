@@ -30,6 +30,10 @@ class TableKindsMoveTest {
           "CREATE TABLE items (cart bigint REFERENCES carts ON DELETE CASCADE, line int, code int GENERATED ALWAYS AS (-line) STORED, PRIMARY KEY (cart, code)) WITH (shard_key = 'cart', parent = 'carts')",
           "CREATE TABLE \"Key less\" (device uuid, payload json, flag boolean, ratio float8, seen timestamptz, padded char(4), half float8 GENERATED ALWAYS AS (ratio / 2) STORED) WITH (shard_key = 'device')",
           "CREATE TABLE notes (id serial PRIMARY KEY, body bytea)",
+          "CREATE EXTENSION ltree",
+          "CREATE EXTENSION btree_gist",
+          "CREATE TYPE slot AS (aisle int, level int)",
+          "CREATE TABLE shelves (store int, path ltree, slot slot, days int4range, PRIMARY KEY (store, path, slot), EXCLUDE USING gist (store WITH =, days WITH &&)) WITH (shard_key = 'store')",
           "CREATE INDEX CONCURRENTLY ON carts (buyer)",
           "INSERT INTO regions (parent, tags) VALUES (2, '{\"a,b\",NULL}'), (1, NULL)");
 
@@ -40,6 +44,7 @@ class TableKindsMoveTest {
           "SELECT buyer, line FROM carts JOIN items ON cart = id",
           "SELECT count(*) FROM items",
           "SELECT * FROM \"Key less\"",
+          "SELECT * FROM shelves",
           "SELECT * FROM notes");
 
   @Test
@@ -117,6 +122,10 @@ class TableKindsMoveTest {
           device);
       Sql.executeUpdate(
           connection, "DELETE FROM \"Key less\" WHERE device = ? AND ratio > 0.35", device);
+      Sql.executeUpdate(
+          connection, "INSERT INTO shelves VALUES (?, 'a.b', '(1,)', '[1,2)')", round);
+      Sql.executeUpdate(
+          connection, "UPDATE shelves SET days = int4range(1, ? + 2) WHERE store < 20", round);
       Sql.executeUpdate(connection, "INSERT INTO notes (body) VALUES ('\\x005c27')");
     }
   }
