@@ -14,7 +14,9 @@ import io.kiloshard.pgwire.value.RowComparator;
 import io.kiloshard.proxy.gateway.ShardGateway;
 import io.kiloshard.sql.plan.ColumnDescriber;
 import io.kiloshard.sql.plan.ResultColumn;
+import io.kiloshard.sql.rewrite.ParameterCasts;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.StringJoiner;
@@ -55,7 +57,8 @@ final class ShardDescriber implements ColumnDescriber {
 
   /**
    * A RowDescription has neither type names nor collations. An outer join with none of the query's
-   * rows yields one row of NULLs that has both.
+   * rows yields one row of NULLs that has both. COALESCE reduces a domain to its base type, whose
+   * values need not pass the constraints again.
    */
   private CompletableFuture<List<ResultColumn>> probeColumns(
       ShardStatement query, List<Description.Field> fields) {
@@ -70,14 +73,21 @@ final class ShardDescriber implements ColumnDescriber {
       names.add(name);
       items.add(
           TypeOids.isUserDefined(field.typeOid())
-              ? "pg_typeof(" + name + ")::text"
+              ? "pg_typeof(coalesce(" + name + ", NULL))::text"
               : "format_type(" + field.typeOid() + ", " + field.typeModifier() + ")");
       items.add("pg_collation_for(" + name + "::text)");
     }
+    int[] types = query.parameterTypes();
     String sql =
-        "SELECT %s FROM (SELECT) one LEFT JOIN (SELECT * FROM (%s) q LIMIT 0) q(%s) ON true"
-            .formatted(items, query.sql(), names);
-    var probe = ShardStatement.of(ShardStatement.Access.READ, sql, query.parameterTypes());
+        "SELECT %s FROM (SELECT) one LEFT JOIN (SELECT * FROM (%s) q LIMIT 0) q(%s) ON false"
+            .formatted(items, ParameterCasts.replaceOperandsByNull(query.sql(), types), names);
+    var probe =
+        ShardStatement.of(
+            ShardStatement.Access.READ,
+            sql,
+            Arrays.stream(types)
+                .map(oid -> oid == TypeOids.UNSPECIFIED ? TypeOids.TEXT : oid)
+                .toArray());
     return gateway
         .executeOnAnyShard(
             new ShardCall(probe, Parameters.ofText(new String[query.parameterTypes().length])))

@@ -1,5 +1,6 @@
 package io.kiloshard.sql.rewrite;
 
+import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.sql.lexer.Lexer;
 import io.kiloshard.sql.lexer.Token;
 import io.kiloshard.sql.lexer.TokenCursor;
@@ -29,6 +30,21 @@ public final class ParameterCasts {
       }
     }
     keepOutputNames(new TokenCursor(sql), splicer);
+    return splicer.renderSpan(new Span(0, sql.length()));
+  }
+
+  /**
+   * Replaces the parameters that {@link #addCasts} has cast, whose {@code parameterTypes} are
+   * unspecified. A domain checks a bound NULL at once, but a literal only when it is evaluated.
+   */
+  public static String replaceOperandsByNull(String sql, int[] parameterTypes) {
+    var splicer = new Splicer(sql);
+    for (Token token : Lexer.tokenize(sql)) {
+      if (token.kind() == TokenKind.PARAMETER
+          && parameterTypes[Integer.parseInt(token.value()) - 1] == TypeOids.UNSPECIFIED) {
+        splicer.replaceSpan(new Span(token.start(), token.end()), "NULL");
+      }
+    }
     return splicer.renderSpan(new Span(0, sql.length()));
   }
 
