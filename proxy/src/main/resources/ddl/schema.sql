@@ -44,8 +44,14 @@ WITH index_key AS (
          EXISTS (SELECT FROM pg_catalog.pg_constraint
                   WHERE confrelid = c.oid
                     AND (confupdtype NOT IN ('a', 'r') OR confdeltype NOT IN ('a', 'r'))) AS has_cascades,
-         EXISTS (SELECT FROM pg_catalog.pg_index
-                  WHERE indrelid = c.oid AND indisexclusion) AS has_exclusion_constraint,
+         ARRAY(
+           SELECT json_build_object('name', conname, 'columns', ARRAY(
+                    SELECT attname FROM unnest(conkey, conexclop) k(number, operator)
+                      JOIN pg_catalog.pg_attribute ON attrelid = c.oid AND attnum = k.number
+                     WHERE contype = 'x'
+                       AND k.operator::regoperator::text ~ '^=\((smallint|integer|bigint|text|uuid),'))
+             FROM pg_catalog.pg_constraint
+            WHERE conrelid = c.oid AND conexclop IS NOT NULL) AS exclusion_keys,
          ARRAY(
            SELECT json_build_object(
                     'number', a.attnum,

@@ -2,6 +2,7 @@ package io.kiloshard.proxy.ddl;
 
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.Column;
+import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.Table.Kind;
 import io.kiloshard.core.catalog.TypeOids;
@@ -50,12 +51,7 @@ final class PlacementRules {
       checkShardKey(table, relation.findAttribute(table.shardKey()).orElseThrow());
       relation.attributes().forEach(attribute -> checkGeneration(table, attribute));
       relation.uniqueKeys().forEach(key -> checkUniqueKey(table, key));
-      if (relation.hasExclusionConstraint()) {
-        throw createError(
-            table,
-            "an exclusion constraint",
-            "Use a unique constraint that contains the shard key.");
-      }
+      relation.exclusionKeys().forEach(key -> checkExclusionKey(table, key));
     }
     for (Relation.ForeignKey key : relation.foreignKeys()) {
       checkForeignKey(table, key, catalog.findTable(key.target()).orElseThrow());
@@ -109,6 +105,17 @@ final class PlacementRules {
           "Add column \""
               + table.shardKey()
               + "\" to the constraint, or use a bigint identity column.");
+    }
+  }
+
+  private static void checkExclusionKey(Table table, Relation.UniqueKey key) {
+    if (key.columns().stream().noneMatch(column -> decidesBucket(table, column))) {
+      throw createError(
+          table,
+          "exclusion constraint \"" + key.name() + "\" without equality on the shard key",
+          "Use EXCLUDE ("
+              + SqlText.quoteIdentifier(table.getShardKeyColumn().name())
+              + " WITH =, ...).");
     }
   }
 

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * rename, so they connect the descriptions from before and after a statement.
  *
  * @param unsupportedFeature why the relation cannot be distributed or moved, if so
+ * @param exclusionKeys the columns that each exclusion constraint compares by equality
  */
 record Relation(
     long oid,
@@ -22,7 +23,7 @@ record Relation(
     boolean hasImmediatePrimaryKey,
     boolean hasDeferrableConstraints,
     boolean hasCascades,
-    boolean hasExclusionConstraint,
+    List<UniqueKey> exclusionKeys,
     List<Attribute> attributes,
     List<Index> indexes,
     List<UniqueKey> uniqueKeys,

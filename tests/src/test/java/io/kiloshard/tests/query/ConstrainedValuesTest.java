@@ -1,0 +1,72 @@
+package io.kiloshard.tests.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kiloshard.tests.harness.MirroredSchema;
+import io.kiloshard.tests.harness.Sql;
+import io.kiloshard.tests.harness.TestCluster;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.util.PGobject;
+
+/** Domains and exclusion constraints reject across shards exactly what one PostgreSQL rejects. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class ConstrainedValuesTest {
+  private final MirroredSchema schema;
+
+  ConstrainedValuesTest() throws SQLException {
+    schema = new MirroredSchema(TestCluster.getShared(), "constrained_values");
+    schema.executeOnBoth(
+        "CREATE DOMAIN required AS int NOT NULL",
+        "CREATE TYPE color AS ENUM ('red', 'blue')",
+        "CREATE DOMAIN required_color AS color NOT NULL",
+        "CREATE TABLE items (id int PRIMARY KEY, size required, color required_color) WITH (shard_key = 'id')",
+        "INSERT INTO items SELECT n, n % 7, 'red' FROM generate_series(1, 40) n");
+  }
+
+  @AfterAll
+  void dropSchema() throws SQLException {
+    schema.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id FROM items WHERE size = ?::required ORDER BY id LIMIT 3",
+        "SELECT count(*) FROM items WHERE id < ?::required",
+        "SELECT id FROM items ORDER BY id LIMIT ?::required",
+        "SELECT a.id, b.color FROM items a LEFT JOIN items b ON a.id = b.size AND b.id > ?::required ORDER BY 1",
+        "SELECT DISTINCT b.color FROM items a LEFT JOIN items b ON a.id = b.id AND b.size > ?::required ORDER BY 1"
+      })
+  void notNullDomainAcceptsParametersAndOuterJoins(String sql) throws SQLException {
+    var untypedValue = new PGobject();
+    untypedValue.setType("unknown");
+    untypedValue.setValue("2");
+    assertThat(schema.assertSameRows(sql, untypedValue)).isNotEmpty();
+  }
+
+  @Test
+  void exclusionConstraintNeedsEqualityOnTheShardKey() throws SQLException {
+    schema.executeOnBoth(
+        "CREATE EXTENSION IF NOT EXISTS btree_gist",
+        "CREATE TABLE bookings (room varchar(9), days int4range, EXCLUDE USING gist (room WITH =, days WITH &&)) WITH (shard_key = 'room')",
+        "INSERT INTO bookings SELECT n % 9, int4range(n, n + 12) FROM generate_series(1, 50) n ON CONFLICT DO NOTHING");
+    schema.assertSameRows("SELECT * FROM bookings ORDER BY room, days");
+
+    Connection connection = schema.getClusterConnection();
+    Sql.assertSqlState("23P01", connection, "INSERT INTO bookings VALUES ('1', '[2,3)')");
+    for (String elements :
+        List.of("days WITH &&", "room WITH <>, days WITH =", "lower(room) WITH =, days WITH &&")) {
+      Sql.assertSqlState(
+          "0A000",
+          connection,
+          "ALTER TABLE bookings ADD EXCLUDE USING gist (" + elements + ") WHERE (isempty(days))");
+    }
+  }
+}
