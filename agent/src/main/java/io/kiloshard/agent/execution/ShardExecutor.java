@@ -108,7 +108,6 @@ public final class ShardExecutor {
             new WriteObserver(
                 pageCache,
                 runtime.getService(ShardPublisher.class),
-                runtime.getShardId(),
                 () -> runtime.getCatalog().schemaVersion()));
     ShardExecutor executor =
         runtime.callOnLoop(() -> new ShardExecutor(resources).startServing(preparedNames));
@@ -249,8 +248,6 @@ public final class ShardExecutor {
   }
 
   private ShardExecutor startServing(List<String> preparedNames) {
-    shard.writes().invalidateShard();
-    shard.runtime().getGate().setActivationListener(shard.writes()::invalidateShard);
     preparedNames.forEach(
         name -> PreparedName.parse(name).ifPresent(transactions::inheritPrepared));
     shard.metrics().addGauge("backends", shard.pool()::getOpenCount);

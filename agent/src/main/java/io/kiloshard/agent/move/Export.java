@@ -1,6 +1,5 @@
 package io.kiloshard.agent.move;
 
-import io.kiloshard.agent.move.Ownership.Attempt;
 import io.kiloshard.agent.ownership.BucketGate;
 import io.kiloshard.agent.page.ShardPublisher;
 import io.kiloshard.agent.runtime.Queries;
@@ -12,6 +11,7 @@ import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.move.BucketReport;
 import io.kiloshard.core.move.BucketReport.Phase;
 import io.kiloshard.core.routing.Buckets;
+import io.kiloshard.core.shard.MoveAttempt;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -38,7 +38,7 @@ final class Export {
   private final OwnershipStore store;
   private final MovePeers peers;
   private final CopyScheduler scheduler;
-  private final Attempt attempt;
+  private final MoveAttempt attempt;
   private final Catalog catalog;
   private final SnapshotCopier copier;
   private volatile Phase phase = Phase.STARTING;
@@ -50,7 +50,7 @@ final class Export {
       OwnershipStore store,
       MovePeers peers,
       CopyScheduler scheduler,
-      Attempt attempt) {
+      MoveAttempt attempt) {
     this.runtime = runtime;
     this.store = store;
     this.peers = peers;
@@ -132,10 +132,11 @@ final class Export {
   private final class CutoverSteps implements Cutover.Steps {
     private final ChangeStream changes;
     private final ImportWriter writer;
+    private final ShardPublisher publisher = runtime.getService(ShardPublisher.class);
     private BucketGate.@Nullable Hold hold;
     private @Nullable Future<?> holdTimeout;
     private long holdStartNanos;
-    private @Nullable CompletableFuture<Void> leaseSuspension;
+    private @Nullable CompletableFuture<Void> leaseReplacement;
 
     CutoverSteps(ChangeStream changes, ImportWriter writer) {
       this.changes = changes;
@@ -180,7 +181,7 @@ final class Export {
 
     @Override
     public void prepareTarget() throws SQLException {
-      leaseSuspension = runtime.callOnLoop(runtime.getService(ShardPublisher.class)::suspendLeases);
+      leaseReplacement = runtime.callOnLoop(() -> publisher.beginExport(attempt));
       List<String> statements =
           attempt.buckets().contains(Buckets.HOME_BUCKET)
               ? runtime.withConnection(Export::listSequenceStatements)
@@ -199,7 +200,7 @@ final class Export {
             SqlState.SERIALIZATION_FAILURE, "the schema changed during the move");
       }
       // The hold's timeout still applies while an unreachable subscriber's lease runs out.
-      runtime.awaitOnLoop(() -> Objects.requireNonNull(leaseSuspension));
+      runtime.awaitOnLoop(() -> Objects.requireNonNull(leaseReplacement));
       setInterruptible(false);
       return runtime.callOnLoop(
           () ->
@@ -232,9 +233,9 @@ final class Export {
       if (runtime.isOpen()) {
         Objects.requireNonNull(holdTimeout).cancel(false);
         runtime.getEventLoop().execute(Objects.requireNonNull(hold)::cancel);
-        if (leaseSuspension != null) {
-          leaseSuspension = null;
-          runtime.getEventLoop().execute(runtime.getService(ShardPublisher.class)::resumeLeases);
+        if (leaseReplacement != null) {
+          leaseReplacement = null;
+          runtime.getEventLoop().execute(() -> publisher.endExport(attempt));
         }
       }
     }

@@ -1,6 +1,5 @@
 package io.kiloshard.agent.move;
 
-import io.kiloshard.agent.move.Ownership.Attempt;
 import io.kiloshard.agent.move.Ownership.Release;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.ShardDatabase;
@@ -9,6 +8,7 @@ import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.RoutingTable;
 import io.kiloshard.core.routing.ShardNode;
 import io.kiloshard.core.rpc.Empty;
+import io.kiloshard.core.shard.MoveAttempt;
 import java.time.Duration;
 
 /** The calls between the two agents of a move. */
@@ -24,9 +24,9 @@ final class MovePeers {
   /** For calls that are made while requests are held, or that are repeated anyway. */
   private static final Duration SHORT_TIMEOUT = Duration.ofMillis(300);
 
-  record BeginImport(Attempt attempt, long catalogVersion, RoutingTable routingTable) {}
+  record BeginImport(MoveAttempt attempt, long catalogVersion, RoutingTable routingTable) {}
 
-  record CheckImport(Attempt attempt, long batchCount) {}
+  record CheckImport(MoveAttempt attempt, long batchCount) {}
 
   private final AgentContext agent;
 
@@ -39,7 +39,7 @@ final class MovePeers {
   }
 
   /** Returns false while the target is not ready for rows. */
-  boolean beginImport(Attempt attempt, long catalogVersion) {
+  boolean beginImport(MoveAttempt attempt, long catalogVersion) {
     return callAgent(
         attempt.targetShardId(),
         BEGIN_IMPORT,
@@ -48,11 +48,11 @@ final class MovePeers {
   }
 
   /** Returns the copy streams that the target's host allows each import. */
-  double fetchStreamCount(Attempt attempt) {
+  double fetchStreamCount(MoveAttempt attempt) {
     return callAgent(attempt.targetShardId(), GET_STREAM_COUNT, new Empty(), Double.class, TIMEOUT);
   }
 
-  void checkImport(Attempt attempt, long batchCount) {
+  void checkImport(MoveAttempt attempt, long batchCount) {
     callAgent(attempt.targetShardId(), CHECK_IMPORT, new CheckImport(attempt, batchCount), TIMEOUT);
   }
 
@@ -62,7 +62,7 @@ final class MovePeers {
   }
 
   /** Returns whether the source has confirmed that the attempt can never release. */
-  boolean isAbandoned(Attempt attempt) {
+  boolean isAbandoned(MoveAttempt attempt) {
     return tryCallAgent(attempt.sourceShardId(), IS_ABANDONED, attempt);
   }
 

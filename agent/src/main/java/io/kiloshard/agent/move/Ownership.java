@@ -4,11 +4,11 @@ import io.kiloshard.core.json.Json;
 import io.kiloshard.core.routing.BucketOwner;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.RoutingTable;
+import io.kiloshard.core.shard.MoveAttempt;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -25,19 +25,16 @@ public record Ownership(
     int shardId,
     List<BucketOwner> claims,
     BucketSet present,
-    List<Attempt> imports,
+    List<MoveAttempt> imports,
     List<Release> releases) {
   private static final int FORMAT_VERSION = 1;
-
-  /** One try at moving buckets. Its ID is never used again. */
-  public record Attempt(UUID id, int sourceShardId, int targetShardId, BucketSet buckets) {}
 
   /**
    * The proof that an attempt has passed its commit point.
    *
    * @param batchCount the transactions that the target must have, which exposes a stale disk
    */
-  public record Release(Attempt attempt, List<BucketOwner> claims, long batchCount) {}
+  public record Release(MoveAttempt attempt, List<BucketOwner> claims, long batchCount) {}
 
   public Ownership {
     Json.checkFormatVersion("the ownership record", formatVersion, FORMAT_VERSION);
@@ -62,11 +59,11 @@ public record Ownership(
   /** Returns the buckets whose rows are of no further use. */
   BucketSet getDeletable() {
     return Stream.concat(imports.stream(), releases.stream().map(Release::attempt))
-        .map(Attempt::buckets)
+        .map(MoveAttempt::buckets)
         .reduce(present.subtract(getOwned()), BucketSet::subtract);
   }
 
-  Optional<Release> findRelease(Attempt attempt) {
+  Optional<Release> findRelease(MoveAttempt attempt) {
     return releases.stream().filter(release -> release.attempt().equals(attempt)).findAny();
   }
 
@@ -79,7 +76,7 @@ public record Ownership(
   }
 
   /** Changes nothing while the shard still has rows of one of the buckets. */
-  Ownership beginImport(Attempt attempt) {
+  Ownership beginImport(MoveAttempt attempt) {
     return present.intersects(attempt.buckets())
         ? this
         : new Ownership(
@@ -91,7 +88,7 @@ public record Ownership(
             releases);
   }
 
-  private Ownership endImport(Attempt attempt) {
+  private Ownership endImport(MoveAttempt attempt) {
     return new Ownership(
         formatVersion, shardId, claims, present, removeElement(imports, attempt), releases);
   }
@@ -103,7 +100,7 @@ public record Ownership(
         : this;
   }
 
-  Ownership releaseBuckets(Attempt attempt, long batchCount) {
+  Ownership releaseBuckets(MoveAttempt attempt, long batchCount) {
     if (!getOwned().containsAll(attempt.buckets())) {
       throw new IllegalStateException("shard " + shardId + " does not own " + attempt.buckets());
     }
@@ -127,7 +124,7 @@ public record Ownership(
    * Asks the peer of each unfinished attempt, and returns the transitions that the answers allow.
    */
   List<UnaryOperator<Ownership>> resolveAttempts(
-      Predicate<Release> tryActivate, Predicate<Attempt> isAbandoned) {
+      Predicate<Release> tryActivate, Predicate<MoveAttempt> isAbandoned) {
     var transitions = new ArrayList<UnaryOperator<Ownership>>();
     releases.stream()
         .filter(tryActivate)

@@ -1,11 +1,13 @@
 package io.kiloshard.agent.move;
 
 import io.kiloshard.agent.execution.CommitMarker;
+import io.kiloshard.agent.page.ShardPublisher;
 import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.json.Json;
 import io.kiloshard.core.routing.RoutingTable;
 import io.kiloshard.core.shard.InitializeShard;
+import io.kiloshard.core.shard.MoveAttempt;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -81,8 +83,7 @@ public final class OwnershipStore {
 
   private static Ownership writeRecord(Connection connection, Ownership next) throws SQLException {
     var attemptIds =
-        connection.createArrayOf(
-            "uuid", next.imports().stream().map(Ownership.Attempt::id).toArray());
+        connection.createArrayOf("uuid", next.imports().stream().map(MoveAttempt::id).toArray());
     Queries.execute(
         connection,
         """
@@ -101,6 +102,9 @@ public final class OwnershipStore {
     runtime.callOnLoop(
         () -> {
           Ownership current = ownership;
+          runtime
+              .getService(ShardPublisher.class)
+              .setOwnership(current.getOwned(), current.imports());
           runtime.getGate().setState(current.getOwned(), current.present(), current.claims());
           return current;
         });

@@ -1,6 +1,5 @@
 package io.kiloshard.agent.move;
 
-import io.kiloshard.agent.move.Ownership.Attempt;
 import io.kiloshard.agent.move.Ownership.Release;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.Queries;
@@ -13,6 +12,7 @@ import io.kiloshard.core.move.CancelMoves;
 import io.kiloshard.core.move.StartMove;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.rpc.Empty;
+import io.kiloshard.core.shard.MoveAttempt;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
@@ -39,7 +39,7 @@ public final class ShardMoves {
   private final MovePeers peers;
   private final RowCleaner cleaner;
   private final CopyScheduler scheduler;
-  private final Map<Attempt, Export> exports = new ConcurrentHashMap<>();
+  private final Map<MoveAttempt, Export> exports = new ConcurrentHashMap<>();
   private volatile @Nullable String lastError;
 
   private ShardMoves(ShardRuntime runtime, CopyScheduler scheduler) throws SQLException {
@@ -88,7 +88,7 @@ public final class ShardMoves {
             release -> shards.apply(release.attempt().targetShardId()).activateBuckets(release))
         .registerMethod(
             MovePeers.IS_ABANDONED,
-            Attempt.class,
+            MoveAttempt.class,
             attempt -> shards.apply(attempt.sourceShardId()).isAbandoned(attempt));
   }
 
@@ -114,7 +114,9 @@ public final class ShardMoves {
     runtime.getAgent().updateRoutingTable(request.routingTable());
     // Exports are read first: one that has ended has already changed the ownership.
     BucketSet moving =
-        exports.keySet().stream().map(Attempt::buckets).reduce(BucketSet.EMPTY, BucketSet::union);
+        exports.keySet().stream()
+            .map(MoveAttempt::buckets)
+            .reduce(BucketSet.EMPTY, BucketSet::union);
     BucketSet buckets =
         request.buckets().subtract(moving).intersect(store.getOwnership().getOwned());
     exports.values().forEach(export -> export.setMaxRowsPerSecond(request.maxRowsPerSecond()));
@@ -122,7 +124,8 @@ public final class ShardMoves {
         && exports.size() < MAX_EXPORT_COUNT
         && request.targetShardId() != runtime.getShardId()) {
       var attempt =
-          new Attempt(UUID.randomUUID(), runtime.getShardId(), request.targetShardId(), buckets);
+          new MoveAttempt(
+              UUID.randomUUID(), runtime.getShardId(), request.targetShardId(), buckets);
       var export = new Export(runtime, store, peers, scheduler, attempt);
       export.setMaxRowsPerSecond(request.maxRowsPerSecond());
       exports.put(attempt, export);
@@ -131,7 +134,7 @@ public final class ShardMoves {
     return new Empty();
   }
 
-  private void runExport(Attempt attempt, Export export) {
+  private void runExport(MoveAttempt attempt, Export export) {
     try {
       export.moveBuckets();
       lastError = null;
@@ -170,7 +173,7 @@ public final class ShardMoves {
   /**
    * The order matters: a release is recorded, or the runtime closed, before its export is removed.
    */
-  private boolean isAbandoned(Attempt attempt) {
+  private boolean isAbandoned(MoveAttempt attempt) {
     boolean abandoned =
         !exports.containsKey(attempt) && store.getOwnership().findRelease(attempt).isEmpty();
     // A deposed primary knows neither the attempts nor the releases of its successor.
@@ -197,7 +200,7 @@ public final class ShardMoves {
     return true;
   }
 
-  private boolean checkImport(Attempt attempt, long expectedBatchCount) throws SQLException {
+  private boolean checkImport(MoveAttempt attempt, long expectedBatchCount) throws SQLException {
     List<Long> batchCounts =
         runtime.withConnection(
             connection ->

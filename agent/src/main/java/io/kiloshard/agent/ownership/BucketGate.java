@@ -73,7 +73,6 @@ public final class BucketGate {
   private BucketSet present = BucketSet.EMPTY;
   private List<BucketOwner> knownOwners = List.of();
   private long sequence;
-  private Runnable activationListener = () -> {};
 
   public BucketGate(Scheduler scheduler) {
     this.scheduler = scheduler;
@@ -88,22 +87,10 @@ public final class BucketGate {
   public void setState(BucketSet newOwned, BucketSet newPresent, List<BucketOwner> newOwners) {
     sequence++;
     newOwned.subtract(owned).stream().forEach(bucket -> activationSequences[bucket] = sequence);
-    if (!owned.containsAll(newOwned)) {
-      activationListener.run();
-    }
     owned = newOwned;
     present = newPresent;
     knownOwners = List.copyOf(newOwners);
     readmitHeldRequests();
-  }
-
-  /** Sets what runs when the shard gains buckets, before any request for them is admitted. */
-  public void setActivationListener(Runnable listener) {
-    activationListener = listener;
-  }
-
-  public BucketSet getOwnedBuckets() {
-    return owned;
   }
 
   /** Tests whether an autocommit read of {@code buckets} would be accepted at once. */

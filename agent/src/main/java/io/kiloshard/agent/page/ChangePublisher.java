@@ -17,7 +17,7 @@ import java.util.function.Consumer;
  */
 public final class ChangePublisher {
   private static final long TICK_MILLIS = 50;
-  private static final int MAX_WATCHED_PARTITION_COUNT = 1 << 18;
+  static final int MAX_WATCHED_PARTITION_COUNT = 1 << 18;
 
   /** The number of shard reads that a polled format counts as in {@link RowCaptures}. */
   private static final int READS_PER_POLL = 64;

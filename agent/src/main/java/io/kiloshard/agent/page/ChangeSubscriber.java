@@ -2,12 +2,15 @@ package io.kiloshard.agent.page;
 
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.routing.Address;
+import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.ChangeBatch;
 import io.kiloshard.core.shard.ChangePoll;
+import io.kiloshard.core.shard.MoveAttempt;
 import io.kiloshard.core.shard.RowFormat;
 import io.netty.channel.EventLoop;
 import io.netty.util.collection.IntObjectHashMap;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -29,12 +32,15 @@ final class ChangeSubscriber {
   private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
 
   private static final long FORMAT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long DISCOVERY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final int MAX_FORMAT_COUNT = 16;
 
   /** Reaches the agents of a shard. */
   interface Network {
     /** Returns the agents of the shard's primary and standbys, or none if the shard is unknown. */
     List<Address> listAgents(int shardId);
+
+    Set<Address> listAllAgents();
 
     CompletableFuture<PublisherConnection> connect(Address agent);
   }
@@ -46,15 +52,20 @@ final class ChangeSubscriber {
   private final Set<Address> connectedAgents = new HashSet<>();
   private final IntObjectHashMap<HeldLease> leases = new IntObjectHashMap<>();
   private final Map<RowFormat, Long> readNanosByFormat = new HashMap<>();
+  private final List<Poller> pollers = new ArrayList<>();
   private long lastUseNanos;
+  private long nextDiscoveryNanos;
   private long batchCount;
 
-  /** {@code leaseListener} runs when a shard that had no valid lease gets one. */
+  /** {@code leaseListener} runs when a lease becomes valid or changes. */
   ChangeSubscriber(EventLoop loop, PageCache cache, Network network, Runnable leaseListener) {
     this.loop = loop;
     this.cache = cache;
     this.network = network;
     this.leaseListener = leaseListener;
+    nextDiscoveryNanos = loop.ticker().nanoTime();
+    cache.setCreationListener(
+        (hash, tableSlot) -> pollers.forEach(poller -> poller.watchPartition(hash, tableSlot)));
   }
 
   long getBatchCount() {
@@ -69,24 +80,50 @@ final class ChangeSubscriber {
   /** Returns the shard's valid lease. Without one, it subscribes to the shard's agents. */
   @Nullable HeldLease requestLease(int shardId, long nowNanos) {
     lastUseNanos = nowNanos;
+    if (nowNanos - nextDiscoveryNanos >= 0) {
+      nextDiscoveryNanos = nowNanos + DISCOVERY_INTERVAL_NANOS;
+      // Otherwise all pages would wait for a new shard's first lease during a cutover.
+      network.listAllAgents().forEach(this::subscribeToAgent);
+    }
     HeldLease lease = leases.get(shardId);
     if (lease != null && lease.isValid(nowNanos)) {
       return lease;
     }
-    for (Address agent : network.listAgents(shardId)) {
-      if (connectedAgents.add(agent)) {
-        network
-            .connect(agent)
-            .thenCompose(connection -> new Poller(connection).start())
-            .whenComplete(
-                (_, _) ->
-                    loop.schedule(
-                        () -> connectedAgents.remove(agent),
-                        RECONNECT_DELAY_MILLIS,
-                        TimeUnit.MILLISECONDS));
+    network.listAgents(shardId).forEach(this::subscribeToAgent);
+    return null;
+  }
+
+  List<HeldLease> listValidLeases(long nowNanos) {
+    return leases.values().stream().filter(lease -> lease.isValid(nowNanos)).toList();
+  }
+
+  /**
+   * Returns the buckets of {@code lease} whose acknowledged writes the cache has. An exported
+   * bucket may already be written on its target, so it needs that shard's lease too.
+   */
+  BucketSet findCoveredBuckets(HeldLease lease, long nowNanos) {
+    BucketSet buckets = lease.getGrant().buckets();
+    for (MoveAttempt move : lease.getGrant().exports()) {
+      HeldLease target = requestLease(move.targetShardId(), nowNanos);
+      if (target == null || !target.getGrant().imports().contains(move)) {
+        buckets = buckets.subtract(move.buckets());
       }
     }
-    return null;
+    return buckets;
+  }
+
+  private void subscribeToAgent(Address agent) {
+    if (connectedAgents.add(agent)) {
+      network
+          .connect(agent)
+          .thenCompose(connection -> new Poller(connection).start())
+          .whenComplete(
+              (_, _) ->
+                  loop.schedule(
+                      () -> connectedAgents.remove(agent),
+                      RECONNECT_DELAY_MILLIS,
+                      TimeUnit.MILLISECONDS));
+    }
   }
 
   /** Must follow a successful query, which proves that writes may return the same columns. */
@@ -102,14 +139,36 @@ final class ChangeSubscriber {
     private final CompletableFuture<Void> end = new CompletableFuture<>();
     private final List<HeldLease> grantedLeases = new ArrayList<>();
 
+    /**
+     * The shards whose lease was valid when the last batch arrived. The others' rows in it may be
+     * older than the cached ones, because their buckets may have a new agent or owner.
+     */
+    private final BitSet renewedShardIds = new BitSet();
+
+    /** The partitions that were watched since the poll before the pending one. */
+    private final List<Long> unconfirmedWatches = new ArrayList<>();
+
+    /** How many of them precede the pending poll. */
+    private int polledWatchCount;
+
     Poller(PublisherConnection connection) {
       this.connection = connection;
     }
 
     /** Completes when the subscription has ended. */
     CompletableFuture<Void> start() {
+      pollers.add(this);
+      // Half of the publisher's limit stays free, or all subscribers would start again at once.
+      int agentCount = Math.max(1, network.listAllAgents().size());
+      cache.retainPartitions(
+          ChangePublisher.MAX_WATCHED_PARTITION_COUNT / 2 / agentCount, connection::watchPartition);
       sendPoll(List.of());
       return end;
+    }
+
+    void watchPartition(long partitionHash, int tableSlot) {
+      connection.watchPartition(partitionHash, tableSlot);
+      unconfirmedWatches.add(partitionHash);
     }
 
     private void sendPoll(List<Long> uncachedHashes) {
@@ -118,6 +177,8 @@ final class ChangeSubscriber {
         stop();
         return;
       }
+      unconfirmedWatches.subList(0, polledWatchCount).clear();
+      polledWatchCount = unconfirmedWatches.size();
       readNanosByFormat.values().removeIf(nanos -> sendNanos - nanos > FORMAT_TIMEOUT_NANOS);
       connection
           .pollChanges(new ChangePoll(uncachedHashes, List.copyOf(readNanosByFormat.keySet())))
@@ -140,6 +201,7 @@ final class ChangeSubscriber {
     }
 
     private void stop() {
+      pollers.remove(this);
       replaceLeases(List.of(), 0);
       connection.unsubscribe();
       end.complete(null);
@@ -150,43 +212,57 @@ final class ChangeSubscriber {
       var uncachedHashes = new ArrayList<Long>();
       for (ChangeBatch.Change change : changes) {
         switch (change) {
-          case ChangeBatch.PartitionChange(int shardId, long partitionHash, var row) -> {
-            // A row from the shard's previous agent may be older than the cached one.
-            HeldLease lease = leases.get(shardId);
-            boolean isOrdered = lease != null && lease.connection.equals(connection);
-            cache.recordWrite(shardId, partitionHash, isOrdered ? row : null);
+          case ChangeBatch.PartitionChange(
+                  int shardId,
+                  var buckets,
+                  long partitionHash,
+                  var row) -> {
+            cache.recordWrite(buckets, partitionHash, renewedShardIds.get(shardId) ? row : null);
             if (cache.evictUnreadListings(partitionHash)) {
               uncachedHashes.add(partitionHash);
             }
           }
-          case ChangeBatch.TableChange(int shardId, TableName table) ->
-              cache.invalidateTable(shardId, table);
-          case ChangeBatch.ShardChange(int shardId) -> cache.invalidateShard(shardId);
+          case ChangeBatch.TableChange(BucketSet buckets, TableName table) ->
+              cache.invalidateTable(buckets, table);
+          case ChangeBatch.BucketChange(BucketSet buckets) -> cache.invalidateBuckets(buckets);
+          case ChangeBatch.Activation(MoveAttempt move) -> applyActivation(move);
         }
       }
       return uncachedHashes;
     }
 
-    /** Returns whether a shard without a valid lease has got one. */
+    /** Keeps the moved rows if no change of the source or the target can be missing. */
+    private void applyActivation(MoveAttempt move) {
+      HeldLease source = leases.get(move.sourceShardId());
+      if (source != null
+          && source.isValid(loop.ticker().nanoTime())
+          && source.hasClaimed(move.buckets())) {
+        unconfirmedWatches.forEach(hash -> cache.recordWrite(move.buckets(), hash, null));
+      } else {
+        cache.invalidateBuckets(move.buckets());
+      }
+    }
+
+    /** Returns whether a lease has become valid or has changed. */
     private boolean replaceLeases(List<ChangeBatch.Lease> grants, long pollNanos) {
       long nowNanos = loop.ticker().nanoTime();
-      long expiryNanos = pollNanos + ChangeBatch.Lease.DURATION_NANOS;
+      renewedShardIds.clear();
+      for (HeldLease lease : grantedLeases) {
+        renewedShardIds.set(lease.getGrant().shardId(), lease.isValid(nowNanos));
+        lease.expiryNanos = nowNanos;
+      }
+      grantedLeases.clear();
       boolean hasNewLease = false;
       for (ChangeBatch.Lease grant : grants) {
         HeldLease lease = findContinuedLease(grant);
-        hasNewLease |= lease == null || !lease.isValid(nowNanos);
-      }
-      grantedLeases.forEach(lease -> lease.expiryNanos = nowNanos);
-      grantedLeases.clear();
-      for (ChangeBatch.Lease grant : grants) {
-        HeldLease lease = findContinuedLease(grant);
         if (lease == null) {
-          lease = new HeldLease(connection, grant.epoch(), nowNanos);
+          lease = new HeldLease(connection, grant, nowNanos);
           leases.put(grant.shardId(), lease);
-          cache.invalidateShard(grant.shardId());
+          renewedShardIds.clear(grant.shardId());
+          cache.invalidateBuckets(grant.buckets());
         }
-        lease.buckets = grant.buckets();
-        lease.expiryNanos = expiryNanos;
+        hasNewLease |= !renewedShardIds.get(grant.shardId()) || !lease.getGrant().equals(grant);
+        lease.setGrant(grant, pollNanos + ChangeBatch.Lease.DURATION_NANOS);
         grantedLeases.add(lease);
       }
       return hasNewLease;
@@ -195,7 +271,9 @@ final class ChangeSubscriber {
     /** Returns null if changes from before {@code grant} may be missing. */
     private @Nullable HeldLease findContinuedLease(ChangeBatch.Lease grant) {
       HeldLease lease = leases.get(grant.shardId());
-      return lease != null && lease.connection.equals(connection) && lease.epoch == grant.epoch()
+      return lease != null
+              && lease.connection.equals(connection)
+              && lease.getGrant().epoch() == grant.epoch()
           ? lease
           : null;
     }

@@ -2,6 +2,7 @@ package io.kiloshard.agent.page;
 
 import io.kiloshard.agent.execution.CommitCounter;
 import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.shard.ChangeBatch;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -11,18 +12,35 @@ import java.util.Map;
  */
 final class HeldLease {
   final PublisherConnection connection;
-  final long epoch;
 
   /** For each earlier epoch, the highest commit counter that the shard has admitted. */
   private final Map<Long, Long> admittedCounters = new HashMap<>();
 
-  BucketSet buckets = BucketSet.EMPTY;
+  private ChangeBatch.Lease grant;
+
+  /** The buckets of all grants so far. */
+  private BucketSet claimedBuckets = BucketSet.EMPTY;
+
   long expiryNanos;
 
-  HeldLease(PublisherConnection connection, long epoch, long nowNanos) {
+  HeldLease(PublisherConnection connection, ChangeBatch.Lease grant, long nowNanos) {
     this.connection = connection;
-    this.epoch = epoch;
+    this.grant = grant;
     expiryNanos = nowNanos;
+  }
+
+  ChangeBatch.Lease getGrant() {
+    return grant;
+  }
+
+  void setGrant(ChangeBatch.Lease newGrant, long newExpiryNanos) {
+    grant = newGrant;
+    claimedBuckets = claimedBuckets.union(newGrant.buckets());
+    expiryNanos = newExpiryNanos;
+  }
+
+  boolean hasClaimed(BucketSet buckets) {
+    return claimedBuckets.containsAll(buckets);
   }
 
   boolean isValid(long nowNanos) {
@@ -32,7 +50,7 @@ final class HeldLease {
   /** Returns false if only the shard can tell whether its disk has that commit. */
   boolean hasCommit(long commitCounter) {
     long counterEpoch = CommitCounter.extractEpoch(commitCounter);
-    return counterEpoch == epoch
+    return counterEpoch == grant.epoch()
         || commitCounter <= admittedCounters.getOrDefault(counterEpoch, 0L);
   }
 

@@ -3,10 +3,8 @@ package io.kiloshard.agent.page;
 import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.error.SqlException;
-import io.kiloshard.core.shard.ChangeBatch;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -52,28 +50,24 @@ public final class LeaseGrantor {
         new ShardPublisher(
             publisher,
             runtime.getShardId(),
+            runtime.getEpoch(),
             () -> runtime.getCatalog().schemaVersion(),
-            grantor::grantLease);
+            grantor::grantsLeases);
     runtime.putService(ShardPublisher.class, shard);
     runtime.getEventLoop().execute(() -> publisher.addShard(shard));
     runtime.addCloseHook(() -> publisher.removeShard(shard));
   }
 
-  private Optional<ChangeBatch.Lease> grantLease() {
+  private boolean grantsLeases() {
     if (!runtime.equals(runtime.getAgent().findShard(runtime.getShardId()))
         || !servesReads.getAsBoolean()) {
-      return Optional.empty();
+      return false;
     }
-    if (isRecorded) {
-      return Optional.of(
-          new ChangeBatch.Lease(
-              runtime.getShardId(), runtime.getEpoch(), runtime.getGate().getOwnedBuckets()));
-    }
-    if (!isRecording) {
+    if (!isRecorded && !isRecording) {
       isRecording = true;
       runtime.startThread("page-leases", this::recordLeases);
     }
-    return Optional.empty();
+    return isRecorded;
   }
 
   private void recordLeases() {

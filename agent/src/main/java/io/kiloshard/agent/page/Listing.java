@@ -18,8 +18,9 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One query's cached rows. Its version on a shard is the cache's clock at the last write that can
- * have affected it. It receives no writes after its eviction. Confined to the event loop.
+ * One query's cached rows. Its version for an assignment of its group is the cache's clock at the
+ * last write to those buckets that can have affected it. The buckets may have moved since the rows
+ * were read. It receives no writes after its eviction. Confined to the event loop.
  */
 final class Listing {
   private static final int OVERHEAD_BYTES = 768;
@@ -41,6 +42,10 @@ final class Listing {
           cacheable.settings(),
           cacheable.group(),
           cacheable.catalogVersion());
+    }
+
+    Key withGroup(ShardGroup newGroup) {
+      return new Key(prefix, parameters, settings, newGroup, catalogVersion);
     }
 
     /** Compares everything except the group. */
@@ -67,6 +72,11 @@ final class Listing {
 
   /** Null unless written rows can be applied. */
   final @Nullable RowFormat format;
+
+  final int tableSlot;
+
+  /** {@link #writeTimes} include the {@link Invalidations} up to this time. */
+  long invalidationTime;
 
   /** For each shard, the time of the last write to the partition, or of the listing's creation. */
   final long[] writeTimes;
@@ -100,6 +110,8 @@ final class Listing {
     this.key = key;
     this.partitionValue = partitionValue;
     format = createFormat(key);
+    tableSlot = Invalidations.getTableSlot(key.prefix().table());
+    invalidationTime = creationTime;
     writeTimes = new long[key.group().getAssignments().size()];
     Arrays.fill(writeTimes, creationTime);
     pendingQueries = new PendingQuery[writeTimes.length];

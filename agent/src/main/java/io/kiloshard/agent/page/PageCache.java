@@ -2,16 +2,18 @@ package io.kiloshard.agent.page;
 
 import static java.util.Objects.requireNonNull;
 
+import com.github.benmanes.caffeine.cache.Interner;
 import io.kiloshard.core.catalog.TableName;
+import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.PageCall;
 import io.kiloshard.core.shard.ShardGroup;
 import io.kiloshard.core.shard.WrittenRow;
 import io.kiloshard.pgwire.value.RowComparator;
-import io.netty.util.collection.IntObjectHashMap;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,15 +26,22 @@ public final class PageCache {
   /** Bounds the work of a write. */
   private static final int MAX_LISTINGS_PER_PARTITION = 16;
 
-  /** Tables share write times by hash, so that those of dropped tables need no removal. */
-  private static final int TABLE_SLOT_COUNT = 1021;
+  /** Receives the partition of a listing. */
+  interface PartitionVisitor {
+    void visitPartition(long partitionHash, int tableSlot);
+  }
 
   final RowCaptures captures = new RowCaptures();
 
   private final long maxBytes;
   private final LinkedHashMap<Long, List<Listing>> listingsByPartition =
       new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
-  private final IntObjectHashMap<long[]> tableWriteTimesByShard = new IntObjectHashMap<>();
+  private final Invalidations invalidations = new Invalidations();
+  private PartitionVisitor creationListener = (_, _) -> {};
+
+  /** Listings share equal groups, which are larger than most listings' rows. */
+  private final Interner<ShardGroup> groups = Interner.newWeakInterner();
+
   private long byteCount;
 
   /** Counts writes and new listings. */
@@ -54,7 +63,22 @@ public final class PageCache {
     return clock;
   }
 
-  /** Returns the listing with its written rows applied. */
+  /** Sets what runs for a new listing before its first query. */
+  void setCreationListener(PartitionVisitor listener) {
+    creationListener = listener;
+  }
+
+  /** Keeps the {@code maxCount} most recently used partitions, and visits them. */
+  void retainPartitions(int maxCount, PartitionVisitor visitor) {
+    while (listingsByPartition.size() > maxCount) {
+      evictOldestPartition();
+    }
+    listingsByPartition.forEach(
+        (hash, listings) ->
+            listings.forEach(listing -> visitor.visitPartition(hash, listing.tableSlot)));
+  }
+
+  /** Returns the listing with its written rows applied. Its group may differ from the key's. */
   @Nullable Listing findListing(PageCall.Lookup lookup, Listing.Key key, RowComparator comparator) {
     for (Listing listing : listingsByPartition.getOrDefault(lookup.partitionHash(), List.of())) {
       if (listing.key.matchesQuery(key)) {
@@ -62,66 +86,93 @@ public final class PageCache {
         if (listing.applyChanges(comparator)) {
           updateSize(listing);
         }
-        return listing.key.group().equals(key.group())
-            ? listing
-            : regroupListing(listing, lookup, key);
+        return listing.isEvicted ? null : listing;
       }
     }
     return null;
   }
 
   /**
-   * Replaces a listing after a bucket move, and keeps the current rows of each shard whose buckets
-   * are unchanged. Otherwise every cutover would empty the cache.
+   * Returns a listing that has the buckets of {@code group}, and its assignments for {@code
+   * staleBuckets}, so that they can be queried. A move changes no row, so the other assignments
+   * keep their rows even if their buckets have moved.
    */
-  private @Nullable Listing regroupListing(Listing old, PageCall.Lookup lookup, Listing.Key key) {
-    if (old.isEvicted) {
-      return null;
+  Listing regroupListing(
+      Listing old, PageCall.Lookup lookup, ShardGroup group, BucketSet staleBuckets) {
+    ShardGroup oldGroup = old.key.group();
+    ShardGroup newGroup =
+        oldGroup.equals(group) ? oldGroup : mixGroups(oldGroup, group, staleBuckets);
+    if (newGroup.equals(oldGroup)) {
+      return old;
     }
-    requireNonNull(listingsByPartition.get(lookup.partitionHash())).remove(old);
-    evictListing(old);
     Listing.Snapshot snapshot = old.getSnapshot();
-    if (snapshot == null) {
-      return null;
-    }
-    Listing listing = createListing(lookup, key);
     long[] oldVersions = readVersions(old);
+    if (!old.isEvicted) {
+      requireNonNull(listingsByPartition.get(lookup.partitionHash())).remove(old);
+      evictListing(old);
+    }
+    Listing listing = addListing(lookup, old.key.withGroup(newGroup));
+    listing.maxRowCount = old.maxRowCount;
+    if (snapshot == null) {
+      return listing;
+    }
     int[] newIndexes = new int[oldVersions.length];
     // A version of 0 precedes the listing's creation, so its shard is stale.
     long[] versions = new long[listing.writeTimes.length];
     for (int index = 0; index < newIndexes.length; index++) {
-      newIndexes[index] =
-          snapshot.versions()[index] == oldVersions[index]
-              ? key.group().getAssignments().indexOf(old.key.group().getAssignments().get(index))
-              : -1;
-      if (newIndexes[index] >= 0) {
+      newIndexes[index] = newGroup.getAssignments().indexOf(oldGroup.getAssignments().get(index));
+      if (newIndexes[index] >= 0 && snapshot.versions()[index] == oldVersions[index]) {
         versions[newIndexes[index]] = listing.writeTimes[newIndexes[index]];
       }
     }
-    listing.maxRowCount = old.maxRowCount;
     listing.setSnapshot(new Listing.Snapshot(snapshot.rows().renumberShards(newIndexes), versions));
     updateSize(listing);
     return listing;
   }
 
+  /** Replaces as few assignments of {@code oldGroup} as possible by those of {@code group}. */
+  private static ShardGroup mixGroups(
+      ShardGroup oldGroup, ShardGroup group, BucketSet staleBuckets) {
+    BucketSet common = oldGroup.getBuckets().intersect(group.getBuckets());
+    BucketSet expanded = BucketSet.ALL.subtract(common).union(staleBuckets);
+    for (int size = 0; size < expanded.size(); ) {
+      size = expanded.size();
+      expanded = group.expandToAssignments(oldGroup.expandToAssignments(expanded));
+    }
+    BucketSet replaced = expanded;
+    return new ShardGroup(
+        Stream.concat(
+                oldGroup.getAssignments().stream()
+                    .filter(old -> !old.buckets().intersects(replaced)),
+                group.getAssignments().stream()
+                    .filter(current -> current.buckets().intersects(replaced)))
+            .sorted(Comparator.comparingInt(ShardGroup.Assignment::shardId))
+            .toList());
+  }
+
   Listing createListing(PageCall.Lookup lookup, Listing.Key key) {
+    Listing listing = addListing(lookup, key);
+    creationListener.visitPartition(lookup.partitionHash(), listing.tableSlot);
+    return listing;
+  }
+
+  private Listing addListing(PageCall.Lookup lookup, Listing.Key key) {
     List<Listing> listings =
         listingsByPartition.computeIfAbsent(lookup.partitionHash(), _ -> new ArrayList<>(1));
     if (listings.size() == MAX_LISTINGS_PER_PARTITION) {
       evictListing(listings.removeLast());
     }
-    var listing = new Listing(key, lookup.partitionValue(), ++clock);
+    var listing =
+        new Listing(key.withGroup(groups.intern(key.group())), lookup.partitionValue(), ++clock);
     listings.addFirst(listing);
     updateSize(listing);
     return listing;
   }
 
-  /** Returns the current version of the listing's rows on each shard of its group. */
+  /** Returns the current version of the listing's rows for each assignment of its group. */
   long[] readVersions(Listing listing) {
-    int tableSlot = getTableSlot(listing.key.prefix().table());
-    long[] versions = new long[listing.writeTimes.length];
-    Arrays.setAll(versions, index -> readVersion(listing, index, tableSlot));
-    return versions;
+    applyInvalidations(listing);
+    return listing.writeTimes.clone();
   }
 
   /** Must follow each change of the listing's snapshot. */
@@ -132,18 +183,19 @@ public final class PageCache {
     }
   }
 
-  /** Raises the partition's version. Without {@code row}, the shard must be queried again. */
-  void recordWrite(int shardId, long partitionHash, @Nullable WrittenRow row) {
+  /** Raises the partition's version. Without {@code row}, the buckets must be queried again. */
+  void recordWrite(BucketSet buckets, long partitionHash, @Nullable WrittenRow row) {
     clock++;
     for (Listing listing : listingsByPartition.getOrDefault(partitionHash, List.of())) {
-      List<ShardGroup.Assignment> assignments = listing.key.group().getAssignments();
-      for (int index = 0; index < assignments.size(); index++) {
-        if (assignments.get(index).shardId() != shardId) {
+      applyInvalidations(listing);
+      ShardGroup group = listing.key.group();
+      for (int bucket = buckets.findNext(0); bucket >= 0; bucket = buckets.findNext(bucket + 1)) {
+        int index = group.findIndex(bucket);
+        if (index < 0 || listing.writeTimes[index] == clock) {
           continue;
         }
-        if (row != null && assignments.get(index).buckets().containsAll(row.buckets())) {
-          long oldVersion = readVersion(listing, index, getTableSlot(listing.key.prefix().table()));
-          chargeBytes(listing, listing.addChange(index, oldVersion, clock, row));
+        if (row != null && group.getAssignments().get(index).buckets().containsAll(buckets)) {
+          chargeBytes(listing, listing.addChange(index, listing.writeTimes[index], clock, row));
         }
         listing.writeTimes[index] = clock;
       }
@@ -169,33 +221,28 @@ public final class PageCache {
     return listings.isEmpty();
   }
 
-  void invalidateTable(int shardId, TableName table) {
-    getTableWriteTimes(shardId)[getTableSlot(table)] = ++clock;
+  void invalidateTable(BucketSet buckets, TableName table) {
+    invalidations.recordWrite(Invalidations.getTableSlot(table), buckets, ++clock);
   }
 
-  /** Invalidates everything that was read from the shard. */
-  public void invalidateShard(int shardId) {
-    Arrays.fill(getTableWriteTimes(shardId), ++clock);
+  void invalidateBuckets(BucketSet buckets) {
+    invalidations.recordWrite(Invalidations.ALL_TABLES, buckets, ++clock);
   }
 
-  private long readVersion(Listing listing, int shardIndex, int tableSlot) {
-    int shardId = listing.key.group().getAssignments().get(shardIndex).shardId();
-    return Math.max(listing.writeTimes[shardIndex], getTableWriteTimes(shardId)[tableSlot]);
+  boolean isInvalidatedAfter(BucketSet buckets, TableName table, long time) {
+    return invalidations.findLastTime(Invalidations.getTableSlot(table), buckets) > time;
   }
 
-  private long[] getTableWriteTimes(int shardId) {
-    long[] writeTimes = tableWriteTimesByShard.get(shardId);
-    if (writeTimes == null) {
-      writeTimes = new long[TABLE_SLOT_COUNT];
-      tableWriteTimesByShard.put(shardId, writeTimes);
+  private void applyInvalidations(Listing listing) {
+    if (invalidations.getLastTime(listing.tableSlot) <= listing.invalidationTime) {
+      return;
     }
-    return writeTimes;
-  }
-
-  /** Returns the same slot in every process, which a record's hash code does not promise. */
-  static int getTableSlot(TableName table) {
-    return Math.floorMod(
-        31 * table.schema().hashCode() + table.name().hashCode(), TABLE_SLOT_COUNT);
+    listing.invalidationTime = clock;
+    List<ShardGroup.Assignment> assignments = listing.key.group().getAssignments();
+    for (int index = 0; index < assignments.size(); index++) {
+      long time = invalidations.findLastTime(listing.tableSlot, assignments.get(index).buckets());
+      listing.writeTimes[index] = Math.max(listing.writeTimes[index], time);
+    }
   }
 
   private void chargeBytes(Listing listing, long addedBytes) {
@@ -205,8 +252,12 @@ public final class PageCache {
 
   private void evictExcess() {
     while (byteCount > maxBytes) {
-      listingsByPartition.pollFirstEntry().getValue().forEach(this::evictListing);
+      evictOldestPartition();
     }
+  }
+
+  private void evictOldestPartition() {
+    listingsByPartition.pollFirstEntry().getValue().forEach(this::evictListing);
   }
 
   private void evictListing(Listing listing) {

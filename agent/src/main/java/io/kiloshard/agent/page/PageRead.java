@@ -4,11 +4,13 @@ import static io.kiloshard.agent.page.ListingPolicy.MAX_READ_ROW_COUNT;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.PageCall;
 import io.kiloshard.core.shard.PageQuery;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.core.shard.ShardCall;
+import io.kiloshard.core.shard.ShardGroup;
 import io.kiloshard.core.shard.ShardGroup.Assignment;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardRequest;
@@ -18,6 +20,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One page request. It queries only the shards whose cached rows are not current. */
@@ -91,7 +94,9 @@ final class PageRead {
 
   private CompletableFuture<RowBatch> readFromShards() {
     return createMerge(
-            createReader(request.call().query().statement(), request.call().parameters()),
+            createReader(
+                request.group(), request.call().query().statement(), request.call().parameters()),
+            request.group(),
             request.rowCount(),
             request.rowCount())
         .readAllShards()
@@ -99,13 +104,16 @@ final class PageRead {
   }
 
   private CompletableFuture<RowBatch> readThroughCache(PageCall.Lookup lookup) {
-    var key = Listing.Key.of(request);
-    Listing found = cache.findListing(lookup, key, plan.getComparator());
+    return readListing(
+        lookup, cache.findListing(lookup, Listing.Key.of(request), plan.getComparator()));
+  }
+
+  private CompletableFuture<RowBatch> readListing(PageCall.Lookup lookup, @Nullable Listing found) {
     Listing.Snapshot snapshot = found == null ? null : found.getSnapshot();
     int start = snapshot == null ? 0 : plan.countRowsBeforePage(snapshot.rows(), lookup);
     int end = start + request.rowCount();
     boolean isCovered = snapshot != null && snapshot.rows().coversRows(end);
-    if (found != null && snapshot != null && isCovered && isCurrent(found, snapshot)) {
+    if (found != null && snapshot != null && isCovered && isCurrent(found)) {
       recordRead(found);
       return slicePage(snapshot.rows(), start);
     }
@@ -113,6 +121,15 @@ final class PageRead {
       return refreshWaitCount++ < MAX_REFRESH_WAIT_COUNT
           ? awaitRefresh(found).thenCompose(_ -> readThroughCache(lookup))
           : readFromShards();
+    }
+    if (found != null) {
+      Listing regrouped =
+          cache.regroupListing(
+              found, lookup, request.group(), findStaleBuckets(found, cache.readVersions(found)));
+      if (!regrouped.equals(found)) {
+        arrivalVersions = null;
+        return readListing(lookup, regrouped);
+      }
     }
     // A cursor beyond the known rows may be at any depth.
     boolean isDepthKnown =
@@ -124,47 +141,58 @@ final class PageRead {
       }
       return readFromShards();
     }
-    Listing listing = found != null ? found : cache.createListing(lookup, key);
-    return refreshListing(listing, isCovered ? snapshot : null, start)
-        .thenCompose(rows -> slicePage(rows, plan.countRowsBeforePage(rows, lookup)));
+    Listing listing = found != null ? found : cache.createListing(lookup, Listing.Key.of(request));
+    BitSet staleIndexes =
+        findIndexes(listing, findStaleBuckets(listing, cache.readVersions(listing)));
+    CompletableFuture<SortedRows> current =
+        snapshot != null && isCovered && isRefreshable(snapshot.rows(), staleIndexes.cardinality())
+            ? refreshShards(listing, snapshot.rows(), staleIndexes, start)
+            : readAllShards(
+                cache.regroupListing(listing, lookup, request.group(), BucketSet.ALL), end);
+    return current.thenCompose(rows -> slicePage(rows, plan.countRowsBeforePage(rows, lookup)));
   }
 
-  /**
-   * Queries the stale shards of {@code snapshot}, or all without one, for a page at {@code start}.
-   */
-  private CompletableFuture<SortedRows> refreshListing(
-      Listing listing, Listing.@Nullable Snapshot snapshot, int start) {
-    int end = start + request.rowCount();
+  /** Queries the stale shards of a listing for a page at {@code start}. */
+  private CompletableFuture<SortedRows> refreshShards(
+      Listing listing, SortedRows rows, BitSet staleIndexes, int start) {
+    // Each refresh costs in proportion to the depth, which therefore decays after a deep read.
+    int neededCount =
+        Math.min(start + request.rowCount() * READ_AHEAD_FACTOR, policy.maxRowCount());
+    listing.maxRowCount =
+        Math.max(Math.max(neededCount, listing.maxRowCount - 1), policy.minRowCount());
+    int keptCount =
+        Math.min(listing.maxRowCount, Math.max(rows.getRowCount() * 9 / 8, MAX_READ_ROW_COUNT));
+    maxFetchedBytes += keptCount > MAX_READ_ROW_COUNT ? 2 * MAX_REFRESHED_BYTES : 0;
+    return storeRows(
+        listing,
+        reader ->
+            createMerge(reader, listing.key.group(), keptCount, keptCount)
+                .refreshShards(rows, staleIndexes));
+  }
 
+  /** Replaces all rows of a listing, for a page that ends at {@code end}. */
+  private CompletableFuture<SortedRows> readAllShards(Listing listing, int end) {
+    int neededCount =
+        Math.clamp((long) end * READ_AHEAD_FACTOR, policy.minRowCount(), MAX_READ_ROW_COUNT);
+    listing.maxRowCount = Math.max(listing.maxRowCount, neededCount);
+    int readCount = Math.min(listing.maxRowCount, MAX_READ_ROW_COUNT);
+    return storeRows(
+        listing,
+        reader ->
+            createMerge(reader, listing.key.group(), Math.min(end, readCount), readCount)
+                .readAllShards());
+  }
+
+  private CompletableFuture<SortedRows> storeRows(
+      Listing listing, Function<GroupMerge.ShardReader, CompletableFuture<SortedRows>> merge) {
     long[] versions = cache.readVersions(listing);
-    GroupMerge.ShardReader reader =
-        shareQueries(
-            createReader(listing.key.prefix().statement(), listing.key.parameters()),
-            listing,
-            versions);
-    CompletableFuture<SortedRows> current;
-    BitSet staleIndexes =
-        snapshot == null ? new BitSet() : findStaleShards(snapshot.versions(), versions);
-    if (snapshot != null && isRefreshable(snapshot.rows(), staleIndexes.cardinality())) {
-      // Each refresh costs in proportion to the depth, which therefore decays after a deep read.
-      int neededCount =
-          Math.min(start + request.rowCount() * READ_AHEAD_FACTOR, policy.maxRowCount());
-      listing.maxRowCount =
-          Math.max(Math.max(neededCount, listing.maxRowCount - 1), policy.minRowCount());
-      int keptCount =
-          Math.min(
-              listing.maxRowCount,
-              Math.max(snapshot.rows().getRowCount() * 9 / 8, MAX_READ_ROW_COUNT));
-      maxFetchedBytes += keptCount > MAX_READ_ROW_COUNT ? 2 * MAX_REFRESHED_BYTES : 0;
-      current =
-          createMerge(reader, keptCount, keptCount).refreshShards(snapshot.rows(), staleIndexes);
-    } else {
-      int neededCount =
-          Math.clamp((long) end * READ_AHEAD_FACTOR, policy.minRowCount(), MAX_READ_ROW_COUNT);
-      listing.maxRowCount = Math.max(listing.maxRowCount, neededCount);
-      int readCount = Math.min(listing.maxRowCount, MAX_READ_ROW_COUNT);
-      current = createMerge(reader, Math.min(end, readCount), readCount).readAllShards();
-    }
+    Listing.Key key = listing.key;
+    CompletableFuture<SortedRows> current =
+        merge.apply(
+            shareQueries(
+                createReader(key.group(), key.prefix().statement(), key.parameters()),
+                listing,
+                versions));
     listing.refreshCount++;
     CompletableFuture<SortedRows> stored =
         current
@@ -200,10 +228,11 @@ final class PageRead {
         });
   }
 
-  /** Tests whether {@code snapshot} has every write from before the request's arrival. */
-  private boolean isCurrent(Listing listing, Listing.Snapshot snapshot) {
+  /** Tests whether {@code listing} has every write from before the request's arrival. */
+  private boolean isCurrent(Listing listing) {
     long[] versions = arrivalVersions != null ? arrivalVersions : cache.readVersions(listing);
-    return findStaleShards(snapshot.versions(), versions).isEmpty();
+    return listing.key.group().getBuckets().equals(request.group().getBuckets())
+        && findStaleBuckets(listing, versions).isEmpty();
   }
 
   /** Must follow a successful query, which proves that writes may return the same columns. */
@@ -214,15 +243,32 @@ final class PageRead {
   }
 
   /** A shard that cannot serve reads counts as stale, so that its query reports the reason. */
-  private BitSet findStaleShards(long[] cachedVersions, long[] versions) {
-    var staleIndexes = new BitSet();
+  private BucketSet findStaleBuckets(Listing listing, long[] versions) {
+    Listing.Snapshot snapshot = listing.getSnapshot();
+    if (snapshot == null) {
+      return request.group().getBuckets();
+    }
+    BucketSet stale = BucketSet.EMPTY;
     for (int index = 0; index < versions.length; index++) {
-
-      if (cachedVersions[index] < versions[index] || !canServeReads(index)) {
-        staleIndexes.set(index);
+      if (snapshot.versions()[index] < versions[index]) {
+        stale = stale.union(listing.key.group().getAssignments().get(index).buckets());
       }
     }
-    return staleIndexes;
+    for (int index = 0; index < assignments.size(); index++) {
+      if (!canServeReads(assignments.get(index), request.commitCounters()[index])) {
+        stale = stale.union(assignments.get(index).buckets());
+      }
+    }
+    return stale;
+  }
+
+  private static BitSet findIndexes(Listing listing, BucketSet buckets) {
+    List<Assignment> listed = listing.key.group().getAssignments();
+    var indexes = new BitSet();
+    for (int index = 0; index < listed.size(); index++) {
+      indexes.set(index, listed.get(index).buckets().intersects(buckets));
+    }
+    return indexes;
   }
 
   /** Writes may have moved the page beyond the known rows. */
@@ -233,14 +279,18 @@ final class PageRead {
         : readFromShards();
   }
 
-  private GroupMerge createMerge(GroupMerge.ShardReader reader, int minRowCount, int maxRowCount) {
+  private GroupMerge createMerge(
+      GroupMerge.ShardReader reader, ShardGroup group, int minRowCount, int maxRowCount) {
     return new GroupMerge(
-        reader, plan.getComparator(), assignments.size(), minRowCount, maxRowCount);
+        reader, plan.getComparator(), group.getAssignments().size(), minRowCount, maxRowCount);
   }
 
-  private GroupMerge.ShardReader createReader(ShardStatement statement, Parameters parameters) {
+  private GroupMerge.ShardReader createReader(
+      ShardGroup group, ShardStatement statement, Parameters parameters) {
     return (shardIndex, limit) ->
-        queryShard(shardIndex, new ShardCall(plan.limitStatement(statement, limit), parameters));
+        queryShard(
+            group.getAssignments().get(shardIndex),
+            new ShardCall(plan.limitStatement(statement, limit), parameters));
   }
 
   /**
@@ -249,11 +299,12 @@ final class PageRead {
   private GroupMerge.ShardReader shareQueries(
       GroupMerge.ShardReader reader, Listing listing, long[] versions) {
     return (shardIndex, limit) -> {
+      Assignment shard = listing.key.group().getAssignments().get(shardIndex);
       Listing.PendingQuery pending = listing.pendingQueries[shardIndex];
       if (pending != null
           && pending.version() >= versions[shardIndex]
           && pending.limit() >= limit
-          && canServeReads(shardIndex)) {
+          && canServeReads(shard, request.getCommitCounter(shard.shardId()))) {
         return pending
             .rows()
             .thenApply(rows -> rows.sliceRows(0, Math.min(limit, rows.rowCount())))
@@ -273,17 +324,12 @@ final class PageRead {
     };
   }
 
-  private boolean canServeReads(int shardIndex) {
-    Assignment shard = assignments.get(shardIndex);
+  private boolean canServeReads(Assignment shard, long commitCounter) {
     return source.canServeReads(
-        shard.shardId(),
-        shard.buckets(),
-        request.catalogVersion(),
-        request.commitCounters()[shardIndex]);
+        shard.shardId(), shard.buckets(), request.catalogVersion(), commitCounter);
   }
 
-  private CompletableFuture<RowBatch> queryShard(int shardIndex, ShardCall call) {
-    Assignment shard = assignments.get(shardIndex);
+  private CompletableFuture<RowBatch> queryShard(Assignment shard, ShardCall call) {
     var execute =
         new ShardRequest.Execute(
             shard.shardId(),
@@ -294,7 +340,7 @@ final class PageRead {
             null,
             request.queryId(),
             request.holdBudgetMillis(),
-            request.commitCounters()[shardIndex]);
+            request.getCommitCounter(shard.shardId()));
     var rows = new CompletableFuture<RowBatch>();
     queryCount++;
     source.dispatchRequest(
@@ -308,7 +354,9 @@ final class PageRead {
             rows.complete(completed.rows());
           } else {
             refusal =
-                reply instanceof ShardReply.Failed || reply.isStaleCatalog() ? reply : NOT_MERGED;
+                reply instanceof ShardReply.Failed || reply.isStaleCatalog() || reply.isRedirect()
+                    ? reply
+                    : NOT_MERGED;
             rows.cancel(false);
           }
         });

@@ -1,6 +1,5 @@
 package io.kiloshard.agent.page;
 
-import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.shard.ChangeBatch;
 import io.kiloshard.core.shard.ChangePoll;
 import io.kiloshard.core.shard.ShardReply;
@@ -10,7 +9,7 @@ import java.util.concurrent.CompletableFuture;
 /** A subscriber's connection to one agent. Messages arrive in order, and it does not reconnect. */
 interface PublisherConnection {
   /** Asks for the changes of a partition that are observed from now on. */
-  void watchPartition(long partitionHash, TableName table);
+  void watchPartition(long partitionHash, int tableSlot);
 
   /** One poll may be pending at a time. */
   CompletableFuture<ChangeBatch> pollChanges(ChangePoll poll);

@@ -1,6 +1,5 @@
 package io.kiloshard.agent.page;
 
-import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.rpc.RpcConnection;
 import io.kiloshard.core.shard.ChangeBatch;
 import io.kiloshard.core.shard.ChangeCodec;
@@ -22,10 +21,10 @@ final class RpcPublisherConnection implements PublisherConnection {
   }
 
   @Override
-  public void watchPartition(long partitionHash, TableName table) {
+  public void watchPartition(long partitionHash, int tableSlot) {
     connection.sendFrame(
         ChangeCodec.WATCH_FRAME_TYPE,
-        output -> output.writeLong(partitionHash).writeInt(PageCache.getTableSlot(table)));
+        output -> output.writeLong(partitionHash).writeInt(tableSlot));
   }
 
   @Override

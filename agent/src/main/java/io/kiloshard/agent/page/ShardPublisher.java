@@ -3,17 +3,19 @@ package io.kiloshard.agent.page;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.ChangeBatch;
+import io.kiloshard.core.shard.MoveAttempt;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.TransactionId;
 import io.kiloshard.core.shard.WrittenRow;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,76 +27,109 @@ public final class ShardPublisher {
   private final ReplyFence fence;
   private final int shardId;
   private final LongSupplier schemaVersion;
-  private final Supplier<Optional<ChangeBatch.Lease>> leaseSupplier;
+  private final long epoch;
+  private final BooleanSupplier grantsLeases;
+  private final List<MoveAttempt> exports = new ArrayList<>();
   private final Map<TransactionId, CompletableFuture<Void>> transactionDeliveries = new HashMap<>();
   private CompletableFuture<Void> untakenDelivery = Deliveries.DELIVERED;
   private CompletableFuture<Void> schemaDelivery = Deliveries.DELIVERED;
   private long publishedSchemaVersion;
+  private BucketSet ownedBuckets = BucketSet.EMPTY;
+  private List<MoveAttempt> imports = List.of();
 
-  private int suspensionCount;
-
-  /** {@code leaseSupplier} returns nothing while the shard does not serve reads. */
+  /** {@code grantsLeases} is false while the shard does not serve reads. */
   ShardPublisher(
       ChangePublisher publisher,
       int shardId,
+      long epoch,
       LongSupplier schemaVersion,
-      Supplier<Optional<ChangeBatch.Lease>> leaseSupplier) {
+      BooleanSupplier grantsLeases) {
     this.publisher = publisher;
     fence = new ReplyFence(publisher.loop);
     this.shardId = shardId;
     this.schemaVersion = schemaVersion;
-    this.leaseSupplier = leaseSupplier;
+    this.epoch = epoch;
+    this.grantsLeases = grantsLeases;
     publishedSchemaVersion = schemaVersion.getAsLong();
   }
 
-  /** Completes once no agent serves cached rows of this shard, which may then release buckets. */
-  public CompletableFuture<Void> suspendLeases() {
-    suspensionCount++;
+  /**
+   * Must follow the last write to the moved buckets. Completes once every subscriber with a lease
+   * has those writes and also requires the target's lease. The buckets may then be released.
+   */
+  public CompletableFuture<Void> beginExport(MoveAttempt move) {
+    exports.add(move);
+    publishSchemaChange();
     return publisher.replaceLeases();
   }
 
-  /** Must be called once for each {@link #suspendLeases}. */
-  public void resumeLeases() {
-    suspensionCount--;
+  /** Must follow {@link #setOwnership} if the buckets were released. */
+  public void endExport(MoveAttempt move) {
+    exports.remove(move);
     publisher.replaceLeases();
   }
 
+  /** Must be called before any request for a gained bucket is admitted. */
+  public void setOwnership(BucketSet newOwnedBuckets, List<MoveAttempt> newImports) {
+    BucketSet gained = newOwnedBuckets.subtract(ownedBuckets);
+    publisher.localCache.invalidateBuckets(gained);
+    // The other gains are those of a new epoch, whose first lease invalidates them.
+    for (MoveAttempt move : imports) {
+      if (gained.intersects(move.buckets())) {
+        publishChange(publisher.getSubscriptions(), new ChangeBatch.Activation(move));
+      }
+    }
+    recordWrittenBuckets(gained);
+    untakenDelivery = Deliveries.DELIVERED;
+    ownedBuckets = newOwnedBuckets;
+    imports = newImports;
+    publisher.replaceLeases();
+  }
+
+  BucketSet getOwnedBuckets() {
+    return ownedBuckets;
+  }
+
   Optional<ChangeBatch.Lease> grantLease() {
-    return suspensionCount == 0 ? leaseSupplier.get() : Optional.empty();
+    return grantsLeases.getAsBoolean()
+        ? Optional.of(
+            new ChangeBatch.Lease(shardId, epoch, ownedBuckets, List.copyOf(exports), imports))
+        : Optional.empty();
   }
 
   /** With several watchers, one could show the row before another has it, so all must query. */
-  void publishWrite(long partitionHash, @Nullable WrittenRow row) {
+  void publishWrite(BucketSet buckets, long partitionHash, @Nullable WrittenRow row) {
     List<Subscription> watchers = publisher.getWatchers(partitionHash);
     publishChange(
         watchers,
-        new ChangeBatch.PartitionChange(shardId, partitionHash, watchers.size() == 1 ? row : null));
+        new ChangeBatch.PartitionChange(
+            shardId, buckets, partitionHash, watchers.size() == 1 ? row : null));
   }
 
-  void publishTableChange(TableName table) {
+  void publishTableChange(BucketSet buckets, TableName table) {
     if (!publisher.getSubscriptions().isEmpty()) {
       publishChange(
           publisher.getSubscriptions().stream()
               .filter(subscription -> subscription.watchesTable(table))
               .toList(),
-          new ChangeBatch.TableChange(shardId, table));
+          new ChangeBatch.TableChange(buckets, table));
     }
   }
 
-  void publishShardChange() {
-    publishChange(publisher.getSubscriptions(), new ChangeBatch.ShardChange(shardId));
+  /** Invalidates the buckets' rows in the local cache and in those of all subscribers. */
+  void invalidateBuckets(BucketSet buckets) {
+    publisher.localCache.invalidateBuckets(buckets);
+    publishChange(publisher.getSubscriptions(), new ChangeBatch.BucketChange(buckets));
   }
 
   ReplyFence.Commit beginCommit(BucketSet buckets) {
     return fence.beginCommit(buckets);
   }
 
-  /**
-   * Attributes the changes that were just published to {@code buckets}, or to all if it is empty.
-   */
+  /** Attributes the changes that were just published to {@code buckets}. */
   void recordWrittenBuckets(BucketSet buckets) {
     if (!untakenDelivery.isDone()) {
-      fence.addDelivery(buckets.isEmpty() ? BucketSet.ALL : buckets, untakenDelivery);
+      fence.addDelivery(buckets, untakenDelivery);
     }
   }
 
@@ -131,12 +166,16 @@ public final class ShardPublisher {
    * A schema change can alter the partition hashes of later writes, which therefore also wait for
    * the invalidation of the older listings.
    */
-  private CompletableFuture<Void> takeDelivery() {
+  private void publishSchemaChange() {
     if (publishedSchemaVersion != schemaVersion.getAsLong()) {
       publishedSchemaVersion = schemaVersion.getAsLong();
-      publishShardChange();
+      publishChange(publisher.getSubscriptions(), new ChangeBatch.BucketChange(ownedBuckets));
       schemaDelivery = untakenDelivery;
     }
+  }
+
+  private CompletableFuture<Void> takeDelivery() {
+    publishSchemaChange();
     CompletableFuture<Void> delivery = Deliveries.combine(untakenDelivery, schemaDelivery);
     untakenDelivery = Deliveries.DELIVERED;
     return delivery;

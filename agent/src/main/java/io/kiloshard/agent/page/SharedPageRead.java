@@ -6,11 +6,10 @@ import io.kiloshard.core.shard.ShardGroup.Assignment;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardRequest;
 import io.kiloshard.core.shard.ShardRequest.ReadPage;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 
@@ -64,53 +63,60 @@ final class SharedPageRead implements PageSource {
     return undecidedIndexes.isEmpty();
   }
 
-  /**
-   * Returns the request for the leased shards, with the buckets of their leases. With each proxy's
-   * own routing, a listing would change its group for every page after a cutover.
-   */
-  ReadPage createLeasedRequest() {
-    var leased = new ArrayList<Assignment>(assignments.size());
-    long[] commitCounters = new long[assignments.size()];
-    BucketSet released = findReleasedBuckets();
-    for (int index = leasedIndexes.nextSetBit(0);
-        index >= 0;
-        index = leasedIndexes.nextSetBit(index + 1)) {
-      int shardId = assignments.get(index).shardId();
-      BucketSet buckets =
-          getLease(shardId).buckets.intersect(assignments.get(index).buckets().union(released));
-      if (!buckets.isEmpty()) {
-        released = released.subtract(buckets);
-        commitCounters[leased.size()] = request.commitCounters()[index];
-        leased.add(new Assignment(shardId, buckets));
-      }
-    }
+  boolean hasAllLeases() {
+    return leasedIndexes.cardinality() == assignments.size();
+  }
+
+  /** Returns the request for the buckets that leases cover, each assigned to its leased shard. */
+  ReadPage createLeasedRequest(long nowNanos) {
+    ShardGroup group = findLeasedGroup(nowNanos);
     return new ReadPage(
-        leased.equals(assignments) ? request.group() : new ShardGroup(leased),
+        group,
         request.call(),
         request.rowCount(),
         request.settings(),
         request.catalogVersion(),
         forwardedQueryId,
         request.holdBudgetMillis(),
-        Arrays.copyOf(commitCounters, leased.size()));
+        group.equals(request.group())
+            ? request.commitCounters()
+            : group.getAssignments().stream()
+                .mapToLong(shard -> request.getCommitCounter(shard.shardId()))
+                .toArray());
   }
 
   /**
-   * Returns the buckets that their assigned shard no longer claims. Another shard's claim is not
-   * enough, because an old disk can claim a bucket that has moved.
+   * A bucket goes to another shard than the proxy's only if that one no longer claims it, because
+   * an old disk can claim a bucket that has moved.
    */
-  private BucketSet findReleasedBuckets() {
+  private ShardGroup findLeasedGroup(long nowNanos) {
     BucketSet released = BucketSet.EMPTY;
     for (int index = leasedIndexes.nextSetBit(0);
         index >= 0;
         index = leasedIndexes.nextSetBit(index + 1)) {
       Assignment shard = assignments.get(index);
-      BucketSet claimed = getLease(shard.shardId()).buckets;
-      if (!claimed.containsAll(shard.buckets())) {
-        released = released.union(shard.buckets().subtract(claimed));
+      BucketSet covered = subscriber.findCoveredBuckets(getLease(shard.shardId()), nowNanos);
+      if (!covered.containsAll(shard.buckets())) {
+        released = released.union(shard.buckets().subtract(covered));
       }
     }
-    return released;
+    if (released.isEmpty() && hasAllLeases()) {
+      return request.group();
+    }
+    var bucketsByShard = new TreeMap<Integer, BucketSet>();
+    for (Assignment shard : leasedIndexes.stream().mapToObj(assignments::get).toList()) {
+      bucketsByShard.put(shard.shardId(), shard.buckets().subtract(released));
+    }
+    for (HeldLease lease : subscriber.listValidLeases(nowNanos)) {
+      BucketSet gained = subscriber.findCoveredBuckets(lease, nowNanos).intersect(released);
+      bucketsByShard.merge(lease.getGrant().shardId(), gained, BucketSet::union);
+      released = released.subtract(gained);
+    }
+    bucketsByShard.values().removeIf(BucketSet::isEmpty);
+    return new ShardGroup(
+        bucketsByShard.entrySet().stream()
+            .map(entry -> new Assignment(entry.getKey(), entry.getValue()))
+            .toList());
   }
 
   void cancelQueries() {
@@ -137,9 +143,6 @@ final class SharedPageRead implements PageSource {
     }
     queriedShardIds.set(query.shardId());
     HeldLease lease = getLease(query.shardId());
-    lease.connection.watchPartition(
-        Objects.requireNonNull(request.call().lookup()).partitionHash(),
-        Objects.requireNonNull(request.call().query().prefix()).table());
     lease
         .connection
         .sendRequest(query)

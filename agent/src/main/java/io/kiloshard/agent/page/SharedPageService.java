@@ -15,17 +15,20 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers page requests over the shards of all agents from one cache, so that a page costs one
  * message however many agents exist. See journal/shared-page-cache.md. Confined to the event loop.
  */
 public final class SharedPageService {
-  /** Covers a cutover and a slow agent, whose shard would otherwise get a query for every page. */
+  /** Covers a slow agent, whose shard would otherwise get a query for every page. */
   private static final long LEASE_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private static final long RETRY_INTERVAL_MILLIS = 50;
@@ -43,6 +46,9 @@ public final class SharedPageService {
   private List<SharedPageRead> waitingReads = new ArrayList<>();
   private boolean isRetryScheduled;
   private long lastQueryId;
+
+  /** The time from which reads have found a bucket that no lease covers. */
+  private @Nullable Long gapStartNanos;
 
   SharedPageService(
       EventLoop loop,
@@ -67,6 +73,14 @@ public final class SharedPageService {
                 .flatMap(shard -> shard.nodes().stream())
                 .map(ShardNode::agentAddress)
                 .toList();
+          }
+
+          @Override
+          public Set<Address> listAllAgents() {
+            return agent.getRoutingTable().shards().stream()
+                .flatMap(shard -> shard.nodes().stream())
+                .map(ShardNode::agentAddress)
+                .collect(Collectors.toSet());
           }
 
           @Override
@@ -100,9 +114,13 @@ public final class SharedPageService {
   }
 
   private void startOrEnqueueRead(SharedPageRead read) {
-    if (read.checkLeases(loop.ticker().nanoTime(), this::isLeaseAwaited)) {
-      startRead(read);
-      return;
+    long nowNanos = loop.ticker().nanoTime();
+    if (read.checkLeases(nowNanos, this::isLeaseAwaited)) {
+      ShardRequest.ReadPage leased = read.createLeasedRequest(nowNanos);
+      if (!read.hasAllLeases() || !isActivationAwaited(read, leased, nowNanos)) {
+        startRead(read, leased);
+        return;
+      }
     }
     waitingReads.add(read);
     if (!isRetryScheduled) {
@@ -132,12 +150,27 @@ public final class SharedPageService {
       lapse = new Lapse(expiryNanos, nowNanos);
       lapsesByShard.put(shardId, lapse);
     }
-    return nowNanos - lapse.startNanos() < LEASE_WAIT_NANOS
-        && waitingReads.size() < MAX_WAITING_COUNT;
+    return canWait(nowNanos - lapse.startNanos());
   }
 
-  private void startRead(SharedPageRead read) {
-    ShardRequest.ReadPage leased = read.createLeasedRequest();
+  /** The source's lease can report a release just before the target's reports the activation. */
+  private boolean isActivationAwaited(
+      SharedPageRead read, ShardRequest.ReadPage leased, long nowNanos) {
+    if (leased.group().getBuckets().equals(read.request.group().getBuckets())) {
+      gapStartNanos = null;
+      return false;
+    }
+    if (gapStartNanos == null) {
+      gapStartNanos = nowNanos;
+    }
+    return canWait(nowNanos - gapStartNanos);
+  }
+
+  private boolean canWait(long elapsedNanos) {
+    return elapsedNanos < LEASE_WAIT_NANOS && waitingReads.size() < MAX_WAITING_COUNT;
+  }
+
+  private void startRead(SharedPageRead read, ShardRequest.ReadPage leased) {
     if (leased.group().getAssignments().isEmpty()) {
       sendReply(read, PageRead.NOT_MERGED);
     } else {
@@ -152,9 +185,8 @@ public final class SharedPageService {
   }
 
   private void finishRead(SharedPageRead read, ShardRequest.ReadPage leased, ShardReply reply) {
-
-    if (reply.equals(PageRead.EVICTED) && ++read.restartCount <= MAX_RESTART_COUNT) {
-      startRead(read);
+    if (reply.isRedirect() && ++read.restartCount <= MAX_RESTART_COUNT) {
+      startOrEnqueueRead(read);
       return;
     }
     if (!(reply instanceof ShardReply.Page page)) {

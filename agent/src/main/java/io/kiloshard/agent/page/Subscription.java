@@ -58,7 +58,7 @@ final class Subscription {
   }
 
   boolean watchesTable(TableName table) {
-    return watchedTableSlots.get(PageCache.getTableSlot(table));
+    return watchedTableSlots.get(Invalidations.getTableSlot(table));
   }
 
   /** Completes once {@code change} is delivered. */

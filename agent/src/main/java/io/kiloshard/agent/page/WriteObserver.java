@@ -38,17 +38,16 @@ public final class WriteObserver {
 
   private final PageCache cache;
   private final ShardPublisher publisher;
-  private final int shardId;
+
   private final LongSupplier schemaVersion;
   private final RecentWrites recentWrites = new RecentWrites();
 
   private final Map<TransactionId, List<Runnable>> deferredInvalidations = new HashMap<>();
 
-  public WriteObserver(
-      PageCache cache, ShardPublisher publisher, int shardId, LongSupplier schemaVersion) {
+  public WriteObserver(PageCache cache, ShardPublisher publisher, LongSupplier schemaVersion) {
     this.cache = cache;
     this.publisher = publisher;
-    this.shardId = shardId;
+
     this.schemaVersion = schemaVersion;
   }
 
@@ -95,28 +94,31 @@ public final class WriteObserver {
     return reply -> publisher.runAfterTransactionDelivery(id, () -> replySink.accept(reply));
   }
 
-  /** Covers changes that no observed statement made, such as the arrival of a bucket. */
-  public void invalidateShard() {
-    cache.invalidateShard(shardId);
-    recentWrites.recordShardWrite(cache.getClock());
-    publisher.publishShardChange();
+  private void invalidateShard() {
+    publisher.invalidateBuckets(publisher.getOwnedBuckets());
   }
 
-  private void invalidateTable(TableName table) {
-    cache.invalidateTable(shardId, table);
-    recentWrites.recordTableWrite(table, cache.getClock());
-    publisher.publishTableChange(table);
+  private void invalidateTable(Execute request, TableName table) {
+    cache.invalidateTable(getWrittenBuckets(request), table);
+    publisher.publishTableChange(getWrittenBuckets(request), table);
+  }
+
+  /** Through foreign keys, a write to a reference table can reach rows of any bucket. */
+  private BucketSet getWrittenBuckets(Execute request) {
+    return request.buckets().isEmpty() ? publisher.getOwnedBuckets() : request.buckets();
   }
 
   /** Overlapping writes to one row may have committed in either order, so they only invalidate. */
   private void recordWrite(Write write, long partitionHash, @Nullable WrittenRow row) {
-    WrittenRow orderedRow =
-        row != null && !recentWrites.mayConflict(partitionHash, row, write.startTime())
-            ? row
-            : null;
-    cache.recordWrite(shardId, partitionHash, orderedRow);
-    recentWrites.recordWrite(partitionHash, write.request().buckets(), row, cache.getClock());
-    publisher.publishWrite(partitionHash, orderedRow);
+    BucketSet buckets = getWrittenBuckets(write.request());
+    boolean isOrdered =
+        row != null
+            && !recentWrites.mayConflict(partitionHash, buckets, row, write.startTime())
+            && !cache.isInvalidatedAfter(buckets, row.format().table(), write.startTime());
+    WrittenRow orderedRow = isOrdered ? row : null;
+    cache.recordWrite(buckets, partitionHash, orderedRow);
+    recentWrites.recordWrite(partitionHash, buckets, row, cache.getClock());
+    publisher.publishWrite(buckets, partitionHash, orderedRow);
   }
 
   private ShardReply observeReply(Write write, ShardReply reply) {
@@ -132,7 +134,7 @@ public final class WriteObserver {
       return reply;
     }
     if (scope.partitionColumns().isEmpty()) {
-      scope.tables().forEach(table -> atCommit.accept(() -> invalidateTable(table)));
+      scope.tables().forEach(table -> atCommit.accept(() -> invalidateTable(request, table)));
       return reply;
     }
     if (completed.portalId() != 0) {
@@ -177,10 +179,7 @@ public final class WriteObserver {
                     && format.projection().partitionIndex() == index
                     && cache.captures.acceptRow(format, rows.getRowEnd(offset) - offset)
                 ? new WrittenRow(
-                    format,
-                    write.request().buckets(),
-                    value,
-                    DataRows.copyLastColumns(data, offset, capturedStart))
+                    format, value, DataRows.copyLastColumns(data, offset, capturedStart))
                 : null;
         atCommit.accept(() -> recordWrite(write, hash, row));
       }
@@ -199,7 +198,7 @@ public final class WriteObserver {
           } else {
             invalidateShard();
           }
-          publisher.recordWrittenBuckets(request.buckets());
+          publisher.recordWrittenBuckets(getWrittenBuckets(request));
         };
     if (request.transaction() == null) {
       checked.run();

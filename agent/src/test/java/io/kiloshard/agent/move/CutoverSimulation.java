@@ -2,11 +2,11 @@ package io.kiloshard.agent.move;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kiloshard.agent.move.Ownership.Attempt;
 import io.kiloshard.agent.move.Ownership.Release;
 import io.kiloshard.agent.ownership.BucketGate;
 import io.kiloshard.core.json.Json;
 import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.shard.MoveAttempt;
 import io.kiloshard.core.shard.ShardReply;
 import java.util.ArrayList;
 import java.util.List;
@@ -107,7 +107,7 @@ class CutoverSimulation implements Cutover.Steps {
   private final List<Runnable> delayedEvents = new ArrayList<>();
   private final List<Integer> acknowledgedRows = new ArrayList<>();
   private final List<Shard> shards = IntStream.range(0, 3).mapToObj(Shard::new).toList();
-  private Attempt runningAttempt;
+  private MoveAttempt runningAttempt;
   private Shard source;
   private Shard target;
   private BucketGate.Hold hold;
@@ -141,7 +141,7 @@ class CutoverSimulation implements Cutover.Steps {
 
   private void runAttempt() throws Exception {
     var attempt =
-        new Attempt(
+        new MoveAttempt(
             new UUID(random.nextLong(), 0),
             source.ownership.shardId(),
             target.ownership.shardId(),
@@ -179,7 +179,7 @@ class CutoverSimulation implements Cutover.Steps {
   }
 
   private void resolveAttempts(Shard shard) {
-    Predicate<Attempt> isAbandoned =
+    Predicate<MoveAttempt> isAbandoned =
         attempt ->
             !attempt.equals(runningAttempt)
                 && shards.get(attempt.sourceShardId()).ownership.findRelease(attempt).isEmpty();
@@ -283,7 +283,7 @@ class CutoverSimulation implements Cutover.Steps {
   @Override
   public void commitRelease() {
     interleaveEvents();
-    Attempt attempt = runningAttempt;
+    MoveAttempt attempt = runningAttempt;
     source.ownership = source.ownership.releaseBuckets(attempt, 0);
     releaseCount++;
     interleaveEvents();

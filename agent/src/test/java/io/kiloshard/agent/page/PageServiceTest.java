@@ -2,6 +2,7 @@ package io.kiloshard.agent.page;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kiloshard.core.routing.BucketSet;
 import java.util.Random;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
@@ -20,7 +21,11 @@ class PageServiceTest {
     int keyCount = 2 << random.nextInt(11);
     for (int step = 0; step < 2_000; step++) {
       if (step % 300 == 299) {
-        simulation.moveKeys();
+        simulation.runAllEvents();
+        simulation.moves.startRandomMove();
+        simulation.runAllEvents();
+        // This bucket stands for one that has moved to another agent.
+        simulation.listedBuckets = BucketSet.ALL.subtract(BucketSet.of(random.nextInt(4)));
       }
       simulation.runRandomStep(keyCount);
     }
@@ -40,8 +45,8 @@ class PageServiceTest {
     assertThat(simulation.countQueriesOfRead(0, 19 * PageSimulation.PARTITION_COUNT)).isZero();
 
     // These overlap in one partition and shard, but in different buckets.
-    simulation.shardByKey.put(9_000L, 0);
-    simulation.shardByKey.put(9_003L, 0);
+    simulation.bucketByKey.put(9_000L, 0);
+    simulation.bucketByKey.put(9_003L, 1);
     simulation.startWrite(9_000, false, false);
     simulation.startWrite(9_003, false, false);
     simulation.runAllEvents();
@@ -55,7 +60,8 @@ class PageServiceTest {
     simulation.runAllEvents();
     assertThat(simulation.countQueriesOfRead(0, PageSimulation.NO_CURSOR)).isEqualTo(1);
 
-    simulation.moveKeys();
+    simulation.moves.startMove(0, 1, false);
+    simulation.runAllEvents();
     assertThat(simulation.countQueriesOfRead(0, PageSimulation.NO_CURSOR)).isBetween(2, 4);
 
     simulation.servesReads = false;

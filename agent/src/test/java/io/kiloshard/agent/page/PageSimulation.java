@@ -3,7 +3,6 @@ package io.kiloshard.agent.page;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.routing.BucketSet;
-import io.kiloshard.core.shard.ChangeBatch;
 import io.kiloshard.core.shard.Isolation;
 import io.kiloshard.core.shard.PageCall;
 import io.kiloshard.core.shard.PageQuery;
@@ -11,7 +10,6 @@ import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.core.shard.ShardCall;
-import io.kiloshard.core.shard.ShardGroup;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardRequest;
 import io.kiloshard.core.shard.ShardStatement;
@@ -25,15 +23,16 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -66,22 +65,25 @@ class PageSimulation implements PageSource {
   private final List<WriteObserver> observers = new ArrayList<>();
   final List<Runnable> events = new ArrayList<>();
   private final TreeMap<Long, Long> committedRows = new TreeMap<>();
-  final Map<Long, Integer> shardByKey = new HashMap<>();
+  final MoveSimulation moves;
+  final Map<Long, Integer> bucketByKey = new HashMap<>();
+
+  /** The buckets of each write whose commit its agent has not observed yet. */
+  final List<BucketSet> runningWrites = new ArrayList<>();
+
   private final List<Long> keysInFlight = new ArrayList<>();
   private final List<Long> writtenKeys = new ArrayList<>();
   final List<String> violations = new ArrayList<>();
   int pendingReadCount;
   int refusedReadCount;
 
+  final Set<Integer> queriedShardIds = new HashSet<>();
   int queryCount;
   int maxQueryLimit;
   boolean servesReads = true;
 
-  /** Buckets that every lease claims, as one from an old disk can. */
-  BucketSet wronglyClaimedBuckets = BucketSet.EMPTY;
-
-  ShardGroup group;
-  private int nextMovedBucket = 100;
+  /** The buckets that readers ask for. */
+  BucketSet listedBuckets = BucketSet.ALL;
 
   PageSimulation(Random random, int shardCount, int maxCacheBytes, int rowCount) {
     this(random, 1, shardCount, maxCacheBytes, rowCount);
@@ -91,11 +93,7 @@ class PageSimulation implements PageSource {
   PageSimulation(Random random, int agentCount, int shardCount, int maxCacheBytes, int rowCount) {
     channel.freezeTime();
     this.random = random;
-    group =
-        new ShardGroup(
-            IntStream.range(0, shardCount)
-                .mapToObj(id -> new ShardGroup.Assignment(id, BucketSet.of(2 * id, 2 * id + 1)))
-                .toList());
+    moves = new MoveSimulation(this, shardCount);
     service = new PageService(maxCacheBytes, new SimpleMeterRegistry(), "page");
     publishers =
         IntStream.range(0, agentCount)
@@ -104,32 +102,22 @@ class PageSimulation implements PageSource {
                     new ChangePublisher(
                         channel.eventLoop(), index == 0 ? service.getCache() : new PageCache(0)))
             .toList();
-    IntStream.range(0, shardCount).forEach(this::addShard);
+    IntStream.range(0, shardCount).forEach(_ -> addShard());
     boolean isSkewed = random.nextInt(4) == 0;
     for (long key = 0; key < rowCount; key++) {
       committedRows.put(key, 0L);
-      shardByKey.put(key, isSkewed && key % 7 > 0 ? 0 : random.nextInt(shardCount));
+      bucketByKey.put(key, isSkewed && key % 7 > 0 ? 0 : random.nextInt(moves.getBucketCount()));
     }
   }
 
-  private void addShard(int shardId) {
+  final void addShard() {
+    int shardId = shardPublishers.size();
     ChangePublisher publisher = publishers.get(shardId % publishers.size());
-    var shard =
-        new ShardPublisher(
-            publisher,
-            shardId,
-            () -> 1,
-            () ->
-                group.getAssignments().stream()
-                    .filter(assignment -> assignment.shardId() == shardId)
-                    .map(
-                        assignment ->
-                            new ChangeBatch.Lease(
-                                shardId, 0, assignment.buckets().union(wronglyClaimedBuckets)))
-                    .findAny());
+    var shard = new ShardPublisher(publisher, shardId, 0, () -> 1, () -> true);
     publisher.addShard(shard);
     shardPublishers.add(shard);
-    observers.add(new WriteObserver(publisher.localCache, shard, shardId, () -> 1));
+    observers.add(new WriteObserver(publisher.localCache, shard, () -> 1));
+    moves.publishOwnership(shardId);
   }
 
   void readPage(ShardRequest.ReadPage request, Consumer<ShardReply> replySink) {
@@ -167,25 +155,9 @@ class PageSimulation implements PageSource {
     }
   }
 
-  /** Moves half of one shard's keys to another, and reorders the group. */
-  void moveKeys() {
-    runAllEvents();
-    var assignments = new ArrayList<>(group.getAssignments());
-    Collections.shuffle(assignments, random);
-    int sourceId = assignments.getFirst().shardId();
-    int targetId = assignments.getLast().shardId();
-    shardByKey.replaceAll((key, id) -> id == sourceId && key % 2 == 0 ? targetId : id);
-    BucketSet marker = BucketSet.of(nextMovedBucket++);
-    assignments.replaceAll(
-        shard ->
-            shard.shardId() == sourceId || shard.shardId() == targetId
-                ? new ShardGroup.Assignment(shard.shardId(), shard.buckets().union(marker))
-                : shard);
-    group = new ShardGroup(assignments);
-  }
-
   int countQueriesOfRead(int partition, long cursor) {
     queryCount = 0;
+    queriedShardIds.clear();
     startRead(partition, cursor, 20);
     runAllEvents();
     return queryCount;
@@ -193,12 +165,19 @@ class PageSimulation implements PageSource {
 
   /** Writes of one key may overlap, and be acknowledged in another order than they commit. */
   void startWrite(long key, boolean isDelete, boolean inTransaction) {
+    int bucket = bucketByKey.computeIfAbsent(key, _ -> random.nextInt(moves.getBucketCount()));
+    int shardId = moves.getOwner(bucket);
+    if (!moves.admitsRequest(shardId, BucketSet.of(bucket), true)) {
+      return;
+    }
     keysInFlight.add(key);
     writtenKeys.add(key);
     long value = writtenKeys.size();
-    int shardId = shardByKey.computeIfAbsent(key, _ -> random.nextInt(observers.size()));
     WriteObserver observer = observers.get(shardId);
-    int bucket = 2 * (isListed(key) ? shardId : observers.size()) + (int) key % 2;
+    BucketSet pair = BucketSet.of(bucket, random.nextInt(moves.getBucketCount()));
+    BucketSet buckets =
+        value % 7 == 6 && moves.admitsRequest(shardId, pair, true) ? pair : BucketSet.of(bucket);
+    runningWrites.add(buckets);
     var transaction =
         new ShardRequest.Participation(
             new TransactionId(0, value), Isolation.READ_COMMITTED, true, false);
@@ -218,15 +197,7 @@ class PageSimulation implements PageSource {
             new ShardStatement("write", null, new int[0], Access.WRITE, scope), Parameters.EMPTY);
     var request =
         new ShardRequest.Execute(
-            shardId,
-            call,
-            SETTINGS,
-            value % 13 == 12 ? BucketSet.of(bucket, bucket ^ 1) : BucketSet.of(bucket),
-            1,
-            inTransaction ? transaction : null,
-            0,
-            0,
-            0);
+            shardId, call, SETTINGS, buckets, 1, inTransaction ? transaction : null, 0, 0, 0);
     Consumer<ShardReply> acknowledge = _ -> keysInFlight.remove(Long.valueOf(key));
     Runnable endTransaction =
         () -> {
@@ -244,27 +215,30 @@ class PageSimulation implements PageSource {
           if (inTransaction) {
             reply.run();
           }
-          scheduleCommit(key, isDelete ? null : value, inTransaction ? endTransaction : reply);
+          scheduleCommit(
+              buckets, key, isDelete ? null : value, inTransaction ? endTransaction : reply);
         });
   }
 
-  private void scheduleCommit(Long key, Long value, Runnable observeCommit) {
+  private void scheduleCommit(BucketSet buckets, Long key, Long value, Runnable observeCommit) {
     events.add(
         () -> {
           committedRows.compute(key, (_, _) -> value);
-          events.add(observeCommit);
+          events.add(
+              () -> {
+                runningWrites.remove(buckets);
+                observeCommit.run();
+              });
         });
   }
 
-  /** The other keys are in a bucket that the readers do not ask this agent for. */
-  private static boolean isListed(long key) {
-    return key % 11 != 10;
-  }
-
-  private static Stream<List<Long>> selectRows(
-      NavigableMap<Long, Long> rows, long partition, long cursor) {
+  private Stream<List<Long>> selectRows(
+      NavigableMap<Long, Long> rows, BucketSet buckets, long partition, long cursor) {
     return rows.tailMap(cursor, false).entrySet().stream()
-        .filter(row -> row.getKey() % PARTITION_COUNT == partition && isListed(row.getKey()))
+        .filter(
+            row ->
+                row.getKey() % PARTITION_COUNT == partition
+                    && buckets.contains(bucketByKey.get(row.getKey())))
         .map(row -> List.of(row.getValue(), row.getKey()));
   }
 
@@ -281,7 +255,7 @@ class PageSimulation implements PageSource {
             false);
     var request =
         new ShardRequest.ReadPage(
-            group,
+            moves.createRoutedGroup(listedBuckets),
             new PageCall(QUERY, createParameters(partition, cursor), lookup),
             rowCount,
             SETTINGS,
@@ -296,7 +270,14 @@ class PageSimulation implements PageSource {
         request,
         reply -> {
           pendingReadCount--;
-          if (!(reply instanceof ShardReply.Page wholePage)) {
+          BucketSet buckets = request.group().getBuckets();
+          ShardReply pageReply = reply;
+          if (reply instanceof ShardReply.SharedPage shared) {
+            buckets = buckets.subtract(shared.omittedBuckets());
+            pageReply = shared.page();
+            refusedReadCount += shared.omittedBuckets().isEmpty() ? 0 : 1;
+          }
+          if (!(pageReply instanceof ShardReply.Page wholePage)) {
             refusedReadCount++;
             return;
           }
@@ -312,7 +293,7 @@ class PageSimulation implements PageSource {
               .filter(row -> unstableKeys.contains(row.getLast()))
               .forEach(row -> expected.put(row.getLast(), row.getFirst()));
           List<List<Long>> expectedPage =
-              selectRows(expected, partition, cursor).limit(rowCount).toList();
+              selectRows(expected, buckets, partition, cursor).limit(rowCount).toList();
           if (!page.equals(expectedPage)) {
             violations.add(page + " instead of " + expectedPage);
           }
@@ -322,7 +303,7 @@ class PageSimulation implements PageSource {
   @Override
   public boolean canServeReads(
       int shardId, BucketSet buckets, long catalogVersion, long commitCounter) {
-    return servesReads;
+    return servesReads && moves.admitsRequest(shardId, buckets, false);
   }
 
   @Override
@@ -331,18 +312,27 @@ class PageSimulation implements PageSource {
   @Override
   public void dispatchRequest(ShardRequest request, Consumer<ShardReply> replySink) {
     queryCount++;
+    queriedShardIds.add(request.shardId());
     ShardCall call = ((ShardRequest.Execute) request).call();
+    BucketSet buckets = ((ShardRequest.Execute) request).buckets();
+    if (!moves.admitsRequest(request.shardId(), buckets, false)) {
+      replySink.accept(new ShardReply.NotExecuted(ShardReply.Reason.NOT_OWNER));
+      return;
+    }
     long partition = DataRows.getLong(call.parameters().values()[0], 0);
     long cursor = DataRows.getLong(call.parameters().values()[1], 0);
     int limit = Integer.parseInt(call.statement().sql().replaceAll("\\D", ""));
     maxQueryLimit = Math.max(maxQueryLimit, limit);
+    Supplier<List<List<Long>>> query =
+        () -> selectRows(committedRows, buckets, partition, cursor).limit(limit).toList();
+    List<List<Long>> rowsAtAdmission = query.get();
     events.add(
         () -> {
+          // A source does not see the writes of its target.
           List<List<Long>> rows =
-              selectRows(committedRows, partition, cursor)
-                  .filter(row -> shardByKey.get(row.getLast()) == request.shardId())
-                  .limit(limit)
-                  .toList();
+              moves.admitsRequest(request.shardId(), buckets, false)
+                  ? query.get()
+                  : rowsAtAdmission;
           events.add(() -> replySink.accept(createReply(rows)));
         });
   }

@@ -20,13 +20,13 @@ class RecentWritesTest {
   private final RecentWrites writes = new RecentWrites();
 
   @Test
-  void ignoresOtherKeysBucketsPartitionsAndTables() {
+  void ignoresOtherKeysBucketsAndPartitions() {
     writes.recordWrite(PARTITION_HASH, BucketSet.of(2), null, 1);
     writes.recordWrite(PARTITION_HASH + 1, BucketSet.of(1), null, 2);
     writes.recordWrite(PARTITION_HASH, BucketSet.of(1), createRow(8, true), 3);
-    writes.recordTableWrite(new TableName("public", "other"), 4);
 
-    assertThat(writes.mayConflict(PARTITION_HASH, createRow(7, true), 0)).isFalse();
+    assertThat(writes.mayConflict(PARTITION_HASH, BucketSet.of(1), createRow(7, true), 0))
+        .isFalse();
   }
 
   @Test
@@ -38,14 +38,8 @@ class RecentWritesTest {
     writes.recordWrite(PARTITION_HASH, BucketSet.of(0, 1), null, 2);
     assertLastConflict(row, 2);
 
-    writes.recordTableWrite(TABLE, 3);
-    assertLastConflict(row, 3);
-
-    writes.recordShardWrite(4);
-    assertLastConflict(row, 4);
-
-    writes.recordWrite(PARTITION_HASH, BucketSet.of(1), createRow(8, false), 5);
-    assertLastConflict(createRow(7, false), 5);
+    writes.recordWrite(PARTITION_HASH, BucketSet.of(1), createRow(8, false), 3);
+    assertLastConflict(createRow(7, false), 3);
   }
 
   @Test
@@ -58,8 +52,8 @@ class RecentWritesTest {
   }
 
   private void assertLastConflict(WrittenRow row, long expectedTime) {
-    assertThat(writes.mayConflict(PARTITION_HASH, row, expectedTime - 1)).isTrue();
-    assertThat(writes.mayConflict(PARTITION_HASH, row, expectedTime)).isFalse();
+    assertThat(writes.mayConflict(PARTITION_HASH, BucketSet.of(1), row, expectedTime - 1)).isTrue();
+    assertThat(writes.mayConflict(PARTITION_HASH, BucketSet.of(1), row, expectedTime)).isFalse();
   }
 
   private static WrittenRow createRow(int key, boolean isCanonical) {
@@ -67,6 +61,6 @@ class RecentWritesTest {
     var format =
         new RowFormat(TABLE, projection, List.of(), new SessionSettings("user", Map.of()), 1);
     RowBatch row = RowBatch.encodeRows(List.<byte[][]>of(new byte[][] {{(byte) key}}));
-    return new WrittenRow(format, BucketSet.of(1), new byte[0], row.data());
+    return new WrittenRow(format, new byte[0], row.data());
   }
 }

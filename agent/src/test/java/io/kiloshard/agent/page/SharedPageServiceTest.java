@@ -4,10 +4,12 @@ import static io.kiloshard.agent.page.PageSimulation.NO_CURSOR;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.shard.MoveAttempt;
 import io.kiloshard.core.shard.ShardReply;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
@@ -35,6 +37,45 @@ class SharedPageServiceTest {
       // Each message is one more event than in a single agent.
       simulation.runEvent();
     }
+    assertRecovery(simulation);
+  }
+
+  @Property(tries = 1_000, seed = "1")
+  void pagesReflectEveryAcknowledgedWriteThroughMoves(@ForAll long seed) {
+    var random = new Random(seed);
+    int shardCount = 1 + random.nextInt(3);
+    var simulation =
+        new SharedPageSimulation(
+            random,
+            random.nextInt(4) == 0 ? 2 : 1,
+            1 + random.nextInt(shardCount + 2),
+            shardCount,
+            random.nextInt(3) == 0 ? 3_000 : 1 << 20,
+            random.nextInt(1 << random.nextInt(8)));
+    int keyCount = 2 << random.nextInt(5);
+    for (int step = 0; step < 3_000; step++) {
+      if (step == 100 || step == 1_000) {
+        simulation.addShard();
+      }
+      switch (random.nextInt(300)) {
+        case 0 -> simulation.partitionConnection();
+        case 1, 2, 3, 4 -> simulation.closePartitionedConnections();
+        case 5, 6, 7, 8, 9 -> simulation.advanceTime(random.nextInt(1 << random.nextInt(8, 12)));
+        case 10, 11, 12, 13 -> simulation.delayConnection();
+        case 14, 15, 16, 17 -> simulation.resumeConnections();
+        default -> simulation.runRandomStep(keyCount);
+      }
+      if (random.nextInt(12) == 0) {
+        simulation.moves.startRandomMove();
+      }
+      simulation.runEvent();
+      simulation.runEvent();
+    }
+    assertRecovery(simulation);
+  }
+
+  private static void assertRecovery(SharedPageSimulation simulation) {
+    simulation.resumeConnections();
     simulation.closePartitionedConnections();
     simulation.runAllEvents();
     for (int second = 0; second < 3; second++) {
@@ -83,28 +124,72 @@ class SharedPageServiceTest {
   }
 
   @Example
-  void readWaitsForASuspendedLeaseAndThenLeavesItsShardToTheProxy() {
+  void moveNeitherDelaysPagesNorInvalidatesRows() {
+    SharedPageSimulation simulation = createWarmSimulation();
+    simulation.addShard();
+    simulation.moves.startMove(0, 2, false);
+    while (!simulation.events.isEmpty()) {
+      simulation.queryCount = 0;
+      simulation.startRead(0, NO_CURSOR, 20);
+      assertThat(simulation.pendingReadCount + simulation.queryCount).isZero();
+      simulation.runEvent();
+    }
+    assertThat(simulation.moves.getOwner(0)).isEqualTo(2);
+    simulation.bucketByKey.put(9_000L, 0);
+    simulation.startWrite(9_000, false, false);
+    simulation.runAllEvents();
+    assertThat(simulation.countQueriesOfRead(0, NO_CURSOR)).isZero();
+
+    simulation.startWrite(9_000, true, false);
+    simulation.runAllEvents();
+    simulation.countQueriesOfRead(0, NO_CURSOR);
+    assertThat(simulation.queriedShardIds).containsOnly(0, 2);
+    assertThat(simulation.refusedReadCount).isZero();
+    assertThat(simulation.violations).isEmpty();
+  }
+
+  @Example
+  void targetAcknowledgesNoWriteThatALateWatchHasMissed() {
+    var simulation = new SharedPageSimulation(new Random(1), 1, 2, 1, 1 << 20, 30);
+    simulation.addShard();
+    simulation.bucketByKey.put(0L, 0);
+    simulation.countQueriesOfRead(1, NO_CURSOR);
+    simulation.delayRequestsToLastAgent();
+    simulation.countQueriesOfRead(0, NO_CURSOR);
+    simulation.moves.startMove(0, 1, false);
+    simulation.runAllEvents();
+    simulation.startWrite(0, false, false);
+    simulation.runAllEvents();
+    assertThat(simulation.countPendingWrites()).isOne();
+
+    simulation.resumeConnections();
+    simulation.runAllEvents();
+    assertRecovery(simulation);
+  }
+
+  @Example
+  void readWaitsForATargetToConfirmItsImportAndThenLeavesTheBucketsToTheProxy() {
     SharedPageSimulation simulation = createWarmSimulation();
     ShardPublisher shard = simulation.shardPublishers.getFirst();
-    CompletableFuture<Void> suspension = shard.suspendLeases();
-    assertThat(suspension).isNotDone();
+    var attempt = new MoveAttempt(new UUID(0, 0), 0, 1, BucketSet.of(0));
+    CompletableFuture<Void> announcement = shard.beginExport(attempt);
+    assertThat(announcement).isNotDone();
     simulation.runAllEvents();
-    assertThat(suspension).isDone();
+    assertThat(announcement).isDone();
     assertThat(simulation.countQueriesOfRead(0, NO_CURSOR)).isZero();
     assertThat(simulation.pendingReadCount).isEqualTo(1);
 
-    shard.resumeLeases();
-
+    shard.endExport(attempt);
     simulation.runAllEvents();
     assertThat(simulation.pendingReadCount + simulation.refusedReadCount).isZero();
 
-    shard.suspendLeases();
-
+    shard.beginExport(attempt);
     simulation.runAllEvents();
     simulation.startRead(0, NO_CURSOR, 20);
     simulation.advanceTime(1_000);
     simulation.runAllEvents();
     assertThat(simulation.refusedReadCount).isEqualTo(1);
+    assertThat(simulation.violations).isEmpty();
   }
 
   @Example
@@ -121,7 +206,7 @@ class SharedPageServiceTest {
     }
     assertThat(repliedBuckets).containsExactly(3);
 
-    shard.publishShardChange();
+    shard.invalidateBuckets(BucketSet.of(1));
     shard.recordWrittenBuckets(BucketSet.of(1));
     commit.finish();
     assertThat(repliedBuckets).containsExactly(3, 2);
@@ -153,7 +238,7 @@ class SharedPageServiceTest {
     for (int readCount = 0; readCount < 10; readCount++) {
       simulation.countQueriesOfRead(0, 2_900);
     }
-    simulation.shardPublishers.forEach(ShardPublisher::publishShardChange);
+    simulation.shardPublishers.forEach(shard -> shard.invalidateBuckets(shard.getOwnedBuckets()));
     simulation.runAllEvents();
 
     assertThat(simulation.countQueriesOfRead(0, NO_CURSOR)).isGreaterThanOrEqualTo(16);
@@ -163,7 +248,7 @@ class SharedPageServiceTest {
   @Example
   void readsABucketWithTwoClaimsFromTheShardThatTheProxyNames() {
     var simulation = new SharedPageSimulation(new Random(1), 1, 2, 1 << 20, 3_000);
-    simulation.wronglyClaimedBuckets = BucketSet.of(1);
+    simulation.moves.claimOnAllShards(BucketSet.of(1));
     simulation.countQueriesOfRead(0, NO_CURSOR);
 
     assertThat(simulation.refusedReadCount + simulation.pendingReadCount).isZero();

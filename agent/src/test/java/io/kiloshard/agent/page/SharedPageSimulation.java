@@ -1,6 +1,5 @@
 package io.kiloshard.agent.page;
 
-import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.routing.Address;
 import io.kiloshard.core.shard.ChangeBatch;
 import io.kiloshard.core.shard.ChangeCodec;
@@ -14,11 +13,15 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Reads the pages through subscribers, over connections that delay messages and break. */
@@ -29,7 +32,17 @@ final class SharedPageSimulation extends PageSimulation implements ChangeSubscri
 
   SharedPageSimulation(
       Random random, int subscriberCount, int shardCount, int maxCacheBytes, int rowCount) {
-    super(random, Math.ceilDiv(shardCount, 2), shardCount, 0, rowCount);
+    this(random, subscriberCount, Math.ceilDiv(shardCount, 2), shardCount, maxCacheBytes, rowCount);
+  }
+
+  SharedPageSimulation(
+      Random random,
+      int subscriberCount,
+      int agentCount,
+      int shardCount,
+      int maxCacheBytes,
+      int rowCount) {
+    super(random, agentCount, shardCount, 0, rowCount);
     services =
         Stream.generate(
                 () ->
@@ -51,6 +64,22 @@ final class SharedPageSimulation extends PageSimulation implements ChangeSubscri
     }
   }
 
+  /** Delays one direction of a random connection until {@link #resumeConnections}. */
+  void delayConnection() {
+    if (!connections.isEmpty()) {
+      FakeConnection connection = connections.get(random.nextInt(connections.size()));
+      connection.setDelayedQueue(random.nextBoolean() ? connection.requests : connection.replies);
+    }
+  }
+
+  void delayRequestsToLastAgent() {
+    connections.getLast().setDelayedQueue(connections.getLast().requests);
+  }
+
+  void resumeConnections() {
+    connections.forEach(connection -> connection.setDelayedQueue(null));
+  }
+
   /** Makes each end of the partitioned connections notice that, at different times. */
   void closePartitionedConnections() {
     for (FakeConnection connection : connections) {
@@ -64,22 +93,19 @@ final class SharedPageSimulation extends PageSimulation implements ChangeSubscri
 
   @Override
   void readPage(ShardRequest.ReadPage request, Consumer<ShardReply> replySink) {
-    services
-        .get(readCount++ % services.size())
-        .readPage(
-            this,
-            request,
-            reply ->
-                replySink.accept(
-                    reply instanceof ShardReply.SharedPage shared
-                            && shared.omittedBuckets().isEmpty()
-                        ? shared.page()
-                        : reply));
+    services.get(readCount++ % services.size()).readPage(this, request, replySink);
   }
 
   @Override
   public List<Address> listAgents(int shardId) {
     return List.of(new Address("agent", 1 + shardId % publishers.size()));
+  }
+
+  @Override
+  public Set<Address> listAllAgents() {
+    return IntStream.range(0, shardPublishers.size())
+        .mapToObj(shardId -> listAgents(shardId).getFirst())
+        .collect(Collectors.toCollection(LinkedHashSet::new));
   }
 
   @Override
@@ -97,17 +123,17 @@ final class SharedPageSimulation extends PageSimulation implements ChangeSubscri
     private final Deque<Runnable> replies = new ArrayDeque<>();
     boolean isPartitioned;
 
+    /** The direction whose messages wait, if any. */
+    Deque<Runnable> delayedQueue;
+
     FakeConnection(ChangePublisher publisher) {
       this.publisher = publisher;
       subscription = publisher.addSubscription(() -> isPartitioned = true);
     }
 
     @Override
-    public void watchPartition(long partitionHash, TableName table) {
-      sendMessage(
-          requests,
-          () ->
-              publisher.watchPartition(subscription, partitionHash, PageCache.getTableSlot(table)));
+    public void watchPartition(long partitionHash, int tableSlot) {
+      sendMessage(requests, () -> publisher.watchPartition(subscription, partitionHash, tableSlot));
     }
 
     @Override
@@ -140,13 +166,22 @@ final class SharedPageSimulation extends PageSimulation implements ChangeSubscri
 
     private void sendMessage(Deque<Runnable> queue, Runnable message) {
       queue.add(message);
-      events.add(
-          () -> {
-            Runnable oldest = queue.remove();
-            if (!isPartitioned) {
-              oldest.run();
-            }
-          });
+      events.add(() -> deliverMessage(queue));
+    }
+
+    private void deliverMessage(Deque<Runnable> queue) {
+      Runnable oldest = queue.equals(delayedQueue) ? null : queue.poll();
+      if (oldest != null && !isPartitioned) {
+        oldest.run();
+      }
+    }
+
+    private void setDelayedQueue(Deque<Runnable> queue) {
+      Deque<Runnable> resumed = delayedQueue;
+      delayedQueue = queue;
+      if (resumed != null) {
+        resumed.forEach(_ -> events.add(() -> deliverMessage(resumed)));
+      }
     }
 
     private static ChangeBatch encodeAndDecode(ChangeBatch batch) {

@@ -11,26 +11,38 @@ import org.jspecify.annotations.Nullable;
  * replace the previous ones.
  */
 public record ChangeBatch(List<Change> changes, List<Lease> leases) {
-  /** A committed change that affects a subscriber's cached rows of one shard. */
+  /** A committed change that affects a subscriber's cached rows. */
   public sealed interface Change {}
 
-  /** Without {@code row}, the shard must be queried again for the partition. */
-  public record PartitionChange(int shardId, long partitionHash, @Nullable WrittenRow row)
+  /** Without {@code row}, the buckets must be queried again for the partition. */
+  public record PartitionChange(
+      int shardId, BucketSet buckets, long partitionHash, @Nullable WrittenRow row)
       implements Change {}
 
-  /** Any row of the table may have changed. */
-  public record TableChange(int shardId, TableName table) implements Change {}
+  /** Any row of the table in the buckets may have changed. */
+  public record TableChange(BucketSet buckets, TableName table) implements Change {}
 
-  /** Any row, or the schema, may have changed. */
-  public record ShardChange(int shardId) implements Change {}
+  /** Any row in the buckets, or the schema, may have changed. */
+  public record BucketChange(BucketSet buckets) implements Change {}
+
+  /** The target of a move has activated its buckets. No row has changed. */
+  public record Activation(MoveAttempt move) implements Change {}
 
   /**
-   * Until {@link #DURATION_NANOS} after the poll was sent, no write to {@code buckets} that the
-   * subscriber watches is acknowledged before the subscriber has its change.
+   * Until {@link #DURATION_NANOS} after the poll was sent, the shard acknowledges no write that the
+   * subscriber watches before the subscriber has its change, and releases only the buckets of
+   * {@code exports}.
    *
    * @param epoch the shard's agent epoch. Rows that were read in another one are invalid
+   * @param buckets those that the shard owns
+   * @param imports the moves whose buckets the shard has not activated yet
    */
-  public record Lease(int shardId, long epoch, BucketSet buckets) {
+  public record Lease(
+      int shardId,
+      long epoch,
+      BucketSet buckets,
+      List<MoveAttempt> exports,
+      List<MoveAttempt> imports) {
     public static final long DURATION_NANOS = TimeUnit.SECONDS.toNanos(1);
   }
 }

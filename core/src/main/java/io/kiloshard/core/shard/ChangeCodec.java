@@ -2,12 +2,14 @@ package io.kiloshard.core.shard;
 
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.shard.ChangeBatch.Activation;
+import io.kiloshard.core.shard.ChangeBatch.BucketChange;
 import io.kiloshard.core.shard.ChangeBatch.Change;
 import io.kiloshard.core.shard.ChangeBatch.Lease;
 import io.kiloshard.core.shard.ChangeBatch.PartitionChange;
-import io.kiloshard.core.shard.ChangeBatch.ShardChange;
 import io.kiloshard.core.shard.ChangeBatch.TableChange;
 import io.netty.buffer.ByteBuf;
+import java.util.UUID;
 
 /**
  * One end of a connection's subscription messages. It is stateful: every encoded message must be
@@ -24,17 +26,15 @@ public final class ChangeCodec {
 
   private static final int PARTITION_CHANGE = 0;
   private static final int TABLE_CHANGE = 1;
-  private static final int SHARD_CHANGE = 2;
+  private static final int BUCKET_CHANGE = 2;
+  private static final int ACTIVATION = 3;
 
   private final WireDictionary<RowFormat> polledFormats =
       new WireDictionary<>(ChangeCodec::writeFormat, ChangeCodec::readFormat);
   private final WireDictionary<RowFormat> rowFormats =
       new WireDictionary<>(ChangeCodec::writeFormat, ChangeCodec::readFormat);
   private final WireDictionary<Lease> leases =
-      new WireDictionary<>(
-          (output, lease) ->
-              lease.buckets().writeTo(output.writeInt(lease.shardId()).writeLong(lease.epoch())),
-          input -> new Lease(input.readInt(), input.readLong(), BucketSet.readFrom(input)));
+      new WireDictionary<>(ChangeCodec::writeLease, ChangeCodec::readLease);
 
   public void encodePoll(ByteBuf output, ChangePoll poll) {
     WireValues.writeList(output, poll.uncachedPartitionHashes(), ByteBuf::writeLong);
@@ -60,42 +60,75 @@ public final class ChangeCodec {
 
   private void writeChange(ByteBuf output, Change change) {
     switch (change) {
-      case PartitionChange(int shardId, long partitionHash, var row) -> {
-        output.writeByte(PARTITION_CHANGE).writeInt(shardId).writeLong(partitionHash);
-        WireValues.writeOptional(output, row, this::writeRow);
+      case PartitionChange(int shardId, BucketSet buckets, long partitionHash, var row) -> {
+        buckets.writeTo(output.writeByte(PARTITION_CHANGE).writeInt(shardId));
+        WireValues.writeOptional(output.writeLong(partitionHash), row, this::writeRow);
       }
-      case TableChange(int shardId, TableName table) ->
-          WireValues.writeTableName(output.writeByte(TABLE_CHANGE).writeInt(shardId), table);
-      case ShardChange(int shardId) -> output.writeByte(SHARD_CHANGE).writeInt(shardId);
+      case TableChange(BucketSet buckets, TableName table) -> {
+        buckets.writeTo(output.writeByte(TABLE_CHANGE));
+        WireValues.writeTableName(output, table);
+      }
+      case BucketChange(BucketSet buckets) -> buckets.writeTo(output.writeByte(BUCKET_CHANGE));
+      case Activation(MoveAttempt move) -> writeMove(output.writeByte(ACTIVATION), move);
     }
   }
 
   private Change readChange(ByteBuf input) {
     int kind = input.readByte();
-    int shardId = input.readInt();
     return switch (kind) {
       case PARTITION_CHANGE ->
           new PartitionChange(
-              shardId, input.readLong(), WireValues.readOptional(input, this::readRow));
-      case TABLE_CHANGE -> new TableChange(shardId, WireValues.readTableName(input));
-      case SHARD_CHANGE -> new ShardChange(shardId);
+              input.readInt(),
+              BucketSet.readFrom(input),
+              input.readLong(),
+              WireValues.readOptional(input, this::readRow));
+      case TABLE_CHANGE ->
+          new TableChange(BucketSet.readFrom(input), WireValues.readTableName(input));
+      case BUCKET_CHANGE -> new BucketChange(BucketSet.readFrom(input));
+      case ACTIVATION -> new Activation(readMove(input));
       default -> throw new IllegalArgumentException("unknown change kind " + kind);
     };
   }
 
+  private static void writeLease(ByteBuf output, Lease lease) {
+    lease.buckets().writeTo(output.writeInt(lease.shardId()).writeLong(lease.epoch()));
+    WireValues.writeList(output, lease.exports(), ChangeCodec::writeMove);
+    WireValues.writeList(output, lease.imports(), ChangeCodec::writeMove);
+  }
+
+  private static Lease readLease(ByteBuf input) {
+    return new Lease(
+        input.readInt(),
+        input.readLong(),
+        BucketSet.readFrom(input),
+        WireValues.readList(input, ChangeCodec::readMove),
+        WireValues.readList(input, ChangeCodec::readMove));
+  }
+
+  private static void writeMove(ByteBuf output, MoveAttempt move) {
+    output.writeLong(move.id().getMostSignificantBits());
+    output.writeLong(move.id().getLeastSignificantBits());
+    move.buckets().writeTo(output.writeInt(move.sourceShardId()).writeInt(move.targetShardId()));
+  }
+
+  private static MoveAttempt readMove(ByteBuf input) {
+    return new MoveAttempt(
+        new UUID(input.readLong(), input.readLong()),
+        input.readInt(),
+        input.readInt(),
+        BucketSet.readFrom(input));
+  }
+
   private void writeRow(ByteBuf output, WrittenRow row) {
     rowFormats.writeValue(output, row.format());
-    row.buckets().writeTo(output);
+
     WireValues.writeBytes(output, row.partitionValue());
     WireValues.writeBytes(output, row.data());
   }
 
   private WrittenRow readRow(ByteBuf input) {
     return new WrittenRow(
-        rowFormats.readValue(input),
-        BucketSet.readFrom(input),
-        WireValues.readBytes(input),
-        WireValues.readBytes(input));
+        rowFormats.readValue(input), WireValues.readBytes(input), WireValues.readBytes(input));
   }
 
   private static void writeFormat(ByteBuf output, RowFormat format) {

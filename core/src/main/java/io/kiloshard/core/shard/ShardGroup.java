@@ -1,6 +1,8 @@
 package io.kiloshard.core.shard;
 
 import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.routing.Buckets;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +14,9 @@ public final class ShardGroup {
   private final List<Assignment> assignments;
   private final BucketSet buckets;
   private final int hashCode;
+
+  /** Built on first use, because most groups are only compared. */
+  private volatile short @Nullable [] indexesByBucket;
 
   public ShardGroup(List<Assignment> assignments) {
     this.assignments = List.copyOf(assignments);
@@ -26,6 +31,33 @@ public final class ShardGroup {
 
   public BucketSet getBuckets() {
     return buckets;
+  }
+
+  /** Returns the index of the assignment that has {@code bucket}, or -1. */
+  public int findIndex(int bucket) {
+    short[] indexes = indexesByBucket;
+    if (indexes == null) {
+      indexes = new short[Buckets.COUNT];
+      Arrays.fill(indexes, (short) -1);
+      for (int index = 0; index < assignments.size(); index++) {
+        for (int assigned : assignments.get(index).buckets().toArray()) {
+          indexes[assigned] = (short) index;
+        }
+      }
+      indexesByBucket = indexes;
+    }
+    return indexes[bucket];
+  }
+
+  /** Returns {@code selected} with all buckets of each assignment that has one of them. */
+  public BucketSet expandToAssignments(BucketSet selected) {
+    BucketSet expanded = selected;
+    for (Assignment assignment : assignments) {
+      if (assignment.buckets().intersects(selected)) {
+        expanded = expanded.union(assignment.buckets());
+      }
+    }
+    return expanded;
   }
 
   @Override

@@ -20,6 +20,10 @@ public sealed interface ShardReply {
         && !error.hasSqlState(SqlState.PROTOCOL_VIOLATION);
   }
 
+  default boolean isRedirect() {
+    return this instanceof NotExecuted refusal && refusal.reason() == Reason.NOT_OWNER;
+  }
+
   default boolean isStaleCatalog() {
     return this instanceof NotExecuted refusal && refusal.reason() == Reason.STALE_CATALOG;
   }

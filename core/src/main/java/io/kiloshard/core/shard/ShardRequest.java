@@ -74,6 +74,16 @@ public sealed interface ShardRequest {
     public int shardId() {
       return group.getAssignments().getFirst().shardId();
     }
+
+    /** Returns 0 for a shard outside the group. */
+    public long getCommitCounter(int shardId) {
+      for (int index = 0; index < group.getAssignments().size(); index++) {
+        if (group.getAssignments().get(index).shardId() == shardId) {
+          return commitCounters[index];
+        }
+      }
+      return 0;
+    }
   }
 
   /**

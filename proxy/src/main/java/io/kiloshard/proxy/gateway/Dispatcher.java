@@ -114,7 +114,7 @@ final class Dispatcher {
                 });
   }
 
-  /** Any refusal is left to the requests for single shards, which handle redirects and outages. */
+  /** A redirect updates the routing. Outages are left to the requests for single shards. */
   CompletableFuture<Optional<ShardResult>> tryReadPage(
       ShardGroup group, PageCall call, int rowCount) {
     return sendPageRequest(group, createPageRequest(group, call, rowCount));
@@ -168,6 +168,9 @@ final class Dispatcher {
               }
               if (reply instanceof ShardReply.Failed failed && !failed.isOutcomeUnknown()) {
                 throw statement.translateError(failed.error());
+              }
+              if (reply instanceof NotExecuted refusal && reply.isRedirect()) {
+                client.getView().updateOwners(refusal.owners());
               }
               return Optional.empty();
             });

@@ -71,11 +71,31 @@ final class Scatter {
       for (ShardGroup group : routing.assignToAgents(buckets)) {
         scatter.sendPart(
             new Assignment(group.getAssignments().getFirst().shardId(), group.getBuckets()),
-            () -> dispatcher.tryReadPage(group, call, rowCount));
+            () -> scatter.readGroup(group, call, rowCount));
       }
     }
     scatter.finishPart();
     return scatter.completion;
+  }
+
+  /** After a redirect, the agent still merges the buckets that it has kept. */
+  private CompletableFuture<Optional<ShardResult>> readGroup(
+      ShardGroup group, PageCall call, int rowCount) {
+    return dispatcher
+        .tryReadPage(group, call, rowCount)
+        .thenCompose(
+            result -> {
+              if (result.isEmpty()) {
+                for (ShardGroup current : view.getRouting().assignToAgents(BucketSet.ALL)) {
+                  if (!current.equals(group)
+                      && group.getBuckets().containsAll(current.getBuckets())
+                      && 2 * current.getBuckets().size() > group.getBuckets().size()) {
+                    return dispatcher.tryReadPage(current, call, rowCount);
+                  }
+                }
+              }
+              return CompletableFuture.completedFuture(result);
+            });
   }
 
   private void sendParts(BucketSet buckets) {
