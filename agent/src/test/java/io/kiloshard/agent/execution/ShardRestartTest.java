@@ -252,7 +252,7 @@ class ShardRestartTest extends AgentFixture {
     Participation repair = createTransaction();
     String token = ShardRoles.deriveToken(agent.getConfig());
     proxy
-        .sendStatement(repair, Access.DDL, "SELECT kiloshard.suspend_foreign_keys($1)", token)
+        .sendStatement(repair, Access.DDL, "SELECT kiloshard.suspend_constraints($1)", token)
         .join();
     proxy
         .sendStatement(
