@@ -48,34 +48,12 @@ final class CatalogBuilder {
     after.relations().forEach(relation -> PlacementRules.checkRelation(next, relation));
     ClockRules.createLiteralCheck(change.sql()).ifPresent(rowChecks::add);
     if (change.sql().toLowerCase(Locale.ROOT).contains("cache")) {
-      rowChecks.add(createSequenceCacheCheck());
+      rowChecks.add(OptionRules.createSequenceCacheCheck());
     }
     if (!next.views().isEmpty()) {
-      rowChecks.add(createBarrierCheck());
+      rowChecks.add(OptionRules.createBarrierCheck());
     }
     return next;
-  }
-
-  /** A view's query is merged into the statement, whose conditions may then be evaluated first. */
-  private static RowCheck createBarrierCheck() {
-    return new RowCheck(
-        "SELECT EXISTS (SELECT FROM pg_catalog.pg_class, pg_options_to_table(reloptions)"
-            + " WHERE oid >= 16384 AND relkind = 'v' AND CASE option_name"
-            + " WHEN 'security_barrier' THEN option_value::boolean END)",
-        "f",
-        SqlException.unsupported(
-            "a view with security_barrier is not supported",
-            "Remove the option. A view's reader also needs the privileges on its tables."));
-  }
-
-  /** Each shared backend would cache its own values, so a session would get them out of order. */
-  private static RowCheck createSequenceCacheCheck() {
-    return new RowCheck(
-        "SELECT EXISTS (SELECT FROM pg_catalog.pg_sequence JOIN pg_catalog.pg_class ON oid = seqrelid"
-            + " WHERE seqcache > 1 AND relnamespace <> 'kiloshard'::regnamespace)",
-        "f",
-        SqlException.unsupported(
-            "a sequence with CACHE above 1 is not supported", "Remove the CACHE option."));
   }
 
   List<RowCheck> getRowChecks() {

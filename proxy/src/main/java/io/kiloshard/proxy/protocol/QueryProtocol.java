@@ -19,7 +19,7 @@ import io.kiloshard.proxy.session.TransactionBlock;
 import io.kiloshard.proxy.setting.SettingResolver;
 import io.kiloshard.proxy.setting.SettingValues;
 import io.kiloshard.sql.command.Command;
-import io.kiloshard.sql.lexer.Lexer;
+import io.kiloshard.sql.lexer.StatementSplitter;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
@@ -185,7 +185,8 @@ final class QueryProtocol {
     if (position == null) {
       return error;
     }
-    int startOffset = List.copyOf(Lexer.findStatements(query).keySet()).get(statementIndex);
+    int startOffset =
+        List.copyOf(StatementSplitter.findStatements(query).keySet()).get(statementIndex);
     return error.withField(
         'P', Integer.toString(query.codePointCount(0, startOffset) + Integer.parseInt(position)));
   }

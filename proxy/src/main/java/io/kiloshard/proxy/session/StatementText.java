@@ -8,6 +8,7 @@ import io.kiloshard.sql.command.CommandParser;
 import io.kiloshard.sql.command.SessionCall;
 import io.kiloshard.sql.command.SessionCallParser;
 import io.kiloshard.sql.lexer.Lexer;
+import io.kiloshard.sql.lexer.StatementSplitter;
 import io.kiloshard.sql.lexer.Token;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +40,7 @@ public record StatementText(
           classifyStatement(
               query.substring(0, tokens.get(tokenCount - 1).end()), tokens.subList(0, tokenCount)));
     }
-    List<String> statements = Lexer.splitStatements(query);
+    List<String> statements = StatementSplitter.splitStatements(query);
     return statements.isEmpty()
         ? EMPTY_QUERY
         : statements.stream().map(sql -> classifyStatement(sql, Lexer.tokenize(sql))).toList();

@@ -47,7 +47,8 @@ class LexerTest {
 
   @Test
   void splitsAtSemicolonsOutsideStringsAndComments() {
-    assertThat(Lexer.splitStatements("; SELECT ';' /* ; */; -- ;\nSELECT $$;$$, \";\";;"))
+    assertThat(
+            StatementSplitter.splitStatements("; SELECT ';' /* ; */; -- ;\nSELECT $$;$$, \";\";;"))
         .containsExactly("SELECT ';'", "SELECT $$;$$, \";\"");
   }
 

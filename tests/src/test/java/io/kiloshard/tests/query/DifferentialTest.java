@@ -3,7 +3,7 @@ package io.kiloshard.tests.query;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.core.routing.Buckets;
-import io.kiloshard.sql.lexer.Lexer;
+import io.kiloshard.sql.lexer.StatementSplitter;
 import io.kiloshard.tests.harness.TestCluster;
 import io.kiloshard.tests.query.DifferentialFixture.ConnectionPair;
 import java.io.IOException;
@@ -43,7 +43,7 @@ class DifferentialTest {
   }
 
   static List<String> readStatements() throws IOException {
-    return Lexer.splitStatements(DifferentialFixture.readResource("queries.sql"));
+    return StatementSplitter.splitStatements(DifferentialFixture.readResource("queries.sql"));
   }
 
   @ParameterizedTest

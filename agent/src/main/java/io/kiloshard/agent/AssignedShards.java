@@ -1,0 +1,108 @@
+package io.kiloshard.agent;
+
+import io.kiloshard.agent.move.OwnershipStore;
+import io.kiloshard.agent.runtime.AgentContext;
+import io.kiloshard.agent.runtime.ShardDatabase;
+import io.kiloshard.agent.schema.ShardSchema;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.routing.ShardInfo;
+import io.kiloshard.core.rpc.Empty;
+import io.kiloshard.core.shard.AcceptDataLoss;
+import io.kiloshard.core.shard.InitializeShard;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Runs a {@link ShardSupervisor} for each shard whose primary this agent serves. Thread-safe. */
+final class AssignedShards implements AutoCloseable {
+  private final AgentContext context;
+  private final Map<Integer, ShardSupervisor> supervisors = new HashMap<>();
+  private boolean closed;
+
+  AssignedShards(AgentContext context) {
+    this.context = context;
+  }
+
+  /** Registers the requests that prepare a shard which cannot be activated yet. */
+  void registerControlMethods() {
+    context
+        .getControlMethods()
+        .registerMethod(InitializeShard.METHOD, InitializeShard.class, this::initializeShard)
+        .registerMethod(AcceptDataLoss.METHOD, AcceptDataLoss.class, this::acceptDataLoss);
+  }
+
+  boolean areAllActive() {
+    return listAssignedShards().stream().allMatch(shard -> context.findShard(shard.id()) != null);
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    supervisors.values().forEach(ShardSupervisor::close);
+  }
+
+  private List<ShardInfo> listAssignedShards() {
+    return context.getRoutingTable().shards().stream()
+        .filter(shard -> shard.getPrimaryNode().agentName().equals(context.getName()))
+        .toList();
+  }
+
+  synchronized void assignShards() {
+    if (closed) {
+      return;
+    }
+    var unassigned = new HashMap<>(supervisors);
+    for (ShardInfo shard : listAssignedShards()) {
+      ShardSupervisor supervisor = unassigned.remove(shard.id());
+      if (supervisor == null || !supervisor.hasSamePrimary(shard)) {
+        if (supervisor != null) {
+          supervisor.close();
+        }
+        supervisors.put(shard.id(), new ShardSupervisor(context, shard));
+      }
+    }
+    unassigned.values().forEach(ShardSupervisor::close);
+    supervisors.keySet().removeAll(unassigned.keySet());
+  }
+
+  private Empty initializeShard(InitializeShard request) throws SQLException, IOException {
+    try (Connection connection =
+        new ShardDatabase(context.getConfig(), request.shard().getPrimaryNode()).openConnection()) {
+      ShardSchema.initializeShard(connection, request);
+    }
+    retryActivation(request.shard());
+    return new Empty();
+  }
+
+  private Empty acceptDataLoss(AcceptDataLoss request) throws SQLException {
+    ShardInfo shard =
+        listAssignedShards().stream()
+            .filter(assigned -> assigned.primary().equals(request.nodeName()))
+            .findAny()
+            .orElseThrow(
+                () ->
+                    new SqlException(
+                        SqlState.UNDEFINED_OBJECT,
+                        request.nodeName() + " is not the primary of a shard"));
+    try (Connection connection =
+        new ShardDatabase(context.getConfig(), shard.getPrimaryNode()).openConnection()) {
+      connection.setAutoCommit(false);
+      ShardSchema.acceptDataLoss(connection, shard);
+      OwnershipStore.adoptMoves(connection, context.getRoutingTable());
+      connection.commit();
+    }
+    retryActivation(shard);
+    return new Empty();
+  }
+
+  private synchronized void retryActivation(ShardInfo shard) {
+    ShardSupervisor supervisor = supervisors.get(shard.id());
+    if (supervisor != null) {
+      supervisor.retryNow();
+    }
+  }
+}

@@ -1,0 +1,30 @@
+package io.kiloshard.proxy.ddl;
+
+import io.kiloshard.core.error.SqlException;
+
+/** Refuses the options of views and sequences that cannot behave as in one PostgreSQL. */
+final class OptionRules {
+  private OptionRules() {}
+
+  /** A view's query is merged into the statement, whose conditions may then be evaluated first. */
+  static RowCheck createBarrierCheck() {
+    return new RowCheck(
+        "SELECT EXISTS (SELECT FROM pg_catalog.pg_class, pg_options_to_table(reloptions)"
+            + " WHERE oid >= 16384 AND relkind = 'v' AND CASE option_name"
+            + " WHEN 'security_barrier' THEN option_value::boolean END)",
+        "f",
+        SqlException.unsupported(
+            "a view with security_barrier is not supported",
+            "Remove the option. A view's reader also needs the privileges on its tables."));
+  }
+
+  /** Each shared backend would cache its own values, so a session would get them out of order. */
+  static RowCheck createSequenceCacheCheck() {
+    return new RowCheck(
+        "SELECT EXISTS (SELECT FROM pg_catalog.pg_sequence JOIN pg_catalog.pg_class ON oid = seqrelid"
+            + " WHERE seqcache > 1 AND relnamespace <> 'kiloshard'::regnamespace)",
+        "f",
+        SqlException.unsupported(
+            "a sequence with CACHE above 1 is not supported", "Remove the CACHE option."));
+  }
+}
