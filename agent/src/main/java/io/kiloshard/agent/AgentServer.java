@@ -1,5 +1,6 @@
 package io.kiloshard.agent;
 
+import io.kiloshard.agent.execution.AgentLoad;
 import io.kiloshard.agent.execution.CommitWitness;
 import io.kiloshard.agent.execution.ProxyConnection;
 import io.kiloshard.agent.execution.ShardExecutor;
@@ -86,15 +87,13 @@ public final class AgentServer implements AutoCloseable {
   private void installComponents() {
     context
         .getControlMethods()
-        .registerMethod(LoadReport.METHOD, Empty.class, _ -> ShardExecutor.reportLoad(context));
+        .registerMethod(LoadReport.METHOD, Empty.class, _ -> AgentLoad.reportLoad(context));
     shards.registerControlMethods();
     CommitWitness witness = CommitWitness.start(context);
     closeActions.add(witness::close);
     BatchPacer pacer =
         BatchPacer.start(
-            context.getConfig(),
-            context.getEventLoop(),
-            () -> ShardExecutor.measureDemand(context));
+            context.getConfig(), context.getEventLoop(), () -> AgentLoad.measureDemand(context));
 
     LoopPinner pinner =
         LoopPinner.start(

@@ -7,7 +7,6 @@ import io.kiloshard.agent.pacing.BatchPacer;
 import io.kiloshard.agent.page.PageCache;
 import io.kiloshard.agent.page.ShardPublisher;
 import io.kiloshard.agent.page.WriteObserver;
-import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.agent.runtime.TransactionControl;
@@ -16,7 +15,6 @@ import io.kiloshard.core.cpu.LoopPinner;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.BucketSet;
-import io.kiloshard.core.shard.LoadReport;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.PreparedName;
 import io.kiloshard.core.shard.ShardCall;
@@ -39,7 +37,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 
 /** Serves the proxies' requests for one shard runtime. Confined to the event loop. */
 public final class ShardExecutor {
@@ -158,16 +155,6 @@ public final class ShardExecutor {
     }
   }
 
-  /** Returns the statement counters of every shard that {@code agent} serves. */
-  public static LoadReport reportLoad(AgentContext agent) {
-    return new LoadReport(
-        agent.listShards().stream()
-            .collect(
-                Collectors.toMap(
-                    ShardRuntime::getShardId,
-                    runtime -> runtime.getService(ShardExecutor.class).shard.metrics().getLoad())));
-  }
-
   /** While set, requests that would start a transaction or an autocommit statement are refused. */
   public void setDraining(boolean value) {
     draining = value;
@@ -202,31 +189,8 @@ public final class ShardExecutor {
         && shard.commitCounter().hasCommit(commitCounter);
   }
 
-  /**
-   * Measures all shards of {@code agent}. Old requests wait for a lock or a stalled shard, so they
-   * do not indicate that batches would fill.
-   */
-  public static BatchPacer.Demand measureDemand(AgentContext agent) {
-    long cutoffNanos =
-        System.nanoTime()
-            - TimeUnit.MILLISECONDS.toNanos(StatementBatcher.STATEMENT_TIMEOUT_MILLIS);
-    List<ShardResources> shards =
-        agent.listShards().stream()
-            .map(runtime -> runtime.getService(ShardExecutor.class).shard)
-            .toList();
-    return new BatchPacer.Demand(
-        shards.stream()
-            .mapToInt(
-                shard ->
-                    shard
-                        .requests()
-                        .findRequests(request -> request.receivedNanos - cutoffNanos > 0)
-                        .size())
-            .sum(),
-        shards.stream()
-            .mapToLong(shard -> shard.metrics().getStatementCount())
-            .average()
-            .orElse(0));
+  ShardResources getResources() {
+    return shard;
   }
 
   ShardRuntime getRuntime() {

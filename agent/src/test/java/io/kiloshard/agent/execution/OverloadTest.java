@@ -235,7 +235,7 @@ class OverloadTest extends AgentFixture {
             agent
                 .getRuntime()
                 .<Integer>callOnLoop(
-                    () -> ShardExecutor.measureDemand(agent.getContext()).pendingCount()))
+                    () -> AgentLoad.measureDemand(agent.getContext()).pendingCount()))
         .isZero();
   }
 

@@ -1,0 +1,56 @@
+package io.kiloshard.agent.execution;
+
+import io.kiloshard.agent.pacing.BatchPacer;
+import io.kiloshard.agent.runtime.AgentContext;
+import io.kiloshard.agent.runtime.ShardRuntime;
+import io.kiloshard.core.shard.LoadReport;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+
+/** Measures the load on all shards of an agent. */
+public final class AgentLoad {
+  private AgentLoad() {}
+
+  /** Returns the statement counters of every shard that {@code agent} serves. */
+  public static LoadReport reportLoad(AgentContext agent) {
+    return new LoadReport(
+        agent.listShards().stream()
+            .collect(
+                Collectors.toMap(
+                    ShardRuntime::getShardId,
+                    runtime ->
+                        runtime
+                            .getService(ShardExecutor.class)
+                            .getResources()
+                            .metrics()
+                            .getLoad())));
+  }
+
+  /**
+   * Old requests wait for a lock or a stalled shard, so they do not indicate that batches would
+   * fill.
+   */
+  public static BatchPacer.Demand measureDemand(AgentContext agent) {
+    long cutoffNanos =
+        System.nanoTime()
+            - TimeUnit.MILLISECONDS.toNanos(StatementBatcher.STATEMENT_TIMEOUT_MILLIS);
+    List<ShardResources> shards =
+        agent.listShards().stream()
+            .map(runtime -> runtime.getService(ShardExecutor.class).getResources())
+            .toList();
+    return new BatchPacer.Demand(
+        shards.stream()
+            .mapToInt(
+                shard ->
+                    shard
+                        .requests()
+                        .findRequests(request -> request.receivedNanos - cutoffNanos > 0)
+                        .size())
+            .sum(),
+        shards.stream()
+            .mapToLong(shard -> shard.metrics().getStatementCount())
+            .average()
+            .orElse(0));
+  }
+}
