@@ -3,6 +3,7 @@ package io.kiloshard.proxy.ddl;
 import io.kiloshard.core.json.Json;
 import io.kiloshard.core.shard.SessionSettings;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -29,7 +30,12 @@ record DdlLogEntry(
   static DdlLogEntry createEntry(
       long catalogVersion, SessionSettings settings, List<String> statements) {
     var recorded = new TreeMap<>(settings.getValues());
-    recorded.keySet().retainAll(RECORDED_SETTINGS);
+    String text = String.join(";", statements).toLowerCase(Locale.ROOT);
+    // ADD COLUMN evaluates a default such as current_setting('app.tenant') even in an empty table.
+    recorded
+        .keySet()
+        .removeIf(
+            name -> !(name.contains(".") ? text.contains(name) : RECORDED_SETTINGS.contains(name)));
     return new DdlLogEntry(FORMAT_VERSION, catalogVersion, recorded, statements);
   }
 }
