@@ -1,23 +1,30 @@
--- A stored row can violate a CHECK constraint that reads the time, or any NOT VALID constraint.
+-- A stored row can violate a CHECK constraint that reads the time, a NOT VALID constraint or, through
+-- an outer join or an empty subquery, the NOT NULL of a domain.
 -- PostgreSQL has no setting that skips these, so a transaction that copies rows from another shard
 -- changes them in the system catalogs and undoes that as it commits. Other sessions never see the
 -- change, and no table is locked. journal/copied-row-checks.md has the alternatives.
 
 CREATE TABLE kiloshard.suspended_checks (
-  constraint_oid oid PRIMARY KEY,
-  expression     pg_node_tree,
+  catalog    regclass,
+  object_oid oid,
+  expression pg_node_tree,
+  PRIMARY KEY (catalog, object_oid),
   -- The type pg_node_tree has no input function, so this constraint supplies the substitute.
   CONSTRAINT always_true CHECK (true)
 );
 
 -- With is_enforced, restores a constraint; without, suspends it. expression is null for NOT NULL.
-CREATE FUNCTION kiloshard.replace_check(constraint_oid oid, expression pg_node_tree,
+CREATE FUNCTION kiloshard.replace_check(catalog regclass, object_oid oid, expression pg_node_tree,
                                         is_enforced boolean) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   changed record;
 BEGIN
-  UPDATE pg_constraint SET conbin = expression WHERE oid = constraint_oid
+  IF catalog = 'pg_type'::regclass THEN
+    UPDATE pg_type SET typnotnull = is_enforced WHERE oid = object_oid;
+    RETURN;
+  END IF;
+  UPDATE pg_constraint SET conbin = expression WHERE oid = object_oid
   RETURNING conrelid, contype, conkey INTO STRICT changed;
   IF changed.contype = 'n' THEN
     UPDATE pg_attribute SET attnotnull = is_enforced
@@ -36,13 +43,15 @@ LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
   SELECT FROM kiloshard.catalog FOR UPDATE;
   WITH saved AS (
     INSERT INTO kiloshard.suspended_checks
-    SELECT oid, conbin FROM pg_constraint
+    SELECT tableoid, oid, conbin FROM pg_constraint
      WHERE oid >= 16384 AND connamespace <> 'kiloshard'::regnamespace
        AND (contype = 'c' OR contype = 'n' AND NOT convalidated)
+     UNION ALL
+    SELECT tableoid, oid, NULL FROM pg_type WHERE oid >= 16384 AND typnotnull
         ON CONFLICT DO NOTHING
     RETURNING *)
   SELECT count(kiloshard.replace_check(
-                 constraint_oid, CASE WHEN expression IS NOT NULL THEN conbin END, false))
+                 catalog, object_oid, CASE WHEN expression IS NOT NULL THEN conbin END, false))
     FROM saved, pg_constraint
    WHERE conrelid = 'kiloshard.suspended_checks'::regclass AND conname = 'always_true';
 $$;
@@ -50,8 +59,8 @@ $$;
 CREATE FUNCTION kiloshard.restore_check() RETURNS trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-  PERFORM kiloshard.replace_check(NEW.constraint_oid, NEW.expression, true);
-  DELETE FROM kiloshard.suspended_checks WHERE constraint_oid = NEW.constraint_oid;
+  PERFORM kiloshard.replace_check(NEW.catalog, NEW.object_oid, NEW.expression, true);
+  DELETE FROM kiloshard.suspended_checks WHERE (catalog, object_oid) = (NEW.catalog, NEW.object_oid);
   RETURN NULL;
 END
 $$;

@@ -21,12 +21,13 @@ class CopiedRowChecksTest {
   /** The domain accepts the rows only in this session, and the coupons expire at once. */
   private static final String[] SCHEMA = {
     "SET app.minimum = 0",
-    "CREATE DOMAIN score AS int CHECK (VALUE > coalesce(nullif(pg_catalog.current_setting('app.minimum', true), '')::int, 1000))",
+    "CREATE DOMAIN score AS int NOT NULL CHECK (VALUE > coalesce(nullif(pg_catalog.current_setting('app.minimum', true), '')::int, 1000))",
     "CREATE TABLE levels (id score PRIMARY KEY) WITH (reference = true)",
     "CREATE TABLE players (id int PRIMARY KEY, best score, history score[], name text) WITH (shard_key = 'id')",
     "CREATE TABLE coupons (id int, expires timestamptz CHECK (expires > now())) WITH (shard_key = 'id')",
     "INSERT INTO levels VALUES (1), (2)",
-    "INSERT INTO players SELECT n, n, ARRAY[n] FROM generate_series(1, 200) n"
+    "INSERT INTO players SELECT n, n, ARRAY[n] FROM generate_series(1, 200) n",
+    "UPDATE players p SET best = (SELECT best FROM players WHERE id = p.id AND id > 20)"
   };
 
   @Test
