@@ -74,7 +74,8 @@ partitions, full disks or cluster restarts) gave no violation in 967,592 operati
 - **A second false alarm** ended seed 26 on `3cf6713` after 34 faults. During `full_disk`, an update had to
   extend its table before any WAL write stopped the server. PostgreSQL reports the file size limit as
   XX000, not 53100, and the checker counted a permanent error. It now accepts that one message, and still
-  checks that the write was not applied.
+  checks that the write was not applied. The one XX000 among the errors of the 8-agent run on `f5c9f21` is
+  therefore that message: the run had five full shard disks, and any other XX000 is a violation.
 - **A race in the injector.** It ended a run in its 17th round, after 215 faults without a violation.
   An `old_disk` fault of 254 ms deleted the copy while the supervisor was still writing configuration
   files into it, so the shard never got its own disk back. The injector now waits for the process.

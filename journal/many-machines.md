@@ -120,6 +120,7 @@ and each fix showed the next.
 2. The stall detector took the slow commits for a failed disk, and refused the COPY. It now lets a COPY wait.
 3. Recovery took 18 prepared parts of live transactions for orphans after 3 s. They had been decided, so it committed them; a slower
    PREPARE would have meant a rollback. That probably explains one earlier rollback on a saturated host. A COPY whose proxy is connected now has 60 s.
+   That was later taken to include a paused proxy, but one loses its connection after 3 s. `MoveUnderLoadTest` measured 3.1 s until its COPY was resolved.
 
 ## What breaks first at ten times the target
 

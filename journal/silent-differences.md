@@ -90,3 +90,12 @@ MERGE would need all of the first option and a parser, and stays refused.
   `born <= CURRENT_DATE`, also on unsharded tables, and PostgreSQL itself assumes that a CHECK is immutable.
 - Across shards, a query with a parameter of a NOT NULL domain fails with `23502`, because the planner
   probes types with NULL parameters.
+
+## The time inside a CHECK
+
+A shard evaluates `now()` in a CHECK with its own transaction time, which on one host is later than the proxy's. Compared with one PostgreSQL,
+for a value from `now()`: `CHECK (at >= now())` rejects the row, and `CHECK (at < now())` accepts it, each unlike PostgreSQL.
+`CHECK (at <= now())` can reject it only if the proxy's clock is ahead by more than the request's latency.
+
+It is not fixed. The stored constraint would have to call another function, which catalogs and dumps would show, and each write to the table
+would have to carry its time as a setting, which keeps it from sharing a batch.

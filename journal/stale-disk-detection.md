@@ -82,6 +82,9 @@ old too, and silently so.
 | Reference tables | Joins differed by shard | They are copied from a healthy shard before it serves |
 | Global index entries | Pages lacked rows of healthy shards | Every global index is rebuilt |
 | The schema | After unrelated DDL, the shard accepted a duplicate under a unique index | The disk is refused |
+| Sequences | They repeated values that other shards held | They advance past the values of the columns that they fill. The command names the other sequences |
+| Rows that refer to a reference row deleted since | Orphans under a validated foreign key | The command prints their count and a query that finds them |
 
-The copy fails on a reference row that no longer satisfies a CHECK with `now()`, and no SQL can remove that row until the repair is complete.
-That is not fixed.
+Orphans are not repaired. Restoring the reference row would undo an acknowledged delete on healthy shards, and running the key's ON DELETE action
+would remove rows that a lost commit may only have pointed elsewhere. A fixed jump for the other sequences could overflow an application's
+32-bit field. [copied-row-checks.md](copied-row-checks.md) covers reference rows that no longer satisfy a CHECK.
