@@ -18,6 +18,7 @@ import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.cpu.LoopPinner;
 import io.kiloshard.core.metrics.MetricsServer;
+import io.kiloshard.core.net.BusyPoller;
 import io.kiloshard.core.net.Transport;
 import io.kiloshard.core.rpc.ControlClient;
 import io.kiloshard.core.rpc.Empty;
@@ -95,6 +96,7 @@ public final class AgentServer implements AutoCloseable {
         BatchPacer.start(
             context.getConfig(), context.getEventLoop(), () -> AgentLoad.measureDemand(context));
 
+    BusyPoller.install(context.getEventLoop(), context.getConfig());
     LoopPinner pinner =
         LoopPinner.start(
             context.getEventLoop(), context.getConfig().getBoolean(Setting.PIN_BUSY_EVENT_LOOPS));

@@ -5,6 +5,7 @@ import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.cpu.LoopPinner;
 import io.kiloshard.core.metrics.MetricsServer;
+import io.kiloshard.core.net.BusyPoller;
 import io.kiloshard.core.net.Transport;
 import io.kiloshard.core.rpc.ControlClient;
 import io.kiloshard.core.rpc.ControlMethods;
@@ -41,6 +42,7 @@ public final class ProxyServer implements AutoCloseable {
     drainTimeout = Duration.ofMillis(config.getLong(Setting.PROXY_DRAIN_MILLIS));
     metrics = MetricsServer.start(config, node.name());
     group = Transport.createEventLoopGroup("proxy", config.getInt(Setting.PROXY_EVENT_LOOPS));
+    group.forEach(loop -> BusyPoller.install(loop, config));
     group.forEach(loop -> LoopPinner.start(loop, config.getBoolean(Setting.PIN_BUSY_EVENT_LOOPS)));
     var view = new ClusterView(config);
     metadata = MetadataStore.connect(config);

@@ -10,6 +10,7 @@ import io.kiloshard.agent.runtime.ReadLease;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.net.BusyPoller;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.rpc.RpcHandler;
 import io.kiloshard.core.rpc.RpcPeer;
@@ -64,6 +65,7 @@ public final class ProxyConnection implements RpcHandler, PageSource {
       subscriber.handleRequest(type, requestId, payload);
       return;
     }
+    BusyPoller.reportRequest(this);
     ShardRequest request = codec.decodeRequest(payload);
     Consumer<ShardReply> replySink =
         reply -> peer.sendReply(requestId, output -> ShardReplyCodec.encodeReply(output, reply));

@@ -53,6 +53,8 @@ public enum Setting {
   SHARD_BATCH_SCHEDULING(true),
   /** Whether a busy event loop of an agent or a proxy stays on one CPU. */
   PIN_BUSY_EVENT_LOOPS(true),
+  /** How long an event loop with one client polls after a request instead of sleeping. */
+  BUSY_POLL_MICROS(2_000, 0, 100_000),
   /** Whether batched statements are planned with the page costs of cached data. */
   BATCH_CACHED_PAGE_COSTS(true),
   /** Longest time that an agent on a busy host lets statements accumulate into one batch. */

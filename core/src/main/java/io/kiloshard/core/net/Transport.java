@@ -38,7 +38,9 @@ public final class Transport {
     return new MultiThreadIoEventLoopGroup(
         threadCount,
         new DefaultThreadFactory(threadName, true),
-        EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+        EPOLL
+            ? EpollIoHandler.newFactory(0, () -> BusyPoller.STRATEGY)
+            : NioIoHandler.newFactory());
   }
 
   /** Closes the channels of {@code group} and waits for its threads. Blocks the caller. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.net.BusyPoller;
 import io.kiloshard.pgwire.server.BackendMessages;
 import io.kiloshard.proxy.gateway.Futures;
 import io.kiloshard.proxy.gateway.LoadShedder;
@@ -73,6 +74,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
       ((ByteBuf) bytes).release();
       return;
     }
+    BusyPoller.reportRequest(this);
     input.appendBytes((ByteBuf) bytes);
     processInput();
   }
