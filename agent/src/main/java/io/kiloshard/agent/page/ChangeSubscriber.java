@@ -53,6 +53,7 @@ final class ChangeSubscriber {
   private final IntObjectHashMap<HeldLease> leases = new IntObjectHashMap<>();
   private final Map<RowFormat, Long> readNanosByFormat = new HashMap<>();
   private final List<Poller> pollers = new ArrayList<>();
+  private BucketSet contestedBuckets = BucketSet.EMPTY;
   private long lastUseNanos;
   private long nextDiscoveryNanos;
   private long batchCount;
@@ -110,6 +111,30 @@ final class ChangeSubscriber {
       }
     }
     return buckets;
+  }
+
+  /** Tests whether two shards claim one of the buckets, so that one of them has an old disk. */
+  boolean isContested(BucketSet buckets) {
+    return !contestedBuckets.isEmpty() && contestedBuckets.intersects(buckets);
+  }
+
+  private void updateContestedBuckets() {
+    BucketSet claimed = BucketSet.EMPTY;
+    BucketSet contested = BucketSet.EMPTY;
+    for (HeldLease lease : leases.values()) {
+      ChangeBatch.Lease grant = lease.getGrant();
+      if (!network.listAgents(grant.shardId()).isEmpty()) {
+        BucketSet buckets =
+            grant.exports().stream()
+                .map(MoveAttempt::buckets)
+                .reduce(grant.buckets(), BucketSet::subtract);
+        contested = contested.union(claimed.intersect(buckets));
+        claimed = claimed.union(buckets);
+      }
+    }
+    // Their rows may be those of the old disk.
+    cache.invalidateBuckets(contestedBuckets.subtract(contested));
+    contestedBuckets = contested;
   }
 
   private void subscribeToAgent(Address agent) {
@@ -264,6 +289,9 @@ final class ChangeSubscriber {
         hasNewLease |= !renewedShardIds.get(grant.shardId()) || !lease.getGrant().equals(grant);
         lease.setGrant(grant, pollNanos + ChangeBatch.Lease.DURATION_NANOS);
         grantedLeases.add(lease);
+      }
+      if (hasNewLease) {
+        updateContestedBuckets();
       }
       return hasNewLease;
     }

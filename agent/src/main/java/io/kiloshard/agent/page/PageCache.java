@@ -226,7 +226,9 @@ public final class PageCache {
   }
 
   void invalidateBuckets(BucketSet buckets) {
-    invalidations.recordWrite(Invalidations.ALL_TABLES, buckets, ++clock);
+    if (!buckets.isEmpty()) {
+      invalidations.recordWrite(Invalidations.ALL_TABLES, buckets, ++clock);
+    }
   }
 
   boolean isInvalidatedAfter(BucketSet buckets, TableName table, long time) {

@@ -33,6 +33,7 @@ public final class ShardPublisher {
   private final Map<TransactionId, CompletableFuture<Void>> transactionDeliveries = new HashMap<>();
   private CompletableFuture<Void> untakenDelivery = Deliveries.DELIVERED;
   private CompletableFuture<Void> schemaDelivery = Deliveries.DELIVERED;
+  private CompletableFuture<Void> activationDelivery = Deliveries.DELIVERED;
   private long publishedSchemaVersion;
   private BucketSet ownedBuckets = BucketSet.EMPTY;
   private List<MoveAttempt> imports = List.of();
@@ -80,14 +81,16 @@ public final class ShardPublisher {
       }
     }
     recordWrittenBuckets(gained);
+    activationDelivery = Deliveries.combine(activationDelivery, untakenDelivery);
     untakenDelivery = Deliveries.DELIVERED;
     ownedBuckets = newOwnedBuckets;
     imports = newImports;
     publisher.replaceLeases();
   }
 
-  BucketSet getOwnedBuckets() {
-    return ownedBuckets;
+  /** Returns the buckets that a cascade can write. Imported rows may be activated unchanged. */
+  BucketSet findReachableBuckets() {
+    return imports.stream().map(MoveAttempt::buckets).reduce(ownedBuckets, BucketSet::union);
   }
 
   Optional<ChangeBatch.Lease> grantLease() {
@@ -97,13 +100,19 @@ public final class ShardPublisher {
         : Optional.empty();
   }
 
-  /** With several watchers, one could show the row before another has it, so all must query. */
+  /**
+   * With several watchers, one could show the row before another has it, so all must query. Until
+   * an activation is delivered, some watches may not have arrived.
+   */
   void publishWrite(BucketSet buckets, long partitionHash, @Nullable WrittenRow row) {
     List<Subscription> watchers = publisher.getWatchers(partitionHash);
     publishChange(
         watchers,
         new ChangeBatch.PartitionChange(
-            shardId, buckets, partitionHash, watchers.size() == 1 ? row : null));
+            shardId,
+            buckets,
+            partitionHash,
+            watchers.size() == 1 && activationDelivery.isDone() ? row : null));
   }
 
   void publishTableChange(BucketSet buckets, TableName table) {

@@ -132,7 +132,7 @@ final class SharedPageRead implements PageSource {
   @Override
   public boolean canServeReads(
       int shardId, BucketSet buckets, long catalogVersion, long commitCounter) {
-    return getLease(shardId).hasCommit(commitCounter);
+    return getLease(shardId).hasCommit(commitCounter) && !subscriber.isContested(buckets);
   }
 
   @Override

@@ -95,7 +95,7 @@ public final class WriteObserver {
   }
 
   private void invalidateShard() {
-    publisher.invalidateBuckets(publisher.getOwnedBuckets());
+    publisher.invalidateBuckets(publisher.findReachableBuckets());
   }
 
   private void invalidateTable(Execute request, TableName table) {
@@ -105,7 +105,7 @@ public final class WriteObserver {
 
   /** Through foreign keys, a write to a reference table can reach rows of any bucket. */
   private BucketSet getWrittenBuckets(Execute request) {
-    return request.buckets().isEmpty() ? publisher.getOwnedBuckets() : request.buckets();
+    return request.buckets().isEmpty() ? publisher.findReachableBuckets() : request.buckets();
   }
 
   /** Overlapping writes to one row may have committed in either order, so they only invalidate. */

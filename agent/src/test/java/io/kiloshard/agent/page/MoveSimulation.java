@@ -93,10 +93,7 @@ final class MoveSimulation {
   void startMove(int bucket, int targetId, boolean isAbandoned) {
     BucketSet buckets = BucketSet.of(bucket);
     if (movingBuckets.contains(bucket)
-        || simulation.shardPublishers.get(targetId).getOwnedBuckets().contains(bucket)
-        || imports.stream()
-            .anyMatch(
-                other -> other.targetShardId() == targetId && other.buckets().equals(buckets))) {
+        || simulation.shardPublishers.get(targetId).findReachableBuckets().contains(bucket)) {
       return;
     }
     var attempt = new MoveAttempt(new UUID(0, ++attemptCount), owners[bucket], targetId, buckets);

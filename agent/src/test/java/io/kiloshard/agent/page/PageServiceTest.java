@@ -20,9 +20,13 @@ class PageServiceTest {
             random.nextInt(1 << random.nextInt(12)));
     int keyCount = 2 << random.nextInt(11);
     for (int step = 0; step < 2_000; step++) {
-      if (step % 300 == 299) {
+      if (step % 300 == 0) {
         simulation.runAllEvents();
-        simulation.moves.startRandomMove();
+        int bucket = random.nextInt(simulation.moves.getBucketCount());
+        simulation.moves.startMove(
+            bucket,
+            (simulation.moves.getOwner(bucket) + 1) % simulation.shardPublishers.size(),
+            false);
         simulation.runAllEvents();
         // This bucket stands for one that has moved to another agent.
         simulation.listedBuckets = BucketSet.ALL.subtract(BucketSet.of(random.nextInt(4)));
@@ -34,6 +38,20 @@ class PageServiceTest {
     assertThat(simulation.pendingReadCount).isZero();
     assertThat(simulation.refusedReadCount).isZero();
     assertThat(simulation.violations).isEmpty();
+  }
+
+  @Example
+  void doesNotApplyARowThatAnOverlappingWriteMayHaveChanged() {
+    var simulation = new PageSimulation(new Random(1), 1, 1 << 20, 30);
+    simulation.countQueriesOfRead(0, PageSimulation.NO_CURSOR);
+    simulation.startWrite(0, false, false);
+    Runnable commit = simulation.events.removeLast();
+    simulation.commitUnknownWrite(0);
+    simulation.countQueriesOfRead(0, PageSimulation.NO_CURSOR);
+    commit.run();
+    simulation.runAllEvents();
+
+    assertThat(simulation.countQueriesOfRead(0, PageSimulation.NO_CURSOR)).isOne();
   }
 
   @Example

@@ -220,6 +220,13 @@ class PageSimulation implements PageSource {
         });
   }
 
+  /** Reports a write that may have changed any row of the shard. */
+  void commitUnknownWrite(int shardId) {
+    var id = new TransactionId(1, 0);
+    observers.get(shardId).inheritTransaction(id);
+    observers.get(shardId).endTransaction(id);
+  }
+
   private void scheduleCommit(BucketSet buckets, Long key, Long value, Runnable observeCommit) {
     events.add(
         () -> {

@@ -27,6 +27,7 @@ class SharedPageServiceTest {
             random.nextInt(4) == 0 ? 3_000 : 1 << 20,
             random.nextInt(1 << random.nextInt(12)));
     int keyCount = 2 << random.nextInt(11);
+    simulation.listedBuckets = BucketSet.ALL.subtract(BucketSet.of(1 + random.nextInt(4)));
     for (int step = 0; step < 6_000; step++) {
       switch (random.nextInt(1_000)) {
         case 0 -> simulation.partitionConnection();
@@ -149,6 +150,18 @@ class SharedPageServiceTest {
   }
 
   @Example
+  void cascadeInvalidatesImportedBuckets() {
+    SharedPageSimulation simulation = createWarmSimulation();
+    simulation.addShard();
+    simulation.moves.startMove(0, 2, false);
+    simulation.commitUnknownWrite(2);
+    simulation.runAllEvents();
+    simulation.countQueriesOfRead(0, NO_CURSOR);
+
+    assertThat(simulation.queriedShardIds).containsOnly(0, 2);
+  }
+
+  @Example
   void targetAcknowledgesNoWriteThatALateWatchHasMissed() {
     var simulation = new SharedPageSimulation(new Random(1), 1, 2, 1, 1 << 20, 30);
     simulation.addShard();
@@ -238,7 +251,8 @@ class SharedPageServiceTest {
     for (int readCount = 0; readCount < 10; readCount++) {
       simulation.countQueriesOfRead(0, 2_900);
     }
-    simulation.shardPublishers.forEach(shard -> shard.invalidateBuckets(shard.getOwnedBuckets()));
+    simulation.shardPublishers.forEach(
+        shard -> shard.invalidateBuckets(shard.findReachableBuckets()));
     simulation.runAllEvents();
 
     assertThat(simulation.countQueriesOfRead(0, NO_CURSOR)).isGreaterThanOrEqualTo(16);
@@ -250,6 +264,13 @@ class SharedPageServiceTest {
     var simulation = new SharedPageSimulation(new Random(1), 1, 2, 1 << 20, 3_000);
     simulation.moves.claimOnAllShards(BucketSet.of(1));
     simulation.countQueriesOfRead(0, NO_CURSOR);
+    simulation.countQueriesOfRead(0, NO_CURSOR);
+    assertThat(simulation.queriedShardIds).containsOnly(0);
+
+    simulation.moves.claimOnAllShards(BucketSet.EMPTY);
+    simulation.runAllEvents();
+    assertThat(simulation.countQueriesOfRead(0, NO_CURSOR)).isPositive();
+    assertThat(simulation.countQueriesOfRead(0, NO_CURSOR)).isZero();
 
     assertThat(simulation.refusedReadCount + simulation.pendingReadCount).isZero();
     assertThat(simulation.violations).isEmpty();
