@@ -8,9 +8,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.BitSet;
-import java.util.HashSet;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Sets the CPUs of this process's threads. While any thread is pinned, all others except the main
@@ -20,7 +22,12 @@ import java.util.Set;
 final class ThreadAffinities {
   private static final Duration ASSIGNMENT_INTERVAL = Duration.ofMillis(500);
 
-  private final Set<Integer> pinnedThreadIds = new HashSet<>();
+  private final Map<Integer, BitSet> cpusByPinnedThread = new HashMap<>();
+
+  /** It works while the pinned threads are stopped, so it gets their CPUs. */
+  private final int vmThreadId =
+      listThreadIds().filter(ThreadAffinities::isVmThread).findAny().orElse(0);
+
   private boolean needsAssignment;
 
   private static final class ProcessInstance {
@@ -40,29 +47,29 @@ final class ThreadAffinities {
   }
 
   synchronized void pinCurrentThread(BitSet cpus) {
-    pinnedThreadIds.add(findCurrentThreadId());
+    cpusByPinnedThread.put(findCurrentThreadId(), cpus);
     needsAssignment = true;
     CpuAffinity.setCpus(0, cpus);
   }
 
   synchronized void unpinCurrentThread() {
-    pinnedThreadIds.remove(findCurrentThreadId());
+    cpusByPinnedThread.remove(findCurrentThreadId());
     CpuAffinity.setCpus(0, CpuAffinity.getProcessCpus());
   }
 
   void assignUnpinnedThreads() {
-    boolean hasPinnedThreads;
+    var pinnedCpus = new BitSet();
     synchronized (this) {
       if (!needsAssignment) {
         return;
       }
-      hasPinnedThreads = !pinnedThreadIds.isEmpty();
-      needsAssignment = hasPinnedThreads;
+      cpusByPinnedThread.values().forEach(pinnedCpus::or);
+      needsAssignment = !pinnedCpus.isEmpty();
     }
-    BitSet cpus = hasPinnedThreads ? BackgroundCpus.findCpus() : CpuAffinity.getProcessCpus();
-    String[] threadIds = new File("/proc/self/task").list();
-    for (String name : Objects.requireNonNullElse(threadIds, new String[0])) {
-      int threadId = Integer.parseInt(name);
+    BitSet otherCpus =
+        pinnedCpus.isEmpty() ? CpuAffinity.getProcessCpus() : BackgroundCpus.findCpus();
+    for (int threadId : listThreadIds().toArray()) {
+      BitSet cpus = threadId == vmThreadId && !pinnedCpus.isEmpty() ? pinnedCpus : otherCpus;
       if (threadId != ProcessHandle.current().pid()
           && !CpuAffinity.getCpus(threadId).equals(cpus)) {
         assignUnlessPinned(threadId, cpus);
@@ -70,8 +77,22 @@ final class ThreadAffinities {
     }
   }
 
+  private static IntStream listThreadIds() {
+    String[] names = new File("/proc/self/task").list();
+    return Stream.of(Objects.requireNonNullElse(names, new String[0])).mapToInt(Integer::parseInt);
+  }
+
+  private static boolean isVmThread(int threadId) {
+    try {
+      return Files.readString(Path.of("/proc/self/task/" + threadId + "/comm"))
+          .equals("VM Thread\n");
+    } catch (IOException ended) {
+      return false;
+    }
+  }
+
   private synchronized void assignUnlessPinned(int threadId, BitSet cpus) {
-    if (!pinnedThreadIds.contains(threadId)) {
+    if (!cpusByPinnedThread.containsKey(threadId)) {
       CpuAffinity.setCpus(threadId, cpus);
     }
   }
