@@ -6,6 +6,8 @@ import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.config.Setting;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.ToIntFunction;
 
 /** Divides an agent's {@link CopyBudget} among the moves of all its shards. Thread-safe. */
@@ -21,6 +23,9 @@ final class CopyScheduler {
   private final AgentContext agent;
   private final CopyBudget budget;
 
+  /** Only the attempt that has waited longest polls the budget. */
+  private final Lock admissionLock = new ReentrantLock(/* fair= */ true);
+
   CopyScheduler(AgentContext agent) {
     this.agent = agent;
     budget =
@@ -32,8 +37,13 @@ final class CopyScheduler {
 
   void waitForAdmission(ShardRuntime source) throws InterruptedException {
     yieldToClients(source, MAX_ADMISSION_DELAY_MILLIS);
-    while (!budget.tryStartAttempt(sumOverShards(ShardMoves::countCopyingExports))) {
-      Thread.sleep(ADMISSION_POLL_MILLIS);
+    admissionLock.lockInterruptibly();
+    try {
+      while (!budget.tryStartAttempt(sumOverShards(ShardMoves::countCopyingExports))) {
+        Thread.sleep(ADMISSION_POLL_MILLIS);
+      }
+    } finally {
+      admissionLock.unlock();
     }
   }
 

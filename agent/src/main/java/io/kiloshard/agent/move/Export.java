@@ -68,7 +68,11 @@ final class Export {
 
   BucketReport.Progress getProgress() {
     return new BucketReport.Progress(
-        attempt.targetShardId(), attempt.buckets(), phase, copier.getCopiedRowCount());
+        attempt.targetShardId(),
+        attempt.buckets(),
+        phase,
+        copier.getCopiedRowCount(),
+        copier.getMaxRowsPerSecond());
   }
 
   void setMaxRowsPerSecond(int maxRowsPerSecond) {

@@ -52,6 +52,10 @@ final class SnapshotCopier {
     return copiedRowCount.get();
   }
 
+  int getMaxRowsPerSecond() {
+    return maxRowsPerSecond;
+  }
+
   void setMaxRowsPerSecond(int maxRowsPerSecond) {
     this.maxRowsPerSecond = maxRowsPerSecond;
   }

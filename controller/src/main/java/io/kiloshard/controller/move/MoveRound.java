@@ -76,6 +76,17 @@ record MoveRound(RoutingTable table, MovePlan plan, Map<Integer, BucketReport> r
     return selected;
   }
 
+  boolean isRunning(ShardPair pair, BucketSet buckets, int maxRowsPerSecond) {
+    BucketReport report = reports.get(pair.sourceId());
+    return report != null
+        && report.moves().stream()
+            .anyMatch(
+                attempt ->
+                    attempt.targetShardId() == pair.targetId()
+                        && attempt.buckets().containsAll(buckets)
+                        && attempt.maxRowsPerSecond() == maxRowsPerSecond);
+  }
+
   private Map<ShardPair, BucketSet> groupPendingBuckets() {
     Set<Integer> cancelledSourceIds = findSourcesToCancel();
     Map<ShardPair, BucketSet> bucketsByPair = new LinkedHashMap<>();

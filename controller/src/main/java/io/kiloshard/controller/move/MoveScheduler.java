@@ -10,9 +10,11 @@ import io.kiloshard.core.move.BucketReport;
 import io.kiloshard.core.move.CancelMoves;
 import io.kiloshard.core.move.StartMove;
 import io.kiloshard.core.routing.BucketOwner;
+import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.RoutingTable;
 import io.kiloshard.core.routing.ShardInfo;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -99,16 +101,19 @@ public final class MoveScheduler {
     }
     int rowsPerSecond =
         Objects.requireNonNullElse(round.plan().maxRowsPerSecond(), defaultRowsPerSecond);
-    round
-        .selectAttempts(maxPairsPerShard)
-        .forEach(
-            (pair, buckets) ->
-                sendCommand(
-                    table,
-                    pair.sourceId(),
-                    StartMove.METHOD,
-                    new StartMove(
-                        pair.sourceId(), pair.targetId(), buckets, table, rowsPerSecond)));
+    Map<MoveRound.ShardPair, BucketSet> attempts =
+        new LinkedHashMap<>(round.selectAttempts(maxPairsPerShard));
+    // Each request carries the routing table, and a running attempt only needs it for a new rate.
+    attempts
+        .entrySet()
+        .removeIf(attempt -> round.isRunning(attempt.getKey(), attempt.getValue(), rowsPerSecond));
+    attempts.forEach(
+        (pair, buckets) ->
+            sendCommand(
+                table,
+                pair.sourceId(),
+                StartMove.METHOD,
+                new StartMove(pair.sourceId(), pair.targetId(), buckets, table, rowsPerSecond)));
   }
 
   private void sendCommand(RoutingTable table, int shardId, String method, Object request) {

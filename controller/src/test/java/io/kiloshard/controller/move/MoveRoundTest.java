@@ -33,6 +33,17 @@ class MoveRoundTest {
   }
 
   @Test
+  void requestsRunningAttemptAgainOnlyForMoreBucketsOrAnotherRate() {
+    reportAttempt(0, 1, 4);
+    MoveRound round = createRound(Map.of(4, 1));
+    var pair = new ShardPair(0, 1);
+
+    assertThat(round.isRunning(pair, BucketSet.of(4), 0)).isTrue();
+    assertThat(round.isRunning(pair, BucketSet.of(4, 8), 0)).isFalse();
+    assertThat(round.isRunning(pair, BucketSet.of(4), 1_000)).isFalse();
+  }
+
+  @Test
   void completesMoveOnlyOnReportOfTarget() {
     reports.remove(2);
 
@@ -77,7 +88,7 @@ class MoveRoundTest {
         sourceId,
         List.of(
             new BucketReport.Progress(
-                targetId, BucketSet.of(buckets), BucketReport.Phase.COPYING, 0)));
+                targetId, BucketSet.of(buckets), BucketReport.Phase.COPYING, 0, 0)));
   }
 
   private void putReport(int shardId, List<BucketReport.Progress> attempts) {

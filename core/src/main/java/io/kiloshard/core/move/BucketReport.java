@@ -28,5 +28,10 @@ public record BucketReport(
   }
 
   /** The state of one attempt. */
-  public record Progress(int targetShardId, BucketSet buckets, Phase phase, long copiedRowCount) {}
+  public record Progress(
+      int targetShardId,
+      BucketSet buckets,
+      Phase phase,
+      long copiedRowCount,
+      int maxRowsPerSecond) {}
 }
