@@ -24,7 +24,7 @@ import org.postgresql.jdbc.PreferQueryMode;
  */
 final class ImportWriter implements AutoCloseable {
   /** Bounds both the wait for a silent target and the locks that a silent source holds there. */
-  private static final int TIMEOUT_SECONDS = 30;
+  static final int TIMEOUT_SECONDS = 30;
 
   /** A NOT NULL or CHECK violation, which a row that the source stores can cause. */
   private static final Set<String> VIOLATION_SQL_STATES = Set.of("23502", "23514");
@@ -48,6 +48,7 @@ final class ImportWriter implements AutoCloseable {
 
   ImportWriter(ShardDatabase database, UUID attemptId) throws SQLException {
     target = database.createDataSource();
+    target.setApplicationName(ImportWatchdog.APPLICATION_NAME_PREFIX + attemptId);
     target.setPreferQueryMode(PreferQueryMode.SIMPLE);
     target.setSocketTimeout(TIMEOUT_SECONDS);
     // Replica mode skips foreign keys. The role keeps users' expressions from running as superuser.
@@ -87,7 +88,10 @@ final class ImportWriter implements AutoCloseable {
     writeBatch(statement -> statement.execute(recordBatchSql));
   }
 
-  /** Runs statements in one round trip and one transaction. Each must affect exactly one row. */
+  /**
+   * Runs statements in one round trip and one transaction. Each that has no result set must affect
+   * exactly one row.
+   */
   void applyStatements(List<String> statements) throws SQLException {
     writeRows(
         CHANGE_BATCH_KIND,

@@ -108,6 +108,9 @@ public final class ShardMoves {
     runtime.putService(ShardMoves.class, this);
     runtime.startThread("move-resolver", new PeriodicTask(POLL_INTERVAL, this::resolveAttempts));
     runtime.startThread("row-cleaner", new PeriodicTask(POLL_INTERVAL, cleaner::deleteForeignRows));
+    var watchdog = new ImportWatchdog(runtime, store);
+    runtime.startThread(
+        "import-watchdog", new PeriodicTask(POLL_INTERVAL, watchdog::terminateStalledBackends));
   }
 
   private synchronized Empty startMove(StartMove request) {

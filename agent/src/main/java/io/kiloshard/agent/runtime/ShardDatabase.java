@@ -9,7 +9,7 @@ import org.postgresql.ds.PGSimpleDataSource;
 
 /** Opens blocking superuser connections to one PostgreSQL server. They are not fenced. */
 public record ShardDatabase(ClusterConfig config, ShardNode node) {
-  /** Marks the superuser backends that a starting agent terminates. */
+  /** Starts the application name of the superuser backends that a starting agent terminates. */
   public static final String APPLICATION_NAME = "kiloshard-agent";
 
   private static final int CONNECT_TIMEOUT_SECONDS = 5;

@@ -26,7 +26,8 @@ public final class EpochFence {
       """
       SELECT count(pg_terminate_backend(pid)) FROM pg_stat_activity
        WHERE datname = current_database() AND pid <> pg_backend_pid()
-         AND (application_name = ? OR usesysid IN (SELECT oid FROM pg_roles WHERE %s))
+         AND (starts_with(application_name, ?)
+              OR usesysid IN (SELECT oid FROM pg_roles WHERE %s))
       """
           .formatted(ShardRoles.CLIENT_ROLE_CONDITION);
 
