@@ -48,8 +48,27 @@ Reading the same code suggested three more, and each was reproduced.
 | A NULL that an empty subquery has stored in a NOT NULL domain | `pg_type.typnotnull` is suspended too |
 | `ADD COLUMN … DEFAULT current_setting('app.tenant')`, which a new shard replayed without that setting | The DDL log records the custom settings that a statement names. It omits the others, which may be secrets |
 
-## Not fixed
+## A paused source
 
-Foreign keys also act on the copies of a moving bucket's rows. With a throttled move, deleting a child row and then its reference row gave 23503
-from the target's outdated copy. Reporting 40001 instead would do the same to real violations, for the whole of a rebalance. By the code, a
-cascading delete that reaches such a copy restarts the attempt.
+A review paused a source's agent during a COPY with suspended checks. Its backend on the target kept the lock on `kiloshard.catalog`, so DDL
+and `shard add` timed out, even after the source's failover. An ordinary COPY keeps its table lock in the same way.
+
+| Option | Result |
+|---|---|
+| `idle_in_transaction_session_timeout` or `statement_timeout` | Neither releases the locks, on PostgreSQL 15 or 18 |
+| Terminate the backends when the attempt is abandoned | Not built. Only a serving source can confirm that |
+| The target terminates an attempt whose backend waits for its client without progress | Chosen, as `ImportWatchdog`. The timeout is 3 s only while another session is blocked, so that a short pause does not restart a long copy |
+
+## Foreign keys on the second copy
+
+With a throttled move, deleting a child row and then its reference row gave 23503 from the target's outdated copy.
+
+| Option | Result |
+|---|---|
+| Hide the copy with row-level security | Not built. Foreign key checks bypass it |
+| Look for an owned referencing row after the error | Not built. The transaction has failed by then, and another one cannot see its deletes |
+| Report 40001 on a shard that has rows of unowned buckets | Chosen. A real violation on that shard also gets 40001 until the move ends |
+
+A cascading delete removed the copied row before the stream did, and the stream's row count check restarted the attempt. That check now
+skips deletes in the tables that such a cascade reaches. Updates keep it, because a missing row there may have lost its descendants to a cascade
+that the source did not run. Tables with an updating action keep it too: their copy may exist with other values.

@@ -211,7 +211,8 @@ final class Transaction {
                         } else {
                           markEnded();
                         }
-                        request.completeWithReply(reply);
+                        request.completeWithReply(
+                            ForeignKeyErrors.translateReply(reply, shard, ticket));
                       }));
         });
   }
@@ -333,7 +334,7 @@ final class Transaction {
         command,
         (reply, stale) -> {
           if (!stale) {
-            statement.completeWithReply(reply);
+            statement.completeWithReply(ForeignKeyErrors.translateReply(reply, shard, ticket));
           } else if (statementCount == 1) {
             statementCount = 0;
             shard.restartOnFailure(
@@ -375,7 +376,7 @@ final class Transaction {
         lastStep.thenAccept(
             reply -> {
               markEnded();
-              request.completeWithReply(reply);
+              request.completeWithReply(ForeignKeyErrors.translateReply(reply, shard, ticket));
               commit.finish();
             }));
   }

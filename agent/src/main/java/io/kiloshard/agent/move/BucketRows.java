@@ -14,6 +14,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Identifies the rows that belong to buckets. */
 final class BucketRows {
+  /** Matches the rows of pg_constraint whose action updates the referencing row. */
+  static final String UPDATING_FOREIGN_KEY_CONDITION =
+      "(confupdtype IN ('c', 'n', 'd') OR confdeltype IN ('n', 'd'))";
+
   private BucketRows() {}
 
   static List<Table> listTables(Catalog catalog, BucketSet buckets) {

@@ -1,5 +1,6 @@
 package io.kiloshard.agent.move;
 
+import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.catalog.SqlText;
@@ -10,6 +11,8 @@ import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.pgwire.client.ResponseBodies;
 import io.netty.buffer.ByteBuf;
 import java.nio.charset.StandardCharsets;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -26,13 +29,46 @@ import org.jspecify.annotations.Nullable;
 final class ChangeDecoder {
   /** A published table. {@code identity} names the columns that identify a row. */
   private record Relation(
-      Table table, boolean fullIdentity, List<String> columns, Set<String> identity) {}
+      Table table,
+      boolean hasCascadedDeletes,
+      boolean fullIdentity,
+      List<String> columns,
+      Set<String> identity) {}
+
+  /**
+   * Selects the tables whose rows a reference table's DELETE may have removed from the target
+   * before the stream does. After an updating action, a row that is not found could still exist
+   * with other values, so the tables of such a foreign key, and those below them, are left out.
+   */
+  private static final String LIST_CASCADED_TABLES_SQL =
+      """
+      WITH RECURSIVE cascaded(table_oid) AS (
+        SELECT unnest(?::text[])::regclass::oid
+         UNION
+        SELECT conrelid FROM pg_constraint JOIN cascaded ON confrelid = table_oid
+         WHERE confdeltype = 'c' AND conrelid NOT IN (SELECT conrelid FROM pg_constraint WHERE %s))
+      SELECT table_oid::int4 FROM cascaded
+      """
+          .formatted(BucketRows.UPDATING_FOREIGN_KEY_CONDITION);
 
   private final Map<TableName, Table> movingTables;
   private final BucketSet buckets;
   private final Map<Integer, Relation> relations = new HashMap<>();
+  private final Set<Integer> cascadedTableOids;
 
-  ChangeDecoder(Catalog catalog, BucketSet buckets) {
+  ChangeDecoder(Connection source, Catalog catalog, BucketSet buckets) throws SQLException {
+    Object[] referenceNames =
+        catalog.tables().stream()
+            .filter(table -> table.kind() == Table.Kind.REFERENCE)
+            .map(table -> table.name().toSql())
+            .toArray();
+    cascadedTableOids =
+        Set.copyOf(
+            Queries.queryColumn(
+                source,
+                Integer.class,
+                LIST_CASCADED_TABLES_SQL,
+                source.createArrayOf("text", referenceNames)));
     this.buckets = buckets;
     movingTables =
         BucketRows.listTables(catalog, buckets).stream()
@@ -63,7 +99,12 @@ final class ChangeDecoder {
       return;
     }
     var relation =
-        new Relation(table, message.readByte() == 'f', new ArrayList<>(), new LinkedHashSet<>());
+        new Relation(
+            table,
+            cascadedTableOids.contains(oid),
+            message.readByte() == 'f',
+            new ArrayList<>(),
+            new LinkedHashSet<>());
     for (int remaining = message.readShort(); remaining > 0; remaining--) {
       boolean isKey = (message.readByte() & 1) != 0;
       relation.columns.add(ResponseBodies.readString(message));
@@ -96,7 +137,13 @@ final class ChangeDecoder {
                       .map(ChangeDecoder::formatValue)
                       .collect(Collectors.joining(",")));
       case 'U' -> formatUpdate(relation, oldRow, newRow);
-      default -> "DELETE FROM " + table + " WHERE " + formatRowCondition(relation, oldRow);
+      // RETURNING exempts the statement from the row count check of ImportWriter.
+      default ->
+          "DELETE FROM "
+              + table
+              + " WHERE "
+              + formatRowCondition(relation, oldRow)
+              + (relation.hasCascadedDeletes ? " RETURNING 1" : "");
     };
   }
 

@@ -106,9 +106,9 @@ final class Export {
     }
     try (var writer = new ImportWriter(peers.getDatabase(attempt.targetShardId()), attempt.id());
         Connection replication = runtime.openReplicationConnection()) {
-      var changes =
-          new ChangeStream(
-              runtime, replication, new ChangeDecoder(catalog, attempt.buckets()), writer);
+      ChangeDecoder decoder =
+          runtime.withConnection(source -> new ChangeDecoder(source, catalog, attempt.buckets()));
+      var changes = new ChangeStream(runtime, replication, decoder, writer);
       String snapshotName = changes.createSlot();
       phase = Phase.COPYING;
       try (Connection source = runtime.openConnection()) {

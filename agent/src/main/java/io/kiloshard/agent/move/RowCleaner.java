@@ -109,8 +109,9 @@ final class RowCleaner {
     return Queries.queryValue(
         connection,
         Boolean.class,
-        "SELECT EXISTS (SELECT FROM pg_constraint WHERE conrelid = ?::regclass"
-            + " AND (confupdtype IN ('c', 'n', 'd') OR confdeltype IN ('n', 'd')))",
+        "SELECT EXISTS (SELECT FROM pg_constraint WHERE conrelid = ?::regclass AND "
+            + BucketRows.UPDATING_FOREIGN_KEY_CONDITION
+            + ")",
         table.name().toSql());
   }
 

@@ -74,6 +74,9 @@ public final class BucketGate {
   private List<BucketOwner> knownOwners = List.of();
   private long sequence;
 
+  /** The value of {@code sequence} at the end of the last state with rows of unowned buckets. */
+  private long foreignRowsSequence;
+
   public BucketGate(Scheduler scheduler) {
     this.scheduler = scheduler;
   }
@@ -86,6 +89,9 @@ public final class BucketGate {
    */
   public void setState(BucketSet newOwned, BucketSet newPresent, List<BucketOwner> newOwners) {
     sequence++;
+    if (!owned.containsAll(present)) {
+      foreignRowsSequence = sequence;
+    }
     newOwned.subtract(owned).stream().forEach(bucket -> activationSequences[bucket] = sequence);
     owned = newOwned;
     present = newPresent;
@@ -203,6 +209,11 @@ public final class BucketGate {
 
     public BucketSet getWrittenBuckets() {
       return writtenBuckets;
+    }
+
+    /** Whether the shard may have had rows of unowned buckets since this ticket was issued. */
+    public boolean maySeeForeignRows() {
+      return !owned.containsAll(present) || foreignRowsSequence > ticketSequence;
     }
 
     /** Sets what {@link Hold#abortBlockers} calls. */

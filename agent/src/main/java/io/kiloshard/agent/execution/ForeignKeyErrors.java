@@ -1,0 +1,58 @@
+package io.kiloshard.agent.execution;
+
+import io.kiloshard.agent.ownership.BucketGate;
+import io.kiloshard.core.catalog.Table;
+import io.kiloshard.core.catalog.TableName;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.shard.ShardReply;
+import io.kiloshard.core.shard.ShardReply.Failed;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A foreign key check cannot be given a bucket filter. After a write to a reference table, it can
+ * therefore find a referencing row that the owner of a moving bucket has already deleted.
+ */
+final class ForeignKeyErrors {
+  /** The violations of NO ACTION and, since PostgreSQL 18, of RESTRICT. */
+  private static final Set<String> VIOLATION_SQL_STATES = Set.of("23503", "23001");
+
+  private ForeignKeyErrors() {}
+
+  /** Replaces a violation that such a row may have caused in {@code transaction} by 40001. */
+  static ShardReply translateReply(
+      ShardReply reply, ShardResources shard, BucketGate.@Nullable Ticket transaction) {
+    if (reply instanceof Failed(SqlException error)
+        && VIOLATION_SQL_STATES.contains(error.getSqlState())
+        && transaction != null
+        // A write to a reference table counts as a write of every bucket.
+        && transaction.getWrittenBuckets().containsAll(BucketSet.ALL)
+        && transaction.maySeeForeignRows()
+        && !error.getMessage().startsWith("insert or update")
+        && !isFromReferenceTable(error, shard)) {
+      return new Failed(
+          error
+              .withField('C', SqlState.SERIALIZATION_FAILURE)
+              .withField(
+                  'M',
+                  "could not check foreign key constraint \"%s\" during a bucket move"
+                      .formatted(error.getFields().get('n')))
+              .withHint("The referencing row may be an outdated copy. Retry the transaction."));
+    }
+    return reply;
+  }
+
+  private static boolean isFromReferenceTable(SqlException error, ShardResources shard) {
+    var name =
+        new TableName(
+            error.getFields().getOrDefault('s', ""), error.getFields().getOrDefault('t', ""));
+    return shard
+        .runtime()
+        .getCatalog()
+        .findTable(name)
+        .filter(table -> table.kind() == Table.Kind.REFERENCE)
+        .isPresent();
+  }
+}
