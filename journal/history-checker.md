@@ -54,6 +54,23 @@ find such a defect; `CommitSimulationTest` covers it in every build.
 | After the last founding shard was removed, no proxy or agent could start: routing version 0 was built from no shards | The ninth round with `resize`, at a `cluster_restart` | Version 0 then lists the added shards |
 | ZooKeeper does not flush its first snapshot. After a power loss about a minute after founding, `snapshot.0` was empty on all three members, and none could start | Power loss on separate machines. SIGKILL keeps the page cache, so no local fault shows it | A member flushes its snapshot before it votes |
 
+## Recorded runs
+
+None of these runs has a violation. Those in the table are `bin/verify` with every fault
+kind that applies, on a shared 32-core host. `--duration` counts seconds of traffic only.
+
+| Cluster | Arguments | Commit | Operations | Node faults | Bucket moves | Shards added, removed | Switchovers |
+|---|---|---|--:|--:|--:|--:|--:|
+| 4 shards | `--duration 720` | `f5c9f21` | 4,101,362 | 167 | 281 | 6, 6 | |
+| 8 shards with 8 agents, so a shared cache | `--duration 720` | `f5c9f21` | 3,717,678 | 156 | 244 | 6, 6 | |
+| 3 shards, 1 standby each, shared cache | `--clients 2 --duration 360` | `e153c16` | 957,784 | 74 | 151 | 3, 3 | 14 |
+
+On 10 virtual machines, with 4 shards of which 3 have a standby, `bench verify --duration 240` finds
+no violation in 310,920 operations while buckets move. The faults are 7 power losses (2 of them on
+all database and ZooKeeper machines at once), 4 partitions (1 of them one-way), 2 disks limited to
+20 operations a second, and clock steps of -200 ms, -1 hour and +1 year. That run used the code of
+about commit `f34ab2d`.
+
 ## A false alarm
 
 With 3 agents, 3 replicated shards and the shared page cache, a run at aed3941 ended after 923,001
