@@ -97,5 +97,9 @@ A shard evaluates `now()` in a CHECK with its own transaction time, which on one
 for a value from `now()`: `CHECK (at >= now())` rejects the row, and `CHECK (at < now())` accepts it, each unlike PostgreSQL.
 `CHECK (at <= now())` can reject it only if the proxy's clock is ahead by more than the request's latency.
 
-It is not fixed. The stored constraint would have to call another function, which catalogs and dumps would show, and each write to the table
-would have to carry its time as a setting, which keeps it from sharing a batch.
+| Option | Outcome |
+|---|---|
+| Store the constraint with a function that reads the proxy's time | Not built. Catalogs and dumps would show it, and each write would carry its time as a setting, which keeps it from sharing a batch |
+| Let a single-shard autocommit write use its shard's time | Chosen, as `ShardTimeRule`. One plan serves both cases: the proxy binds NULL unless the transaction already has a time |
+
+The difference remains for transactions and cross-shard writes, which need one time on all shards.

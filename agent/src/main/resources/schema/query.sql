@@ -32,6 +32,10 @@ BEGIN
 END
 $$;
 
+-- The transaction's start time. A null proxy_time selects the time that CHECK constraints read.
+CREATE FUNCTION kiloshard.resolve_start_time(proxy_time timestamptz) RETURNS timestamptz
+STABLE PARALLEL SAFE RETURN coalesce(proxy_time, now());
+
 -- Reads a parameter, preferring the values that the proxy holds for the session.
 CREATE FUNCTION kiloshard.current_setting(proxy_values jsonb, name text, missing_ok boolean = false)
 RETURNS text STABLE STRICT PARALLEL SAFE

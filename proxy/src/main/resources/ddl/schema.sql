@@ -44,6 +44,10 @@ WITH index_key AS (
          EXISTS (SELECT FROM pg_catalog.pg_constraint
                   WHERE confrelid = c.oid
                     AND (confupdtype NOT IN ('a', 'r') OR confdeltype NOT IN ('a', 'r'))) AS has_cascades,
+         c.oid IN (SELECT coalesce(attrelid, conrelid) FROM pg_catalog.pg_constraint k
+                     LEFT JOIN pg_catalog.pg_attribute ON atttypid = contypid AND NOT attisdropped
+                    WHERE CASE WHEN k.oid >= 16384 AND contype = 'c' THEN pg_get_constraintdef(k.oid) END
+                          ~ '\m(now\(|transaction_timestamp\(|CURRENT_(DATE|TIME)|LOCALTIME)') AS has_time_checks,
          ARRAY(
            SELECT json_build_object('name', conname, 'columns', ARRAY(
                     SELECT attname FROM unnest(conkey, conexclop) k(number, operator)

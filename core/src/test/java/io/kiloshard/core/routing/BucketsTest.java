@@ -87,6 +87,7 @@ class BucketsTest {
             List.of(),
             false,
             false,
+            false,
             List.of());
     BucketSet selected = BucketSet.fromPredicate(_ -> random.nextBoolean());
     String sql =

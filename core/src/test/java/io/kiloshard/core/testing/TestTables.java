@@ -21,6 +21,7 @@ public final class TestTables {
         List.of(),
         false,
         false,
+        false,
         List.of());
   }
 }

@@ -244,6 +244,7 @@ final class CatalogBuilder {
         relation.indexes(),
         relation.hasDeferrableConstraints(),
         relation.hasCascades(),
+        relation.hasTimeChecks(),
         List.of());
   }
 

@@ -23,6 +23,7 @@ record Relation(
     boolean hasImmediatePrimaryKey,
     boolean hasDeferrableConstraints,
     boolean hasCascades,
+    boolean hasTimeChecks,
     List<UniqueKey> exclusionKeys,
     List<Attribute> attributes,
     List<Index> indexes,

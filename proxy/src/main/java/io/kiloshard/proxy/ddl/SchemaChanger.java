@@ -5,11 +5,16 @@ import io.kiloshard.core.catalog.GlobalIndex;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.shard.Result;
+import io.kiloshard.core.shard.ShardCall;
+import io.kiloshard.core.shard.ShardStatement.Access;
 import io.kiloshard.proxy.gateway.Futures;
 import io.kiloshard.proxy.query.QueryContext;
 import io.kiloshard.sql.ddl.BackfillTime;
 import io.kiloshard.sql.ddl.DdlStatement;
+import io.kiloshard.sql.ddl.SequenceRestarts;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -53,7 +58,7 @@ final class SchemaChanger {
             .lockShardCatalogs(catalog.shardIds())
             .thenCompose(_ -> ShardSchema.readSchema(access, firstShardId, change));
     CompletableFuture<List<Result>> results =
-        before.thenCompose(schema -> executeOnMembers(substituteTime(change.sql(), schema)));
+        before.thenCompose(schema -> executeChange(substituteTime(change.sql(), schema)));
     return results
         .thenCompose(_ -> ShardSchema.readSchema(access, firstShardId, change))
         .thenCompose(
@@ -117,6 +122,26 @@ final class SchemaChanger {
                 Futures.mapConcurrently(
                     loggingShardIds, shardId -> access.appendLogEntry(shardId, entry)))
         .thenCompose(_ -> access.storeCatalog(next.shardIds(), next));
+  }
+
+  /** The home bucket cannot move once its shard has run the statement. */
+  private CompletableFuture<List<Result>> executeChange(String sql) {
+    String restartingSql = SequenceRestarts.addRestarts(sql);
+    if (restartingSql.equals(sql)) {
+      return executeOnMembers(sql);
+    }
+    return access
+        .gateway()
+        .scatterCall(BucketSet.of(Buckets.HOME_BUCKET), _ -> ShardCall.ofText(Access.DDL, sql))
+        .thenApply(List::getFirst)
+        .thenCompose(
+            home ->
+                Futures.mapConcurrently(
+                    catalog.shardIds(),
+                    shardId ->
+                        shardId == home.shardId()
+                            ? CompletableFuture.completedFuture(home.result())
+                            : access.execute(shardId, restartingSql)));
   }
 
   private CompletableFuture<List<Result>> executeOnMembers(String sql) {

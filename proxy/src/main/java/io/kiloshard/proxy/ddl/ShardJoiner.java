@@ -5,6 +5,7 @@ import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.json.Json;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.proxy.gateway.Futures;
+import io.kiloshard.sql.ddl.SequenceRestarts;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -124,7 +125,8 @@ final class ShardJoiner {
             transaction -> {
               var replay = new CatalogAccess(transaction, access.token());
               return Futures.runSequentially(
-                      entry.statements(), sql -> replay.execute(newShardId, sql))
+                      entry.statements(),
+                      sql -> replay.execute(newShardId, SequenceRestarts.addRestarts(sql)))
                   .thenCompose(_ -> replay.appendLogEntry(newShardId, entry));
             });
   }

@@ -8,7 +8,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
-import java.util.function.ToLongFunction;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** A statement whose last parameters the proxy supplies, and which the client does not see. */
 final class BoundQuery implements PreparedQuery {
@@ -38,12 +39,22 @@ final class BoundQuery implements PreparedQuery {
 
   /** Supplies the start time of the transaction as the last parameter of {@code query}. */
   static PreparedQuery bindTransactionTime(PreparedQuery query) {
-    return bindTime(query, QueryContext::getTransactionStartMicros);
+    return bindTime(query, context -> encodeTime(context.getTransactionStartMicros()));
   }
 
-  /** The same for the start time of the statement. */
+  /** The same, but supplies NULL while the transaction's time can still be left to a shard. */
+  static PreparedQuery bindTransactionTimeIfFixed(PreparedQuery query) {
+    return bindTime(
+        query,
+        context ->
+            context.isTransactionTimeFixed()
+                ? encodeTime(context.getTransactionStartMicros())
+                : null);
+  }
+
+  /** Supplies the start time of the statement as the last parameter of {@code query}. */
   static PreparedQuery bindStatementTime(PreparedQuery query) {
-    return bindTime(query, QueryContext::readStatementTimeMicros);
+    return bindTime(query, context -> encodeTime(context.readStatementTimeMicros()));
   }
 
   /** Supplies the description of the session as the last parameter of {@code query}. */
@@ -55,15 +66,17 @@ final class BoundQuery implements PreparedQuery {
             parameters.appendValue(Parameters.TEXT_FORMAT, context.describeSession()));
   }
 
-  private static PreparedQuery bindTime(PreparedQuery query, ToLongFunction<QueryContext> clock) {
+  private static PreparedQuery bindTime(
+      PreparedQuery query, Function<QueryContext, byte @Nullable []> clock) {
     return new BoundQuery(
         query,
         query.getDescription().parameterTypes().length - 1,
-        (context, parameters) -> {
-          long micros = clock.applyAsLong(context) - POSTGRES_EPOCH_MICROS;
-          return parameters.appendValue(
-              Parameters.BINARY_FORMAT, ByteBuffer.allocate(Long.BYTES).putLong(micros).array());
-        });
+        (context, parameters) ->
+            parameters.appendValue(Parameters.BINARY_FORMAT, clock.apply(context)));
+  }
+
+  private static byte[] encodeTime(long unixMicros) {
+    return ByteBuffer.allocate(Long.BYTES).putLong(unixMicros - POSTGRES_EPOCH_MICROS).array();
   }
 
   @Override

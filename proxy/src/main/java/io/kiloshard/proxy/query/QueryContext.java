@@ -22,6 +22,11 @@ public interface QueryContext {
   /** Returns the value of {@code now()}, in microseconds since the Unix epoch. */
   long getTransactionStartMicros();
 
+  /** False in an autocommit statement until it calls {@link #getTransactionStartMicros}. */
+  default boolean isTransactionTimeFixed() {
+    return true;
+  }
+
   /** Returns the value of {@code statement_timestamp()} for a statement that starts now. */
   default long readStatementTimeMicros() {
     return Math.max(

@@ -20,6 +20,7 @@ import io.kiloshard.sql.paging.KeysetRewrite;
 import io.kiloshard.sql.parser.ExplainCommand;
 import io.kiloshard.sql.parser.Parser;
 import io.kiloshard.sql.plan.ReadHoister;
+import io.kiloshard.sql.plan.ShardTimeRule;
 import io.kiloshard.sql.plan.StagedWritePlanner;
 import io.kiloshard.sql.plan.WriteGuard;
 import io.kiloshard.sql.rewrite.LiteralTemplate;
@@ -35,6 +36,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -208,6 +210,13 @@ final class StatementRewriter {
 
   private NextStep rewriteTimeCalls(Parsed parsed) {
     String timedSql = TransactionTime.replaceCalls(sql, parsed.tokens, parsed.parameterCount + 1);
+    if (timedSql != null && prefersShardTime(parsed.statement)) {
+      String time = "kiloshard.resolve_start_time($" + (parsed.parameterCount + 1) + ")";
+      String optionalSql =
+          Objects.requireNonNull(TransactionTime.replaceCalls(sql, parsed.tokens, time));
+      return () ->
+          prepareWithTime(optionalSql, parsed).thenApply(BoundQuery::bindTransactionTimeIfFixed);
+    }
     if (timedSql != null) {
       return () -> prepareWithTime(timedSql, parsed).thenApply(BoundQuery::bindTransactionTime);
     }
@@ -224,6 +233,11 @@ final class StatementRewriter {
             planning
                 .start()
                 .thenCompose(query -> KeysetQuery.prepare(engine, context, query, keyset));
+  }
+
+  private boolean prefersShardTime(Statement statement) {
+    return key.catalog().tables().stream().anyMatch(Table::hasTimeChecks)
+        && ShardTimeRule.isApplicable(analyzeStatement(sql, statement));
   }
 
   private CompletableFuture<PreparedQuery> prepareWithTime(String timedSql, Parsed parsed) {

@@ -21,8 +21,10 @@ import io.kiloshard.sql.command.Command;
 import io.kiloshard.sql.rewrite.ParameterCasts;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +42,9 @@ public final class ClientStatement {
 
   /** The declared types that shards do not infer, by parameter index. */
   private Map<Integer, String> castTypeNames = Map.of();
+
+  /** The user-defined types of the parameters that the text does not use, by parameter index. */
+  private SortedMap<Integer, String> unusedTypeNames = Collections.emptySortedMap();
 
   ClientStatement(StatementText text, int[] declaredTypes) {
     this.text = text;
@@ -191,13 +196,26 @@ public final class ClientStatement {
     SessionServices services = session.getServices();
     return text.isDdl()
         ? completedFuture(services.ddlEngine().prepare(text.sql()))
-        : planQuery(session, parameterTypes)
+        : loadUnusedTypeNames(session)
+            .thenCompose(_ -> planQuery(session, parameterTypes))
             .thenCompose(query -> restoreDeclaredTypes(session, query));
+  }
+
+  /** Only the first plan resolves the OIDs, which change when the home bucket moves. */
+  private CompletableFuture<Void> loadUnusedTypeNames(Session session) {
+    return plan != null
+        ? CompletableFuture.allOf()
+        : UnusedParameterQuery.queryTypeNames(session, text.sql(), declaredTypes)
+            .thenAccept(names -> unusedTypeNames = names);
   }
 
   private CompletableFuture<PreparedQuery> planQuery(Session session, int[] parameterTypes) {
     String sql = ParameterCasts.addCasts(SettingCalls.supplyValues(session, text), castTypeNames);
-    return session.getServices().queryEngine().prepare(session, sql, parameterTypes);
+    return UnusedParameterQuery.planQuery(
+        session,
+        unusedTypeNames,
+        parameterTypes,
+        types -> session.getServices().queryEngine().prepare(session, sql, types));
   }
 
   /**

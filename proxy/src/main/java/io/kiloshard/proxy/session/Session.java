@@ -176,6 +176,11 @@ public final class Session implements QueryContext {
   }
 
   @Override
+  public boolean isTransactionTimeFixed() {
+    return transaction.hasStartTime();
+  }
+
+  @Override
   public long getFetchSize() {
     return fetchSize;
   }

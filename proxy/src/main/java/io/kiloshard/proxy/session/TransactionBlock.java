@@ -158,6 +158,10 @@ public final class TransactionBlock {
     return isReadOnly;
   }
 
+  boolean hasStartTime() {
+    return startMicros != 0;
+  }
+
   long getStartMicros() {
     if (startMicros == 0) {
       startMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());

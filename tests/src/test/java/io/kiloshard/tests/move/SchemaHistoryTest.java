@@ -35,6 +35,9 @@ class SchemaHistoryTest {
             "COMMENT ON CONSTRAINT positive ON stock IS 'kept'",
             "ALTER TABLE units ADD CHECK (id > 0) NOT VALID",
             "ALTER DOMAIN amount ADD CHECK (VALUE > 0) NOT VALID",
+            "CREATE SEQUENCE numbers",
+            "SELECT setval('numbers', 150)",
+            "ALTER SEQUENCE numbers MINVALUE 100 START 100",
             "SET app.tenant = 'first'",
             "CREATE TABLE notes (id int)",
             "ALTER TABLE notes ADD tenant text DEFAULT current_setting('app.tenant')",
@@ -70,6 +73,7 @@ class SchemaHistoryTest {
                     connection,
                     "SELECT obj_description(oid) FROM pg_constraint WHERE conname = 'positive' AND NOT convalidated"))
             .isEqualTo("kept");
+        assertThat(Sql.queryLong(connection, "SELECT nextval('numbers')")).isEqualTo(151);
         Sql.assertSqlState("23514", connection, "INSERT INTO stock VALUES (0, 1)");
         Sql.assertSqlState("23514", connection, "INSERT INTO stock VALUES (1, 0)");
         Sql.assertSqlState("23514", connection, "INSERT INTO units VALUES (0)");

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kiloshard.tests.harness.MirroredSchema;
 import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
+import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -15,7 +16,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.util.PGobject;
 
-/** Domains and exclusion constraints reject across shards exactly what one PostgreSQL rejects. */
+/**
+ * Domains, constraints and sequence bounds reject across shards exactly what one PostgreSQL
+ * rejects.
+ */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class ConstrainedValuesTest {
   private final MirroredSchema schema;
@@ -49,6 +53,63 @@ class ConstrainedValuesTest {
     untypedValue.setType("unknown");
     untypedValue.setValue("2");
     assertThat(schema.assertSameRows(sql, untypedValue)).isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "WITH (shard_key = 'id')"})
+  void checkReadsTheTimeOfASingleShardWrite(String placement) throws SQLException, IOException {
+    schema.executeOnBoth(
+        "DROP TABLE IF EXISTS events, readings",
+        "DROP DOMAIN IF EXISTS past",
+        "CREATE DOMAIN past AS timestamptz CHECK (VALUE < CURRENT_TIMESTAMP)",
+        "CREATE TABLE readings (id int, at past) " + placement,
+        "CREATE TABLE events (id int PRIMARY KEY, seen timestamptz CHECK (seen < now()), due timestamptz DEFAULT now() CHECK (due >= now())) "
+            + placement);
+    for (String sql :
+        List.of(
+            "INSERT INTO readings VALUES (1, now()) RETURNING id",
+            "INSERT INTO events VALUES (1, now(), NULL) RETURNING id",
+            "INSERT INTO events VALUES (2, NULL, now()) RETURNING id",
+            "INSERT INTO events VALUES (3, NULL, 'now') RETURNING id",
+            "INSERT INTO events (id) VALUES (4) RETURNING due = now()",
+            "INSERT INTO events (id) VALUES (4) ON CONFLICT (id) DO UPDATE SET due = now() RETURNING id",
+            "UPDATE events SET due = DEFAULT WHERE id = 2 RETURNING due = CURRENT_TIMESTAMP",
+            "UPDATE events SET seen = now(), due = NULL WHERE id = 2 RETURNING id",
+            "WITH changed AS (UPDATE events SET due = now() + '1 day' RETURNING due) SELECT count(DISTINCT due) FROM changed")) {
+      schema.assertSameOutcome(sql, connection -> Sql.queryRows(connection, sql));
+    }
+    schema.assertSameRows(
+        "INSERT INTO events VALUES (5, NULL, NULL) RETURNING ?::timestamptz = now()", "now");
+    schema.executeOnBoth("BEGIN", "INSERT INTO events VALUES (6, NULL, now() + '1 day')");
+    schema.assertSameRows("SELECT due - now() FROM events WHERE id = 6");
+    schema.executeOnBoth("COMMIT", "UPDATE events SET due = now() + '1 day'");
+    schema.assertSameRows("SELECT count(*), count(DISTINCT due) FROM events");
+  }
+
+  @Test
+  void unusedParameterKeepsItsType() throws SQLException, IOException {
+    schema.executeOnBoth(
+        "PREPARE unused(required, int, color) AS SELECT count(*) FROM items WHERE id < $2");
+    schema.assertSameRows("EXECUTE unused(1, 5, 'red')");
+    for (String arguments : List.of("NULL, 5, 'red'", "1, 5, 'green'", "1, 5, NULL")) {
+      schema.assertSameOutcome(
+          arguments, connection -> Sql.queryRows(connection, "EXECUTE unused(" + arguments + ")"));
+    }
+  }
+
+  @Test
+  void sequenceBoundsAreCheckedAgainstItsPosition() throws SQLException {
+    schema.executeOnBoth(
+        "CREATE SEQUENCE numbers", "CREATE TABLE tickets (id int GENERATED ALWAYS AS IDENTITY)");
+    String alterSql = "ALTER SEQUENCE numbers MINVALUE 100 START 100";
+    Sql.assertSqlState("22023", schema.getOracleConnection(), alterSql);
+    Sql.assertSqlState("22023", schema.getClusterConnection(), alterSql);
+    schema.executeOnBoth(
+        "SELECT setval('numbers', 150)",
+        alterSql,
+        "INSERT INTO tickets VALUES (DEFAULT), (DEFAULT), (DEFAULT)",
+        "ALTER TABLE tickets ADD note text, ALTER id SET MINVALUE 2 SET START 2");
+    schema.assertSameRows("INSERT INTO tickets DEFAULT VALUES RETURNING id, nextval('numbers')");
   }
 
   @Test
