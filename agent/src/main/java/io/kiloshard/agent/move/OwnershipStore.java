@@ -11,10 +11,14 @@ import io.kiloshard.core.shard.MoveAttempt;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 
 /** Keeps a shard's {@link Ownership} durable, and its gate in step with it. Thread-safe. */
 public final class OwnershipStore {
+  /** How long a source keeps its held writes while page caches learn of the activation. */
+  private static final long DELIVERY_TIMEOUT_MILLIS = 100;
+
   private final ShardRuntime runtime;
   private volatile Ownership ownership;
 
@@ -99,14 +103,16 @@ public final class OwnershipStore {
   }
 
   void publishToGate() {
-    runtime.callOnLoop(
+    ShardPublisher publisher = runtime.getService(ShardPublisher.class);
+    runtime.awaitOnLoop(
         () -> {
           Ownership current = ownership;
-          runtime
-              .getService(ShardPublisher.class)
-              .setOwnership(current.getOwned(), current.imports());
+          publisher.setOwnership(current.getOwned(), current.imports());
           runtime.getGate().setState(current.getOwned(), current.present(), current.claims());
-          return current;
+          return publisher
+              .awaitActivationDelivery()
+              .thenApply(_ -> true)
+              .completeOnTimeout(false, DELIVERY_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
         });
   }
 

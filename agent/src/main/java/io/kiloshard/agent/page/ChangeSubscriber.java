@@ -3,6 +3,7 @@ package io.kiloshard.agent.page;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.routing.Address;
 import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.shard.ChangeBatch;
 import io.kiloshard.core.shard.ChangePoll;
 import io.kiloshard.core.shard.MoveAttempt;
@@ -10,7 +11,6 @@ import io.kiloshard.core.shard.RowFormat;
 import io.netty.channel.EventLoop;
 import io.netty.util.collection.IntObjectHashMap;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -53,6 +53,10 @@ final class ChangeSubscriber {
   private final IntObjectHashMap<HeldLease> leases = new IntObjectHashMap<>();
   private final Map<RowFormat, Long> readNanosByFormat = new HashMap<>();
   private final List<Poller> pollers = new ArrayList<>();
+
+  /** For each bucket, when its last activation or first lease arrived. */
+  private final long[] ownerChangeNanos = new long[Buckets.COUNT];
+
   private BucketSet contestedBuckets = BucketSet.EMPTY;
   private long lastUseNanos;
   private long nextDiscoveryNanos;
@@ -162,13 +166,7 @@ final class ChangeSubscriber {
   private final class Poller {
     private final PublisherConnection connection;
     private final CompletableFuture<Void> end = new CompletableFuture<>();
-    private final List<HeldLease> grantedLeases = new ArrayList<>();
-
-    /**
-     * The shards whose lease was valid when the last batch arrived. The others' rows in it may be
-     * older than the cached ones, because their buckets may have a new agent or owner.
-     */
-    private final BitSet renewedShardIds = new BitSet();
+    private List<HeldLease> grantedLeases = new ArrayList<>();
 
     /** The partitions that were watched since the poll before the pending one. */
     private final List<Long> unconfirmedWatches = new ArrayList<>();
@@ -242,7 +240,7 @@ final class ChangeSubscriber {
                   var buckets,
                   long partitionHash,
                   var row) -> {
-            cache.recordWrite(buckets, partitionHash, renewedShardIds.get(shardId) ? row : null);
+            cache.recordWrite(buckets, partitionHash, isOrdered(shardId, buckets) ? row : null);
             if (cache.evictUnreadListings(partitionHash)) {
               uncachedHashes.add(partitionHash);
             }
@@ -256,8 +254,28 @@ final class ChangeSubscriber {
       return uncachedHashes;
     }
 
+    /** An overdue batch can arrive after newer rows from the buckets' next agent or owner. */
+    private boolean isOrdered(int shardId, BucketSet buckets) {
+      HeldLease lease = leases.get(shardId);
+      if (lease == null || !grantedLeases.contains(lease)) {
+        return false;
+      }
+      for (int bucket = buckets.findNext(0); bucket >= 0; bucket = buckets.findNext(bucket + 1)) {
+        if (ownerChangeNanos[bucket] - lease.previousExpiryNanos >= 0) {
+          return false;
+        }
+      }
+      return true;
+    }
+
+    private void recordOwnerChange(BucketSet buckets) {
+      long nowNanos = loop.ticker().nanoTime();
+      buckets.stream().forEach(bucket -> ownerChangeNanos[bucket] = nowNanos);
+    }
+
     /** Keeps the moved rows if no change of the source or the target can be missing. */
     private void applyActivation(MoveAttempt move) {
+      recordOwnerChange(move.buckets());
       HeldLease source = leases.get(move.sourceShardId());
       if (source != null
           && source.isValid(loop.ticker().nanoTime())
@@ -271,22 +289,25 @@ final class ChangeSubscriber {
     /** Returns whether a lease has become valid or has changed. */
     private boolean replaceLeases(List<ChangeBatch.Lease> grants, long pollNanos) {
       long nowNanos = loop.ticker().nanoTime();
-      renewedShardIds.clear();
       for (HeldLease lease : grantedLeases) {
-        renewedShardIds.set(lease.getGrant().shardId(), lease.isValid(nowNanos));
-        lease.expiryNanos = nowNanos;
+        lease.previousExpiryNanos = lease.expiryNanos;
+        lease.expiryNanos = lease.isValid(nowNanos) ? nowNanos : lease.expiryNanos;
       }
-      grantedLeases.clear();
+      List<HeldLease> previousLeases = grantedLeases;
+      grantedLeases = new ArrayList<>(grants.size());
       boolean hasNewLease = false;
       for (ChangeBatch.Lease grant : grants) {
         HeldLease lease = findContinuedLease(grant);
         if (lease == null) {
           lease = new HeldLease(connection, grant, nowNanos);
           leases.put(grant.shardId(), lease);
-          renewedShardIds.clear(grant.shardId());
+          recordOwnerChange(grant.buckets());
           cache.invalidateBuckets(grant.buckets());
         }
-        hasNewLease |= !renewedShardIds.get(grant.shardId()) || !lease.getGrant().equals(grant);
+        hasNewLease |=
+            !previousLeases.contains(lease)
+                || lease.previousExpiryNanos - nowNanos <= 0
+                || !lease.getGrant().equals(grant);
         lease.setGrant(grant, pollNanos + ChangeBatch.Lease.DURATION_NANOS);
         grantedLeases.add(lease);
       }

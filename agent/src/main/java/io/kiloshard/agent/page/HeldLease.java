@@ -23,10 +23,14 @@ final class HeldLease {
 
   long expiryNanos;
 
+  /** The expiry before the arrival of the last batch. */
+  long previousExpiryNanos;
+
   HeldLease(PublisherConnection connection, ChangeBatch.Lease grant, long nowNanos) {
     this.connection = connection;
     this.grant = grant;
     expiryNanos = nowNanos;
+    previousExpiryNanos = nowNanos;
   }
 
   ChangeBatch.Lease getGrant() {

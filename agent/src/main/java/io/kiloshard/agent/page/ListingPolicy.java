@@ -5,9 +5,10 @@ package io.kiloshard.agent.page;
  *
  * @param minRowCount the rows that a listing holds even if its pages need fewer
  * @param maxRowCount the rows that a listing may accumulate while inserts push its cursors deeper
- * @param serializesRefreshes whether a read waits for a refresh in progress instead of repeating it
+ * @param isShared whether all pages of a listing come to this agent. It then runs one refresh at a
+ *     time and leaves uncached pages to the proxies, because writes on all shards wait for it
  */
-public record ListingPolicy(int minRowCount, int maxRowCount, boolean serializesRefreshes) {
+public record ListingPolicy(int minRowCount, int maxRowCount, boolean isShared) {
   /** A read of all shards fetches at most this many rows for a listing. */
   static final int MAX_READ_ROW_COUNT = 1024;
 

@@ -93,6 +93,10 @@ final class PageRead {
   }
 
   private CompletableFuture<RowBatch> readFromShards() {
+    if (policy.isShared()) {
+      refusal = NOT_MERGED;
+      return CompletableFuture.failedFuture(new CancellationException());
+    }
     return createMerge(
             createReader(
                 request.group(), request.call().query().statement(), request.call().parameters()),
@@ -117,7 +121,7 @@ final class PageRead {
       recordRead(found);
       return slicePage(snapshot.rows(), start);
     }
-    if (found != null && found.refreshCount > 0 && policy.serializesRefreshes()) {
+    if (found != null && found.refreshCount > 0 && policy.isShared()) {
       return refreshWaitCount++ < MAX_REFRESH_WAIT_COUNT
           ? awaitRefresh(found).thenCompose(_ -> readThroughCache(lookup))
           : readFromShards();

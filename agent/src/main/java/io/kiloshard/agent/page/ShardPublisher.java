@@ -88,6 +88,11 @@ public final class ShardPublisher {
     publisher.replaceLeases();
   }
 
+  /** Completes once writes to the gained buckets no longer make subscribers query them. */
+  public CompletableFuture<Void> awaitActivationDelivery() {
+    return activationDelivery;
+  }
+
   /** Returns the buckets that a cascade can write. Imported rows may be activated unchanged. */
   BucketSet findReachableBuckets() {
     return imports.stream().map(MoveAttempt::buckets).reduce(ownedBuckets, BucketSet::union);

@@ -49,7 +49,8 @@ final class Scatter {
 
   /**
    * Sends one request to each agent, or only to the one that caches the listing for all. The
-   * buckets of an agent that declines go to their shards.
+   * buckets of an agent that declines go to their shards, except that a declined shared page has no
+   * result.
    */
   static CompletableFuture<List<ShardResult>> runByAgent(
       ClusterView view,
@@ -63,16 +64,24 @@ final class Scatter {
     PageCall.Lookup lookup = call.lookup();
     if (lookup != null && view.sharesPageCache(buckets)) {
       int shardId = routing.getOwner(Buckets.hashInteger(lookup.partitionHash()));
+      return Futures.callSafely(
+              () -> dispatcher.tryReadSharedPage(shardId, routing.getAllShards(), call, rowCount))
+          .thenCompose(
+              page -> {
+                if (page.isPresent()) {
+                  scatter.sendPart(
+                      new Assignment(shardId, buckets),
+                      () -> CompletableFuture.completedFuture(page));
+                }
+                scatter.finishPart();
+                return scatter.completion;
+              });
+    }
+    dispatcher.checkOverload(buckets);
+    for (ShardGroup group : routing.assignToAgents(buckets)) {
       scatter.sendPart(
-          new Assignment(shardId, buckets),
-          () -> dispatcher.tryReadSharedPage(shardId, routing.getAllShards(), call, rowCount));
-    } else {
-      dispatcher.checkOverload(buckets);
-      for (ShardGroup group : routing.assignToAgents(buckets)) {
-        scatter.sendPart(
-            new Assignment(group.getAssignments().getFirst().shardId(), group.getBuckets()),
-            () -> scatter.readGroup(group, call, rowCount));
-      }
+          new Assignment(group.getAssignments().getFirst().shardId(), group.getBuckets()),
+          () -> scatter.readGroup(group, call, rowCount));
     }
     scatter.finishPart();
     return scatter.completion;

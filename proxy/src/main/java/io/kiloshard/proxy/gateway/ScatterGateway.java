@@ -20,7 +20,8 @@ public interface ScatterGateway {
 
   /**
    * Like {@link #scatterCall}, but an agent may merge the rows of its shards into one result. Each
-   * result has its first {@code rowCount} rows or more, if so many exist.
+   * result has its first {@code rowCount} rows or more, if so many exist. There is no result if the
+   * shared cache declines the page.
    */
   CompletableFuture<List<ShardResult>> scatterPage(BucketSet buckets, PageCall call, int rowCount);
 

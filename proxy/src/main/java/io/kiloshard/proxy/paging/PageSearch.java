@@ -1,6 +1,7 @@
 package io.kiloshard.proxy.paging;
 
 import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.shard.FetchSizes;
 import io.kiloshard.core.shard.PageCall;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.RowBatch;
@@ -40,7 +41,7 @@ final class PageSearch {
   private final List<Window> windows = new ArrayList<>();
 
   /** Null unless agents merge the rows. */
-  private final @Nullable PageCall agentCall;
+  private @Nullable PageCall agentCall;
 
   private int shardCount;
   private int stepCount;
@@ -164,11 +165,26 @@ final class PageSearch {
   }
 
   private CompletableFuture<List<ShardResult>> readRows(Window window) {
-    return agentCall != null
-        ? gateway.scatterPage(window.buckets, agentCall, window.requestedCount)
-        : gateway.scatterCall(
-            window.buckets,
-            _ -> statements.createRowCall(parameters, window.position, window.requestedCount));
+    if (agentCall == null) {
+      return gateway.scatterCall(
+          window.buckets,
+          _ -> statements.createRowCall(parameters, window.position, window.requestedCount));
+    }
+    return gateway
+        .scatterPage(window.buckets, agentCall, window.requestedCount)
+        .thenCompose(
+            results ->
+                results.isEmpty()
+                    ? readFromShards(window)
+                    : CompletableFuture.completedFuture(results));
+  }
+
+  /** Asks each shard for its share of a page that is not in the shared cache. */
+  private CompletableFuture<List<ShardResult>> readFromShards(Window window) {
+    agentCall = null;
+    window.share = 1.0 / gateway.countShards(window.buckets);
+    window.requestedCount = FetchSizes.estimateFetchCount(window.requestedCount, window.share, 1);
+    return readRows(window);
   }
 
   private CompletableFuture<Optional<RowBatch>> continueAfter(Outcome outcome) {
