@@ -46,10 +46,10 @@ record MoveRound(RoutingTable table, MovePlan plan, Map<Integer, BucketReport> r
   }
 
   /**
-   * Returns the buckets to request for each pair: running pairs, and new ones while neither shard
-   * takes part in {@code maxPairsPerShard}.
+   * Returns the buckets to request for each pair: running pairs, and up to {@code maxNewPairCount}
+   * new ones while neither shard takes part in {@code maxPairsPerShard}.
    */
-  Map<ShardPair, BucketSet> selectAttempts(int maxPairsPerShard) {
+  Map<ShardPair, BucketSet> selectAttempts(int maxPairsPerShard, int maxNewPairCount) {
     if (plan.paused()) {
       return Map.of();
     }
@@ -60,15 +60,17 @@ record MoveRound(RoutingTable table, MovePlan plan, Map<Integer, BucketReport> r
                 .moves()
                 .forEach(
                     attempt -> runningPairs.add(new ShardPair(sourceId, attempt.targetShardId()))));
+    int oldPairCount = runningPairs.size();
     Map<ShardPair, BucketSet> selected = new LinkedHashMap<>();
     groupPendingBuckets()
         .forEach(
             (pair, buckets) -> {
               if (runningPairs.contains(pair)
-                  || Math.max(
-                          countPairs(runningPairs, pair.sourceId()),
-                          countPairs(runningPairs, pair.targetId()))
-                      < maxPairsPerShard) {
+                  || runningPairs.size() - oldPairCount < maxNewPairCount
+                      && Math.max(
+                              countPairs(runningPairs, pair.sourceId()),
+                              countPairs(runningPairs, pair.targetId()))
+                          < maxPairsPerShard) {
                 runningPairs.add(pair);
                 selected.put(pair, buckets);
               }

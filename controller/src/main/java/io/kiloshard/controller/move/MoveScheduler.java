@@ -34,10 +34,18 @@ public final class MoveScheduler {
   /** A round queries every shard, so this bounds the rate of control requests during moves. */
   private static final Duration POLL_INTERVAL_PER_SHARD = Duration.ofMillis(5);
 
+  /**
+   * With a shared cache, each cutover takes time on all agents, which the copy budgets of its
+   * source and target do not limit. See journal/shared-page-cache.md.
+   */
+  private static final Duration SHARED_CACHE_START_INTERVAL = Duration.ofSeconds(1);
+
   private final ClusterState state;
   private final AgentClient agents;
   private final int maxPairsPerShard;
   private final int defaultRowsPerSecond;
+  private final int sharedCacheMinAgentCount;
+  private long nextStartNanos = System.nanoTime();
   private long nextPollNanos = System.nanoTime();
   private long nextIdlePollNanos = System.nanoTime();
 
@@ -46,6 +54,7 @@ public final class MoveScheduler {
     this.agents = agents;
     maxPairsPerShard = config.getInt(Setting.MOVE_MAX_PAIRS_PER_SHARD);
     defaultRowsPerSecond = config.getInt(Setting.MOVE_MAX_ROWS_PER_SECOND);
+    sharedCacheMinAgentCount = config.computeSharedCacheMinAgentCount();
   }
 
   public void runRound() {
@@ -102,7 +111,7 @@ public final class MoveScheduler {
     int rowsPerSecond =
         Objects.requireNonNullElse(round.plan().maxRowsPerSecond(), defaultRowsPerSecond);
     Map<MoveRound.ShardPair, BucketSet> attempts =
-        new LinkedHashMap<>(round.selectAttempts(maxPairsPerShard));
+        new LinkedHashMap<>(round.selectAttempts(maxPairsPerShard, takeStartPermits(table)));
     // Each request carries the routing table, and a running attempt only needs it for a new rate.
     attempts
         .entrySet()
@@ -114,6 +123,20 @@ public final class MoveScheduler {
                 pair.sourceId(),
                 StartMove.METHOD,
                 new StartMove(pair.sourceId(), pair.targetId(), buckets, table, rowsPerSecond)));
+  }
+
+  /** Returns how many attempts may start now. Those that start together also cut over together. */
+  private int takeStartPermits(RoutingTable table) {
+    long agentCount =
+        table.shards().stream().map(shard -> shard.getPrimaryNode().agentName()).distinct().count();
+    if (agentCount < sharedCacheMinAgentCount) {
+      return Integer.MAX_VALUE;
+    }
+    if (System.nanoTime() - nextStartNanos < 0) {
+      return 0;
+    }
+    nextStartNanos = System.nanoTime() + SHARED_CACHE_START_INTERVAL.toNanos();
+    return 1;
   }
 
   private void sendCommand(RoutingTable table, int shardId, String method, Object request) {

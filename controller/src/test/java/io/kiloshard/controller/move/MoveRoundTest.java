@@ -24,10 +24,18 @@ class MoveRoundTest {
   }
 
   @Test
+  void limitsNewPairs() {
+    MoveRound round = createRound(Map.of(4, 3, 5, 3, 10, 3));
+
+    assertThat(round.selectAttempts(4, 0)).isEmpty();
+    assertThat(round.selectAttempts(4, 1)).hasSize(1);
+  }
+
+  @Test
   void countsRunningAttemptsTowardPairLimit() {
     reportAttempt(2, 3, 10);
 
-    assertThat(createRound(Map.of(4, 3, 8, 3, 5, 3, 10, 3)).selectAttempts(2))
+    assertThat(createRound(Map.of(4, 3, 8, 3, 5, 3, 10, 3)).selectAttempts(2, Integer.MAX_VALUE))
         .isEqualTo(
             Map.of(new ShardPair(0, 3), BucketSet.of(4, 8), new ShardPair(2, 3), BucketSet.of(10)));
   }
@@ -57,7 +65,7 @@ class MoveRoundTest {
 
     assertThat(round.findSourcesToCancel()).containsExactly(0);
     assertThat(round.findObsoleteMoves()).isEmpty();
-    assertThat(round.selectAttempts(4)).isEmpty();
+    assertThat(round.selectAttempts(4, Integer.MAX_VALUE)).isEmpty();
   }
 
   @Test
@@ -75,7 +83,7 @@ class MoveRoundTest {
             TABLE, MovePlan.EMPTY.withMoves(Map.of(4, 1, 6, 3)).withPaused(true), reports);
 
     assertThat(round.findSourcesToCancel()).containsExactly(0);
-    assertThat(round.selectAttempts(4)).isEmpty();
+    assertThat(round.selectAttempts(4, Integer.MAX_VALUE)).isEmpty();
     assertThat(round.findObsoleteMoves()).isEmpty();
   }
 

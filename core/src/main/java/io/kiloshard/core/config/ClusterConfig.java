@@ -171,6 +171,13 @@ public record ClusterConfig(
     return deriveSecret("shard-role:" + roleName);
   }
 
+  /** Returns the number of agents from which pages are read from one shared cache. */
+  public int computeSharedCacheMinAgentCount() {
+    return getInt(Setting.PAGE_CACHE_HEAP_PERCENT) == 0
+        ? Integer.MAX_VALUE
+        : getInt(Setting.SHARED_PAGE_CACHE_MIN_AGENTS);
+  }
+
   /** Returns pgjdbc's credential and TLS properties for a superuser connection to a shard. */
   public Properties createSuperuserProperties() {
     Properties properties = new Properties();

@@ -2,7 +2,6 @@ package io.kiloshard.proxy.gateway;
 
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.config.ClusterConfig;
-import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.routing.BucketOwner;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;
@@ -28,10 +27,7 @@ public final class ClusterView {
   private volatile Catalogs catalogs;
 
   public ClusterView(ClusterConfig config) {
-    sharedCacheMinAgentCount =
-        config.getInt(Setting.PAGE_CACHE_HEAP_PERCENT) == 0
-            ? Integer.MAX_VALUE
-            : config.getInt(Setting.SHARED_PAGE_CACHE_MIN_AGENTS);
+    sharedCacheMinAgentCount = config.computeSharedCacheMinAgentCount();
     RoutingTable initialTable = config.createInitialRoutingTable();
     routing = new RoutingIndex(initialTable);
     // Every shard rejects version 0 as stale, which loads the real catalog.
