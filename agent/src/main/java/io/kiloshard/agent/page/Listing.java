@@ -7,10 +7,12 @@ import io.kiloshard.core.shard.RowFormat;
 import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.core.shard.ShardGroup;
 import io.kiloshard.core.shard.ShardRequest;
+import io.kiloshard.core.shard.SortKey;
 import io.kiloshard.core.shard.WrittenRow;
 import io.kiloshard.pgwire.value.RowComparator;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -28,30 +30,32 @@ final class Listing {
   private static final int MIN_CHANGE_CAPACITY = 128;
   private static final int CHANGE_CAPACITY_PER_SHARD = 8;
 
-  /** Everything other than the stored rows that decides the result of a prefix query. */
+  /**
+   * Everything other than the stored rows and the schema that decides the result of a prefix query.
+   */
   record Key(
       PageQuery.Prefix prefix,
+      List<SortKey> sortKeys,
       Parameters parameters,
       SessionSettings settings,
-      ShardGroup group,
-      long catalogVersion) {
+      ShardGroup group) {
     static Key of(ShardRequest.ReadPage cacheable) {
       return new Key(
           Objects.requireNonNull(cacheable.call().query().prefix()),
+          cacheable.call().query().sortKeys(),
           Objects.requireNonNull(cacheable.call().lookup()).parameters(),
           cacheable.settings(),
-          cacheable.group(),
-          cacheable.catalogVersion());
+          cacheable.group());
     }
 
     Key withGroup(ShardGroup newGroup) {
-      return new Key(prefix, parameters, settings, newGroup, catalogVersion);
+      return new Key(prefix, sortKeys, parameters, settings, newGroup);
     }
 
     /** Compares everything except the group. */
     boolean matchesQuery(Key other) {
-      return catalogVersion == other.catalogVersion
-          && prefix.equals(other.prefix)
+      return prefix.equals(other.prefix)
+          && sortKeys.equals(other.sortKeys)
           && settings.equals(other.settings)
           && Arrays.equals(parameters.formats(), other.parameters.formats())
           && Arrays.deepEquals(parameters.values(), other.parameters.values())
@@ -71,7 +75,7 @@ final class Listing {
   final Key key;
 
   /** Null unless written rows can be applied. */
-  final @Nullable RowFormat format;
+  private @Nullable RowFormat format;
 
   final int tableSlot;
 
@@ -109,7 +113,7 @@ final class Listing {
   Listing(Key key, byte @Nullable [] partitionValue, long creationTime) {
     this.key = key;
     this.partitionValue = partitionValue;
-    format = createFormat(key);
+    format = createFormat(key, 0);
     tableSlot = Invalidations.getTableSlot(key.prefix().table());
     invalidationTime = creationTime;
     writeTimes = new long[key.group().getAssignments().size()];
@@ -122,6 +126,13 @@ final class Listing {
     for (byte[] value : key.parameters().values()) {
       ownBytes += value == null ? 0 : 2L * value.length;
     }
+  }
+
+  @Nullable RowFormat getFormat(long catalogVersion) {
+    if (format != null && format.catalogVersion() != catalogVersion) {
+      format = createFormat(key, catalogVersion);
+    }
+    return format;
   }
 
   int getMaxChangeCount() {
@@ -145,7 +156,9 @@ final class Listing {
 
   /** Keeps {@code row} as the change between the two versions, and returns the added bytes. */
   long addChange(int shardIndex, long oldVersion, long newVersion, WrittenRow row) {
-    if (!row.format().equals(format) || !Arrays.equals(row.partitionValue(), partitionValue)) {
+    if (format == null
+        || !row.format().hasSameColumns(format)
+        || !Arrays.equals(row.partitionValue(), partitionValue)) {
       return 0;
     }
     long oldBytes = ownBytes;
@@ -180,7 +193,7 @@ final class Listing {
     }
   }
 
-  static @Nullable RowFormat createFormat(Key key) {
+  static @Nullable RowFormat createFormat(Key key, long catalogVersion) {
     PageQuery.Projection projection = key.prefix().projection();
     return projection == null
         ? null
@@ -191,6 +204,6 @@ final class Listing {
                 .mapToObj(key.parameters()::getResultFormat)
                 .toList(),
             key.settings(),
-            key.catalogVersion());
+            catalogVersion);
   }
 }

@@ -9,6 +9,7 @@ import io.kiloshard.core.shard.PageCall;
 import io.kiloshard.core.shard.PageQuery;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.RowBatch;
+import io.kiloshard.core.shard.RowFormat;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardGroup;
 import io.kiloshard.core.shard.ShardGroup.Assignment;
@@ -220,7 +221,7 @@ final class PageRead {
   }
 
   private CompletableFuture<Void> awaitRefresh(Listing listing) {
-    if (arrivalVersions == null) {
+    if (arrivalVersions == null && findBlockedBuckets().isEmpty()) {
       arrivalVersions = cache.readVersions(listing);
     }
     return listing.lastRefresh.thenRun(
@@ -241,8 +242,9 @@ final class PageRead {
 
   /** Must follow a successful query, which proves that writes may return the same columns. */
   private void recordRead(Listing listing) {
-    if (listing.format != null) {
-      cache.captures.recordRead(listing.format, assignments.size());
+    RowFormat format = listing.getFormat(request.catalogVersion());
+    if (format != null) {
+      cache.captures.recordRead(format, assignments.size());
     }
   }
 
@@ -252,18 +254,23 @@ final class PageRead {
     if (snapshot == null) {
       return request.group().getBuckets();
     }
-    BucketSet stale = BucketSet.EMPTY;
+    BucketSet stale = findBlockedBuckets();
     for (int index = 0; index < versions.length; index++) {
       if (snapshot.versions()[index] < versions[index]) {
         stale = stale.union(listing.key.group().getAssignments().get(index).buckets());
       }
     }
+    return stale;
+  }
+
+  private BucketSet findBlockedBuckets() {
+    BucketSet blocked = BucketSet.EMPTY;
     for (int index = 0; index < assignments.size(); index++) {
       if (!canServeReads(assignments.get(index), request.commitCounters()[index])) {
-        stale = stale.union(assignments.get(index).buckets());
+        blocked = blocked.union(assignments.get(index).buckets());
       }
     }
-    return stale;
+    return blocked;
   }
 
   private static BitSet findIndexes(Listing listing, BucketSet buckets) {

@@ -60,7 +60,6 @@ public final class ShardPublisher {
    */
   public CompletableFuture<Void> beginExport(MoveAttempt move) {
     exports.add(move);
-    publishSchemaChange();
     return publisher.replaceLeases();
   }
 
@@ -101,7 +100,13 @@ public final class ShardPublisher {
   Optional<ChangeBatch.Lease> grantLease() {
     return grantsLeases.getAsBoolean()
         ? Optional.of(
-            new ChangeBatch.Lease(shardId, epoch, ownedBuckets, List.copyOf(exports), imports))
+            new ChangeBatch.Lease(
+                shardId,
+                epoch,
+                schemaVersion.getAsLong(),
+                ownedBuckets,
+                List.copyOf(exports),
+                imports))
         : Optional.empty();
   }
 
@@ -177,19 +182,14 @@ public final class ShardPublisher {
   }
 
   /**
-   * A schema change can alter the partition hashes of later writes, which therefore also wait for
-   * the invalidation of the older listings.
+   * After a schema change, replies also wait until no subscriber serves the old version, whose
+   * listings can have other partition hashes.
    */
-  private void publishSchemaChange() {
+  private CompletableFuture<Void> takeDelivery() {
     if (publishedSchemaVersion != schemaVersion.getAsLong()) {
       publishedSchemaVersion = schemaVersion.getAsLong();
-      publishChange(publisher.getSubscriptions(), new ChangeBatch.BucketChange(ownedBuckets));
-      schemaDelivery = untakenDelivery;
+      schemaDelivery = publisher.replaceLeases();
     }
-  }
-
-  private CompletableFuture<Void> takeDelivery() {
-    publishSchemaChange();
     CompletableFuture<Void> delivery = Deliveries.combine(untakenDelivery, schemaDelivery);
     untakenDelivery = Deliveries.DELIVERED;
     return delivery;

@@ -8,6 +8,7 @@ import io.kiloshard.core.shard.ShardRequest;
 import io.kiloshard.core.shard.ShardRequest.ReadPage;
 import java.util.BitSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -61,6 +62,15 @@ final class SharedPageRead implements PageSource {
       }
     }
     return undecidedIndexes.isEmpty();
+  }
+
+  /** Returns the range of the schema versions in the leases of {@code group}. */
+  LongSummaryStatistics summarizeVersions(ShardGroup group) {
+    var versions = new LongSummaryStatistics();
+    group
+        .getAssignments()
+        .forEach(shard -> versions.accept(getLease(shard.shardId()).getGrant().schemaVersion()));
+    return versions;
   }
 
   boolean hasAllLeases() {
@@ -132,7 +142,10 @@ final class SharedPageRead implements PageSource {
   @Override
   public boolean canServeReads(
       int shardId, BucketSet buckets, long catalogVersion, long commitCounter) {
-    return getLease(shardId).hasCommit(commitCounter) && !subscriber.isContested(buckets);
+    HeldLease lease = getLease(shardId);
+    return lease.getGrant().schemaVersion() == catalogVersion
+        && lease.hasCommit(commitCounter)
+        && !subscriber.isContested(buckets);
   }
 
   @Override

@@ -14,6 +14,7 @@ import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -47,7 +48,7 @@ public final class SharedPageService {
   private boolean isRetryScheduled;
   private long lastQueryId;
 
-  /** The time from which reads have found a bucket that no lease covers. */
+  /** The time from which reads have found the leases inconsistent. */
   private @Nullable Long gapStartNanos;
 
   SharedPageService(
@@ -117,7 +118,16 @@ public final class SharedPageService {
     long nowNanos = loop.ticker().nanoTime();
     if (read.checkLeases(nowNanos, this::isLeaseAwaited)) {
       ShardRequest.ReadPage leased = read.createLeasedRequest(nowNanos);
-      if (!read.hasAllLeases() || !isActivationAwaited(read, leased, nowNanos)) {
+      LongSummaryStatistics versions = read.summarizeVersions(leased.group());
+      boolean isConsistent =
+          versions.getMin() == versions.getMax()
+              && versions.getMin() >= leased.catalogVersion()
+              && leased.group().getBuckets().equals(read.request.group().getBuckets());
+      if (!read.hasAllLeases() || !isConsistencyAwaited(isConsistent, nowNanos)) {
+        if (versions.getMax() > leased.catalogVersion()) {
+          sendReply(read, new ShardReply.NotExecuted(ShardReply.Reason.STALE_CATALOG));
+          return;
+        }
         startRead(read, leased);
         return;
       }
@@ -153,10 +163,9 @@ public final class SharedPageService {
     return canWait(nowNanos - lapse.startNanos());
   }
 
-  /** The source's lease can report a release just before the target's reports the activation. */
-  private boolean isActivationAwaited(
-      SharedPageRead read, ShardRequest.ReadPage leased, long nowNanos) {
-    if (leased.group().getBuckets().equals(read.request.group().getBuckets())) {
+  /** The shards' leases report a cutover or a schema change at slightly different times. */
+  private boolean isConsistencyAwaited(boolean isConsistent, long nowNanos) {
+    if (isConsistent) {
       gapStartNanos = null;
       return false;
     }
@@ -193,7 +202,7 @@ public final class SharedPageService {
       sendReply(read, reply);
       return;
     }
-    RowFormat format = Listing.createFormat(Listing.Key.of(leased));
+    RowFormat format = Listing.createFormat(Listing.Key.of(leased), leased.catalogVersion());
     if (format != null) {
       subscriber.recordRead(format);
     }

@@ -34,7 +34,8 @@ public final class WriteObserver {
   private static final int MAX_DEFERRED_COUNT = 1024;
 
   /** A write in progress. With a {@code format}, its rows end with the columns of that format. */
-  private record Write(Execute request, @Nullable RowFormat format, long startTime) {}
+  private record Write(
+      Execute request, @Nullable RowFormat format, long startTime, long startSchemaVersion) {}
 
   private final PageCache cache;
   private final ShardPublisher publisher;
@@ -43,6 +44,12 @@ public final class WriteObserver {
   private final RecentWrites recentWrites = new RecentWrites();
 
   private final Map<TransactionId, List<Runnable>> deferredInvalidations = new HashMap<>();
+
+  /** For each table slot, the cache's clock at the last schema change with that scope. */
+  private final Map<Integer, Long> changeTimesByTable = new HashMap<>();
+
+  /** The same for a transaction that may have changed any table. */
+  private long shardChangeTime;
 
   public WriteObserver(PageCache cache, ShardPublisher publisher, LongSupplier schemaVersion) {
     this.cache = cache;
@@ -63,7 +70,12 @@ public final class WriteObserver {
       return;
     }
     RowCaptures.CapturingWrite capturing = cache.captures.extendWrite(request);
-    var write = new Write(request, capturing == null ? null : capturing.format(), cache.getClock());
+    var write =
+        new Write(
+            request,
+            capturing == null ? null : capturing.format(),
+            cache.getClock(),
+            schemaVersion.getAsLong());
     executor.accept(
         capturing == null ? request : request.withCall(capturing.call()),
         reply ->
@@ -96,6 +108,7 @@ public final class WriteObserver {
 
   private void invalidateShard() {
     publisher.invalidateBuckets(publisher.findReachableBuckets());
+    shardChangeTime = cache.getClock();
   }
 
   private void invalidateTable(Execute request, TableName table) {
@@ -127,7 +140,7 @@ public final class WriteObserver {
         || reply instanceof ShardReply.Failed failed && !failed.isOutcomeUnknown()) {
       return reply;
     }
-    Consumer<Runnable> atCommit = invalidation -> invalidateAtCommit(request, invalidation);
+    Consumer<Runnable> atCommit = invalidation -> invalidateAtCommit(write, invalidation);
     WriteScope scope = request.call().statement().writeScope();
     if (scope == null || !(reply instanceof Completed completed)) {
       atCommit.accept(this::invalidateShard);
@@ -187,16 +200,44 @@ public final class WriteObserver {
     return visibleRows.build();
   }
 
-  private void invalidateAtCommit(Execute request, Runnable invalidation) {
-    long plannedVersion = request.catalogVersion();
-    // Renaming a schema or finishing a concurrent index build waits for no writer, and changes the
-    // keys of cached pages.
+  /**
+   * Renaming a schema or finishing a concurrent index build waits for no writer, and changes the
+   * keys of cached pages. A transaction that has run DDL is even admitted with an older plan.
+   */
+  private boolean isPlanOutdated(Write write) {
+    Execute request = write.request();
+    WriteScope scope = request.call().statement().writeScope();
+    return schemaVersion.getAsLong() > request.catalogVersion()
+        && (scope == null
+            || write.startSchemaVersion() > request.catalogVersion()
+            || shardChangeTime > write.startTime()
+            || scope.tables().stream()
+                .anyMatch(
+                    table ->
+                        changeTimesByTable.getOrDefault(Invalidations.getTableSlot(table), 0L)
+                            > write.startTime()));
+  }
+
+  private void recordSchemaChange(@Nullable WriteScope scope) {
+    if (scope != null) {
+      scope
+          .tables()
+          .forEach(
+              table -> changeTimesByTable.put(Invalidations.getTableSlot(table), cache.getClock()));
+    }
+  }
+
+  private void invalidateAtCommit(Write write, Runnable invalidation) {
+    Execute request = write.request();
     Runnable checked =
         () -> {
-          if (schemaVersion.getAsLong() <= plannedVersion) {
+          if (request.call().statement().access() == Access.DDL) {
             invalidation.run();
-          } else {
+            recordSchemaChange(request.call().statement().writeScope());
+          } else if (isPlanOutdated(write)) {
             invalidateShard();
+          } else {
+            invalidation.run();
           }
           publisher.recordWrittenBuckets(getWrittenBuckets(request));
         };

@@ -55,6 +55,17 @@ class PageServiceTest {
   }
 
   @Example
+  void writeWithAnOlderPlanInvalidatesEveryPartition() {
+    var simulation = new PageSimulation(new Random(1), 1, 1 << 20, 30);
+    simulation.schemaVersion++;
+    simulation.countQueriesOfRead(0, PageSimulation.NO_CURSOR);
+    simulation.startWrite(1, false, true);
+    simulation.runAllEvents();
+
+    assertThat(simulation.countQueriesOfRead(0, PageSimulation.NO_CURSOR)).isOne();
+  }
+
+  @Example
   void queriesOnlyTheShardsThatChanged() {
     var simulation = new PageSimulation(new Random(1), 16, 1 << 20, 3_000);
     assertThat(simulation.countQueriesOfRead(0, PageSimulation.NO_CURSOR))

@@ -80,6 +80,7 @@ class PageSimulation implements PageSource {
   final Set<Integer> queriedShardIds = new HashSet<>();
   int queryCount;
   int maxQueryLimit;
+  long schemaVersion = 1;
   boolean servesReads = true;
 
   /** The buckets that readers ask for. */
@@ -116,7 +117,7 @@ class PageSimulation implements PageSource {
     var shard = new ShardPublisher(publisher, shardId, 0, () -> 1, () -> true);
     publisher.addShard(shard);
     shardPublishers.add(shard);
-    observers.add(new WriteObserver(publisher.localCache, shard, () -> 1));
+    observers.add(new WriteObserver(publisher.localCache, shard, () -> schemaVersion));
     moves.publishOwnership(shardId);
   }
 

@@ -90,11 +90,20 @@ public record Catalog(
   public boolean referencesChangedTable(String sql, Catalog other, Predicate<Table> filter) {
     String text = normalizeText(sql);
     return Stream.concat(tables.stream(), other.tables.stream())
-        .filter(table -> text.contains(normalizeText(table.name().name())) || text.contains("u&"))
+        .filter(table -> containsName(text, table))
         .anyMatch(
             table ->
                 !findTable(table.name()).equals(other.findTable(table.name()))
                     || filter.test(table));
+  }
+
+  public static boolean mayNameTable(String sql, Table table) {
+    return containsName(normalizeText(sql), table);
+  }
+
+  private static boolean containsName(String normalizedSql, Table table) {
+    return normalizedSql.contains(normalizeText(table.name().name()))
+        || normalizedSql.contains("u&");
   }
 
   private static String normalizeText(String text) {

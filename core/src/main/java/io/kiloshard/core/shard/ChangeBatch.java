@@ -22,7 +22,7 @@ public record ChangeBatch(List<Change> changes, List<Lease> leases) {
   /** Any row of the table in the buckets may have changed. */
   public record TableChange(BucketSet buckets, TableName table) implements Change {}
 
-  /** Any row in the buckets, or the schema, may have changed. */
+  /** Any row in the buckets may have changed. */
   public record BucketChange(BucketSet buckets) implements Change {}
 
   /** The target of a move has activated its buckets. No row has changed. */
@@ -40,6 +40,7 @@ public record ChangeBatch(List<Change> changes, List<Lease> leases) {
   public record Lease(
       int shardId,
       long epoch,
+      long schemaVersion,
       BucketSet buckets,
       List<MoveAttempt> exports,
       List<MoveAttempt> imports) {

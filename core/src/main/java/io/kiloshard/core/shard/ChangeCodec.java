@@ -91,7 +91,8 @@ public final class ChangeCodec {
   }
 
   private static void writeLease(ByteBuf output, Lease lease) {
-    lease.buckets().writeTo(output.writeInt(lease.shardId()).writeLong(lease.epoch()));
+    output.writeInt(lease.shardId()).writeLong(lease.epoch()).writeLong(lease.schemaVersion());
+    lease.buckets().writeTo(output);
     WireValues.writeList(output, lease.exports(), ChangeCodec::writeMove);
     WireValues.writeList(output, lease.imports(), ChangeCodec::writeMove);
   }
@@ -99,6 +100,7 @@ public final class ChangeCodec {
   private static Lease readLease(ByteBuf input) {
     return new Lease(
         input.readInt(),
+        input.readLong(),
         input.readLong(),
         BucketSet.readFrom(input),
         WireValues.readList(input, ChangeCodec::readMove),

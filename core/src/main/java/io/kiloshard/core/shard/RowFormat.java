@@ -9,4 +9,12 @@ public record RowFormat(
     PageQuery.Projection projection,
     List<Short> resultFormats,
     SessionSettings settings,
-    long catalogVersion) {}
+    long catalogVersion) {
+  /** Compares all but the version. A schema change of the table invalidates its listings. */
+  public boolean hasSameColumns(RowFormat other) {
+    return table.equals(other.table)
+        && projection.equals(other.projection)
+        && resultFormats.equals(other.resultFormats)
+        && settings.equals(other.settings);
+  }
+}

@@ -25,6 +25,17 @@ public record ShardCall(
         ShardStatement.of(access, sql, new int[arguments.length]), Parameters.ofText(arguments));
   }
 
+  public ShardCall withWriteScope(@Nullable WriteScope scope) {
+    var scoped =
+        new ShardStatement(
+            statement.sql(),
+            statement.filteredSql(),
+            statement.parameterTypes(),
+            statement.access(),
+            scope);
+    return new ShardCall(scoped, parameters, copyData, rowLimit);
+  }
+
   /** Returns this call with a portal that evaluates only the rows that are requested from it. */
   public ShardCall withFetchSize(long rowCount) {
     return new ShardCall(

@@ -18,6 +18,9 @@ public record WriteScope(
     List<PartitionColumn> partitionColumns,
     boolean returnsRows,
     @Nullable Target target) {
+  /** The scope of a statement that changes no row of a user table. */
+  public static final WriteScope EMPTY = new WriteScope(List.of(), List.of(), true, null);
+
   /** How the statement names the written table, and which columns of existing rows it assigns. */
   public record Target(String qualifier, List<String> assignedColumns) {}
 

@@ -2,10 +2,8 @@ package io.kiloshard.proxy.ddl;
 
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.json.Json;
-import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.ShardCall;
-import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.ShardStatement.Access;
 import io.kiloshard.core.shard.WriteScope;
 import io.kiloshard.proxy.gateway.Futures;
@@ -23,8 +21,10 @@ import org.jspecify.annotations.Nullable;
  */
 record CatalogAccess(ShardGateway gateway, String token) {
 
+  /** Invalidates no cached page. {@link #storeCatalog} does that for the whole transaction. */
   CompletableFuture<Result> execute(int shardId, String sql, @Nullable String... arguments) {
-    return gateway.executeOnShard(shardId, ShardCall.ofText(Access.DDL, sql, arguments));
+    return gateway.executeOnShard(
+        shardId, ShardCall.ofText(Access.DDL, sql, arguments).withWriteScope(WriteScope.EMPTY));
   }
 
   /** Returns the single value of a query, as text. */
@@ -91,17 +91,17 @@ record CatalogAccess(ShardGateway gateway, String token) {
     return execute(shardId, "SELECT kiloshard.suspend_constraints($1)", token);
   }
 
-  CompletableFuture<Void> storeCatalog(List<Integer> shardIds, Catalog catalog) {
-    // The empty write scope keeps a change of members from emptying the agents' page caches.
-    var call =
-        new ShardCall(
-            new ShardStatement(
-                "SELECT kiloshard.store_catalog($1, $2, $3)",
-                null,
-                new int[3],
+  /** Invalidates the cached pages of {@code scope}, or all if that is null. */
+  CompletableFuture<Void> storeCatalog(
+      List<Integer> shardIds, Catalog catalog, @Nullable WriteScope scope) {
+    ShardCall call =
+        ShardCall.ofText(
                 Access.DDL,
-                WriteScope.ofTables(List.of())),
-            Parameters.ofText(token, Long.toString(catalog.version()), formatJson(catalog)));
+                "SELECT kiloshard.store_catalog($1, $2, $3)",
+                token,
+                Long.toString(catalog.version()),
+                formatJson(catalog))
+            .withWriteScope(scope);
     return gateway.executeOnShards(shardIds, call).thenRun(() -> gateway.stageCatalog(catalog));
   }
 

@@ -81,7 +81,7 @@ final class DataLossRepair {
         .thenCompose(
             isIntact ->
                 isIntact ? CompletableFuture.allOf() : advanceSequences(memberIds, targetIds))
-        .thenCompose(_ -> access.storeCatalog(memberIds, newest.withVersion(version)))
+        .thenCompose(_ -> access.storeCatalog(memberIds, newest.withVersion(version), null))
         .thenCompose(_ -> GlobalIndexBuilder.invalidateIndexes(access));
   }
 

@@ -12,6 +12,7 @@ import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.ShardStatement.Access;
+import io.kiloshard.core.shard.WriteScope;
 import io.kiloshard.proxy.gateway.Futures;
 import io.kiloshard.proxy.gateway.ShardGateway;
 import io.kiloshard.proxy.insert.AtomicContext;
@@ -133,7 +134,7 @@ public final class DdlEngine {
       throw new SqlException(
           SqlState.NO_ACTIVE_TRANSACTION, "LOCK TABLE can only be used in transaction blocks");
     }
-    ShardCall call = ShardCall.ofText(Access.WRITE, sql);
+    ShardCall call = ShardCall.ofText(Access.WRITE, sql).withWriteScope(WriteScope.EMPTY);
     return context
         .getGateway()
         .runAtomically(
@@ -152,7 +153,8 @@ public final class DdlEngine {
     }
     ShardGateway gateway = context.getGateway();
     ShardCall call =
-        ShardCall.ofText(transactional ? Access.WRITE : Access.MAINTENANCE, maintenance.sql());
+        ShardCall.ofText(transactional ? Access.WRITE : Access.MAINTENANCE, maintenance.sql())
+            .withWriteScope(WriteScope.EMPTY);
     return gateway.executeOnShards(gateway.getCatalog().shardIds(), call).thenApply(List::getFirst);
   }
 

@@ -197,7 +197,7 @@ record GlobalIndexBuilder(DdlEngine engine, QueryContext context) {
             catalog.shardIds(),
             shardId ->
                 access.execute(shardId, "LOCK TABLE " + table.name().toSql() + " IN SHARE MODE"))
-        .thenCompose(_ -> access.storeCatalog(next.shardIds(), next))
+        .thenCompose(_ -> access.storeCatalog(next.shardIds(), next, null))
         .thenApply(_ -> DONE);
   }
 

@@ -9,6 +9,7 @@ import io.kiloshard.core.error.StaleCatalogException;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement.Access;
+import io.kiloshard.core.shard.WriteScope;
 import io.kiloshard.proxy.gateway.Futures;
 import io.kiloshard.proxy.gateway.ShardGateway;
 import io.kiloshard.proxy.query.QueryContext;
@@ -127,7 +128,9 @@ final class IndexBuilder {
                         .thenCompose(
                             _ ->
                                 gateway.executeOnShard(
-                                    shardId, ShardCall.ofText(Access.MAINTENANCE, buildSql))));
+                                    shardId,
+                                    ShardCall.ofText(Access.MAINTENANCE, buildSql)
+                                        .withWriteScope(WriteScope.EMPTY))));
   }
 
   /** Keeps finished builds for a repeat after an outage, unless they would reject client writes. */
@@ -147,7 +150,8 @@ final class IndexBuilder {
     return gateway.executeOnShard(
         shardId,
         ShardCall.ofText(
-            Access.MAINTENANCE, "DROP INDEX CONCURRENTLY IF EXISTS " + buildName.toSql()));
+                Access.MAINTENANCE, "DROP INDEX CONCURRENTLY IF EXISTS " + buildName.toSql())
+            .withWriteScope(WriteScope.EMPTY));
   }
 
   private String formatCreate(String nameClause, TableName table) {

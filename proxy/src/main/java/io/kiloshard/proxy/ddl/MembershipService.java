@@ -12,6 +12,7 @@ import io.kiloshard.core.shard.AcceptDataLoss;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.core.shard.WriteScope;
 import io.kiloshard.proxy.gateway.SessionGateway;
 import io.kiloshard.proxy.gateway.ShardClient;
 import java.util.List;
@@ -116,6 +117,7 @@ public final class MembershipService {
     }
     List<Integer> remaining =
         catalog.shardIds().stream().filter(id -> !changedIds.contains(id)).toList();
-    return access.storeCatalog(catalog.shardIds(), catalog.changeMembers(remaining));
+    return access.storeCatalog(
+        catalog.shardIds(), catalog.changeMembers(remaining), WriteScope.EMPTY);
   }
 }

@@ -64,7 +64,9 @@ final class SchemaChanger {
         .thenCompose(
             after ->
                 storeNextCatalog(
-                    new CatalogBuilder(catalog, before.join(), after, change), replayStatements))
+                    change.sql(),
+                    new CatalogBuilder(catalog, before.join(), after, change),
+                    replayStatements))
         .thenCompose(_ -> dropUnusedEntryTables())
         .thenApply(_ -> results.join().getFirst());
   }
@@ -102,7 +104,7 @@ final class SchemaChanger {
   }
 
   private CompletableFuture<Void> storeNextCatalog(
-      CatalogBuilder builder, List<String> replayStatements) {
+      String sql, CatalogBuilder builder, List<String> replayStatements) {
     Catalog next = builder.buildCatalog();
     List<String> identityStatements = builder.listIdentityStatements();
     List<String> statements =
@@ -121,7 +123,10 @@ final class SchemaChanger {
             _ ->
                 Futures.mapConcurrently(
                     loggingShardIds, shardId -> access.appendLogEntry(shardId, entry)))
-        .thenCompose(_ -> access.storeCatalog(next.shardIds(), next));
+        .thenCompose(
+            _ ->
+                access.storeCatalog(
+                    next.shardIds(), next, ChangeScopes.findScope(sql, catalog, next)));
   }
 
   /** The home bucket cannot move once its shard has run the statement. */

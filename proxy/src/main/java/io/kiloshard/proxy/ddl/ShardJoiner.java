@@ -4,6 +4,7 @@ import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.json.Json;
 import io.kiloshard.core.shard.Result;
+import io.kiloshard.core.shard.WriteScope;
 import io.kiloshard.proxy.gateway.Futures;
 import io.kiloshard.sql.ddl.SequenceRestarts;
 import java.nio.charset.StandardCharsets;
@@ -40,7 +41,8 @@ final class ShardJoiner {
     return Futures.mapConcurrently(
             joiners, joiner -> joiner.copyRoles().thenCompose(_ -> joiner.replayLog()))
         .thenCompose(_ -> Futures.mapConcurrently(joiners, ShardJoiner::copyReferenceTables))
-        .thenCompose(_ -> access.storeCatalog(shardIds, catalog.changeMembers(shardIds)));
+        .thenCompose(
+            _ -> access.storeCatalog(shardIds, catalog.changeMembers(shardIds), WriteScope.EMPTY));
   }
 
   /**

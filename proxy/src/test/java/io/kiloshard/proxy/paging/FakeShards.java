@@ -38,6 +38,7 @@ final class FakeShards implements ScatterGateway {
 
   int maxBatchRows = Integer.MAX_VALUE;
   Runnable beforeStatement = () -> {};
+  boolean declinesPages;
   long sentRowCount;
   int statementCount;
   int openPortalCount;
@@ -103,12 +104,15 @@ final class FakeShards implements ScatterGateway {
 
   @Override
   public int countPageSources(BucketSet buckets, PageCall call) {
-    return countShards(buckets);
+    return declinesPages ? 1 : countShards(buckets);
   }
 
   @Override
   public CompletableFuture<List<ShardResult>> scatterPage(
       BucketSet buckets, PageCall call, int rowCount) {
+    if (declinesPages) {
+      return completedFuture(List.of());
+    }
     return scatterCall(
         buckets,
         _ ->

@@ -81,6 +81,17 @@ class ScatterPlanTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"UNIFORM,300", "CLUSTERED,400"})
+  void fetchesFewRowsForAPageThatTheSharedCacheDeclines(Placement placement, int maxSentRowCount) {
+    FakeShards shards = createShards(new Random(3), 64, 6_400, placement, 1);
+    shards.declinesPages = true;
+
+    assertThat(readPage(shards, 0, 20, false))
+        .isEqualTo(shards.getSortedKeys(BucketSet.ALL).subList(0, 20));
+    assertThat(shards.sentRowCount).isLessThanOrEqualTo(maxSentRowCount);
+  }
+
+  @ParameterizedTest
   @CsvSource({"UNIFORM,0,300", "UNIFORM,99980,6400", "SKEWED,99980,6400", "CLUSTERED,99980,20000"})
   void transfersFewRowsFrom64Shards(Placement placement, int offset, int maxSentRowCount) {
     FakeShards shards = createShards(new Random(3), 64, 640_000, placement, 1);

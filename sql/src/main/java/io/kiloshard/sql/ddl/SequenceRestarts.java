@@ -21,7 +21,9 @@ public final class SequenceRestarts {
     var splicer = new Splicer(sql);
     cursor.acceptTokens("if", "exists");
     cursor.acceptTokens("only");
+    cursor.acceptTokens("(");
     cursor.expectQualifiedName();
+    cursor.acceptTokens(")");
     cursor.acceptTokens("*");
     do {
       boolean hasOptions =
@@ -41,7 +43,7 @@ public final class SequenceRestarts {
     }
     cursor.acceptTokens("column");
     cursor.expectIdentifier();
-    return cursor.isAt("set") && !cursor.peek(1).value().matches("data|default");
+    return cursor.isAt("set") && !cursor.peek(1).value().matches("data|default|expression");
   }
 
   /** Advances to the end of the action. Returns whether it has new bounds and no RESTART. */

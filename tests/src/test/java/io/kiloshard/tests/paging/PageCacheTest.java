@@ -87,6 +87,78 @@ class PageCacheTest {
     assertPagesAreCurrent();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE other (id int PRIMARY KEY) WITH (shard_key = 'id'); DROP TABLE other",
+        "ALTER TABLE accounts ADD balance int",
+        "CREATE INDEX ON accounts (id)",
+        "VACUUM ANALYZE orders"
+      })
+  void pagesStayCachedAcrossUnrelatedSchemaChanges(String change) throws SQLException {
+    warmCache();
+    try (Connection writer = cluster.openConnection()) {
+      Sql.executeSql(
+          writer, "BEGIN", "UPDATE pages.orders SET note = note WHERE buyer = 100 AND id = 100");
+      schema.executeOnBoth(change);
+      Sql.executeSql(writer, "COMMIT");
+    }
+
+    assertThat(countRowsFromShards(FIRST_PAGE)).isZero();
+    schema.executeOnBoth(
+        "UPDATE orders SET note = '%d' WHERE buyer = 1 AND id = 1".formatted(change.length()));
+    assertPagesAreCurrent();
+  }
+
+  @Test
+  void cachedPageReflectsEachSchemaChangeThatAffectsIt() throws SQLException {
+    String create =
+        "CREATE TABLE %s (id int PRIMARY KEY, kind int) WITH (shard_key = 'id'); CREATE INDEX ON %1$s (kind, id)";
+    schema.executeOnBoth(
+        "CREATE SCHEMA IF NOT EXISTS shadow",
+        create.formatted("items"),
+        "INSERT INTO items VALUES (1, 1)",
+        "SET search_path = shadow, pages");
+    Sql.executeSql(reader, "SET search_path = shadow, pages");
+    String page = "SELECT * FROM items WHERE kind = 1 ORDER BY id LIMIT 5";
+    try {
+      for (String change :
+          List.of(
+              "ALTER TABLE items ALTER kind TYPE int USING 2",
+              "UPDATE items SET kind = 1",
+              "CREATE TYPE pages.size AS ENUM ('small'); ALTER TABLE items ADD size pages.size DEFAULT 'small'",
+              "ALTER TYPE size RENAME VALUE 'small' TO 'large'",
+              create.formatted("shadow.items"),
+              "DROP TABLE shadow.items",
+              "TRUNCATE items")) {
+        Sql.queryRows(reader, page);
+        schema.executeOnBoth(change);
+        assertThat(Sql.queryRows(reader, page + " -- " + change))
+            .as(change)
+            .isEqualTo(Sql.queryRows(schema.getOracleConnection(), page + " -- " + change));
+      }
+    } finally {
+      schema.executeOnBoth("SET search_path = pages");
+      Sql.executeSql(reader, "RESET search_path");
+    }
+  }
+
+  @Test
+  void followingPageSurvivesANewTypeOfItsSortKey() throws SQLException {
+    schema.executeOnBoth(
+        "CREATE TABLE visits (site int, number int NOT NULL, kind int) WITH (shard_key = 'site')",
+        "CREATE INDEX ON visits (kind, number)",
+        "INSERT INTO visits SELECT n, n, 1 FROM generate_series(1, 50) n");
+    schema.assertSameRows("SELECT site FROM visits WHERE kind = 1 ORDER BY number LIMIT 5");
+
+    schema.executeOnBoth("ALTER TABLE visits ALTER number TYPE bigint");
+
+    assertThat(
+            schema.assertSameRows(
+                "SELECT site FROM visits WHERE kind = 1 AND number > 5 ORDER BY number LIMIT 5"))
+        .isNotEmpty();
+  }
+
   @Test
   void pageReadNeverMakesAWriteFail() throws SQLException {
     Connection connection = schema.getClusterConnection();
