@@ -61,11 +61,16 @@ $$;
 -- Returns a warning for each sequence whose used values find_used_sequence_values cannot find.
 CREATE FUNCTION kiloshard.describe_unattached_sequences() RETURNS SETOF text
 LANGUAGE sql STABLE SET search_path = pg_catalog AS $$
-  SELECT format('sequence %s may repeat values, because it fills no numeric column; '
+  SELECT format('sequence %s may repeat values, because it does not fill only numeric columns; '
                 'advance it with setval', seqrelid::regclass)
     FROM pg_sequence
    WHERE NOT seqcycle AND seqrelid <> 'kiloshard.commit_marks'::regclass
-     AND seqrelid NOT IN (SELECT c.seqrelid FROM kiloshard.list_sequence_columns() c)
+     AND (seqrelid NOT IN (SELECT c.seqrelid FROM kiloshard.list_sequence_columns() c)
+          OR EXISTS (SELECT refobjid, adrelid, attname
+                       FROM pg_depend JOIN pg_attrdef ON oid = objid
+                       JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum)
+                      WHERE classid = 'pg_attrdef'::regclass AND refobjid = seqrelid
+                     EXCEPT SELECT * FROM kiloshard.list_sequence_columns()))
    ORDER BY 1
 $$;
 

@@ -28,7 +28,9 @@ class DataLossRepairTest {
     "INSERT INTO redemptions SELECT generate_series(1, 20), unnest(ARRAY[1, 2, 2, 2, 2, 2, 2, 2])",
     "CREATE TABLE invoices (id int, number bigint) WITH (shard_key = 'id')",
     "CREATE SEQUENCE invoice_numbers OWNED BY invoices.number",
-    "CREATE SEQUENCE tickets"
+    "CREATE SEQUENCE tickets",
+    "CREATE SEQUENCE vouchers",
+    "CREATE TABLE gift_cards (id int DEFAULT nextval('vouchers'), code text DEFAULT nextval('vouchers'))"
   };
 
   @Test
@@ -144,7 +146,8 @@ class DataLossRepairTest {
         .containsExactly(
             "warning: %d rows violate foreign key redemptions_coupon_id_fkey; update or delete them: %s"
                 .formatted(orphanCount, orphanQuery),
-            "warning: sequence public.tickets may repeat values, because it fills no numeric column; advance it with setval");
+            "warning: sequence public.tickets may repeat values, because it does not fill only numeric columns; advance it with setval",
+            "warning: sequence public.vouchers may repeat values, because it does not fill only numeric columns; advance it with setval");
   }
 
   private static void assertSequencesAreAdvanced(Connection connection) throws SQLException {

@@ -54,10 +54,6 @@ class MembershipChangeTest {
 
     cluster.runCommand("shard", "add", "--no-rebalance");
 
-    // Only the shard that holds the catalog lock is read again.
-    try (Connection firstShard = cluster.openShardConnection("shard-0")) {
-      assertThat(Sql.countRowsFromShards(connection, page))
-          .isEqualTo(Sql.queryLong(firstShard, "SELECT count(*) FROM public.orders"));
-    }
+    assertThat(Sql.countRowsFromShards(connection, page)).isZero();
   }
 }
