@@ -75,3 +75,9 @@ their backends' CPUs from the confined server's, which would explain it. They no
 
 These showed no gain beyond the noise of four or five such trials: a 0.1 ms time slice for the backends of transactions, a
 0.2 ms slice for the loops, nice value 10 for the backends' sessions, and closing the proxies' CPUs to backends.
+
+## Collections
+
+Confining the other threads also confined the one that runs the serial collector. It then waited behind backends, while the stopped loops'
+CPUs were idle. It now gets those CPUs. With one proxy of each kind in the same run at 35,000 ops/s, the last seven pauses had a
+median of 6.9 ms instead of 10.3.

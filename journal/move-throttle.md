@@ -75,4 +75,39 @@ are `CatalogBarrier.isRaised` and `PageCache.findListing`, which are inlined int
 | Less inlining | 175 | 98 |
 
 Neither removes the peaks, so code that runs for the first time probably matters too. Both [slow the event loops](cold-caches.md#compilation),
-and neither was adopted.
+and neither was adopted at first.
+
+## Recompilation
+
+The guess was that the event loops run in the interpreter during those peaks. At a first join, 85% of a loop's samples were still in
+optimized code, and it got less CPU time than before. Only at the first cutover did a third of its samples fall on the interpreter, the first
+compiler tier, class loading and locks. Most of the cost is beside the loops. Busy cores of 16, at 26,000 ops/s on 64 shards (`47711e3`):
+
+| | Steady | Joining | First 10 s of moves | Later moves |
+|---|--:|--:|--:|--:|
+| Agents' compilers | 0 | 1.2 to 1.7 | 0.7 to 1.8 | 0.3 to 0.7 |
+| Agents' other background threads | 0.1 | 0.2 to 0.8 | 0.6 | 0.6 |
+| Starting servers and backends | 0 | 0.9 | Up to 0.4 | Up to 0.5 |
+| Copying backends | 0 | | 0.3 | 0.3 |
+| Controller and ZooKeeper | Up to 0.2 | 0.3 | 0.3 | 0.3 |
+| An agent's event loop, running or waiting for its CPU | 0.8 | 0.9 | 0.9 | 0.9 |
+
+With 32 agents on one host, compilers took up to 13.2 cores during a growth, and 4.4 with both sets of options from the table above
+and two compiler threads. Agents now have those options. `transfer` p99 in ms over 50 s that include the join and the first moves, at
+30,000 ops/s on a host at 60% of its usual speed:
+
+| Options | p99 |
+|---|---|
+| Defaults | 324 |
+| Agents | 194; 227 |
+| Agents, and proxies without speculation (not adopted) | 94; 196; 220 |
+
+They cost no measurable throughput. Three alternating closed loops on 4 million orders gave 79,054, 83,968 and 72,651 ops/s on `019633e`, and
+83,131, 67,693 and 89,968 on `73ce627`, which also has the other changes of that period.
+
+Two smaller costs were removed without a separate timing. Every waiting attempt polled the copy budget, which took a tenth of the agent's
+background threads, and each round sent the routing table for every running attempt.
+
+The target is still missed. A p99 over a minute allows 0.6 s of slow requests, pacing already uses 15 of the 25 ms, and the join alone takes
+about that long: it starts the servers on the same host, and commits on all 72 shards behind their catalog barriers. The local cache also still
+queries source and target for each listing, because a bucket leaves its agent.
