@@ -100,6 +100,7 @@ for a value from `now()`: `CHECK (at >= now())` rejects the row, and `CHECK (at 
 | Option | Outcome |
 |---|---|
 | Store the constraint with a function that reads the proxy's time | Not built. Catalogs and dumps would show it, and each write would carry its time as a setting, which keeps it from sharing a batch |
+| Keep the constraint, and repeat it with the proxy's time in an internal trigger | Not built. It would end the wrong acceptances but not the wrong rejections, and needs that setting too |
 | Let a single-shard autocommit write use its shard's time | Chosen, as `ShardTimeRule`. One plan serves both cases: the proxy binds NULL unless the transaction already has a time |
 
 The difference remains for transactions and cross-shard writes, which need one time on all shards.
