@@ -4,6 +4,7 @@ import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.proxy.query.QueryContext;
 import io.kiloshard.sql.ddl.DdlStatement;
+import io.kiloshard.sql.ddl.ObjectKind;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -47,7 +48,8 @@ public final class CatalogReloader {
             context.getSettings().withValues(Map.of("default_transaction_read_only", "off")),
             (access, catalog) ->
                 new SchemaChanger(access, context, catalog)
-                    .applyChange(new DdlStatement.SchemaChange("SELECT"), List.of()))
+                    .applyChange(
+                        new DdlStatement.SchemaChange("SELECT", ObjectKind.OTHER), List.of()))
         .handle((_, failure) -> failure);
   }
 

@@ -4,28 +4,26 @@ import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.shard.WriteScope;
+import io.kiloshard.sql.ddl.DdlStatement.SchemaChange;
+import io.kiloshard.sql.ddl.ObjectKind;
 import java.util.List;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whose cached pages a schema change invalidates. See journal/shared-page-cache.md. */
 final class ChangeScopes {
-  private static final Pattern TABLE_COMMAND =
-      Pattern.compile("(?i)\\s*(CREATE|ALTER|DROP)\\s+(UNIQUE\\s+)?(TABLE|INDEX)\\b");
-
   private ChangeScopes() {}
 
-  /** Returns null if {@code sql} may change any table's rows, output or privileges. */
-  static @Nullable WriteScope findScope(String sql, Catalog before, Catalog after) {
-    if (!TABLE_COMMAND.matcher(sql).lookingAt()) {
+  /** Returns null if {@code change} may change any table's rows, output or privileges. */
+  static @Nullable WriteScope findScope(SchemaChange change, Catalog before, Catalog after) {
+    if (change.objectKind() != ObjectKind.TABLE && change.objectKind() != ObjectKind.INDEX) {
       return null;
     }
     return new WriteScope(
         Stream.concat(before.tables().stream(), after.tables().stream())
             .filter(
                 table ->
-                    Catalog.mayNameTable(sql, table)
+                    Catalog.mayNameTable(change.sql(), table)
                         || !before.findTable(table.name()).equals(after.findTable(table.name()))
                         || hasUserDefinedType(table))
             .map(Table::name)

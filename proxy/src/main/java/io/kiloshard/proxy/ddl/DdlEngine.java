@@ -20,6 +20,7 @@ import io.kiloshard.proxy.query.PreparedQuery;
 import io.kiloshard.proxy.query.QueryContext;
 import io.kiloshard.sql.ddl.DdlParser;
 import io.kiloshard.sql.ddl.DdlStatement;
+import io.kiloshard.sql.ddl.ObjectKind;
 import io.kiloshard.sql.lexer.Token;
 import java.util.List;
 import java.util.Map;
@@ -66,7 +67,7 @@ public final class DdlEngine {
     return switch (statement) {
       case DdlStatement.SchemaChange change -> changeSchema(context, change, List.of(change.sql()));
       case DdlStatement.Truncate(String sql) ->
-          changeSchema(context, new DdlStatement.SchemaChange(sql), List.of());
+          changeSchema(context, new DdlStatement.SchemaChange(sql, ObjectKind.OTHER), List.of());
       case DdlStatement.Lock(String sql) -> lockTables(context, sql);
       case DdlStatement.Maintenance maintenance -> runMaintenance(context, maintenance);
       case DdlStatement.GlobalIndex index -> createGlobalIndex(context, index);

@@ -18,6 +18,7 @@ import io.kiloshard.proxy.index.EntryTable;
 import io.kiloshard.proxy.insert.AtomicContext;
 import io.kiloshard.proxy.query.QueryContext;
 import io.kiloshard.sql.ddl.DdlStatement;
+import io.kiloshard.sql.ddl.ObjectKind;
 import io.kiloshard.sql.ddl.Placement;
 import java.util.List;
 import java.util.Optional;
@@ -101,10 +102,12 @@ record GlobalIndexBuilder(DdlEngine engine, QueryContext context) {
 
   private CompletableFuture<Result> registerIndex(Table table, GlobalIndex index) {
     var entryTable = new EntryTable(table, index);
-    var statisticsChange = new DdlStatement.SchemaChange(entryTable.formatDisableStatistics());
+    var statisticsChange =
+        new DdlStatement.SchemaChange(entryTable.formatDisableStatistics(), ObjectKind.TABLE);
     var creation =
         new DdlStatement.SchemaChange(
             entryTable.formatCreateTable(),
+            ObjectKind.TABLE,
             index.entries().toSql(),
             new Placement(EntryTable.SHARD_KEY, null, false, false),
             Set.of());

@@ -14,6 +14,7 @@ import io.kiloshard.proxy.gateway.Futures;
 import io.kiloshard.proxy.gateway.ShardGateway;
 import io.kiloshard.proxy.query.QueryContext;
 import io.kiloshard.sql.ddl.DdlStatement;
+import io.kiloshard.sql.ddl.ObjectKind;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
@@ -103,7 +104,8 @@ final class IndexBuilder {
             NAME_PREFIX + UUID.nameUUIDFromBytes(finalSql.getBytes(StandardCharsets.UTF_8)));
     var rename =
         new DdlStatement.SchemaChange(
-            "ALTER INDEX " + buildName.toSql() + " RENAME TO " + SqlText.quoteIdentifier(name));
+            "ALTER INDEX " + buildName.toSql() + " RENAME TO " + SqlText.quoteIdentifier(name),
+            ObjectKind.INDEX);
     return Futures.mapConcurrently(
             gateway.getCatalog().shardIds(), shardId -> buildOnShard(shardId, table, buildName))
         .exceptionallyCompose(

@@ -14,6 +14,7 @@ import io.kiloshard.proxy.gateway.Futures;
 import io.kiloshard.proxy.query.QueryContext;
 import io.kiloshard.sql.ddl.BackfillTime;
 import io.kiloshard.sql.ddl.DdlStatement;
+import io.kiloshard.sql.ddl.ObjectKind;
 import io.kiloshard.sql.ddl.SequenceRestarts;
 import java.time.Instant;
 import java.util.List;
@@ -64,7 +65,7 @@ final class SchemaChanger {
         .thenCompose(
             after ->
                 storeNextCatalog(
-                    change.sql(),
+                    change,
                     new CatalogBuilder(catalog, before.join(), after, change),
                     replayStatements))
         .thenCompose(_ -> dropUnusedEntryTables())
@@ -94,7 +95,7 @@ final class SchemaChanger {
     return names.isEmpty()
         ? CompletableFuture.allOf()
         : new SchemaChanger(access, context, next)
-            .applyChange(new DdlStatement.SchemaChange(sql), List.of(sql));
+            .applyChange(new DdlStatement.SchemaChange(sql, ObjectKind.TABLE), List.of(sql));
   }
 
   private static Stream<TableName> listEntryTables(Catalog catalog) {
@@ -104,7 +105,7 @@ final class SchemaChanger {
   }
 
   private CompletableFuture<Void> storeNextCatalog(
-      String sql, CatalogBuilder builder, List<String> replayStatements) {
+      DdlStatement.SchemaChange change, CatalogBuilder builder, List<String> replayStatements) {
     Catalog next = builder.buildCatalog();
     List<String> identityStatements = builder.listIdentityStatements();
     List<String> statements =
@@ -126,7 +127,7 @@ final class SchemaChanger {
         .thenCompose(
             _ ->
                 access.storeCatalog(
-                    next.shardIds(), next, ChangeScopes.findScope(sql, catalog, next)));
+                    next.shardIds(), next, ChangeScopes.findScope(change, catalog, next)));
   }
 
   /** The home bucket cannot move once its shard has run the statement. */

@@ -77,7 +77,7 @@ public final class DdlParser {
       case "REINDEX" -> parseReindex();
       case "VACUUM" -> new DdlStatement.Maintenance(sql, command);
       case "ANALYZE", "ANALYSE" -> new DdlStatement.Maintenance(sql, "ANALYZE");
-      default -> new SchemaChange(sql);
+      default -> new SchemaChange(sql, ObjectKind.OTHER);
     };
   }
 
@@ -135,7 +135,7 @@ public final class DdlParser {
   private DdlStatement parseDrop() {
     // A plain drop is atomic across shards, and its lock wait is bounded.
     return cursor.acceptTokens("index", "concurrently")
-        ? new SchemaChange("DROP INDEX" + sql.substring(cursor.getPreviousEnd()))
+        ? new SchemaChange("DROP INDEX" + sql.substring(cursor.getPreviousEnd()), ObjectKind.INDEX)
         : parseOtherObject("DROP");
   }
 
@@ -153,7 +153,14 @@ public final class DdlParser {
             "statistics")
         || cursor.isAt("recursive", "view")
         || cursor.isAt("default", "privileges")) {
-      return new SchemaChange(sql);
+      return new SchemaChange(
+          sql,
+          switch (cursor.peek().value()) {
+            case "table" -> ObjectKind.TABLE;
+            case "index" -> ObjectKind.INDEX;
+            case "domain" -> ObjectKind.DOMAIN;
+            default -> ObjectKind.OTHER;
+          });
     }
     String objectKind = cursor.expectIdentifier();
     if (cursor.isAtAny("table", "view", "sequence", "trigger")) {
@@ -167,7 +174,7 @@ public final class DdlParser {
   private DdlStatement parseCreateTable() {
     cursor.acceptTokens("if", "not", "exists");
     String table = parseTableName();
-    var change = new SchemaChange(sql, table, null, Set.of());
+    var change = new SchemaChange(sql, ObjectKind.TABLE, table, null, Set.of());
     while (!cursor.isAtEnd()) {
       if (cursor.isAt("as")) {
         throw SqlException.unsupported(
@@ -182,7 +189,9 @@ public final class DdlParser {
             sql.substring(0, clauseStart)
                 + options.formatRemainingClause()
                 + sql.substring(cursor.getPreviousEnd());
-        change = new SchemaChange(shardSql, table, createPlacement(options, false), Set.of());
+        change =
+            new SchemaChange(
+                shardSql, ObjectKind.TABLE, table, createPlacement(options, false), Set.of());
       } else {
         cursor.skipBalanced();
       }
@@ -221,7 +230,7 @@ public final class DdlParser {
         cursor.next();
       }
     } while (cursor.acceptTokens(","));
-    return new SchemaChange(shardSql, table, placement, convertedColumns);
+    return new SchemaChange(shardSql, ObjectKind.TABLE, table, placement, convertedColumns);
   }
 
   /** SET WITHOUT OIDS changes nothing, but takes the exclusive lock that keeps the table empty. */

@@ -18,12 +18,13 @@ public sealed interface DdlStatement {
    */
   record SchemaChange(
       String sql,
+      ObjectKind objectKind,
       @Nullable String table,
       @Nullable Placement placement,
       Set<String> convertedColumns)
       implements DdlStatement {
-    public SchemaChange(String sql) {
-      this(sql, null, null, Set.of());
+    public SchemaChange(String sql, ObjectKind objectKind) {
+      this(sql, objectKind, null, null, Set.of());
     }
   }
 

@@ -41,7 +41,8 @@ final class DoBlockParser {
         && change.sql().equals(sql)
         && change.placement() == null
         && change.convertedColumns().isEmpty()) {
-      return new DdlStatement.SchemaChange(outer.getSql(), change.table(), null, Set.of());
+      return new DdlStatement.SchemaChange(
+          outer.getSql(), change.objectKind(), change.table(), null, Set.of());
     }
     throw createError();
   }

@@ -19,6 +19,7 @@ class DdlParserTest {
         .isEqualTo(
             new SchemaChange(
                 "CREATE TABLE s.T (a int, UNIQUE (a) WITH (fillfactor = 50)) WITH (fillfactor=90)",
+                ObjectKind.TABLE,
                 "\"s\".\"t\"",
                 new Placement("a", null, false, false),
                 Set.of()));
@@ -31,6 +32,21 @@ class DdlParserTest {
             DdlParser.parseDdl(
                 "ALTER TABLE t ALTER a TYPE numeric(9, 2), ALTER COLUMN b TYPE int8 USING coalesce(b, 1), ADD c int");
     assertThat(change.convertedColumns()).containsExactly("b");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "/* comment */ alter table t ADD a int, TABLE",
+    "DROP TABLE t, TABLE",
+    "CREATE UNIQUE INDEX ON t (a), INDEX",
+    "DROP INDEX CONCURRENTLY i, INDEX",
+    "ALTER DOMAIN d SET NOT NULL, DOMAIN",
+    "DO $$BEGIN ALTER TABLE t ADD a int; EXCEPTION WHEN duplicate_column THEN NULL; END$$, TABLE",
+    "DROP SCHEMA s CASCADE, OTHER",
+    "GRANT SELECT ON TABLE t TO u, OTHER"
+  })
+  void findsObjectKind(String sql, ObjectKind expectedKind) {
+    assertThat(((SchemaChange) DdlParser.parseDdl(sql)).objectKind()).isEqualTo(expectedKind);
   }
 
   @Test
