@@ -34,6 +34,7 @@ commits by itself.
 
 Locking one out for the other would block a migration for the length of a move. Instead a move notes
 the catalog version, and restarts if it has changed at the cutover. The price is a repeated copy.
+That alone was [not enough](ddl-during-moves.md).
 
 ## 40001 from DDL on another table
 

@@ -73,6 +73,13 @@ ALTER TABLE kiloshard.suspended_checks ENABLE ALWAYS TRIGGER restore_check;
 REVOKE EXECUTE ON FUNCTION kiloshard.replace_check, kiloshard.suspend_checks,
   kiloshard.restore_check FROM PUBLIC;
 
+-- The role 'replica' skips foreign keys, until 'origin' or the end of the transaction.
+CREATE FUNCTION kiloshard.set_replication_role(token text, role_name text) RETURNS text
+LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+  SELECT kiloshard.check_token(token);
+  SELECT set_config('session_replication_role', role_name, true);
+$$;
+
 -- Lets a proxy copy reference rows as they are and in any order, until the transaction ends.
 CREATE FUNCTION kiloshard.suspend_constraints(token text) RETURNS text
 LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$

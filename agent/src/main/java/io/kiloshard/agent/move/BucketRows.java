@@ -5,7 +5,6 @@ import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -32,13 +31,7 @@ final class BucketRows {
 
   /** Returns the FROM and WHERE clauses that select the rows, with the alias {@code t}. */
   static String formatSelection(Table table, BucketSet buckets) {
-    String condition =
-        table.isDistributed()
-            ? "get_bit('\\x%s'::bytea, %s) <> 0"
-                .formatted(
-                    HexFormat.of().formatHex(buckets.toBitmap()), table.formatBucketExpression("t"))
-            : "true";
-    return "FROM " + table.name().toSql() + " t WHERE " + condition;
+    return "FROM " + table.name().toSql() + " t WHERE " + table.formatBucketCondition("t", buckets);
   }
 
   /** Computes a row's bucket. A primary key contains the routing ID or the shard key. */

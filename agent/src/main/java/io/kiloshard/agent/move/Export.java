@@ -104,14 +104,17 @@ final class Export {
     while (!peers.beginImport(attempt, catalog.version())) {
       Thread.sleep(50);
     }
-    try (var writer = new ImportWriter(peers.getDatabase(attempt.targetShardId()), attempt.id());
+    try (var writer =
+            new ImportWriter(
+                peers.getDatabase(attempt.targetShardId()), attempt.id(), catalog.version());
         Connection replication = runtime.openReplicationConnection()) {
       ChangeDecoder decoder =
           runtime.withConnection(source -> new ChangeDecoder(source, catalog, attempt.buckets()));
       var changes = new ChangeStream(runtime, replication, decoder, writer);
       String snapshotName = changes.createSlot();
       phase = Phase.COPYING;
-      try (Connection source = runtime.openConnection()) {
+      try (Connection source = runtime.openConnection();
+          var _ = SnapshotWatchdog.watchConnection(runtime, source)) {
         copier.copyTables(source, snapshotName, catalog, writer);
       }
       phase = Phase.STREAMING;

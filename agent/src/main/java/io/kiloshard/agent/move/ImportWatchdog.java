@@ -54,20 +54,19 @@ final class ImportWatchdog {
        WHERE application_name = (SELECT application_name FROM pg_stat_activity WHERE pid = ?)
       """;
 
-  private final ShardRuntime runtime;
-  private final OwnershipStore store;
+  private final String shardName;
 
   /** When each waiting backend was first seen, by its process ID and progress. */
   private Map<String, Long> waitStartNanos = Map.of();
 
   private boolean hasBackends;
 
-  ImportWatchdog(ShardRuntime runtime, OwnershipStore store) {
-    this.runtime = runtime;
-    this.store = store;
+  ImportWatchdog(String shardName) {
+    this.shardName = shardName;
   }
 
-  void terminateStalledBackends() throws SQLException, InterruptedException {
+  void terminateStalledBackends(ShardRuntime runtime, OwnershipStore store)
+      throws SQLException, InterruptedException {
     // Backends can outlive an abandoned attempt.
     if (!hasBackends) {
       store.waitForForeignBuckets();
@@ -75,16 +74,16 @@ final class ImportWatchdog {
         return;
       }
     }
-    hasBackends = runtime.withConnection(this::checkBackends);
+    hasBackends =
+        runtime.withConnection(connection -> checkBackends(connection, System.nanoTime()));
   }
 
   /** Returns whether the shard has an importing backend. */
-  private boolean checkBackends(Connection connection) throws SQLException {
+  boolean checkBackends(Connection connection, long nowNanos) throws SQLException {
     boolean hasRows = false;
     var nextWaitStartNanos = new HashMap<String, Long>();
     try (Statement statement = connection.createStatement();
         ResultSet backend = statement.executeQuery(LIST_BACKENDS_SQL)) {
-      long nowNanos = System.nanoTime();
       while (backend.next()) {
         hasRows = true;
         if (backend.getBoolean("waits_for_source")) {
@@ -106,7 +105,7 @@ final class ImportWatchdog {
       LOG.warn(
           "Terminating the import of backend {} on {}, because its source has stalled for {} ms",
           pid,
-          runtime.getInfo().name(),
+          shardName,
           Duration.ofNanos(waitNanos).toMillis());
       Queries.execute(connection, TERMINATE_ATTEMPT_SQL, pid);
     }

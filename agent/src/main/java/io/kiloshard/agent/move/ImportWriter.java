@@ -46,7 +46,7 @@ final class ImportWriter implements AutoCloseable {
   /** The kinds of batch that have had a violation: one for each table, and one for changes. */
   private final Set<String> violatingBatchKinds = ConcurrentHashMap.newKeySet();
 
-  ImportWriter(ShardDatabase database, UUID attemptId) throws SQLException {
+  ImportWriter(ShardDatabase database, UUID attemptId, long catalogVersion) throws SQLException {
     target = database.createDataSource();
     target.setApplicationName(ImportWatchdog.APPLICATION_NAME_PREFIX + attemptId);
     target.setPreferQueryMode(PreferQueryMode.SIMPLE);
@@ -56,7 +56,8 @@ final class ImportWriter implements AutoCloseable {
         "-c session_replication_role=replica -c idle_in_transaction_session_timeout="
             + TIMEOUT_SECONDS
             + "s");
-    recordBatchSql = "SELECT kiloshard.record_import_batch('" + attemptId + "')";
+    recordBatchSql =
+        "SELECT kiloshard.record_import_batch('" + attemptId + "', " + catalogVersion + ")";
   }
 
   long getBatchCount() {

@@ -56,6 +56,10 @@ public record Ownership(
     return BucketSet.of(listOwnClaims().stream().mapToInt(BucketOwner::bucket).toArray());
   }
 
+  boolean hasForeignRows() {
+    return !getOwned().containsAll(present);
+  }
+
   /** Returns the buckets whose rows are of no further use. */
   BucketSet getDeletable() {
     return Stream.concat(imports.stream(), releases.stream().map(Release::attempt))

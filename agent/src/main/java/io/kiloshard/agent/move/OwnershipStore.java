@@ -46,8 +46,7 @@ public final class OwnershipStore {
 
   /** Blocks until the shard has an import, an unconfirmed release or rows to delete. */
   synchronized void waitForForeignBuckets() throws InterruptedException {
-    while (ownership.releases().isEmpty()
-        && ownership.getOwned().containsAll(ownership.present())) {
+    while (ownership.releases().isEmpty() && !ownership.hasForeignRows()) {
       wait();
     }
   }
@@ -94,11 +93,13 @@ public final class OwnershipStore {
         WITH ended AS (DELETE FROM kiloshard.imports WHERE attempt <> ALL (?)),
              begun AS (INSERT INTO kiloshard.imports
                        SELECT unnest(?) EXCEPT SELECT attempt FROM kiloshard.imports)
-        UPDATE kiloshard.ownership SET document = convert_from(?, 'UTF8')
+        UPDATE kiloshard.ownership
+           SET document = convert_from(?, 'UTF8'), revision = revision + 1, has_foreign_rows = ?
         """,
         attemptIds,
         attemptIds,
-        Json.encode(next));
+        Json.encode(next),
+        next.hasForeignRows());
     return next;
   }
 

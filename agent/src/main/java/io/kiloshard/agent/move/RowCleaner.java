@@ -54,6 +54,7 @@ final class RowCleaner {
       for (Table table : BucketRows.listTables(catalog, buckets)) {
         deleteRows(
             connection,
+            catalog.version(),
             table,
             buckets,
             elapsedNanos -> {
@@ -61,7 +62,7 @@ final class RowCleaner {
               CopyScheduler.yieldToClients(runtime);
             });
       }
-      // After a concurrent rename, a name may have referred to another table.
+      // After a schema change, the next run deletes the remaining rows.
       if (ShardSchema.readCatalog(connection).version() != catalog.version()) {
         return;
       }
@@ -75,9 +76,18 @@ final class RowCleaner {
     void sleepAfterDeletion(long elapsedNanos) throws SQLException, InterruptedException;
   }
 
-  static void deleteRows(Connection connection, Table table, BucketSet buckets, Throttle throttle)
+  /**
+   * Deletes nothing once the shard's catalog has another version than {@code catalogVersion}: the
+   * name may then refer to a table with another shard key, whose matching rows the shard owns.
+   */
+  static void deleteRows(
+      Connection connection, long catalogVersion, Table table, BucketSet buckets, Throttle throttle)
       throws SQLException, InterruptedException {
-    String deleteSql = "DELETE " + BucketRows.formatSelection(table, buckets);
+    String deleteSql =
+        "DELETE "
+            + BucketRows.formatSelection(table, buckets)
+            + " AND (SELECT version FROM kiloshard.catalog) = "
+            + catalogVersion;
     long fileNode = queryFileNode(connection, table);
     long pageCount =
         Queries.queryValue(
@@ -99,7 +109,7 @@ final class RowCleaner {
     Queries.execute(connection, deleteSql + " AND ctid >= '(%d,0)'".formatted(startPage));
     // A table rewrite may have moved rows to pages that were already scanned.
     if (queryFileNode(connection, table) != fileNode) {
-      deleteRows(connection, table, buckets, throttle);
+      deleteRows(connection, catalogVersion, table, buckets, throttle);
     }
   }
 

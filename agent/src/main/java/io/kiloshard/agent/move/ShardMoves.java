@@ -108,9 +108,10 @@ public final class ShardMoves {
     runtime.putService(ShardMoves.class, this);
     runtime.startThread("move-resolver", new PeriodicTask(POLL_INTERVAL, this::resolveAttempts));
     runtime.startThread("row-cleaner", new PeriodicTask(POLL_INTERVAL, cleaner::deleteForeignRows));
-    var watchdog = new ImportWatchdog(runtime, store);
+    var watchdog = new ImportWatchdog(runtime.getInfo().name());
     runtime.startThread(
-        "import-watchdog", new PeriodicTask(POLL_INTERVAL, watchdog::terminateStalledBackends));
+        "import-watchdog",
+        new PeriodicTask(POLL_INTERVAL, () -> watchdog.terminateStalledBackends(runtime, store)));
   }
 
   private synchronized Empty startMove(StartMove request) {

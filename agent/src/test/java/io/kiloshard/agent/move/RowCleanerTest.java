@@ -18,6 +18,8 @@ class RowCleanerTest {
       Queries.execute(
           connection,
           """
+          CREATE SCHEMA kiloshard;
+          CREATE TABLE kiloshard.catalog AS SELECT 1 AS version;
           CREATE TABLE regions (id int PRIMARY KEY);
           INSERT INTO regions VALUES (1);
           CREATE TABLE items (region int REFERENCES regions ON DELETE SET NULL);
@@ -26,6 +28,7 @@ class RowCleanerTest {
 
       RowCleaner.deleteRows(
           connection,
+          /* catalogVersion= */ 1,
           table,
           BucketSet.of(0),
           _ -> {

@@ -1,6 +1,8 @@
 package io.kiloshard.core.catalog;
 
+import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -113,6 +115,15 @@ public record Table(
               default -> "pg_catalog.hashtextextended(" + value + ", 0)";
             };
     return "(" + hash + " & " + Buckets.MASK + ")::pg_catalog.int4";
+  }
+
+  /** Returns a predicate that keeps the rows of {@code buckets}. Not for reference tables. */
+  public String formatBucketCondition(String qualifier, BucketSet buckets) {
+    return isDistributed()
+        ? "pg_catalog.get_bit(pg_catalog.decode('%s', 'hex'), %s) <> 0"
+            .formatted(
+                HexFormat.of().formatHex(buckets.toBitmap()), formatBucketExpression(qualifier))
+        : Boolean.toString(buckets.contains(Buckets.HOME_BUCKET));
   }
 
   /**

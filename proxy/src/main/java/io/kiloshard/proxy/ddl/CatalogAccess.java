@@ -2,16 +2,20 @@ package io.kiloshard.proxy.ddl;
 
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.json.Json;
+import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement.Access;
 import io.kiloshard.core.shard.WriteScope;
 import io.kiloshard.proxy.gateway.Futures;
 import io.kiloshard.proxy.gateway.ShardGateway;
+import io.kiloshard.proxy.gateway.ShardResult;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,6 +84,19 @@ record CatalogAccess(ShardGateway gateway, String token) {
         shardIds, shardId -> execute(shardId, "SELECT FROM kiloshard.lock_catalog($1)", token));
   }
 
+  /** Returns each owner's part of {@code buckets}, which cannot move until the transaction ends. */
+  CompletableFuture<Map<Integer, BucketSet>> pinOwners(BucketSet buckets) {
+    ShardCall call = ShardCall.ofText(Access.DDL, "SELECT").withWriteScope(WriteScope.EMPTY);
+    return gateway
+        .scatterCall(buckets, _ -> call)
+        .thenApply(
+            parts ->
+                parts.stream()
+                    .collect(
+                        Collectors.toMap(
+                            ShardResult::shardId, ShardResult::buckets, BucketSet::union)));
+  }
+
   /** Returns the version of the last DDL log entry on {@code shardId}, or 0, as text. */
   CompletableFuture<String> readLogVersion(int shardId) {
     return queryValue(
@@ -89,6 +106,11 @@ record CatalogAccess(ShardGateway gateway, String token) {
   /** Disables foreign keys, triggers and CHECK constraints until the transaction ends. */
   CompletableFuture<Result> suspendConstraints(int shardId) {
     return execute(shardId, "SELECT kiloshard.suspend_constraints($1)", token);
+  }
+
+  /** Sets {@code session_replication_role} until the transaction ends. */
+  CompletableFuture<Result> setReplicationRole(int shardId, String role) {
+    return execute(shardId, "SELECT kiloshard.set_replication_role($1, $2)", token, role);
   }
 
   /** Invalidates the cached pages of {@code scope}, or all if that is null. */

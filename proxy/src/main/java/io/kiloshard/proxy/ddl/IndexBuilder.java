@@ -126,13 +126,40 @@ final class IndexBuilder {
             valid ->
                 CatalogAccess.readValue(valid).equals("t")
                     ? CompletableFuture.completedFuture(valid)
-                    : dropBuild(shardId, buildName)
-                        .thenCompose(
-                            _ ->
-                                gateway.executeOnShard(
-                                    shardId,
-                                    ShardCall.ofText(Access.MAINTENANCE, buildSql)
-                                        .withWriteScope(WriteScope.EMPTY))));
+                    : dropBuild(shardId, buildName).thenCompose(_ -> runBuild(shardId, buildSql)));
+  }
+
+  /** The build has no transaction in which it could delete {@link ForeignRows}. */
+  private CompletableFuture<Result> runBuild(int shardId, String buildSql) {
+    ShardCall call =
+        ShardCall.ofText(Access.MAINTENANCE, buildSql).withWriteScope(WriteScope.EMPTY);
+    return readOwnershipState(shardId)
+        .thenCompose(
+            before ->
+                gateway
+                    .executeOnShard(shardId, call)
+                    .exceptionallyCompose(
+                        failure -> reportBuildError(shardId, before, SqlException.from(failure))));
+  }
+
+  private CompletableFuture<Result> reportBuildError(
+      int shardId, OwnershipState before, SqlException error) {
+    if (!RowErrors.mayComeFromRow(error)) {
+      throw error;
+    }
+    return readOwnershipState(shardId)
+        .thenCompose(
+            after ->
+                CompletableFuture.failedFuture(
+                    after.hadForeignRowsSince(before)
+                        ? RowErrors.createRetryableError(error)
+                        : error));
+  }
+
+  private CompletableFuture<OwnershipState> readOwnershipState(int shardId) {
+    return gateway
+        .executeOnShard(shardId, ShardCall.ofText(Access.READ, OwnershipState.QUERY))
+        .thenApply(OwnershipState::decodeState);
   }
 
   /** Keeps finished builds for a repeat after an outage, unless they would reject client writes. */

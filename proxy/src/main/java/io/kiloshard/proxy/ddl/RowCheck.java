@@ -1,6 +1,7 @@
 package io.kiloshard.proxy.ddl;
 
 import io.kiloshard.core.catalog.Table;
+import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.proxy.gateway.Futures;
 import java.util.List;
@@ -13,15 +14,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sql a query of one value, run on every shard
  * @param expectedValue what each shard must return, or null if they only have to agree
+ * @param table the table whose rows {@code sql} reads under the name {@code t}
  */
-record RowCheck(String sql, @Nullable String expectedValue, SqlException error) {
+record RowCheck(
+    String sql, @Nullable String expectedValue, SqlException error, @Nullable TableName table) {
+  RowCheck(String sql, @Nullable String expectedValue, SqlException error) {
+    this(sql, expectedValue, error, null);
+  }
 
   /** Requires that no row matches {@code predicate}, in which the table's alias is {@code t}. */
   static RowCheck requireNoRow(Table table, String predicate, SqlException error) {
     return new RowCheck(
-        "SELECT EXISTS (SELECT FROM " + table.name().toSql() + " t WHERE " + predicate + ")",
-        "f",
-        error);
+        "SELECT EXISTS (SELECT FROM t WHERE " + predicate + ")", "f", error, table.name());
   }
 
   static RowCheck requireEqualCopies(Table table, SqlException error) {
@@ -33,14 +37,26 @@ record RowCheck(String sql, @Nullable String expectedValue, SqlException error) 
         error);
   }
 
-  CompletableFuture<Void> verifyRows(CatalogAccess access, List<Integer> shardIds) {
-    return Futures.mapConcurrently(shardIds, shardId -> access.queryValue(shardId, sql))
+  /** Foreign rows cannot fail the check. They are deleted, because the change relies on it. */
+  CompletableFuture<Void> verifyRows(
+      CatalogAccess access, List<Integer> shardIds, ForeignRows foreignRows) {
+    return Futures.mapConcurrently(
+            shardIds, shardId -> access.queryValue(shardId, formatQuery(shardId, foreignRows)))
         .thenAccept(
             values -> {
               if (!values.stream()
                   .allMatch(Objects.requireNonNullElse(expectedValue, values.getFirst())::equals)) {
                 throw error;
               }
-            });
+            })
+        .thenCompose(
+            _ -> table == null ? CompletableFuture.allOf() : foreignRows.deleteRows(table));
+  }
+
+  private String formatQuery(int shardId, ForeignRows foreignRows) {
+    return table == null
+        ? sql
+        : "WITH t AS (SELECT * FROM %s t WHERE %s) %s"
+            .formatted(table.toSql(), foreignRows.formatOwnedCondition(shardId, table), sql);
   }
 }

@@ -8,8 +8,6 @@ import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.shard.Result;
-import io.kiloshard.core.shard.ShardCall;
-import io.kiloshard.core.shard.ShardStatement.Access;
 import io.kiloshard.proxy.gateway.Futures;
 import io.kiloshard.proxy.query.QueryContext;
 import io.kiloshard.sql.ddl.BackfillTime;
@@ -38,12 +36,14 @@ final class SchemaChanger {
   private final CatalogAccess access;
   private final QueryContext context;
   private final Catalog catalog;
+  private final ForeignRows foreignRows;
 
   /** Creates a changer for a transaction that has locked {@code catalog}. */
   SchemaChanger(CatalogAccess access, QueryContext context, Catalog catalog) {
     this.access = access;
     this.context = context;
     this.catalog = catalog;
+    foreignRows = new ForeignRows(access, catalog);
   }
 
   /**
@@ -57,7 +57,10 @@ final class SchemaChanger {
     CompletableFuture<ShardSchema> before =
         access
             .lockShardCatalogs(catalog.shardIds())
-            .thenCompose(_ -> ShardSchema.readSchema(access, firstShardId, change));
+            .thenCompose(_ -> ShardSchema.readSchema(access, firstShardId, change))
+            .thenCompose(
+                schema ->
+                    foreignRows.findShards(change.objectKind(), schema).thenApply(_ -> schema));
     CompletableFuture<List<Result>> results =
         before.thenCompose(schema -> executeChange(substituteTime(change.sql(), schema)));
     return results
@@ -113,12 +116,12 @@ final class SchemaChanger {
     DdlLogEntry entry = DdlLogEntry.createEntry(next.version(), context.getSettings(), statements);
     List<Integer> loggingShardIds = statements.isEmpty() ? List.of() : next.shardIds();
     return Futures.runSequentially(
-            builder.getRowChecks(), check -> check.verifyRows(access, next.shardIds()))
+            builder.getRowChecks(), check -> check.verifyRows(access, next.shardIds(), foreignRows))
         .thenCompose(
             _ ->
                 statements.isEmpty()
                     ? CompletableFuture.allOf()
-                    : OWNER_CHECK.verifyRows(access, next.shardIds().subList(0, 1)))
+                    : OWNER_CHECK.verifyRows(access, next.shardIds().subList(0, 1), foreignRows))
         .thenCompose(_ -> Futures.runSequentially(identityStatements, this::executeOnMembers))
         .thenCompose(
             _ ->
@@ -130,27 +133,24 @@ final class SchemaChanger {
                     next.shardIds(), next, ChangeScopes.findScope(change, catalog, next)));
   }
 
-  /** The home bucket cannot move once its shard has run the statement. */
   private CompletableFuture<List<Result>> executeChange(String sql) {
     String restartingSql = SequenceRestarts.addRestarts(sql);
     if (restartingSql.equals(sql)) {
       return executeOnMembers(sql);
     }
     return access
-        .gateway()
-        .scatterCall(BucketSet.of(Buckets.HOME_BUCKET), _ -> ShardCall.ofText(Access.DDL, sql))
-        .thenApply(List::getFirst)
+        .pinOwners(BucketSet.of(Buckets.HOME_BUCKET))
         .thenCompose(
-            home ->
+            owners ->
                 Futures.mapConcurrently(
                     catalog.shardIds(),
                     shardId ->
-                        shardId == home.shardId()
-                            ? CompletableFuture.completedFuture(home.result())
-                            : access.execute(shardId, restartingSql)));
+                        foreignRows.executeChange(
+                            shardId, owners.containsKey(shardId) ? sql : restartingSql)));
   }
 
   private CompletableFuture<List<Result>> executeOnMembers(String sql) {
-    return Futures.mapConcurrently(catalog.shardIds(), shardId -> access.execute(shardId, sql));
+    return Futures.mapConcurrently(
+        catalog.shardIds(), shardId -> foreignRows.executeChange(shardId, sql));
   }
 }

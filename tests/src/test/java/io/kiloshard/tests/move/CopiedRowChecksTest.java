@@ -73,6 +73,8 @@ class CopiedRowChecksTest {
         }
       }
       Sql.assertSqlState("42501", connection, "SELECT kiloshard.suspend_checks()");
+      Sql.assertSqlState(
+          "42501", connection, "SELECT kiloshard.set_replication_role('', 'replica')");
       Sql.assertSqlState("42501", connection, "SELECT kiloshard.suspend_constraints('')");
     }
   }

@@ -1,0 +1,274 @@
+package io.kiloshard.tests.move;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kiloshard.core.testing.Polling;
+import io.kiloshard.tests.harness.Sql;
+import io.kiloshard.tests.harness.TestCluster;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * DDL while a shard has rows of bucket 0 without owning it. Tables are copied and cleaned in the
+ * order of their names, so a lock on a.first or z.last stops a move before or after schema m.
+ */
+class SchemaChangeDuringMoveTest {
+  private static final String MOVING_KEYS =
+      "generate_series(1, 20000) n WHERE hashint8extended(n, 0) & 1023 = 0";
+
+  /** Each has its own table, named by %1$s, and is valid only after {@link #correctRows}. */
+  private static final List<String> VALIDATING_STATEMENTS =
+      List.of(
+          "ALTER TABLE %1$s ADD FOREIGN KEY (amount) REFERENCES amounts",
+          "ALTER TABLE %1$s ADD CHECK (amount > 0)",
+          "ALTER TABLE %1$s ADD CONSTRAINT c CHECK (amount > 0) NOT VALID; ALTER TABLE %1$s VALIDATE CONSTRAINT c",
+          "ALTER TABLE %1$s ALTER note SET NOT NULL",
+          "CREATE UNIQUE INDEX ON %1$s (id, amount)",
+          "ALTER TABLE %1$s ADD PRIMARY KEY (id, note)",
+          "ALTER TABLE %1$s ALTER code TYPE int USING code::int",
+          "ALTER DOMAIN %1$s_note SET NOT NULL",
+          "DELETE FROM %1$s; ALTER TABLE %1$s ADD required int NOT NULL",
+          "DELETE FROM %1$s; ALTER TABLE %1$s SET (shard_key = 'line')");
+
+  private static TestCluster cluster;
+  private static int sourceIndex;
+
+  private Connection connection;
+  private Connection source;
+  private Connection target;
+  private CompletableFuture<Void> move;
+
+  @BeforeAll
+  static void startCluster() throws SQLException {
+    cluster = TestCluster.builder().withShards(2).withAgents(1).withProxies(1).start();
+    try (Connection connection = cluster.openConnection()) {
+      Sql.executeSql(
+          connection,
+          "CREATE SCHEMA a; CREATE TABLE a.first (id int); INSERT INTO a.first VALUES (1)",
+          "CREATE SCHEMA z; CREATE TABLE z.last (id int); INSERT INTO z.last VALUES (1)");
+    }
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @BeforeEach
+  void createSchema() throws SQLException {
+    connection = cluster.openConnection();
+    source = cluster.openShardConnection("shard-" + sourceIndex);
+    target = cluster.openShardConnection("shard-" + (1 - sourceIndex));
+    Sql.executeSql(connection, "CREATE SCHEMA m", "SET search_path = m");
+  }
+
+  @AfterEach
+  void dropSchema() throws SQLException {
+    try (var _ = connection;
+        var _ = source;
+        var _ = target) {
+      finishMove();
+      sourceIndex = 1 - sourceIndex;
+      Sql.executeSql(connection, "ROLLBACK", "DROP SCHEMA m CASCADE");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void validatesOnlyOwnedRows(boolean isReleased) throws SQLException {
+    Sql.executeSql(
+        connection,
+        "CREATE TABLE amounts (amount int PRIMARY KEY) WITH (reference = true)",
+        "INSERT INTO amounts VALUES (1), (2)");
+    for (int index = 0; index < VALIDATING_STATEMENTS.size(); index++) {
+      createInvalidRows("t" + index);
+    }
+    createInvalidRows("invalid");
+    if (isReleased) {
+      moveUntilCleanup();
+    } else {
+      moveUntilImportOf("z.last");
+    }
+
+    for (int index = 0; index < VALIDATING_STATEMENTS.size(); index++) {
+      correctRows("t" + index);
+      Sql.executeSql(connection, VALIDATING_STATEMENTS.get(index).formatted("t" + index));
+    }
+    assertThat(cluster.queryShards("SELECT FROM m.invalid LIMIT 1")).as("copies").hasSize(2);
+    Sql.assertSqlState("0A000", connection, "ALTER TABLE invalid SET (shard_key = 'line')");
+    Sql.assertSqlState("23514", connection, "ALTER TABLE invalid ADD CHECK (amount > 0)");
+    finishMove();
+
+    for (int index = 0; index < VALIDATING_STATEMENTS.size(); index++) {
+      assertThat(countRows("t" + index))
+          .isEqualTo(
+              VALIDATING_STATEMENTS.get(index).startsWith("DELETE")
+                  ? 0
+                  : 2 * countRows(MOVING_KEYS));
+    }
+  }
+
+  @Test
+  void rolledBackChangeKeepsTheImportedRows() throws SQLException {
+    createInvalidRows("items");
+    moveUntilImportOf("z.last");
+
+    Sql.executeSql(connection, "BEGIN", "SAVEPOINT s");
+    correctRows("items");
+    Sql.executeSql(
+        connection, "CREATE UNIQUE INDEX ON items (id, amount)", "ROLLBACK TO s", "COMMIT");
+    finishMove();
+
+    assertThat(countRows("items WHERE amount = -1")).isEqualTo(2 * countRows(MOVING_KEYS));
+  }
+
+  @Test
+  void foreignKeysApplyInTheRestOfTheTransaction() throws SQLException {
+    createInvalidRows("items");
+    Sql.executeSql(
+        connection, "CREATE TABLE amounts (amount int PRIMARY KEY) WITH (reference = true)");
+    moveUntilCleanup();
+    long sourceKey =
+        Sql.queryLong(
+            connection,
+            "SELECT min(n) FROM generate_series(1, 20000) n WHERE hashint8extended(n, 0) & 1023 = "
+                + (2 + sourceIndex));
+
+    Sql.executeSql(
+        connection,
+        "BEGIN",
+        "DELETE FROM items",
+        "ALTER TABLE items ADD FOREIGN KEY (amount) REFERENCES amounts");
+
+    Sql.assertSqlState("23503", connection, "INSERT INTO items VALUES (" + sourceKey + ", 1, 1)");
+  }
+
+  @Test
+  void convertsAReferencedColumnOfAnUnshardedTable() throws SQLException {
+    Sql.executeSql(
+        connection,
+        "CREATE TABLE parents (id bigint PRIMARY KEY)",
+        "CREATE TABLE children (parent bigint REFERENCES parents ON DELETE CASCADE)",
+        "INSERT INTO parents VALUES (1), (10000000000)",
+        "INSERT INTO children VALUES (1), (10000000000)");
+    moveUntilCleanup();
+
+    Sql.executeSql(
+        connection, "DELETE FROM parents WHERE id > 1", "ALTER TABLE parents ALTER id TYPE int");
+
+    assertThat(Sql.queryRows(connection, "SELECT parent FROM children"))
+        .containsExactly(List.of("1"));
+  }
+
+  @Test
+  void indexBuildThatCannotSkipOutdatedRowsIsRetryable() throws SQLException {
+    String[] statements = {
+      "CREATE UNIQUE INDEX CONCURRENTLY ON items (id, amount)",
+      "CREATE INDEX ON items ((code::int))"
+    };
+    createInvalidRows("items");
+    moveUntilCleanup();
+    correctRows("items");
+
+    for (String sql : statements) {
+      Sql.assertSqlState("40001", connection, sql);
+    }
+    finishMove();
+
+    Sql.executeSql(connection, statements);
+    Sql.assertSqlState("23505", connection, "CREATE UNIQUE INDEX CONCURRENTLY ON items (id)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void tableKeepsItsRowsAfterTakingTheNameOfAnother(boolean isReleased) throws SQLException {
+    Sql.executeSql(
+        connection,
+        "CREATE TABLE items (id int, owner int) WITH (shard_key = 'id')",
+        "CREATE TABLE resharded (id int, owner int) WITH (shard_key = 'owner')",
+        "INSERT INTO items SELECT n, n + 2 FROM " + MOVING_KEYS,
+        "INSERT INTO resharded SELECT n, n + 1 FROM " + MOVING_KEYS);
+    if (isReleased) {
+      moveUntilCleanup();
+    } else {
+      moveUntilImportOf("a.first");
+    }
+
+    Sql.executeSql(connection, "DROP TABLE items; ALTER TABLE resharded RENAME TO items");
+    finishMove();
+
+    assertThat(countRows("items")).isEqualTo(countRows(MOVING_KEYS));
+  }
+
+  private void createInvalidRows(String table) throws SQLException {
+    Sql.executeSql(
+        connection,
+        """
+        CREATE DOMAIN %1$s_note AS text;
+        CREATE TABLE %1$s (id int, line int, amount int, code text, note %1$s_note) WITH (shard_key = 'id')
+        """
+            .formatted(table),
+        "INSERT INTO %s SELECT n, generate_series(1, 2), -1, 'none' FROM %s"
+            .formatted(table, MOVING_KEYS));
+  }
+
+  private void correctRows(String table) throws SQLException {
+    Sql.executeSql(connection, "UPDATE " + table + " SET amount = line, code = line, note = line");
+  }
+
+  private long countRows(String fromClause) throws SQLException {
+    return Sql.queryLong(connection, "SELECT count(*) FROM " + fromClause);
+  }
+
+  private void moveUntilImportOf(String table) throws SQLException {
+    moveUntilLockWait(target, table);
+    Polling.waitUntil(
+        "the other batches have committed",
+        () ->
+            cluster
+                .queryShards(
+                    "SELECT FROM pg_stat_activity WHERE application_name LIKE '% import %' AND state <> 'idle' AND wait_event_type IS DISTINCT FROM 'Lock'")
+                .isEmpty());
+  }
+
+  private void moveUntilCleanup() throws SQLException {
+    moveUntilLockWait(source, "a.first");
+  }
+
+  private void moveUntilLockWait(Connection shard, String table) throws SQLException {
+    Sql.executeSql(shard, "BEGIN", "LOCK " + table + " IN SHARE MODE");
+    String targetName = "shard-" + (1 - sourceIndex);
+    move =
+        CompletableFuture.runAsync(
+            () -> cluster.runCommand("bucket", "move", "0", "--to", targetName));
+    Polling.waitUntil(
+        "the move waits for " + table,
+        () ->
+            Sql.queryLong(
+                    shard,
+                    "SELECT count(*) FROM pg_locks WHERE relation = ?::regclass AND NOT granted",
+                    table)
+                > 0);
+  }
+
+  private void finishMove() throws SQLException {
+    Sql.executeSql(source, "ROLLBACK");
+    Sql.executeSql(target, "ROLLBACK");
+    move.join();
+    Polling.waitUntil(
+        "no shard has foreign rows",
+        () ->
+            cluster
+                .queryShards("SELECT FROM kiloshard.ownership WHERE has_foreign_rows")
+                .isEmpty());
+  }
+}
