@@ -32,9 +32,31 @@ BEGIN
 END
 $$;
 
--- The transaction's start time. A null proxy_time selects the time that CHECK constraints read.
-CREATE FUNCTION kiloshard.resolve_start_time(proxy_time timestamptz) RETURNS timestamptz
-STABLE PARALLEL SAFE RETURN coalesce(proxy_time, now());
+-- Removes the lookups of the client's time, which the proxy's CheckTime adds, from a printed CHECK.
+CREATE FUNCTION kiloshard.restore_time_calls(definition text) RETURNS text
+LANGUAGE plpgsql IMMUTABLE STRICT PARALLEL SAFE AS $$
+DECLARE
+  lookup CONSTANT text = 'COALESCE\(+NULLIF\([\w".]+\(''kiloshard\.\w+_time''[^,]*, true\), [^,]*, ';
+BEGIN
+  -- The first argument that age received.
+  definition = regexp_replace(definition, '\(+' || lookup || 'CURRENT_DATE, NULL[^,]*, ', '(', 'g');
+  RETURN regexp_replace(definition, lookup || '([\w".]+(\(\d*\))?)\)', '\1', 'g');
+END
+$$;
+
+CREATE FUNCTION kiloshard.pg_get_constraintdef(constraint_oid oid, pretty boolean = false) RETURNS text
+STABLE PARALLEL SAFE
+RETURN kiloshard.restore_time_calls(pg_catalog.pg_get_constraintdef(constraint_oid, pretty));
+
+CREATE FUNCTION kiloshard.pg_get_expr(expression pg_node_tree, relation oid, pretty boolean = false)
+RETURNS text STABLE PARALLEL SAFE
+RETURN kiloshard.restore_time_calls(pg_catalog.pg_get_expr(expression, relation, pretty));
+
+CREATE FUNCTION kiloshard.pg_check_constraints() RETURNS SETOF information_schema.check_constraints
+LANGUAGE sql STABLE AS $$
+  SELECT constraint_catalog, constraint_schema, constraint_name, kiloshard.restore_time_calls(check_clause)
+    FROM information_schema.check_constraints
+$$;
 
 -- Reads a parameter, preferring the values that the proxy holds for the session.
 CREATE FUNCTION kiloshard.current_setting(proxy_values jsonb, name text, missing_ok boolean = false)

@@ -1,6 +1,32 @@
 -- Describes the user relations as JSON for ShardSchema. $1 and $2 are table names to resolve, and
 -- $3 is the name prefix of indexes that are still being built.
-WITH index_key AS (
+WITH RECURSIVE user_check AS MATERIALIZED (
+  SELECT conrelid, contypid, pg_get_constraintdef(oid) AS definition FROM pg_catalog.pg_constraint
+   WHERE oid >= 16384 AND contype = 'c' AND connamespace <> 'kiloshard'::regnamespace
+), time_check AS (
+  SELECT * FROM user_check WHERE definition ~ '''kiloshard\.\w+_time'''
+), time_checked_table(oid) AS (
+  SELECT conrelid FROM time_check WHERE conrelid <> 0
+   UNION
+  SELECT confrelid FROM time_checked_table t JOIN pg_catalog.pg_constraint ON conrelid = t.oid
+   WHERE contype = 'f' AND (confupdtype NOT IN ('a', 'r') OR confdeltype NOT IN ('a', 'r'))
+), type_use(oid, used_oid) AS (
+  SELECT oid, unnest(ARRAY[typbasetype, typelem]) FROM pg_catalog.pg_type WHERE oid >= 16384
+   UNION ALL
+  SELECT reltype, atttypid FROM pg_catalog.pg_class c JOIN pg_catalog.pg_attribute ON attrelid = c.oid
+   WHERE c.oid >= 16384 AND reltype <> 0 AND atttypid >= 16384
+   UNION ALL
+  SELECT unnest(ARRAY[rngtypid, rngmultitypid]), rngsubtype FROM pg_catalog.pg_range
+   UNION ALL
+  -- A domain's CHECK can cast to another domain.
+  SELECT contypid, refobjid FROM pg_catalog.pg_constraint k
+    JOIN pg_catalog.pg_depend ON (classid, objid) = (k.tableoid, k.oid)
+   WHERE contypid >= 16384 AND refclassid = 'pg_catalog.pg_type'::regclass
+), time_checked_type(oid) AS (
+  SELECT contypid FROM time_check WHERE contypid <> 0
+   UNION
+  SELECT u.oid FROM time_checked_type t JOIN type_use u ON used_oid = t.oid
+), index_key AS (
   SELECT i.indexrelid, k.position, a.attname, i.indoption[k.position - 1] AS option,
          -- True for the leading columns that are ordered as ORDER BY orders them.
          bool_and(a.attname IS NOT NULL AND o.opcdefault
@@ -44,10 +70,6 @@ WITH index_key AS (
          EXISTS (SELECT FROM pg_catalog.pg_constraint
                   WHERE confrelid = c.oid
                     AND (confupdtype NOT IN ('a', 'r') OR confdeltype NOT IN ('a', 'r'))) AS has_cascades,
-         c.oid IN (SELECT coalesce(attrelid, conrelid) FROM pg_catalog.pg_constraint k
-                     LEFT JOIN pg_catalog.pg_attribute ON atttypid = contypid AND NOT attisdropped
-                    WHERE CASE WHEN k.oid >= 16384 AND contype = 'c' THEN pg_get_constraintdef(k.oid) END
-                          ~ '\m(now\(|transaction_timestamp\(|CURRENT_(DATE|TIME)|LOCALTIME)') AS has_time_checks,
          ARRAY(
            SELECT json_build_object('name', conname, 'columns', ARRAY(
                     SELECT attname FROM unnest(conkey, conexclop) k(number, operator)
@@ -108,6 +130,7 @@ WITH index_key AS (
                     'columns', json_agg(a.attname ORDER BY k.position),
                     'target_columns', json_agg(ta.attname ORDER BY k.position),
                     'assigns_columns', bool_or(f.confupdtype IN ('n', 'd') OR f.confdeltype IN ('n', 'd')),
+                    'assigns_defaults', bool_or('d' IN (f.confupdtype, f.confdeltype)),
                     'cascades_updates', bool_or(f.confupdtype = 'c'))
              FROM pg_catalog.pg_constraint f
             CROSS JOIN LATERAL unnest(f.conkey, f.confkey) WITH ORDINALITY k(source, target, position)
@@ -135,6 +158,20 @@ SELECT json_build_object('relations', coalesce(json_agg(relation), '[]'),
                             WHERE CASE WHEN oid >= 16384 AND (typtype IN ('d', 'r', 'm') OR typrelid IN (
                                               SELECT oid FROM pg_catalog.pg_class WHERE relkind = 'c'))
                                        THEN kiloshard.contains_type(oid, '^(date|time)') END),
+                         'check_definitions', ARRAY(SELECT definition FROM user_check),
+                         'time_checks', json_build_object(
+                           'table_names', ARRAY(SELECT DISTINCT relname FROM time_checked_table
+                                                  JOIN pg_catalog.pg_class USING (oid) ORDER BY 1),
+                           'type_names', ARRAY(SELECT DISTINCT typname FROM time_checked_type
+                                                 JOIN pg_catalog.pg_type USING (oid) ORDER BY 1)),
+                         'domain_defaults', ARRAY(
+                           SELECT json_build_object(
+                                    'name', name, 'expression', kiloshard.format_expression(typdefaultbin, 0))
+                             FROM pg_catalog.pg_type t
+                             JOIN pg_catalog.pg_namespace n ON n.oid = typnamespace,
+                                  LATERAL (SELECT ARRAY[nspname, typname]
+                                           UNION ALL SELECT ARRAY[typname] WHERE pg_type_is_visible(t.oid)) s(name)
+                            WHERE t.oid >= 16384 AND typdefaultbin IS NOT NULL),
                          'target_oid', coalesce(to_regclass($1)::oid::int8, 0),
                          'parent_oid', coalesce(to_regclass($2)::oid::int8, 0))
   FROM relation

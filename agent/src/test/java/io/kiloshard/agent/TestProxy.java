@@ -89,6 +89,7 @@ public final class TestProxy implements AutoCloseable {
             0,
             call,
             settings,
+            null,
             BucketSet.of(1),
             catalogVersion,
             transaction,

@@ -3,6 +3,7 @@ package io.kiloshard.agent.backend;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.core.shard.StartTimes;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -15,6 +16,11 @@ public final class SettingCommands {
       Command.createStatement("SELECT pg_catalog.set_config($1, $2, false)");
   private static final ShardStatement SET_FOR_TRANSACTION =
       Command.createStatement("SELECT pg_catalog.set_config($1, $2, true)");
+
+  private static final ShardStatement SET_START_TIMES =
+      Command.createStatement(
+          "SELECT pg_catalog.set_config('%s', $1, true), pg_catalog.set_config('%s', $2, true)"
+              .formatted(StartTimes.TRANSACTION_SETTING, StartTimes.STATEMENT_SETTING));
 
   private SettingCommands() {}
 
@@ -29,6 +35,15 @@ public final class SettingCommands {
   /** Sets {@code name} until the transaction ends. A null value selects the default. */
   public static Command setForTransaction(String name, @Nullable String value) {
     return createCommand(SET_FOR_TRANSACTION, name, value);
+  }
+
+  /** Supplies {@code times} to the CHECK constraints of the transaction's next statements. */
+  public static Command setStartTimes(StartTimes times) {
+    return new Command(
+        SET_START_TIMES,
+        Parameters.ofText(
+            StartTimes.formatTime(times.transactionMicros()),
+            StartTimes.formatTime(times.statementMicros())));
   }
 
   static List<Command> changeSession(SessionSettings current, SessionSettings target) {

@@ -22,12 +22,21 @@ final class Batch {
   private final List<Command> commands;
   private final int readCount;
 
+  /**
+   * The index in {@code commands} of each statement's own command, which follows its start times.
+   */
+  private final int[] commandIndexes;
+
   Batch(List<PendingStatement> reads, List<PendingStatement> writes) {
     readCount = reads.size();
     statements = reads;
     statements.addAll(writes);
     commands = new ArrayList<>(statements.size() + 1);
-    for (PendingStatement statement : statements) {
+    commandIndexes = new int[statements.size()];
+    for (int index = 0; index < statements.size(); index++) {
+      PendingStatement statement = statements.get(index);
+      statement.appendStartTimes(commands);
+      commandIndexes[index] = commands.size();
       // A read has no effect, so it may be cancelled or time out while the shard is stalled.
       statement.running = statement.mayWrite();
       Command command = statement.createCommand();
@@ -53,16 +62,15 @@ final class Batch {
 
   /** Returns how many writes succeeded before a failure rolled them back. */
   int countUndoneWrites(Outcome outcome) {
-    return outcome.completedCount() < statements.size()
-        ? Math.max(0, outcome.completedCount() - readCount)
-        : 0;
+    int failedIndex = countCompletedStatements(outcome);
+    return failedIndex < statements.size() ? Math.max(0, failedIndex - readCount) : 0;
   }
 
   /** Replies to the statements that have a result, and returns those to queue again. */
   List<PendingStatement> finishStatements(
       Outcome outcome, CommitCounter commitCounter, Consumer<PendingStatement> isolatedRunner) {
     SqlException error = outcome.error();
-    int failedIndex = outcome.completedCount();
+    int failedIndex = countCompletedStatements(outcome);
     long counter =
         error == null && hasWrites() ? commitCounter.recordCommit(commands.getLast()) : 0;
     var retries = new ArrayList<PendingStatement>();
@@ -84,12 +92,20 @@ final class Batch {
     return retries;
   }
 
+  private int countCompletedStatements(Outcome outcome) {
+    int count = statements.size();
+    while (count > 0 && commandIndexes[count - 1] >= outcome.completedCount()) {
+      count--;
+    }
+    return count;
+  }
+
   private boolean hasWrites() {
     return statements.size() > readCount;
   }
 
   private ShardReply createReply(int index, long commitCounter) {
-    Command command = commands.get(index);
+    Command command = commands.get(commandIndexes[index]);
     if (!command.hasOverflowed()) {
       return statements.get(index).createReply(command, index < readCount ? 0 : commitCounter);
     }

@@ -86,6 +86,10 @@ final class CatalogBarrier {
     if (admitted == null || admitted.version() == current.version()) {
       return false;
     }
+    if (!statement.profile.statement.needsStartTimes(admitted)
+        && statement.profile.statement.needsStartTimes(current)) {
+      return true;
+    }
     boolean sameMembers = admitted.shardIds().equals(current.shardIds());
     return admitted.referencesChangedTable(
         statement.profile.statement.sql(),

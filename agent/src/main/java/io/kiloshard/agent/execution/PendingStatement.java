@@ -2,6 +2,7 @@ package io.kiloshard.agent.execution;
 
 import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.backend.Command;
+import io.kiloshard.agent.backend.SettingCommands;
 import io.kiloshard.agent.ownership.BucketGate;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.error.SqlException;
@@ -15,6 +16,8 @@ import io.kiloshard.core.shard.ShardReply.NotExecuted;
 import io.kiloshard.core.shard.ShardReply.Reason;
 import io.kiloshard.core.shard.ShardRequest.Execute;
 import io.kiloshard.core.shard.ShardStatement.Access;
+import io.kiloshard.core.shard.StartTimes;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -87,6 +90,16 @@ final class PendingStatement extends PendingRequest {
     return profile.batchable && !profile.isSlow() && !isCopy();
   }
 
+  /**
+   * Appends the command that must directly precede the statement, if the request has start times.
+   */
+  void appendStartTimes(List<Command> commands) {
+    StartTimes times = request.startTimes();
+    if (times != null) {
+      commands.add(SettingCommands.setStartTimes(times));
+    }
+  }
+
   Command createCommand() {
     Parameters parameters = request.call().parameters();
     Command command =
@@ -101,7 +114,8 @@ final class PendingStatement extends PendingRequest {
     if (profile.hasStringLiteral) {
       command.withParseSettings(request.settings());
     }
-    if (!profile.isWorthPreparing()) {
+    if (!profile.isWorthPreparing()
+        || (request.startTimes() != null && profile.hasContainerLiteral)) {
       command.withUnnamedStatement();
     }
     return command.withCopyData(request.call().copyData());

@@ -192,6 +192,7 @@ final class PinnedBackend {
     if (statement.profile.callsNextval && statement.getAccess() == Access.WRITE) {
       commands.add(new Command(WRITE_WAL));
     }
+    statement.appendStartTimes(commands);
     commands.add(command);
     boolean autocommit = statement.request.transaction() == null;
     if (!autocommit && !statement.describeOnly) {

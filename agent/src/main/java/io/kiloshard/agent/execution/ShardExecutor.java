@@ -258,6 +258,7 @@ public final class ShardExecutor {
         describe.shardId(),
         new ShardCall(describe.statement(), Parameters.EMPTY),
         describe.settings(),
+        describe.startTimes(),
         BucketSet.EMPTY,
         describe.catalogVersion(),
         describe.transaction(),

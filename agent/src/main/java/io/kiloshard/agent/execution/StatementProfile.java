@@ -17,6 +17,8 @@ final class StatementProfile {
   private static final Pattern NEXTVAL = Pattern.compile("nextval", Pattern.CASE_INSENSITIVE);
   private static final Pattern STRING_DELIMITER = Pattern.compile("'|\\$\\D");
 
+  private static final Pattern CONTAINER_LITERAL = Pattern.compile("['$]\\s*[{(\\[\\\\]");
+
   /** Matches what could observe a batch's timeouts or its shared transaction. */
   private static final Pattern BATCH_STATE_READ =
       Pattern.compile(
@@ -37,6 +39,9 @@ final class StatementProfile {
   /** PostgreSQL converts a string literal once, with the TimeZone and DateStyle at Parse. */
   final boolean hasStringLiteral;
 
+  /** PostgreSQL checks the domains inside an array, row or range literal once, at Parse. */
+  final boolean hasContainerLiteral;
+
   /** The slow executions since the statement last ran alone and was fast. */
   private int slowCount;
 
@@ -50,6 +55,7 @@ final class StatementProfile {
     mayChangeSession = SESSION_STATE_WRITE.matcher(statement.sql()).find();
     callsNextval = NEXTVAL.matcher(statement.sql()).find();
     hasStringLiteral = STRING_DELIMITER.matcher(statement.sql()).find();
+    hasContainerLiteral = CONTAINER_LITERAL.matcher(statement.sql()).find();
     batchable =
         (statement.access() == Access.READ || statement.access() == Access.BATCHED_WRITE)
             && isWorthPreparing()

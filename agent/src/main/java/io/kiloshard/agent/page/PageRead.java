@@ -346,6 +346,7 @@ final class PageRead {
             shard.shardId(),
             call,
             request.settings(),
+            null,
             shard.buckets(),
             request.catalogVersion(),
             null,

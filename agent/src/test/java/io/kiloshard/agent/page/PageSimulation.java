@@ -198,7 +198,7 @@ class PageSimulation implements PageSource {
             new ShardStatement("write", null, new int[0], Access.WRITE, scope), Parameters.EMPTY);
     var request =
         new ShardRequest.Execute(
-            shardId, call, SETTINGS, buckets, 1, inTransaction ? transaction : null, 0, 0, 0);
+            shardId, call, SETTINGS, null, buckets, 1, inTransaction ? transaction : null, 0, 0, 0);
     Consumer<ShardReply> acknowledge = _ -> keysInFlight.remove(Long.valueOf(key));
     Runnable endTransaction =
         () -> {

@@ -24,7 +24,8 @@ public record Catalog(
     List<Integer> shardIds,
     List<Table> tables,
     List<View> views,
-    List<String> timeTypeNames) {
+    List<String> timeTypeNames,
+    TimeChecks timeChecks) {
   public static final int FORMAT_VERSION = 1;
 
   public Catalog {
@@ -36,18 +37,26 @@ public record Catalog(
   }
 
   public static Catalog createInitial(List<Integer> shardIds) {
-    return new Catalog(FORMAT_VERSION, 1, 1, shardIds, List.of(), List.of(), List.of());
+    return new Catalog(
+        FORMAT_VERSION, 1, 1, shardIds, List.of(), List.of(), List.of(), TimeChecks.NONE);
   }
 
   public Catalog changeSchema(List<Table> newTables) {
     return new Catalog(
-        formatVersion, version + 1, version + 1, shardIds, newTables, views, timeTypeNames);
+        formatVersion,
+        version + 1,
+        version + 1,
+        shardIds,
+        newTables,
+        views,
+        timeTypeNames,
+        timeChecks);
   }
 
   /** Returns this catalog with {@code newVersion} as both its version and its schema version. */
   public Catalog withVersion(long newVersion) {
     return new Catalog(
-        formatVersion, newVersion, newVersion, shardIds, tables, views, timeTypeNames);
+        formatVersion, newVersion, newVersion, shardIds, tables, views, timeTypeNames, timeChecks);
   }
 
   /**
@@ -64,16 +73,36 @@ public record Catalog(
 
   public Catalog withViews(List<View> newViews) {
     return new Catalog(
-        formatVersion, version, schemaVersion, shardIds, tables, newViews, timeTypeNames);
+        formatVersion,
+        version,
+        schemaVersion,
+        shardIds,
+        tables,
+        newViews,
+        timeTypeNames,
+        timeChecks);
   }
 
   public Catalog withTimeTypeNames(List<String> names) {
-    return new Catalog(formatVersion, version, schemaVersion, shardIds, tables, views, names);
+    return new Catalog(
+        formatVersion, version, schemaVersion, shardIds, tables, views, names, timeChecks);
+  }
+
+  public Catalog withTimeChecks(TimeChecks checks) {
+    return new Catalog(
+        formatVersion, version, schemaVersion, shardIds, tables, views, timeTypeNames, checks);
   }
 
   public Catalog changeMembers(List<Integer> newShardIds) {
     return new Catalog(
-        formatVersion, version + 1, schemaVersion, newShardIds, tables, views, timeTypeNames);
+        formatVersion,
+        version + 1,
+        schemaVersion,
+        newShardIds,
+        tables,
+        views,
+        timeTypeNames,
+        timeChecks);
   }
 
   /**

@@ -19,8 +19,6 @@ import org.jspecify.annotations.Nullable;
  * @param columns in the order of {@code SELECT *}
  * @param hasDeferrableConstraints if so, writes to the table never share a commit
  * @param hasCascades whether a foreign key action can write other rows when this table is written
- * @param hasTimeChecks whether a CHECK of the table or of a column's domain reads the transaction's
- *     time
  */
 public record Table(
     TableName name,
@@ -32,7 +30,6 @@ public record Table(
     List<Index> indexes,
     boolean hasDeferrableConstraints,
     boolean hasCascades,
-    boolean hasTimeChecks,
     List<GlobalIndex> globalIndexes) {
 
   public Table withGlobalIndexes(List<GlobalIndex> newIndexes) {
@@ -46,7 +43,6 @@ public record Table(
         indexes,
         hasDeferrableConstraints,
         hasCascades,
-        hasTimeChecks,
         newIndexes);
   }
 

@@ -49,6 +49,12 @@ public class SqlException extends RuntimeException {
     return new SqlException(SqlState.INTERNAL_ERROR, "internal error: " + failure);
   }
 
+  /** Removes a position that refers to rewritten text. Returns this error if it has none. */
+  public SqlException withoutPosition() {
+    var remaining = new LinkedHashMap<>(getFields());
+    return remaining.remove('P') == null ? this : new SqlException(remaining);
+  }
+
   public SqlException withHint(String hint) {
     return withField('H', hint);
   }

@@ -26,6 +26,7 @@ public sealed interface ShardRequest {
   /**
    * Runs a statement. Without a transaction the reply is the whole result, after the commit.
    *
+   * @param startTimes null unless the statement may evaluate a CHECK that reads the time
    * @param buckets must all be owned by the shard. If empty, the shard must be a catalog member
    * @param queryId names the statement for {@link Cancel}, within this connection
    * @param holdBudgetMillis how much longer cutovers may hold this request
@@ -35,6 +36,7 @@ public sealed interface ShardRequest {
       int shardId,
       ShardCall call,
       SessionSettings settings,
+      @Nullable StartTimes startTimes,
       BucketSet buckets,
       long catalogVersion,
       @Nullable Participation transaction,
@@ -47,6 +49,7 @@ public sealed interface ShardRequest {
           shardId,
           newCall,
           settings,
+          startTimes,
           buckets,
           catalogVersion,
           transaction,
@@ -97,6 +100,7 @@ public sealed interface ShardRequest {
       int shardId,
       ShardStatement statement,
       SessionSettings settings,
+      @Nullable StartTimes startTimes,
       long catalogVersion,
       @Nullable Participation transaction,
       long queryId)

@@ -48,6 +48,7 @@ public final class ShardRequestCodec {
       case Execute execute -> {
         writeCall(output.writeByte(EXECUTE), execute.call());
         settings.writeValue(output, execute.settings());
+        WireValues.writeOptional(output, execute.startTimes(), ShardRequestCodec::writeStartTimes);
         execute.buckets().writeTo(output);
         writeParticipation(output.writeLong(execute.catalogVersion()), execute.transaction());
         output.writeLong(execute.queryId()).writeInt(execute.holdBudgetMillis());
@@ -59,6 +60,7 @@ public final class ShardRequestCodec {
       case Describe describe -> {
         statements.writeValue(output.writeByte(DESCRIBE), describe.statement());
         settings.writeValue(output, describe.settings());
+        WireValues.writeOptional(output, describe.startTimes(), ShardRequestCodec::writeStartTimes);
         writeParticipation(output.writeLong(describe.catalogVersion()), describe.transaction());
         output.writeLong(describe.queryId());
       }
@@ -89,6 +91,7 @@ public final class ShardRequestCodec {
               shardId,
               readCall(input),
               settings.readValue(input),
+              WireValues.readOptional(input, ShardRequestCodec::readStartTimes),
               BucketSet.readFrom(input),
               input.readLong(),
               readParticipation(input),
@@ -102,6 +105,7 @@ public final class ShardRequestCodec {
               shardId,
               statements.readValue(input),
               settings.readValue(input),
+              WireValues.readOptional(input, ShardRequestCodec::readStartTimes),
               input.readLong(),
               readParticipation(input),
               input.readLong());
@@ -202,6 +206,14 @@ public final class ShardRequestCodec {
       values.put(WireValues.readString(input), WireValues.readString(input));
     }
     return SETTINGS_INTERNER.intern(new SessionSettings(user, values));
+  }
+
+  private static void writeStartTimes(ByteBuf output, StartTimes times) {
+    output.writeLong(times.transactionMicros()).writeLong(times.statementMicros());
+  }
+
+  private static StartTimes readStartTimes(ByteBuf input) {
+    return new StartTimes(input.readLong(), input.readLong());
   }
 
   private static void writeParticipation(ByteBuf output, @Nullable Participation participation) {

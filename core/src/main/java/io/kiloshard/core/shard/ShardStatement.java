@@ -1,5 +1,6 @@
 package io.kiloshard.core.shard;
 
+import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TypeOids;
 import java.util.Arrays;
@@ -79,6 +80,19 @@ public record ShardStatement(
   /** Creates a statement that needs no bucket filter. */
   public static ShardStatement of(Access access, String sql, int... parameterTypes) {
     return new ShardStatement(sql, null, parameterTypes, access);
+  }
+
+  /** Tests whether a request for this statement must carry the client's {@link StartTimes}. */
+  public boolean needsStartTimes(Catalog catalog) {
+    return switch (access) {
+      case READ -> catalog.timeChecks().isReachableFrom(sql, false);
+      // Setting the times would take a REPEATABLE READ snapshot before LOCK has waited.
+      case WRITE, BATCHED_WRITE ->
+          catalog.timeChecks().isReachableFrom(sql, true) && !sql.startsWith("LOCK");
+      // The statement may add and validate the first constraint that reads the time.
+      case DDL -> true;
+      case MAINTENANCE, TRANSACTION_CONTROL -> false;
+    };
   }
 
   @Override

@@ -87,7 +87,6 @@ class BucketsTest {
             List.of(),
             false,
             false,
-            false,
             List.of());
     BucketSet selected = BucketSet.fromPredicate(_ -> random.nextBoolean());
     String sql =

@@ -102,6 +102,7 @@ class ShardRequestCodecTest {
         3,
         ShardCall.ofText(ShardStatement.Access.READ, sql, "naïve", null),
         new SessionSettings("app", Map.of("timezone", "UTC")),
+        new StartTimes(11, 12),
         BucketSet.of(0, 64, 1023),
         7,
         participation,

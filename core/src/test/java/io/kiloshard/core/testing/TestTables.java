@@ -21,7 +21,6 @@ public final class TestTables {
         List.of(),
         false,
         false,
-        false,
         List.of());
   }
 }

@@ -43,7 +43,9 @@ final class CatalogBuilder {
         catalog
             .changeSchema(after.relations().stream().map(this::buildTable).toList())
             .withViews(after.views())
-            .withTimeTypeNames(after.timeTypeNames());
+            .withTimeTypeNames(after.timeTypeNames())
+            .withTimeChecks(after.timeChecks());
+    after.checkDefinitions().forEach(ClockRules::requireClientTime);
     next.views().forEach(view -> ViewExpander.checkSupported(view, next));
     after.relations().forEach(relation -> PlacementRules.checkRelation(next, relation));
     ClockRules.createLiteralCheck(change.sql()).ifPresent(rowChecks::add);
@@ -177,10 +179,11 @@ final class CatalogBuilder {
     if (table.routingId() != null && !table.routingId().equals(routingId)) {
       requireRoutingIds(table, table.routingId());
     }
-    if (table.isDistributed()) {
-      relation.attributes().stream()
-          .filter(attribute -> previous.findAttribute(attribute.number()).isEmpty())
-          .forEach(attribute -> checkAddedColumn(table, attribute.column()));
+    if (table.isDistributed()
+        && relation.attributes().stream()
+            .filter(attribute -> attribute.column().isIdentity())
+            .anyMatch(attribute -> previous.findAttribute(attribute.number()).isEmpty())) {
+      requireEmpty(table, "adding an identity column");
     }
     if (table.kind() == Kind.REFERENCE && relation.oid() == after.targetOid()) {
       rowChecks.add(
@@ -193,16 +196,6 @@ final class CatalogBuilder {
                   "Add the column without a default, then fill it with UPDATE.")));
     }
     return table;
-  }
-
-  private void checkAddedColumn(Table table, Column column) {
-    if (column.isIdentity()) {
-      requireEmpty(table, "adding an identity column");
-    } else if (ClockRules.fillsWithShardTime(column, change.sql())) {
-      requireEmpty(
-          table,
-          "adding a column that each shard fills with its own " + column.defaultExpression());
-    }
   }
 
   /** Returns the present name of a column that decides placement, or null if it is gone. */
@@ -244,7 +237,6 @@ final class CatalogBuilder {
         relation.indexes(),
         relation.hasDeferrableConstraints(),
         relation.hasCascades(),
-        relation.hasTimeChecks(),
         List.of());
   }
 

@@ -1,14 +1,13 @@
 package io.kiloshard.proxy.ddl;
 
-import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.error.SqlException;
+import io.kiloshard.sql.ddl.CheckTime;
 import io.kiloshard.sql.lexer.Lexer;
 import io.kiloshard.sql.lexer.TokenKind;
-import io.kiloshard.sql.rewrite.TransactionTime;
 import java.util.Optional;
 import java.util.regex.Pattern;
 
-/** Finds schema changes in which each shard would store the time of its own clock. */
+/** Finds schema changes in which each shard would use the time of its own clock. */
 final class ClockRules {
   private static final Pattern RELATIVE_TIME =
       Pattern.compile("(?i)[^a-z]*(now|today|tomorrow|yesterday)([^a-z].{0,40})?");
@@ -30,6 +29,18 @@ final class ClockRules {
 
   private ClockRules() {}
 
+  /**
+   * Throws 0A000 if a stored CHECK has a call in a spelling that {@link CheckTime} did not
+   * recognize, such as {@code (born).age}.
+   */
+  static void requireClientTime(String checkDefinition) {
+    if (!CheckTime.rewriteChecks(checkDefinition).equals(checkDefinition)) {
+      throw SqlException.unsupported(
+          "this spelling of a time function in a CHECK constraint is not supported",
+          "Write a plain call, such as now() or age(column).");
+    }
+  }
+
   /** PostgreSQL converts a literal such as 'today' once, and a new shard would convert it later. */
   static Optional<RowCheck> createLiteralCheck(String sql) {
     return Lexer.tokenize(sql).stream()
@@ -47,21 +58,5 @@ final class ClockRules {
                             + token.value()
                             + "' in a schema definition is not supported across shards",
                         "Use now(), CURRENT_DATE or a fixed time.")));
-  }
-
-  /**
-   * Tests whether the default of a column that {@code sql} adds reads a time that BackfillTime has
-   * not replaced, such as a domain's.
-   */
-  static boolean fillsWithShardTime(Column column, String sql) {
-    String expression = column.defaultExpression();
-    return expression != null
-        && (usesTransactionTime(expression) && !usesTransactionTime(sql)
-            || Lexer.tokenize(expression).stream()
-                .anyMatch(token -> token.is("statement_timestamp")));
-  }
-
-  private static boolean usesTransactionTime(String sql) {
-    return TransactionTime.replaceCalls(sql, Lexer.tokenize(sql), 1) != null;
   }
 }

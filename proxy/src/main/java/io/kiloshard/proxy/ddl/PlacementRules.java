@@ -7,6 +7,7 @@ import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.Table.Kind;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.error.SqlException;
+import io.kiloshard.sql.rewrite.TransactionTime;
 import java.util.Set;
 import java.util.stream.IntStream;
 
@@ -120,6 +121,15 @@ final class PlacementRules {
   }
 
   private static void checkForeignKey(Table table, Relation.ForeignKey key, Table target) {
+    if (key.assignsDefaults()
+        && table.columns().stream()
+            .filter(column -> key.columns().contains(column.name()))
+            .anyMatch(TransactionTime::hasTimeDefault)) {
+      throw createError(
+          table,
+          "SET DEFAULT in foreign key \"" + key.name() + "\" with a default that reads the time",
+          "Use SET NULL or a constant default.");
+    }
     boolean local =
         target.kind() == Kind.REFERENCE
             || table.kind() == Kind.UNSHARDED && target.kind() == Kind.UNSHARDED

@@ -23,7 +23,6 @@ record Relation(
     boolean hasImmediatePrimaryKey,
     boolean hasDeferrableConstraints,
     boolean hasCascades,
-    boolean hasTimeChecks,
     List<UniqueKey> exclusionKeys,
     List<Attribute> attributes,
     List<Index> indexes,
@@ -48,6 +47,7 @@ record Relation(
       TableName target,
       List<String> targetColumns,
       boolean assignsColumns,
+      boolean assignsDefaults,
       boolean cascadesUpdates) {}
 
   Optional<Attribute> findAttribute(@Nullable String columnName) {

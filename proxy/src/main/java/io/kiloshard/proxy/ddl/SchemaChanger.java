@@ -11,10 +11,11 @@ import io.kiloshard.core.shard.Result;
 import io.kiloshard.proxy.gateway.Futures;
 import io.kiloshard.proxy.query.QueryContext;
 import io.kiloshard.sql.ddl.BackfillTime;
+import io.kiloshard.sql.ddl.CheckTime;
 import io.kiloshard.sql.ddl.DdlStatement;
 import io.kiloshard.sql.ddl.ObjectKind;
 import io.kiloshard.sql.ddl.SequenceRestarts;
-import java.time.Instant;
+import io.kiloshard.sql.lexer.StatementSplitter;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -61,9 +62,9 @@ final class SchemaChanger {
             .thenCompose(
                 schema ->
                     foreignRows.findShards(change.objectKind(), schema).thenApply(_ -> schema));
-    CompletableFuture<List<Result>> results =
-        before.thenCompose(schema -> executeChange(substituteTime(change.sql(), schema)));
-    return results
+    CompletableFuture<Result> result =
+        before.thenCompose(schema -> executeWithClientTime(change.sql(), schema));
+    return result
         .thenCompose(_ -> ShardSchema.readSchema(access, firstShardId, change))
         .thenCompose(
             after ->
@@ -72,7 +73,7 @@ final class SchemaChanger {
                     new CatalogBuilder(catalog, before.join(), after, change),
                     replayStatements))
         .thenCompose(_ -> dropUnusedEntryTables())
-        .thenApply(_ -> results.join().getFirst());
+        .thenApply(_ -> result.join());
   }
 
   private String substituteTime(String sql, ShardSchema before) {
@@ -80,8 +81,9 @@ final class SchemaChanger {
     return BackfillTime.substituteTime(
         sql,
         catalog,
-        Instant.EPOCH.plusNanos(context.getTransactionStartMicros() * 1000),
-        column -> target.flatMap(relation -> relation.findAttribute(column)).isPresent());
+        context.getStartTimes(),
+        column -> target.flatMap(relation -> relation.findAttribute(column)).isPresent(),
+        before.domainDefaults());
   }
 
   private CompletableFuture<?> dropUnusedEntryTables() {
@@ -131,6 +133,24 @@ final class SchemaChanger {
             _ ->
                 access.storeCatalog(
                     next.shardIds(), next, ChangeScopes.findScope(change, catalog, next)));
+  }
+
+  /** Runs the statements that replace {@code sql}, and returns the result of the first. */
+  private CompletableFuture<Result> executeWithClientTime(String sql, ShardSchema before) {
+    String timedSql = substituteTime(CheckTime.rewriteChecks(sql), before);
+    List<String> statements =
+        timedSql.equals(sql) ? List.of(sql) : StatementSplitter.splitStatements(timedSql);
+    return executeChange(statements.getFirst())
+        .thenCompose(
+            results ->
+                Futures.runSequentially(
+                        statements.subList(1, statements.size()), this::executeOnMembers)
+                    .thenApply(_ -> results.getFirst()))
+        .exceptionally(
+            failure -> {
+              SqlException error = SqlException.from(failure);
+              throw sql.startsWith(timedSql) ? error : error.withoutPosition();
+            });
   }
 
   private CompletableFuture<List<Result>> executeChange(String sql) {

@@ -6,6 +6,7 @@ import io.kiloshard.core.json.Json;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.WriteScope;
 import io.kiloshard.proxy.gateway.Futures;
+import io.kiloshard.sql.ddl.CheckTime;
 import io.kiloshard.sql.ddl.SequenceRestarts;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -128,7 +129,10 @@ final class ShardJoiner {
               var replay = new CatalogAccess(transaction, access.token());
               return Futures.runSequentially(
                       entry.statements(),
-                      sql -> replay.execute(newShardId, SequenceRestarts.addRestarts(sql)))
+                      sql ->
+                          replay.execute(
+                              newShardId,
+                              SequenceRestarts.addRestarts(CheckTime.rewriteChecks(sql))))
                   .thenCompose(_ -> replay.appendLogEntry(newShardId, entry));
             });
   }

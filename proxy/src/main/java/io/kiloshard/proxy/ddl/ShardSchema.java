@@ -1,8 +1,10 @@
 package io.kiloshard.proxy.ddl;
 
 import io.kiloshard.core.catalog.TableName;
+import io.kiloshard.core.catalog.TimeChecks;
 import io.kiloshard.core.catalog.View;
 import io.kiloshard.core.json.Json;
+import io.kiloshard.sql.ddl.BackfillTime;
 import io.kiloshard.sql.ddl.DdlStatement;
 import io.kiloshard.sql.ddl.Placement;
 import java.io.IOException;
@@ -24,6 +26,9 @@ record ShardSchema(
     List<Relation> relations,
     List<View> views,
     List<String> timeTypeNames,
+    List<String> checkDefinitions,
+    TimeChecks timeChecks,
+    List<BackfillTime.DomainDefault> domainDefaults,
     long targetOid,
     long parentOid) {
   private static final String QUERY = loadQuery();

@@ -1,6 +1,7 @@
 package io.kiloshard.proxy.gateway;
 
 import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.catalog.TimeChecks;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.routing.BucketOwner;
 import io.kiloshard.core.routing.BucketSet;
@@ -33,7 +34,15 @@ public final class ClusterView {
     // Every shard rejects version 0 as stale, which loads the real catalog.
     List<Integer> shardIds = initialTable.shards().stream().map(ShardInfo::id).toList();
     var empty =
-        new Catalog(Catalog.FORMAT_VERSION, 0, 0, shardIds, List.of(), List.of(), List.of());
+        new Catalog(
+            Catalog.FORMAT_VERSION,
+            0,
+            0,
+            shardIds,
+            List.of(),
+            List.of(),
+            List.of(),
+            TimeChecks.NONE);
     catalogs = new Catalogs(empty, empty);
   }
 

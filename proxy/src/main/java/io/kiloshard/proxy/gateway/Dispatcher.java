@@ -22,6 +22,7 @@ import io.kiloshard.core.shard.ShardRequest;
 import io.kiloshard.core.shard.ShardRequest.Participation;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.ShardStatement.Access;
+import io.kiloshard.core.shard.StartTimes;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -92,6 +93,7 @@ final class Dispatcher {
                     shardId,
                     call,
                     settings,
+                    findStartTimes(call.statement()),
                     buckets,
                     getRequestVersion(buckets),
                     participation,
@@ -192,6 +194,7 @@ final class Dispatcher {
                     shardId,
                     described,
                     settings,
+                    findStartTimes(described),
                     getRequestVersion(BucketSet.EMPTY),
                     participation,
                     statement.queryId))
@@ -306,9 +309,19 @@ final class Dispatcher {
     return loaded.thenCompose(_ -> waitForShard(shardId, buckets));
   }
 
+  private Catalog getRequestCatalog() {
+    return Objects.requireNonNullElse(compatibleCatalog, statement.catalogs.newest());
+  }
+
   private long getRequestVersion(BucketSet buckets) {
-    return Objects.requireNonNullElse(compatibleCatalog, statement.catalogs.newest())
-        .getRequestVersion(buckets);
+    return getRequestCatalog().getRequestVersion(buckets);
+  }
+
+  private @Nullable StartTimes findStartTimes(ShardStatement shardStatement) {
+    Catalog staged = transaction == null ? null : transaction.getStagedCatalog();
+    return shardStatement.needsStartTimes(staged != null ? staged : getRequestCatalog())
+        ? session.readClock()
+        : null;
   }
 
   /**

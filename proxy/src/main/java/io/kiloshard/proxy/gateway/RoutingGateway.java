@@ -9,6 +9,7 @@ import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.FetchSizes;
 import io.kiloshard.core.shard.Isolation;
 import io.kiloshard.core.shard.PageCall;
+import io.kiloshard.core.shard.PageQuery;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.core.shard.ShardCall;
@@ -82,7 +83,7 @@ abstract class RoutingGateway implements ShardGateway {
 
   @Override
   public CompletableFuture<Description> describeStatement(ShardStatement statement) {
-    if (hasWritten()) {
+    if (hasWritten() || statement.needsStartTimes(getCatalog())) {
       return sendDescribe(statement);
     }
     var key = new DescribeCoalescer.Key(statement, getSettings(), getCatalog().version());
@@ -163,7 +164,7 @@ abstract class RoutingGateway implements ShardGateway {
 
   @Override
   public int countPageSources(BucketSet buckets, PageCall call) {
-    if (readsInTransaction()) {
+    if (needsShardRequests(call.query())) {
       return countShards(buckets);
     }
     return call.lookup() != null && getClient().getView().sharesPageCache(buckets)
@@ -179,15 +180,22 @@ abstract class RoutingGateway implements ShardGateway {
             new ShardCall(
                 call.query().statement().appendSql(" LIMIT " + FetchSizes.roundLimit(rowCount)),
                 call.parameters());
-    return readsInTransaction()
+    return needsShardRequests(call.query())
         ? scatterCall(buckets, callFactory)
         : Scatter.runByAgent(
             getClient().getView(), createDispatcher(), buckets, callFactory, call, rowCount);
   }
 
-  private boolean readsInTransaction() {
+  /** A page request to an agent carries neither a transaction nor start times. */
+  private boolean needsShardRequests(PageQuery query) {
     Transaction transaction = getTransaction();
-    return transaction != null && transaction.affectsAnyRead();
+    if (transaction != null && transaction.affectsAnyRead()) {
+      return true;
+    }
+    // A projection has only plain columns and keys of built-in types, so it casts to no domain.
+    PageQuery.Prefix prefix = query.prefix();
+    return (prefix == null || prefix.projection() == null)
+        && query.statement().needsStartTimes(getCatalog());
   }
 
   @Override

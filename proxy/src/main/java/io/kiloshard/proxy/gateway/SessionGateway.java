@@ -7,10 +7,12 @@ import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardRequest;
+import io.kiloshard.core.shard.StartTimes;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,12 +26,19 @@ public final class SessionGateway extends RoutingGateway {
   private StatementState statement;
   private @Nullable Transaction transaction;
 
+  /** Null in a gateway without a client, whose statements use each shard's own time. */
+  private @Nullable Supplier<StartTimes> clock;
+
   public SessionGateway(
       ShardClient client, SessionSettings settings, Consumer<SqlException> noticeConsumer) {
     this.client = client;
     this.settings = settings;
     this.noticeConsumer = noticeConsumer;
     statement = new StatementState(client);
+  }
+
+  public void setClock(Supplier<StartTimes> clock) {
+    this.clock = clock;
   }
 
   public void setSettings(SessionSettings settings) {
@@ -124,6 +133,10 @@ public final class SessionGateway extends RoutingGateway {
 
   private Transaction requireTransaction() {
     return Objects.requireNonNull(transaction, "no transaction is open");
+  }
+
+  @Nullable StartTimes readClock() {
+    return clock == null ? null : clock.get();
   }
 
   StatementState getStatement() {

@@ -172,6 +172,7 @@ final class Transaction {
                 participant.shardId,
                 call,
                 getSavepointSettings(),
+                null,
                 BucketSet.EMPTY,
                 catalogVersion,
                 participation,

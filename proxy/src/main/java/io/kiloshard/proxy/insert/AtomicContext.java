@@ -2,6 +2,7 @@ package io.kiloshard.proxy.insert;
 
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.SessionSettings;
+import io.kiloshard.core.shard.StartTimes;
 import io.kiloshard.proxy.gateway.ShardGateway;
 import io.kiloshard.proxy.query.QueryContext;
 import java.util.List;
@@ -13,12 +14,10 @@ import org.jspecify.annotations.Nullable;
 public final class AtomicContext implements QueryContext {
   private final QueryContext session;
   private final ShardGateway gateway;
-  private final long statementTimeMicros;
 
   private AtomicContext(QueryContext session, ShardGateway gateway) {
     this.session = session;
     this.gateway = gateway;
-    statementTimeMicros = session.readStatementTimeMicros();
   }
 
   /** As {@link ShardGateway#runAtomically}, for a body that runs other planned statements. */
@@ -50,18 +49,13 @@ public final class AtomicContext implements QueryContext {
   }
 
   @Override
-  public long getTransactionStartMicros() {
-    return session.getTransactionStartMicros();
+  public StartTimes getStartTimes() {
+    return session.getStartTimes();
   }
 
   @Override
   public byte[] describeSession() {
     return session.describeSession();
-  }
-
-  @Override
-  public long readStatementTimeMicros() {
-    return statementTimeMicros;
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.kiloshard.proxy.insert;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.shard.Description;
@@ -11,6 +13,9 @@ import io.kiloshard.sql.analysis.Analysis;
 import io.kiloshard.sql.analysis.Functions;
 import io.kiloshard.sql.analysis.Source;
 import io.kiloshard.sql.insert.InsertDefaults;
+import io.kiloshard.sql.insert.RenumberedSql;
+import io.kiloshard.sql.insert.SqlTemplate;
+import io.kiloshard.sql.insert.TimeDefaults;
 import io.kiloshard.sql.model.Assignment;
 import io.kiloshard.sql.model.Expression;
 import io.kiloshard.sql.model.Insert;
@@ -56,6 +61,28 @@ public final class InsertEngine {
         context,
         analysis.sql(),
         () -> new ValuesInsert(engine, analysis, table, description, false));
+  }
+
+  /** Returns an INSERT ... SELECT with its implicit column list written out. */
+  public static CompletableFuture<String> addColumnList(
+      QueryContext context, Analysis analysis, int[] parameterTypes) {
+    var insert = (Insert) analysis.root().getStatement();
+    Table table = requireNonNull(analysis.findTarget());
+    RenumberedSql query = extractQuery(analysis.sql(), insert);
+    return QueryEngine.describeStatement(context, analysis.sql(), parameterTypes)
+        .thenApply(description -> query.selectTypes(description.parameterTypes()))
+        .thenCompose(types -> QueryEngine.describeStatement(context, query.sql(), types))
+        .thenApply(description -> requireNonNull(description.fields()).size())
+        .thenApply(count -> TimeDefaults.addColumnList(analysis.sql(), insert, table, count));
+  }
+
+  /** Returns the query of an INSERT ... SELECT as a statement of its own. */
+  static RenumberedSql extractQuery(String sql, Insert insert) {
+    String query = insert.sourceSpan().getText(sql);
+    if (!insert.with().isEmpty()) {
+      query = getWithClause(sql, insert) + "SELECT * FROM (" + query + ") AS source";
+    }
+    return new SqlTemplate(query).renderSql();
   }
 
   /** Returns the statement's WITH clause followed by a space, or nothing. */

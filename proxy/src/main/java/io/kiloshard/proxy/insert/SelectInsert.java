@@ -103,11 +103,7 @@ final class SelectInsert implements PreparedQuery {
       String sql,
       Insert insert,
       Description description) {
-    String query = insert.sourceSpan().getText(sql);
-    if (!insert.with().isEmpty()) {
-      query = InsertEngine.getWithClause(sql, insert) + "SELECT * FROM (" + query + ") AS source";
-    }
-    RenumberedSql sourceSql = new SqlTemplate(query).renderSql();
+    RenumberedSql sourceSql = InsertEngine.extractQuery(sql, insert);
     int[] sourceTypes = sourceSql.selectTypes(description.parameterTypes());
     // A cached plan's OIDs are outdated once the home bucket has moved.
     return QueryEngine.describeStatement(context, sourceSql.sql(), sourceTypes)

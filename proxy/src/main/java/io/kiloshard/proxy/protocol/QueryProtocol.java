@@ -78,7 +78,9 @@ final class QueryProtocol {
     if (isReady) {
       isReady = false;
       session.clearCancellation();
+      session.getTransaction().clearStartTimeIfIdle();
     }
+    session.resetStatementTime();
     return switch (message) {
       case ClientMessage.Bind bind -> bindPortal(bind);
       case ClientMessage.Execute execute ->

@@ -3,13 +3,13 @@ package io.kiloshard.proxy.query;
 import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
+import io.kiloshard.core.shard.StartTimes;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
+import java.util.function.ToLongFunction;
 
 /** A statement whose last parameters the proxy supplies, and which the client does not see. */
 final class BoundQuery implements PreparedQuery {
@@ -39,22 +39,12 @@ final class BoundQuery implements PreparedQuery {
 
   /** Supplies the start time of the transaction as the last parameter of {@code query}. */
   static PreparedQuery bindTransactionTime(PreparedQuery query) {
-    return bindTime(query, context -> encodeTime(context.getTransactionStartMicros()));
-  }
-
-  /** The same, but supplies NULL while the transaction's time can still be left to a shard. */
-  static PreparedQuery bindTransactionTimeIfFixed(PreparedQuery query) {
-    return bindTime(
-        query,
-        context ->
-            context.isTransactionTimeFixed()
-                ? encodeTime(context.getTransactionStartMicros())
-                : null);
+    return bindTime(query, StartTimes::transactionMicros);
   }
 
   /** Supplies the start time of the statement as the last parameter of {@code query}. */
   static PreparedQuery bindStatementTime(PreparedQuery query) {
-    return bindTime(query, context -> encodeTime(context.readStatementTimeMicros()));
+    return bindTime(query, StartTimes::statementMicros);
   }
 
   /** Supplies the description of the session as the last parameter of {@code query}. */
@@ -66,13 +56,14 @@ final class BoundQuery implements PreparedQuery {
             parameters.appendValue(Parameters.TEXT_FORMAT, context.describeSession()));
   }
 
-  private static PreparedQuery bindTime(
-      PreparedQuery query, Function<QueryContext, byte @Nullable []> clock) {
+  private static PreparedQuery bindTime(PreparedQuery query, ToLongFunction<StartTimes> selector) {
     return new BoundQuery(
         query,
         query.getDescription().parameterTypes().length - 1,
         (context, parameters) ->
-            parameters.appendValue(Parameters.BINARY_FORMAT, clock.apply(context)));
+            parameters.appendValue(
+                Parameters.BINARY_FORMAT,
+                encodeTime(selector.applyAsLong(context.getStartTimes()))));
   }
 
   private static byte[] encodeTime(long unixMicros) {

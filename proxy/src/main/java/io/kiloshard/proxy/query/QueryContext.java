@@ -1,9 +1,8 @@
 package io.kiloshard.proxy.query;
 
 import io.kiloshard.core.shard.SessionSettings;
+import io.kiloshard.core.shard.StartTimes;
 import io.kiloshard.proxy.gateway.ShardGateway;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -19,20 +18,7 @@ public interface QueryContext {
   /** Returns the schema names in {@code search_path}, with {@code $user} replaced. */
   List<String> getSearchPath();
 
-  /** Returns the value of {@code now()}, in microseconds since the Unix epoch. */
-  long getTransactionStartMicros();
-
-  /** False in an autocommit statement until it calls {@link #getTransactionStartMicros}. */
-  default boolean isTransactionTimeFixed() {
-    return true;
-  }
-
-  /** Returns the value of {@code statement_timestamp()} for a statement that starts now. */
-  default long readStatementTimeMicros() {
-    return Math.max(
-        getTransactionStartMicros(),
-        isInTransactionBlock() ? ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()) : 0);
-  }
+  StartTimes getStartTimes();
 
   /** Whether the statement is part of an explicit or implicit multi-statement transaction. */
   boolean isInTransactionBlock();

@@ -123,7 +123,8 @@ SELECT (SELECT string_agg(coalesce(kiloshard.has_invalid_time(probe, $2)::int::t
                         : oid)
             .mapToObj(Integer::toString)
             .collect(joining(",", "{", "}"));
-    Instant time = Instant.EPOCH.plus(context.getTransactionStartMicros(), ChronoUnit.MICROS);
+    Instant time =
+        Instant.EPOCH.plus(context.getStartTimes().transactionMicros(), ChronoUnit.MICROS);
     return getGateway()
         .executeOnAnyShard(
             ShardCall.ofText(

@@ -3,26 +3,26 @@ package io.kiloshard.proxy.query;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.proxy.copy.CopyEngine;
 import io.kiloshard.proxy.index.IndexedWrite;
+import io.kiloshard.proxy.insert.InsertEngine;
 import io.kiloshard.proxy.paging.KeysetQuery;
 import io.kiloshard.sql.analysis.Analysis;
 import io.kiloshard.sql.insert.InsertDefaults;
+import io.kiloshard.sql.insert.TimeDefaults;
 import io.kiloshard.sql.lexer.Lexer;
 import io.kiloshard.sql.lexer.Token;
-import io.kiloshard.sql.model.Insert;
 import io.kiloshard.sql.model.Statement;
 import io.kiloshard.sql.paging.KeysetRewrite;
 import io.kiloshard.sql.parser.ExplainCommand;
 import io.kiloshard.sql.parser.Parser;
 import io.kiloshard.sql.plan.ReadHoister;
-import io.kiloshard.sql.plan.ShardTimeRule;
 import io.kiloshard.sql.plan.StagedWritePlanner;
 import io.kiloshard.sql.plan.WriteGuard;
+import io.kiloshard.sql.rewrite.DeclaredChecks;
 import io.kiloshard.sql.rewrite.LiteralTemplate;
 import io.kiloshard.sql.rewrite.NowLiterals;
 import io.kiloshard.sql.rewrite.RedirectedFunctions;
@@ -33,13 +33,10 @@ import io.kiloshard.sql.rewrite.TimeTextGuard;
 import io.kiloshard.sql.rewrite.TransactionTime;
 import io.kiloshard.sql.rewrite.ViewExpander;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Applies the first rewrite that one uncached statement needs, and prepares the result. A statement
@@ -119,6 +116,13 @@ final class StatementRewriter {
     if (sessionSql != null) {
       return () -> prepareRewritten(sessionSql, types).thenApply(BoundQuery::bindSession);
     }
+    String declaredSql =
+        key.catalog().timeChecks().hasConstraints()
+            ? DeclaredChecks.replaceReferences(analysis, parsed.tokens)
+            : null;
+    if (declaredSql != null) {
+      return () -> prepareRewritten(declaredSql, types);
+    }
     String replacedSql = NowLiterals.replaceLiterals(sql, parsed.statement, analysis.findTarget());
     if (!replacedSql.equals(sql)) {
       return () -> prepareRewritten(replacedSql, types);
@@ -131,7 +135,8 @@ final class StatementRewriter {
 
   private static boolean referencesSystemObject(List<Token> tokens) {
     for (Token token : tokens) {
-      if (token.isIdentifier() && token.value().startsWith("pg_")) {
+      if (token.isIdentifier()
+          && (token.value().startsWith("pg_") || token.value().equals("check_constraints"))) {
         return true;
       }
     }
@@ -210,13 +215,6 @@ final class StatementRewriter {
 
   private NextStep rewriteTimeCalls(Parsed parsed) {
     String timedSql = TransactionTime.replaceCalls(sql, parsed.tokens, parsed.parameterCount + 1);
-    if (timedSql != null && prefersShardTime(parsed.statement)) {
-      String time = "kiloshard.resolve_start_time($" + (parsed.parameterCount + 1) + ")";
-      String optionalSql =
-          Objects.requireNonNull(TransactionTime.replaceCalls(sql, parsed.tokens, time));
-      return () ->
-          prepareWithTime(optionalSql, parsed).thenApply(BoundQuery::bindTransactionTimeIfFixed);
-    }
     if (timedSql != null) {
       return () -> prepareWithTime(timedSql, parsed).thenApply(BoundQuery::bindTransactionTime);
     }
@@ -233,11 +231,6 @@ final class StatementRewriter {
             planning
                 .start()
                 .thenCompose(query -> KeysetQuery.prepare(engine, context, query, keyset));
-  }
-
-  private boolean prefersShardTime(Statement statement) {
-    return key.catalog().tables().stream().anyMatch(Table::hasTimeChecks)
-        && ShardTimeRule.isApplicable(analyzeStatement(sql, statement));
   }
 
   private CompletableFuture<PreparedQuery> prepareWithTime(String timedSql, Parsed parsed) {
@@ -264,8 +257,12 @@ final class StatementRewriter {
     if (StagedWritePlanner.isApplicable(original)) {
       return () -> engine.planStagedWrite(context, original, types);
     }
-    Table target = original.findTarget();
-    String expandedSql = target == null ? null : expandDefaults(statement, target);
+    if (TimeDefaults.needsColumnCount(original)) {
+      return () ->
+          InsertEngine.addColumnList(context, original, types)
+              .thenCompose(listedSql -> prepareRewritten(listedSql, types));
+    }
+    String expandedSql = InsertDefaults.expandDefaults(original);
     if (expandedSql != null) {
       return () -> prepareRewritten(expandedSql, types);
     }
@@ -279,13 +276,6 @@ final class StatementRewriter {
             .planQuery(context, analysis, types)
             .thenCompose(query -> IndexedWrite.addMaintenance(engine, context, analysis, query))
             .thenApply(query -> TextParameterQuery.wrapQuery(query, timeGuard.getParameterCasts()));
-  }
-
-  private @Nullable String expandDefaults(Statement write, Table target) {
-    String expandedSql = TransactionTime.expandAssignedDefaults(sql, write, target);
-    return expandedSql == null && write instanceof Insert insert
-        ? InsertDefaults.expandDefaults(sql, insert, target)
-        : expandedSql;
   }
 
   private Analysis analyzeStatement(String text, Statement statement) {
@@ -302,11 +292,11 @@ final class StatementRewriter {
         .prepare(context, rewrittenSql, parameterTypes)
         .exceptionallyCompose(
             failure -> {
-              var fields = new LinkedHashMap<>(SqlException.from(failure).getFields());
-              if (fields.remove('P') == null) {
+              SqlException original = SqlException.from(failure);
+              if (!original.getFields().containsKey('P')) {
                 return failedFuture(failure);
               }
-              var error = new SqlException(fields);
+              SqlException error = original.withoutPosition();
               return context.isInTransactionBlock() ? failedFuture(error) : confirmRefusal(error);
             });
   }

@@ -8,12 +8,15 @@ import io.kiloshard.core.error.StaleCatalogException;
 import io.kiloshard.core.json.Json;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.SessionSettings;
+import io.kiloshard.core.shard.StartTimes;
 import io.kiloshard.proxy.gateway.Futures;
 import io.kiloshard.proxy.gateway.SessionGateway;
 import io.kiloshard.proxy.query.QueryContext;
 import io.kiloshard.proxy.setting.SettingResolver;
 import io.kiloshard.proxy.setting.SettingValues;
 import io.kiloshard.proxy.setting.TransactionalSettings;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -37,6 +40,10 @@ public final class Session implements QueryContext {
   private @Nullable SqlException cancellation;
   private boolean hasStartedCopy;
   private long fetchSize = ALL_ROWS;
+  private boolean isFirstMessageOfTransaction;
+
+  /** Zero until a statement of the current protocol message needs it. */
+  private long statementStartMicros;
 
   private Session(
       SessionServices services,
@@ -49,6 +56,7 @@ public final class Session implements QueryContext {
     this.settings = settings;
     transaction = new TransactionBlock(gateway, settings, portals, client);
     advisoryLocks = new AdvisoryLocks(services.shardClient(), client);
+    gateway.setClock(this::getStartTimes);
   }
 
   /** Opens a session for an authenticated {@code user}, with the parameters of its login. */
@@ -98,6 +106,12 @@ public final class Session implements QueryContext {
   /** Starts the work for one protocol message, which an earlier cancellation must not affect. */
   public void clearCancellation() {
     cancellation = null;
+  }
+
+  /** Starts a protocol message, whose statements share one {@code statement_timestamp()}. */
+  public void resetStatementTime() {
+    statementStartMicros = 0;
+    isFirstMessageOfTransaction = !transaction.isOpen();
   }
 
   /** Fails the running statement, and the later ones of its message, with {@code reason}. */
@@ -171,13 +185,12 @@ public final class Session implements QueryContext {
   }
 
   @Override
-  public long getTransactionStartMicros() {
-    return transaction.getStartMicros();
-  }
-
-  @Override
-  public boolean isTransactionTimeFixed() {
-    return transaction.hasStartTime();
+  public StartTimes getStartTimes() {
+    long transactionMicros = transaction.getStartMicros();
+    if (statementStartMicros == 0 && !isFirstMessageOfTransaction) {
+      statementStartMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+    }
+    return new StartTimes(transactionMicros, Math.max(transactionMicros, statementStartMicros));
   }
 
   @Override

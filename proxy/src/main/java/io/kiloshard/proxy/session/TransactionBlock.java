@@ -158,8 +158,13 @@ public final class TransactionBlock {
     return isReadOnly;
   }
 
-  boolean hasStartTime() {
-    return startMicros != 0;
+  /**
+   * Forgets a time that a late request of a failed statement has read after its transaction ended.
+   */
+  public void clearStartTimeIfIdle() {
+    if (!isOpen()) {
+      startMicros = 0;
+    }
   }
 
   long getStartMicros() {

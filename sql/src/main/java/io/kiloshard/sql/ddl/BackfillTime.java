@@ -2,14 +2,14 @@ package io.kiloshard.sql.ddl;
 
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.SqlText;
-import io.kiloshard.sql.lexer.Lexer;
+import io.kiloshard.core.shard.StartTimes;
 import io.kiloshard.sql.lexer.TokenCursor;
 import io.kiloshard.sql.model.Span;
 import io.kiloshard.sql.model.Splicer;
 import io.kiloshard.sql.rewrite.TimeTextGuard;
 import io.kiloshard.sql.rewrite.TransactionTime;
-import java.time.Instant;
-import java.util.Objects;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -21,47 +21,105 @@ import org.jspecify.annotations.Nullable;
 public final class BackfillTime {
   private final String sql;
   private final Catalog catalog;
-  private final String timeLiteral;
+  private final StartTimes times;
+  private final Predicate<String> isExistingColumn;
+  private final List<DomainDefault> domainDefaults;
   private final TokenCursor cursor;
   private final Splicer splicer;
   private final StringBuilder restoringActions = new StringBuilder();
 
-  private BackfillTime(String sql, Catalog catalog, Instant time) {
-    this.catalog = catalog;
+  /** PostgreSQL runs DROP DEFAULT before ADD COLUMN, so these need a statement of their own. */
+  private final List<String> droppingActions = new ArrayList<>();
+
+  /** The default of the domain that {@code name}, with or without a schema, resolves to. */
+  public record DomainDefault(List<String> name, String expression) {}
+
+  private BackfillTime(
+      String sql,
+      Catalog catalog,
+      StartTimes times,
+      Predicate<String> isExistingColumn,
+      List<DomainDefault> domainDefaults) {
     this.sql = sql;
-    timeLiteral = "'" + time + "'::timestamptz";
+    this.catalog = catalog;
+    this.times = times;
+    this.isExistingColumn = isExistingColumn;
+    this.domainDefaults = domainDefaults;
     cursor = new TokenCursor(sql);
     splicer = new Splicer(sql);
   }
 
-  /** Returns any statement other than ALTER TABLE unchanged. */
+  /** Returns one or two statements. It changes only ALTER TABLE, also inside a DO block. */
   public static String substituteTime(
-      String sql, Catalog catalog, Instant time, Predicate<String> isExistingColumn) {
-    var rewrite = new BackfillTime(sql, catalog, time);
-    return rewrite.cursor.acceptTokens("alter", "table")
-        ? rewrite.rewriteActions(isExistingColumn)
-        : sql;
+      String sql,
+      Catalog catalog,
+      StartTimes times,
+      Predicate<String> isExistingColumn,
+      List<DomainDefault> domainDefaults) {
+    return DoBlockParser.rewriteStatement(
+        sql,
+        statement ->
+            new BackfillTime(statement, catalog, times, isExistingColumn, domainDefaults)
+                .rewriteActions());
   }
 
-  private String rewriteActions(Predicate<String> isExistingColumn) {
+  private String rewriteActions() {
+    if (!cursor.acceptTokens("alter", "table")) {
+      return sql;
+    }
     cursor.acceptTokens("if", "exists");
     cursor.acceptTokens("only");
     cursor.expectQualifiedName();
     cursor.acceptTokens("*");
+    String header = sql.substring(0, cursor.getPreviousEnd());
     do {
       if (cursor.acceptTokens("add")) {
-        cursor.acceptTokens("column");
-        boolean ifNotExists = cursor.acceptTokens("if", "not", "exists");
-        String column = cursor.next().value();
-        if (!(ifNotExists && isExistingColumn.test(column)) && skipPastKeyword("default")) {
-          rewriteDefault(column);
-        }
+        rewriteAddition();
       } else if (cursor.acceptTokens("alter") && skipPastKeyword("using")) {
         rewriteExpression(expression -> TimeTextGuard.guardExpression(expression, catalog), ",");
       }
       skipUntilAny(",");
     } while (cursor.acceptTokens(","));
-    return splicer.renderSpan(new Span(0, cursor.getPreviousEnd())) + restoringActions;
+    return splicer.renderSpan(new Span(0, cursor.getPreviousEnd()))
+        + restoringActions
+        + (droppingActions.isEmpty()
+            ? ""
+            : "; " + header + " " + String.join(", ", droppingActions));
+  }
+
+  private void rewriteAddition() {
+    if (cursor.isAtAny("constraint", "primary", "foreign")) {
+      return;
+    }
+    cursor.acceptTokens("column");
+    boolean ifNotExists = cursor.acceptTokens("if", "not", "exists");
+    String column = cursor.next().value();
+    if ((ifNotExists && isExistingColumn.test(column)) || !cursor.peek().isIdentifier()) {
+      return;
+    }
+    List<String> typeName = cursor.expectQualifiedName();
+    int optionsIndex = cursor.getIndex();
+    if (skipPastKeyword("default")) {
+      rewriteDefault(column);
+      return;
+    }
+    cursor.setIndex(optionsIndex);
+    if (!cursor.isAtAny("[", "array") && !skipPastKeyword("generated")) {
+      overrideDomainDefault(
+          column, typeName.subList(Math.max(0, typeName.size() - 2), typeName.size()));
+    }
+  }
+
+  private void overrideDomainDefault(String column, List<String> typeName) {
+    for (DomainDefault domain : domainDefaults) {
+      if (domain.name().equals(typeName)) {
+        String fixed = TransactionTime.substituteTimes(domain.expression(), times);
+        if (!fixed.equals(domain.expression())) {
+          splicer.insertText(cursor.getPreviousEnd(), " DEFAULT (" + fixed + ")");
+          droppingActions.add("ALTER " + SqlText.quoteIdentifier(column) + " DROP DEFAULT");
+        }
+      }
+    }
   }
 
   private void rewriteDefault(String column) {
@@ -89,10 +147,7 @@ public final class BackfillTime {
     cursor.skipBalanced();
     skipUntilAny(terminators);
     String expression = sql.substring(start, cursor.getPreviousEnd());
-    String guarded = guard.apply(expression);
-    String fixed =
-        Objects.requireNonNullElse(
-            TransactionTime.replaceCalls(guarded, Lexer.tokenize(guarded), timeLiteral), guarded);
+    String fixed = TransactionTime.substituteTimes(guard.apply(expression), times);
     if (fixed.equals(expression)) {
       return null;
     }

@@ -73,7 +73,7 @@ public final class DdlParser {
       case "DO" -> DoBlockParser.parseBlock(cursor);
       case "DROP" -> parseDrop();
       case "TRUNCATE" -> new DdlStatement.Truncate(sql);
-      case "LOCK" -> new DdlStatement.Lock(sql);
+      case "LOCK" -> new DdlStatement.Lock(command + sql.substring(cursor.getPreviousEnd()));
       case "REINDEX" -> parseReindex();
       case "VACUUM" -> new DdlStatement.Maintenance(sql, command);
       case "ANALYZE", "ANALYSE" -> new DdlStatement.Maintenance(sql, "ANALYZE");

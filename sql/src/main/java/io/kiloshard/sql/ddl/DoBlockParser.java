@@ -1,14 +1,17 @@
 package io.kiloshard.sql.ddl;
 
+import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.sql.command.SessionCallParser;
 import io.kiloshard.sql.lexer.Lexer;
 import io.kiloshard.sql.lexer.Token;
 import io.kiloshard.sql.lexer.TokenCursor;
 import io.kiloshard.sql.lexer.TokenKind;
+import io.kiloshard.sql.model.Span;
 import io.kiloshard.sql.rewrite.RelativeWords;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 
 /**
  * Accepts the DO block with which migration tools make one schema statement idempotent: {@code
@@ -30,11 +33,7 @@ final class DoBlockParser {
     if (!outer.isAtEnd() || !cursor.acceptTokens("begin") || !cursor.isAtAny("create", "alter")) {
       throw createError();
     }
-    int start = cursor.peek().start();
-    while (!cursor.isAtEnd() && !cursor.isAt(";")) {
-      cursor.next();
-    }
-    String sql = body.substring(start, cursor.getPreviousEnd());
+    String sql = skipStatement(cursor).getText(body);
     if (acceptHandler(cursor)
         && !readsLocalState(sql)
         && DdlParser.parseDdl(sql) instanceof DdlStatement.SchemaChange change
@@ -45,6 +44,31 @@ final class DoBlockParser {
           outer.getSql(), change.objectKind(), change.table(), null, Set.of());
     }
     throw createError();
+  }
+
+  /**
+   * Applies {@code rewrite} to {@code sql} or, if that is an accepted DO block, to its statement.
+   */
+  static String rewriteStatement(String sql, UnaryOperator<String> rewrite) {
+    var outer = new TokenCursor(sql);
+    if (!outer.acceptTokens("do")) {
+      return rewrite.apply(sql);
+    }
+    String body = outer.expectValue(TokenKind.STRING);
+    var cursor = new TokenCursor(body);
+    cursor.expectTokens("begin");
+    Span statement = skipStatement(cursor);
+    return "DO "
+        + SqlText.quoteLiteral(
+            "BEGIN " + rewrite.apply(statement.getText(body)) + body.substring(statement.end()));
+  }
+
+  private static Span skipStatement(TokenCursor cursor) {
+    int start = cursor.peek().start();
+    while (!cursor.isAtEnd() && !cursor.isAt(";")) {
+      cursor.next();
+    }
+    return new Span(start, cursor.getPreviousEnd());
   }
 
   private static boolean acceptHandler(TokenCursor cursor) {

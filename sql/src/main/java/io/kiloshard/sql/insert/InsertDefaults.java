@@ -5,6 +5,8 @@ import static java.util.stream.Collectors.joining;
 import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.Table;
+import io.kiloshard.sql.analysis.Analysis;
+import io.kiloshard.sql.analysis.Block;
 import io.kiloshard.sql.analysis.Functions;
 import io.kiloshard.sql.lexer.Lexer;
 import io.kiloshard.sql.lexer.Token;
@@ -13,6 +15,7 @@ import io.kiloshard.sql.model.Insert;
 import io.kiloshard.sql.model.Query;
 import io.kiloshard.sql.model.QueryBody;
 import io.kiloshard.sql.model.QueryBody.ValuesRow;
+import io.kiloshard.sql.model.Span;
 import io.kiloshard.sql.model.Splicer;
 import io.kiloshard.sql.rewrite.TransactionTime;
 import java.util.ArrayList;
@@ -48,7 +51,7 @@ public final class InsertDefaults {
             && tokens.stream()
                 .anyMatch(
                     token -> token.isIdentifier() && Functions.isHomeWriterName(token.value()))
-        || TransactionTime.usesStartTime(expression, tokens);
+        || TransactionTime.hasTimeDefault(column);
   }
 
   /** Returns the rows of a plain VALUES list, or null for any other source. */
@@ -63,11 +66,33 @@ public final class InsertDefaults {
         : null;
   }
 
+  /** Writes out some defaults of one of the statement's writes. Returns null if none remains. */
+  public static @Nullable String expandDefaults(Analysis analysis) {
+    for (Block write : analysis.writes()) {
+      Table table = write.findWrittenTable();
+      if (table == null) {
+        continue;
+      }
+      String expandedSql =
+          TransactionTime.expandAssignedDefaults(analysis.sql(), write.getStatement(), table);
+      if (expandedSql == null && write.getStatement() instanceof Insert insert) {
+        expandedSql =
+            insert.source() == null || findValuesRows(insert) != null
+                ? expandValues(analysis.sql(), insert, table)
+                : TimeDefaults.expandDefaults(analysis, write, insert, table);
+      }
+      if (expandedSql != null) {
+        return expandedSql;
+      }
+    }
+    return null;
+  }
+
   /**
    * Returns an equivalent INSERT ... VALUES whose column list has every column that the proxy
    * supplies, or null if there is nothing to change. A global ID remains DEFAULT.
    */
-  public static @Nullable String expandDefaults(String sql, Insert insert, Table table) {
+  private static @Nullable String expandValues(String sql, Insert insert, Table table) {
     List<ValuesRow> rows = insert.source() == null ? List.of() : findValuesRows(insert);
     List<Column> supplied =
         table.columns().stream().filter(column -> isSuppliedByProxy(table, column)).toList();
@@ -108,8 +133,8 @@ public final class InsertDefaults {
     } else if (!addedCells.isEmpty()) {
       rows.forEach(row -> splicer.insertText(row.span().end() - 1, ", " + addedText));
     }
-    String expanded = splicer.renderSpan(insert.span());
-    return expanded.equals(insert.span().getText(sql)) ? null : expanded;
+    String expanded = splicer.renderSpan(new Span(0, sql.length()));
+    return expanded.equals(sql) ? null : expanded;
   }
 
   /**

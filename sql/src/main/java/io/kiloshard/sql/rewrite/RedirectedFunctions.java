@@ -7,8 +7,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Redirects built-in functions to those of the same name in schema {@code kiloshard}, whose first
- * argument is a parameter with state that one shard lacks.
+ * Redirects built-in functions to those of the same name in schema {@code kiloshard}. Most take a
+ * parameter with state that one shard lacks as their first argument.
  */
 public final class RedirectedFunctions {
   private static final Set<String> SIZE_NAMES =
@@ -26,12 +26,14 @@ public final class RedirectedFunctions {
           "pg_try_advisory_xact_lock",
           "pg_try_advisory_xact_lock_shared");
 
+  private static final Set<String> DEFINITION_NAMES = Set.of("pg_get_constraintdef", "pg_get_expr");
+
   private RedirectedFunctions() {}
 
   /** Returns the rewritten text, or null if the statement calls no size function. */
   public static @Nullable String replaceSizeCalls(
       String sql, List<Token> tokens, int parameterNumber) {
-    return replaceCalls(SIZE_NAMES, sql, tokens, parameterNumber);
+    return replaceCalls(SIZE_NAMES, sql, tokens, "$" + parameterNumber + ", ");
   }
 
   /**
@@ -39,21 +41,26 @@ public final class RedirectedFunctions {
    */
   public static @Nullable String replaceAdvisoryLockCalls(
       String sql, List<Token> tokens, int parameterNumber) {
-    return replaceCalls(ADVISORY_LOCK_NAMES, sql, tokens, parameterNumber);
+    return replaceCalls(ADVISORY_LOCK_NAMES, sql, tokens, "$" + parameterNumber + ", ");
+  }
+
+  /** Returns the rewritten text, or null if no call can print a CHECK constraint. */
+  static @Nullable String replaceDefinitionCalls(String sql, List<Token> tokens) {
+    return replaceCalls(DEFINITION_NAMES, sql, tokens, "");
   }
 
   private static @Nullable String replaceCalls(
-      Set<String> names, String sql, List<Token> tokens, int parameterNumber) {
+      Set<String> names, String sql, List<Token> tokens, String argumentPrefix) {
     return CallReplacer.replaceAll(
-        sql, tokens, (name, cursor) -> replaceCall(names, name, cursor, parameterNumber));
+        sql, tokens, (name, cursor) -> replaceCall(names, name, cursor, argumentPrefix));
   }
 
   private static @Nullable String replaceCall(
-      Set<String> names, Token name, TokenCursor cursor, int parameterNumber) {
+      Set<String> names, Token name, TokenCursor cursor, String argumentPrefix) {
     if (name.is(".")) {
       cursor.next();
     } else if (name.isIdentifier() && names.contains(name.value()) && cursor.acceptTokens("(")) {
-      return "kiloshard.%s($%d, ".formatted(name.value(), parameterNumber);
+      return "kiloshard." + name.value() + "(" + argumentPrefix;
     }
     return null;
   }

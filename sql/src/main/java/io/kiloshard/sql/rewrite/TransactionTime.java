@@ -1,7 +1,11 @@
 package io.kiloshard.sql.rewrite;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
 import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.catalog.Table;
+import io.kiloshard.core.shard.StartTimes;
 import io.kiloshard.sql.lexer.Lexer;
 import io.kiloshard.sql.lexer.Token;
 import io.kiloshard.sql.lexer.TokenCursor;
@@ -38,14 +42,11 @@ public final class TransactionTime {
     var splicer = new Splicer(sql);
     for (Assignment assignment : write.getAssignments()) {
       for (int index = 0; index < assignment.columns().size(); index++) {
-        String expression =
-            table
-                .findColumn(assignment.columns().get(index))
-                .map(Column::defaultExpression)
-                .orElse("");
+        Column column = table.findColumn(assignment.columns().get(index)).orElse(null);
         if (assignment.findValue(index) instanceof Expression.DefaultValue value
-            && usesStartTime(expression, Lexer.tokenize(expression))) {
-          splicer.replaceSpan(value.span(), expression);
+            && column != null
+            && hasTimeDefault(column)) {
+          splicer.replaceSpan(value.span(), requireNonNull(column.defaultExpression()));
         }
       }
     }
@@ -53,9 +54,16 @@ public final class TransactionTime {
     return expanded.equals(sql) ? null : expanded;
   }
 
-  /** Tests whether {@code sql} reads the start time of the transaction or of the statement. */
-  public static boolean usesStartTime(String sql, List<Token> tokens) {
-    return replaceCalls(sql, tokens, 1) != null || replaceStatementTime(sql, tokens, 1) != null;
+  /** Tests whether the column's default may read the start time of the transaction or statement. */
+  public static boolean hasTimeDefault(Column column) {
+    String sql = column.defaultExpression();
+    if (sql == null || column.generation() == Column.Generation.COMPUTED) {
+      return false;
+    }
+    List<Token> tokens = Lexer.tokenize(sql);
+    return replaceCalls(sql, tokens, 1) != null
+        || replaceStatementTime(sql, tokens, 1) != null
+        || tokens.stream().anyMatch(token -> token.is("age"));
   }
 
   /** Returns the rewritten text, or null if the statement does not use the transaction's time. */
@@ -66,25 +74,59 @@ public final class TransactionTime {
   /**
    * Replaces the calls by {@code time}, the SQL of a timestamptz. Returns null if there is none.
    */
-  public static @Nullable String replaceCalls(String sql, List<Token> tokens, String time) {
+  private static @Nullable String replaceCalls(String sql, List<Token> tokens, String time) {
     return CallReplacer.replaceAll(sql, tokens, (name, cursor) -> replaceCall(name, cursor, time));
   }
 
   /** Replaces {@code statement_timestamp()} by a parameter. Returns null if there is no call. */
   public static @Nullable String replaceStatementTime(
       String sql, List<Token> tokens, int parameterNumber) {
+    return replaceStatementCalls(sql, tokens, "$" + parameterNumber);
+  }
+
+  /** Replaces the calls that read either start time by its value in {@code times}. */
+  public static String substituteTimes(String sql, StartTimes times) {
+    String timedSql =
+        requireNonNullElse(
+            replaceCalls(sql, Lexer.tokenize(sql), formatLiteral(times.transactionMicros())), sql);
+    return requireNonNullElse(
+        replaceStatementCalls(
+            timedSql, Lexer.tokenize(timedSql), formatLiteral(times.statementMicros())),
+        timedSql);
+  }
+
+  private static String formatLiteral(long unixMicros) {
+    return "'" + StartTimes.formatTime(unixMicros) + "'::timestamptz";
+  }
+
+  private static @Nullable String replaceStatementCalls(
+      String sql, List<Token> tokens, String time) {
     return CallReplacer.replaceAll(
         sql,
         tokens,
         (name, cursor) ->
-            name.isIdentifier()
-                    && name.value().equals("statement_timestamp")
-                    && cursor.acceptTokens("(", ")")
-                ? "kiloshard.statement_timestamp($" + parameterNumber + "::timestamptz)"
+            acceptStatementTimeCall(name, cursor)
+                ? "kiloshard.statement_timestamp(" + time + "::timestamptz)"
                 : null);
   }
 
   private static @Nullable String replaceCall(Token name, TokenCursor cursor, String time) {
+    String type = acceptCall(name, cursor);
+    return type == null ? null : "kiloshard.%s(%s::%s)".formatted(name.value(), time, type);
+  }
+
+  /** If {@code name} starts a call of {@code statement_timestamp}, consumes the rest of it. */
+  public static boolean acceptStatementTimeCall(Token name, TokenCursor cursor) {
+    return name.isIdentifier()
+        && name.value().equals("statement_timestamp")
+        && cursor.acceptTokens("(", ")");
+  }
+
+  /**
+   * If {@code name} starts a call that reads the transaction's time, consumes the rest of it and
+   * returns its type.
+   */
+  public static @Nullable String acceptCall(Token name, TokenCursor cursor) {
     String type = name.kind() == TokenKind.WORD ? KEYWORD_TYPES.get(name.value()) : null;
     if (type != null && cursor.isAt("(")) {
       type += '(' + cursor.peek(1).value() + ')';
@@ -96,6 +138,6 @@ public final class TransactionTime {
     } else if ((name.is("as") || name.is(".")) && cursor.peek().isIdentifier()) {
       cursor.next();
     }
-    return type == null ? null : "kiloshard.%s(%s::%s)".formatted(name.value(), time, type);
+    return type;
   }
 }

@@ -44,7 +44,7 @@ class CopiedRowChecksTest {
       if (hasUnvalidatedNotNull) {
         Sql.executeSql(connection, "ALTER TABLE players ADD NOT NULL name NOT VALID");
       }
-      List<List<String>> expectedConstraints = Sql.queryRows(connection, CONSTRAINTS_QUERY);
+      List<List<String>> expectedConstraints = cluster.queryShards(CONSTRAINTS_QUERY);
 
       cluster.runCommand("moves", "throttle", "1");
       var addition = CompletableFuture.runAsync(() -> cluster.runCommand("shard", "add"));
@@ -72,6 +72,11 @@ class CopiedRowChecksTest {
           Sql.assertSqlState("23502", target, "INSERT INTO players VALUES (0)");
         }
       }
+      assertThat(
+              Sql.executeUpdate(
+                  connection, "UPDATE coupons SET expires = now() + interval '1 microsecond'"))
+          .as("rows that both shards check against the client's time")
+          .isEqualTo(50);
       Sql.assertSqlState("42501", connection, "SELECT kiloshard.suspend_checks()");
       Sql.assertSqlState(
           "42501", connection, "SELECT kiloshard.set_replication_role('', 'replica')");

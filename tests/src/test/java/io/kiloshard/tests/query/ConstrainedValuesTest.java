@@ -55,37 +55,6 @@ class ConstrainedValuesTest {
     assertThat(schema.assertSameRows(sql, untypedValue)).isNotEmpty();
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"", "WITH (shard_key = 'id')"})
-  void checkReadsTheTimeOfASingleShardWrite(String placement) throws SQLException, IOException {
-    schema.executeOnBoth(
-        "DROP TABLE IF EXISTS events, readings",
-        "DROP DOMAIN IF EXISTS past",
-        "CREATE DOMAIN past AS timestamptz CHECK (VALUE < CURRENT_TIMESTAMP)",
-        "CREATE TABLE readings (id int, at past) " + placement,
-        "CREATE TABLE events (id int PRIMARY KEY, seen timestamptz CHECK (seen < now()), due timestamptz DEFAULT now() CHECK (due >= now())) "
-            + placement);
-    for (String sql :
-        List.of(
-            "INSERT INTO readings VALUES (1, now()) RETURNING id",
-            "INSERT INTO events VALUES (1, now(), NULL) RETURNING id",
-            "INSERT INTO events VALUES (2, NULL, now()) RETURNING id",
-            "INSERT INTO events VALUES (3, NULL, 'now') RETURNING id",
-            "INSERT INTO events (id) VALUES (4) RETURNING due = now()",
-            "INSERT INTO events (id) VALUES (4) ON CONFLICT (id) DO UPDATE SET due = now() RETURNING id",
-            "UPDATE events SET due = DEFAULT WHERE id = 2 RETURNING due = CURRENT_TIMESTAMP",
-            "UPDATE events SET seen = now(), due = NULL WHERE id = 2 RETURNING id",
-            "WITH changed AS (UPDATE events SET due = now() + '1 day' RETURNING due) SELECT count(DISTINCT due) FROM changed")) {
-      schema.assertSameOutcome(sql, connection -> Sql.queryRows(connection, sql));
-    }
-    schema.assertSameRows(
-        "INSERT INTO events VALUES (5, NULL, NULL) RETURNING ?::timestamptz = now()", "now");
-    schema.executeOnBoth("BEGIN", "INSERT INTO events VALUES (6, NULL, now() + '1 day')");
-    schema.assertSameRows("SELECT due - now() FROM events WHERE id = 6");
-    schema.executeOnBoth("COMMIT", "UPDATE events SET due = now() + '1 day'");
-    schema.assertSameRows("SELECT count(*), count(DISTINCT due) FROM events");
-  }
-
   @Test
   void unusedParameterKeepsItsType() throws SQLException, IOException {
     schema.executeOnBoth(

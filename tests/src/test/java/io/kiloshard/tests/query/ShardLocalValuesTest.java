@@ -138,10 +138,8 @@ class ShardLocalValuesTest {
         "ALTER TABLE samples ALTER at SET DEFAULT 'now'",
         "ALTER TABLE samples ADD CHECK (at > 'yesterday')",
         "ALTER TABLE samples ALTER at SET DEFAULT 'tomorrow 9:00 am'",
-        "ALTER TABLE samples ADD seen_at stamp",
         "ALTER TABLE samples ALTER at SET DEFAULT ('now'::text)::date",
-        "ALTER TABLE samples ALTER note TYPE date USING concat('to', 'day', left(note, 0))::date",
-        "ALTER TABLE samples ADD seen_at timestamptz DEFAULT statement_timestamp()"
+        "ALTER TABLE samples ALTER note TYPE date USING concat('to', 'day', left(note, 0))::date"
       })
   void refusesSchemaChangeThatStoresEachShardsTime(String sql) {
     Sql.assertSqlState("0A000", connection, sql);

@@ -120,6 +120,7 @@ class InterruptedCommitTest {
               shardId,
               ShardCall.ofText(Access.BATCHED_WRITE, "UPDATE interrupted SET held = true"),
               new SessionSettings(cluster.getUser().name(), Map.of()),
+              null,
               routing.getBuckets(shardId),
               client.getView().getCatalog().version(),
               new ShardRequest.Participation(id, Isolation.READ_COMMITTED, true, false),
