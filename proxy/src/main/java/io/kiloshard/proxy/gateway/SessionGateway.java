@@ -99,17 +99,17 @@ public final class SessionGateway extends RoutingGateway {
     return ending == null ? CompletableFuture.completedFuture(null) : action.apply(ending);
   }
 
-  public CompletableFuture<Void> createSavepoint(String name) {
-    requireTransaction().createSavepoint(name);
-    return CompletableFuture.completedFuture(null);
+  /** A savepoint is identified by its index among the open ones. The oldest has index 0. */
+  public void createSavepoint() {
+    requireTransaction().createSavepoint();
   }
 
-  public CompletableFuture<Void> releaseSavepoint(String name) {
-    return Futures.callSafely(() -> requireTransaction().releaseSavepoint(name));
+  public CompletableFuture<Void> releaseSavepoint(int index) {
+    return Futures.callSafely(() -> requireTransaction().releaseSavepoint(index));
   }
 
-  public CompletableFuture<Void> rollbackToSavepoint(String name) {
-    return Futures.callSafely(() -> requireTransaction().rollbackToSavepoint(name));
+  public CompletableFuture<Void> rollbackToSavepoint(int index) {
+    return Futures.callSafely(() -> requireTransaction().rollbackToSavepoint(index));
   }
 
   /** Cancels the running statement and rolls back. A commit in progress continues. */

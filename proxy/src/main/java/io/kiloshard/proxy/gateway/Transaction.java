@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The proxy's state of a distributed transaction: its participants and savepoints. */
 final class Transaction {
-  private record Savepoint(String name, @Nullable Catalog stagedCatalog) {}
+  private record Savepoint(@Nullable Catalog stagedCatalog) {}
 
   private final ShardClient client;
   private final TransactionId id =
@@ -220,17 +220,15 @@ final class Transaction {
     return terminalError;
   }
 
-  void createSavepoint(String name) {
-    savepoints.add(new Savepoint(name, stagedCatalog));
+  void createSavepoint() {
+    savepoints.add(new Savepoint(stagedCatalog));
   }
 
-  CompletableFuture<Void> releaseSavepoint(String name) {
-    int index = findSavepointIndex(name);
+  CompletableFuture<Void> releaseSavepoint(int index) {
     return truncateSavepoints("RELEASE", index, index);
   }
 
-  CompletableFuture<Void> rollbackToSavepoint(String name) {
-    int index = findSavepointIndex(name);
+  CompletableFuture<Void> rollbackToSavepoint(int index) {
     stagedCatalog = savepoints.get(index).stagedCatalog();
     // A failed statement can leave requests in flight, and those must be undone too.
     return awaitRequests().thenCompose(_ -> truncateSavepoints("ROLLBACK TO", index, index + 1));
@@ -255,15 +253,6 @@ final class Transaction {
                             throw recordLostShard(participant.shardId);
                           }
                         })));
-  }
-
-  private int findSavepointIndex(String name) {
-    for (int index = savepoints.size() - 1; index >= 0; index--) {
-      if (savepoints.get(index).name().equals(name)) {
-        return index;
-      }
-    }
-    throw new SqlException(SqlState.INVALID_SAVEPOINT, "savepoint \"" + name + "\" does not exist");
   }
 
   private CompletableFuture<Void> awaitRequests() {

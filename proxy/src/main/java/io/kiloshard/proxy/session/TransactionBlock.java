@@ -142,7 +142,10 @@ public final class TransactionBlock {
       }
       case Command.Commit(boolean chains) -> endTransaction(state != State.FAILED, chains);
       case Command.Rollback(boolean chains) -> endTransaction(false, chains);
-      case Command.Savepoint(String name) -> createSavepoint(name).thenApply(_ -> "SAVEPOINT");
+      case Command.Savepoint(String name) -> {
+        createSavepoint(name);
+        yield completedFuture("SAVEPOINT");
+      }
       case Command.ReleaseSavepoint(String name) ->
           releaseSavepoint(name).thenApply(_ -> "RELEASE");
       case Command.RollbackToSavepoint(String name) ->
@@ -268,7 +271,7 @@ public final class TransactionBlock {
     startMicros = 0;
   }
 
-  private CompletableFuture<Void> createSavepoint(String name) {
+  private void createSavepoint(String name) {
     requireExplicit("SAVEPOINT");
     if (savepoints.size() == MAX_SAVEPOINT_COUNT) {
       throw new SqlException(
@@ -277,14 +280,14 @@ public final class TransactionBlock {
     }
     savepoints.add(
         new Savepoint(name, settings.takeSnapshot(), isReadOnly, portals.allocateSequenceNumber()));
-    return gateway.createSavepoint(name);
+    gateway.createSavepoint();
   }
 
   private CompletableFuture<Void> releaseSavepoint(String name) {
     int index = findSavepoint("RELEASE SAVEPOINT", name);
     isReadOnly = savepoints.get(index).isReadOnly();
     savepoints.subList(index, savepoints.size()).clear();
-    return gateway.releaseSavepoint(name);
+    return gateway.releaseSavepoint(index);
   }
 
   private CompletableFuture<Void> rollBackToSavepoint(String name) {
@@ -294,7 +297,7 @@ public final class TransactionBlock {
     settings.restoreSnapshot(savepoint.settings());
     isReadOnly = savepoint.isReadOnly();
     portals.rollBackTo(savepoint.sequenceNumber());
-    return gateway.rollbackToSavepoint(name).thenRun(() -> state = State.EXPLICIT);
+    return gateway.rollbackToSavepoint(index).thenRun(() -> state = State.EXPLICIT);
   }
 
   private int findSavepoint(String commandName, String name) {
