@@ -164,26 +164,47 @@ abstract class RoutingGateway implements ShardGateway {
 
   @Override
   public int countPageSources(BucketSet buckets, PageCall call) {
-    if (needsShardRequests(call.query())) {
-      return countShards(buckets);
+    if (usesSharedCache(buckets, call)) {
+      return 1;
     }
-    return call.lookup() != null && getClient().getView().sharesPageCache(buckets)
-        ? 1
+    return needsShardRequests(call.query())
+        ? countShards(buckets)
         : getRouting().assignToAgents(buckets).size();
+  }
+
+  @Override
+  public boolean usesSharedCache(BucketSet buckets, PageCall call) {
+    return call.lookup() != null
+        && getClient().getView().sharesPageCache(buckets)
+        && !needsShardRequests(call.query());
+  }
+
+  @Override
+  public CompletableFuture<Optional<List<ShardResult>>> tryReadSharedPage(
+      BucketSet buckets, PageCall call, int rowCount) {
+    return Scatter.tryReadSharedPage(
+        getClient().getView(),
+        createDispatcher(),
+        buckets,
+        _ -> createShardCall(call, rowCount),
+        call,
+        rowCount);
   }
 
   @Override
   public CompletableFuture<List<ShardResult>> scatterPage(
       BucketSet buckets, PageCall call, int rowCount) {
-    Function<BucketSet, ShardCall> callFactory =
-        _ ->
-            new ShardCall(
-                call.query().statement().appendSql(" LIMIT " + FetchSizes.roundLimit(rowCount)),
-                call.parameters());
+    Function<BucketSet, ShardCall> callFactory = _ -> createShardCall(call, rowCount);
     return needsShardRequests(call.query())
         ? scatterCall(buckets, callFactory)
         : Scatter.runByAgent(
             getClient().getView(), createDispatcher(), buckets, callFactory, call, rowCount);
+  }
+
+  private static ShardCall createShardCall(PageCall call, int rowCount) {
+    return new ShardCall(
+        call.query().statement().appendSql(" LIMIT " + FetchSizes.roundLimit(rowCount)),
+        call.parameters());
   }
 
   /** A page request to an agent carries neither a transaction nor start times. */

@@ -47,11 +47,7 @@ final class Scatter {
     return scatter.completion;
   }
 
-  /**
-   * Sends one request to each agent, or only to the one that caches the listing for all. The
-   * buckets of an agent that declines go to their shards, except that a declined shared page has no
-   * result.
-   */
+  /** Sends one request to each agent. The buckets of an agent that declines go to their shards. */
   static CompletableFuture<List<ShardResult>> runByAgent(
       ClusterView view,
       Dispatcher dispatcher,
@@ -60,31 +56,42 @@ final class Scatter {
       PageCall call,
       int rowCount) {
     var scatter = new Scatter(view, dispatcher, callFactory);
-    RoutingIndex routing = view.getRouting();
-    PageCall.Lookup lookup = call.lookup();
-    if (lookup != null && view.sharesPageCache(buckets)) {
-      int shardId = routing.getOwner(Buckets.hashInteger(lookup.partitionHash()));
-      return Futures.callSafely(
-              () -> dispatcher.tryReadSharedPage(shardId, routing.getAllShards(), call, rowCount))
-          .thenCompose(
-              page -> {
-                if (page.isPresent()) {
-                  scatter.sendPart(
-                      new Assignment(shardId, buckets),
-                      () -> CompletableFuture.completedFuture(page));
-                }
-                scatter.finishPart();
-                return scatter.completion;
-              });
-    }
     dispatcher.checkOverload(buckets);
-    for (ShardGroup group : routing.assignToAgents(buckets)) {
+    for (ShardGroup group : view.getRouting().assignToAgents(buckets)) {
       scatter.sendPart(
           new Assignment(group.getAssignments().getFirst().shardId(), group.getBuckets()),
           () -> scatter.readGroup(group, call, rowCount));
     }
     scatter.finishPart();
     return scatter.completion;
+  }
+
+  /**
+   * Asks the one agent that caches the listing for all shards, and then the shards of the buckets
+   * that its page omits. Returns nothing if that agent declines.
+   */
+  static CompletableFuture<Optional<List<ShardResult>>> tryReadSharedPage(
+      ClusterView view,
+      Dispatcher dispatcher,
+      BucketSet buckets,
+      Function<BucketSet, ShardCall> callFactory,
+      PageCall call,
+      int rowCount) {
+    RoutingIndex routing = view.getRouting();
+    long partitionHash = Objects.requireNonNull(call.lookup()).partitionHash();
+    int shardId = routing.getOwner(Buckets.hashInteger(partitionHash));
+    return Futures.callSafely(
+            () -> dispatcher.tryReadSharedPage(shardId, routing.getAllShards(), call, rowCount))
+        .thenCompose(
+            page -> {
+              if (page.isEmpty()) {
+                return CompletableFuture.completedFuture(Optional.empty());
+              }
+              var scatter = new Scatter(view, dispatcher, callFactory);
+              scatter.addResult(buckets, page.get());
+              scatter.finishPart();
+              return scatter.completion.thenApply(Optional::of);
+            });
   }
 
   /** After a redirect, the agent still merges the buckets that it has kept. */
@@ -130,15 +137,19 @@ final class Scatter {
               if (failure != null) {
                 recordError(part, SqlException.from(failure));
               } else if (result.isPresent()) {
-                results.add(result.get());
-                if (result.get().buckets().size() < part.buckets().size()) {
-                  sendParts(part.buckets().subtract(result.get().buckets()));
-                }
+                addResult(part.buckets(), result.get());
               } else if (error == null) {
                 sendParts(part.buckets());
               }
               finishPart();
             });
+  }
+
+  private void addResult(BucketSet requestedBuckets, ShardResult result) {
+    results.add(result);
+    if (result.buckets().size() < requestedBuckets.size()) {
+      sendParts(requestedBuckets.subtract(result.buckets()));
+    }
   }
 
   private void recordError(Assignment part, SqlException partError) {

@@ -4,6 +4,7 @@ import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.PageCall;
 import io.kiloshard.core.shard.ShardCall;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -15,13 +16,22 @@ public interface ScatterGateway {
   /** Returns each owner's part of the buckets, according to the current routing hint. */
   List<BucketSet> splitByShard(BucketSet buckets);
 
-  /** Returns how many results {@link #scatterPage} is expected to have. */
+  /** Returns how many results a page is expected to have. */
   int countPageSources(BucketSet buckets, PageCall call);
+
+  /** Whether one agent may have the page of all the buckets in its cache. */
+  boolean usesSharedCache(BucketSet buckets, PageCall call);
+
+  /**
+   * Replaces {@link #scatterPage} if {@link #usesSharedCache}. Returns nothing if the cache
+   * declines.
+   */
+  CompletableFuture<Optional<List<ShardResult>>> tryReadSharedPage(
+      BucketSet buckets, PageCall call, int rowCount);
 
   /**
    * Like {@link #scatterCall}, but an agent may merge the rows of its shards into one result. Each
-   * result has its first {@code rowCount} rows or more, if so many exist. There is no result if the
-   * shared cache declines the page.
+   * result has its first {@code rowCount} rows or more, if so many exist.
    */
   CompletableFuture<List<ShardResult>> scatterPage(BucketSet buckets, PageCall call, int rowCount);
 

@@ -170,13 +170,16 @@ final class PageSearch {
           window.buckets,
           _ -> statements.createRowCall(parameters, window.position, window.requestedCount));
     }
+    if (!gateway.usesSharedCache(window.buckets, agentCall)) {
+      return gateway.scatterPage(window.buckets, agentCall, window.requestedCount);
+    }
     return gateway
-        .scatterPage(window.buckets, agentCall, window.requestedCount)
+        .tryReadSharedPage(window.buckets, agentCall, window.requestedCount)
         .thenCompose(
             results ->
-                results.isEmpty()
-                    ? readFromShards(window)
-                    : CompletableFuture.completedFuture(results));
+                results.isPresent()
+                    ? CompletableFuture.completedFuture(results.get())
+                    : readFromShards(window));
   }
 
   /** Asks each shard for its share of a page that is not in the shared cache. */

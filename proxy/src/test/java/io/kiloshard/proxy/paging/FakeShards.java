@@ -18,6 +18,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.regex.Matcher;
@@ -108,11 +109,19 @@ final class FakeShards implements ScatterGateway {
   }
 
   @Override
+  public boolean usesSharedCache(BucketSet buckets, PageCall call) {
+    return declinesPages;
+  }
+
+  @Override
+  public CompletableFuture<Optional<List<ShardResult>>> tryReadSharedPage(
+      BucketSet buckets, PageCall call, int rowCount) {
+    return completedFuture(Optional.empty());
+  }
+
+  @Override
   public CompletableFuture<List<ShardResult>> scatterPage(
       BucketSet buckets, PageCall call, int rowCount) {
-    if (declinesPages) {
-      return completedFuture(List.of());
-    }
     return scatterCall(
         buckets,
         _ ->
