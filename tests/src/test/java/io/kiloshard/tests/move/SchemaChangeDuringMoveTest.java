@@ -31,6 +31,7 @@ class SchemaChangeDuringMoveTest {
           "ALTER TABLE %1$s ADD FOREIGN KEY (amount) REFERENCES amounts",
           "ALTER TABLE %1$s ADD CHECK (amount > 0)",
           "ALTER TABLE %1$s ADD CONSTRAINT c CHECK (amount > 0) NOT VALID; ALTER TABLE %1$s VALIDATE CONSTRAINT c",
+          "ALTER TABLE %1$s ADD CHECK (to_timestamp(amount * 1e10) > now())",
           "ALTER TABLE %1$s ALTER note SET NOT NULL",
           "CREATE UNIQUE INDEX ON %1$s (id, amount)",
           "ALTER TABLE %1$s ADD PRIMARY KEY (id, note)",
