@@ -36,3 +36,9 @@ rolls back, the copies return.
 
 `CREATE INDEX CONCURRENTLY` has no such transaction, and a plain index build also evaluates and stores the rows that its own transaction
 has deleted. Their errors become 40001 on a shard with copies, a real violation included.
+
+## Without staged timing
+
+One run of 150 s on 3 shards moved a bucket of 100,000 rows 65 times. Meanwhile one client ran 38 rounds: it made rows invalid, corrected
+them and added a CHECK or a unique index and a type conversion in one transaction, and swapped the names of two tables with different shard
+keys. No statement failed, and all 1,824 concurrent counts and sums of both tables were right.
