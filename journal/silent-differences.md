@@ -3,7 +3,7 @@
 ## Problem
 
 The manual listed differences from one PostgreSQL that raised no error, which promise P5 does not allow.
-Unless a row says otherwise, the rejected options below were not built. Nothing here was timed.
+Unless a row says otherwise, the rejected options below were not built. Only the last section was timed.
 
 ## Computed relative times
 
@@ -85,22 +85,58 @@ MERGE would need all of the first option and a parser, and stays refused.
 
 ## Left as it is
 
-- `now()` in a CHECK constraint reads the shard's clock. `CHECK (at <= now())` accepted `now()` plus one
-  microsecond. Commit 581947e refused it, and was reverted: that broke working schemas with constraints such as
-  `born <= CURRENT_DATE`, also on unsharded tables, and PostgreSQL itself assumes that a CHECK is immutable.
 - Across shards, a query with a parameter of a NOT NULL domain fails with `23502`, because the planner
   probes types with NULL parameters.
 
 ## The time inside a CHECK
 
-A shard evaluates `now()` in a CHECK with its own transaction time, which on one host is later than the proxy's. Compared with one PostgreSQL,
-for a value from `now()`: `CHECK (at >= now())` rejects the row, and `CHECK (at < now())` accepts it, each unlike PostgreSQL.
-`CHECK (at <= now())` can reject it only if the proxy's clock is ahead by more than the request's latency.
+A shard evaluated `now()` in a CHECK with its own transaction time, which on one host is later than the proxy's. For a
+value from `now()`, `CHECK (at >= now())` rejected the row and `CHECK (at < now())` accepted it, each unlike PostgreSQL.
 
 | Option | Outcome |
 |---|---|
-| Store the constraint with a function that reads the proxy's time | Not built. Catalogs and dumps would show it, and each write would carry its time as a setting, which keeps it from sharing a batch |
-| Keep the constraint, and repeat it with the proxy's time in an internal trigger | Not built. It would end the wrong acceptances but not the wrong rejections, and needs that setting too |
-| Let a single-shard autocommit write use its shard's time | Chosen, as `ShardTimeRule`. One plan serves both cases: the proxy binds NULL unless the transaction already has a time |
+| Refuse such constraints | Commit 581947e, reverted: it broke working schemas with `born <= CURRENT_DATE` |
+| Repeat the constraint with the proxy's time in an internal trigger | Not built. It would not end the wrong rejections |
+| Let a single-shard autocommit write use its shard's time | Commit 24a0adc, now deleted. It cost nothing, but left transactions, COPY and cross-shard writes wrong |
+| Store a call of a function in schema `kiloshard` | Not built. The dump of one table would not restore elsewhere |
+| Send the time among the session's settings | Not built. Settings select the batch and some prepared statements, so each transaction would get its own |
+| Store `COALESCE(<setting>, <declared call>)`, and send the time as a field of the request | Chosen, as `CheckTime`. The agent sets it just before the statement, also inside a batch |
 
-The difference remains for transactions and cross-shard writes, which need one time on all shards.
+The first attempt had rejected a setting because it would end batching. That was wrong: a batch is one pipeline, and
+can change a transaction-local setting between its statements.
+
+The rewrite is idempotent, so a shard's dump can be loaded through a proxy. That also gives a safety check: if the
+rewrite would change a constraint as PostgreSQL prints it, it has missed a spelling such as `(born).age`, and the DDL is refused.
+
+`CHECK (at = now())` proved to be a good detector. Values that still came from a shard's clock had agreed with the
+shard's CHECK, and now failed it: defaults of INSERT … SELECT into unsharded and reference tables. Reading that code
+found the same for writes inside WITH, for added columns with a domain's default or inside DO, and for SET DEFAULT
+actions. The last is refused and the others get the proxy's time. `ALTER … USING note::timestamptz` of the text `now` stored
+three values on three shards, because the guard skipped unresolved columns; it is refused now.
+26 of the 29 cases in `CheckTimeTest` fail on the earlier code.
+
+### Cost
+
+Three shards, one agent and one proxy on 16 cores that other test runs were using. pgbench had 64 connections, Zipf keys and
+prepared one-row inserts, for 5 s after a 12 s warm-up. Old and new code alternated on new clusters.
+
+| Table | Workload | Before | After |
+|---|---|---|---|
+| `CHECK (at <= now())` | Autocommit, thousands a second | 16.0, 14.3, 21.1 | 20.1, 20.2, 17.4 |
+| No CHECK | The same | 14.7, 16.4, 31.9 | 31.4, 28.7, 23.4 |
+| `CHECK (at <= now())` | In BEGIN and COMMIT, thousands a second | 7.8, 5.9, 16.0 | 15.6, 14.9, 13.8 |
+| No CHECK | The same | 10.7, 6.5, 13.1 | 13.4, 14.2, 14.6 |
+| `CHECK (at <= now())` | COPY of a million rows, seconds | 0.85, 0.80, 0.74 | 1.05, 0.97, 0.98 |
+
+The other load hides any difference for inserts, so the added work was timed on one PostgreSQL 15, in pipelines of 50 inserts with
+asynchronous commit. An insert took 10.0, 10.1 and 10.5 µs as declared, and 22.3, 21.7 and 20.8 µs with the setting and the stored form.
+COPY is about a quarter slower, presumably because each row parses the setting.
+
+### What remains
+
+`CHECK (note::timestamptz > now())` accepts the text `now`, which the cast reads from the shard's clock. The earlier code
+compared two shard times there, and so matched PostgreSQL. Neither remedy was built. Refusing casts from text would break
+`CHECK ((fields ->> 'due')::date <= CURRENT_DATE)`. Wrapping the operand in `kiloshard.check_time_text` would put that function into
+the dump of every constraint with a cast to a time, since the rewrite does not know the operand's type.
+
+Across shards, `SELECT DISTINCT` of an array of a domain fails with `23514` once a stored element no longer passes the domain's CHECK.

@@ -173,8 +173,12 @@ public final class TimeTextGuard {
       case FunctionCall call -> !isSafeCall(call);
       case Expression.ColumnReference _ -> {
         SourceColumn column = block.findColumn(operand);
-        Column definition = column == null ? null : column.findDefinition();
-        yield column != null && (definition == null || !TypeOids.holdsTime(definition.typeOid()));
+        if (column == null) {
+          // An expression outside a statement has no source that resolves its columns.
+          yield block.getSources().isEmpty();
+        }
+        Column definition = column.findDefinition();
+        yield definition == null || !TypeOids.holdsTime(definition.typeOid());
       }
       default -> true;
     };

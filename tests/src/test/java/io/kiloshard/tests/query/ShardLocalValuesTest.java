@@ -145,6 +145,17 @@ class ShardLocalValuesTest {
     Sql.assertSqlState("0A000", connection, sql);
   }
 
+  @Test
+  void refusesConversionOfAColumnThatHoldsARelativeTime() throws SQLException {
+    Sql.executeSql(
+        connection,
+        "CREATE TABLE deadlines (id int, due text) WITH (shard_key = 'id')",
+        "INSERT INTO deadlines VALUES (1, 'now')");
+    String sql = "ALTER TABLE deadlines ALTER due TYPE timestamptz USING due::timestamptz";
+    Sql.assertSqlState("0A000", connection, sql);
+    Sql.executeSql(connection, "UPDATE deadlines SET due = '2020-01-01'", sql);
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
