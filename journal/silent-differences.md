@@ -132,11 +132,15 @@ The other load hides any difference for inserts, so the added work was timed on 
 asynchronous commit. An insert took 10.0, 10.1 and 10.5 µs as declared, and 22.3, 21.7 and 20.8 µs with the setting and the stored form.
 COPY is about a quarter slower, presumably because each row parses the setting.
 
-### What remains
+### Text that names the time
 
-`CHECK (note::timestamptz > now())` accepts the text `now`, which the cast reads from the shard's clock. The earlier code
-compared two shard times there, and so matched PostgreSQL. Neither remedy was built. Refusing casts from text would break
-`CHECK ((fields ->> 'due')::date <= CURRENT_DATE)`. Wrapping the operand in `kiloshard.check_time_text` would put that function into
+`CHECK (note::timestamptz > now())` then accepted the text `now`, which the cast reads from the shard's clock. The earlier code
+compared two shard times there, and so matched PostgreSQL. Wrapping the operand in `kiloshard.check_time_text` would put that function into
 the dump of every constraint with a cast to a time, since the rewrite does not know the operand's type.
+
+Such casts are refused instead, by their node in the stored expression. That also refuses `(fields ->> 'due')::date`, but `to_date` replaces it,
+and PostgreSQL itself refuses the same cast in indexes and generated columns.
+
+### What remains
 
 Across shards, `SELECT DISTINCT` of an array of a domain fails with `23514` once a stored element no longer passes the domain's CHECK.

@@ -1,7 +1,8 @@
 -- Describes the user relations as JSON for ShardSchema. $1 and $2 are table names to resolve, and
 -- $3 is the name prefix of indexes that are still being built.
 WITH RECURSIVE user_check AS MATERIALIZED (
-  SELECT conrelid, contypid, pg_get_constraintdef(oid) AS definition FROM pg_catalog.pg_constraint
+  SELECT conname, conrelid, contypid, conbin, pg_get_constraintdef(oid) AS definition
+    FROM pg_catalog.pg_constraint
    WHERE oid >= 16384 AND contype = 'c' AND connamespace <> 'kiloshard'::regnamespace
 ), time_check AS (
   SELECT * FROM user_check WHERE definition ~ '''kiloshard\.\w+_time'''
@@ -159,6 +160,15 @@ SELECT json_build_object('relations', coalesce(json_agg(relation), '[]'),
                                               SELECT oid FROM pg_catalog.pg_class WHERE relkind = 'c'))
                                        THEN kiloshard.contains_type(oid, '^(date|time)') END),
                          'check_definitions', ARRAY(SELECT definition FROM user_check),
+                         'time_parsing_check_names', ARRAY(
+                           SELECT conname FROM user_check
+                            WHERE definition ~ '\m((jsonb?_)?populate_record|(date|time\w*)_in)\('
+                               -- Only a cast through text has these three fields in sequence. Each
+                               -- lookup of the client's time is one such cast.
+                               OR regexp_count(definition, '''kiloshard\.\w+_time''::[\w.]+, true') < (
+                                    SELECT count(*) FROM regexp_matches(conbin::text,
+                                             ':resulttype (\d+) :resultcollid \d+ :coerceformat', 'g') m
+                                     WHERE kiloshard.contains_type(m[1]::oid, '^(date|time)'))),
                          'time_checks', json_build_object(
                            'table_names', ARRAY(SELECT DISTINCT relname FROM time_checked_table
                                                   JOIN pg_catalog.pg_class USING (oid) ORDER BY 1),

@@ -45,7 +45,7 @@ final class CatalogBuilder {
             .withViews(after.views())
             .withTimeTypeNames(after.timeTypeNames())
             .withTimeChecks(after.timeChecks());
-    after.checkDefinitions().forEach(ClockRules::requireClientTime);
+    ClockRules.requireClientTime(after);
     next.views().forEach(view -> ViewExpander.checkSupported(view, next));
     after.relations().forEach(relation -> PlacementRules.checkRelation(next, relation));
     ClockRules.createLiteralCheck(change.sql()).ifPresent(rowChecks::add);

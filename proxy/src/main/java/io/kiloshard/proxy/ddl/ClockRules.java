@@ -30,11 +30,19 @@ final class ClockRules {
   private ClockRules() {}
 
   /**
-   * Throws 0A000 if a stored CHECK has a call in a spelling that {@link CheckTime} did not
-   * recognize, such as {@code (born).age}.
+   * Throws 0A000 if a stored CHECK can read a shard's clock: by parsing a text such as 'today', or
+   * through a spelling that {@link CheckTime} did not recognize, such as {@code (born).age}.
    */
-  static void requireClientTime(String checkDefinition) {
-    if (!CheckTime.rewriteChecks(checkDefinition).equals(checkDefinition)) {
+  static void requireClientTime(ShardSchema schema) {
+    if (!schema.timeParsingCheckNames().isEmpty()) {
+      throw SqlException.unsupported(
+          "a cast from text to a date or time in CHECK constraint \""
+              + schema.timeParsingCheckNames().getFirst()
+              + "\" is not supported",
+          "Use to_date or to_timestamp, which do not read the clock.");
+    }
+    if (schema.checkDefinitions().stream()
+        .anyMatch(definition -> !CheckTime.rewriteChecks(definition).equals(definition))) {
       throw SqlException.unsupported(
           "this spelling of a time function in a CHECK constraint is not supported",
           "Write a plain call, such as now() or age(column).");

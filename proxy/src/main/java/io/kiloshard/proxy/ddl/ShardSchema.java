@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * All user relations of one shard.
  *
+ * @param timeParsingCheckNames the CHECK constraints that convert text to a date or time
  * @param targetOid the table that the statement names, or 0
  * @param parentOid the table that its parent option names, or 0
  */
@@ -27,6 +28,7 @@ record ShardSchema(
     List<View> views,
     List<String> timeTypeNames,
     List<String> checkDefinitions,
+    List<String> timeParsingCheckNames,
     TimeChecks timeChecks,
     List<BackfillTime.DomainDefault> domainDefaults,
     long targetOid,

@@ -335,6 +335,24 @@ class CheckTimeTest {
         "SELECT 1 WHERE set_config('kiloshard.transaction_time', '2000-01-01', true) <> ''");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "note::timestamptz > now()",
+        "(note::jsonb ->> 'due')::date > '2000-01-01'",
+        "cardinality(string_to_array(note, ',')::date[]) > 0",
+        "NOT isempty(note::tstzrange)"
+      })
+  void refusesCheckThatParsesATime(String condition) throws Exception {
+    Sql.assertSqlState(
+        "0A000",
+        schema.getClusterConnection(),
+        "CREATE TABLE events (note text CHECK (" + condition + "))");
+    schema.executeOnBoth(
+        "CREATE TABLE events (at timestamptz, note text, CHECK (to_date(note, 'YYYYMMDD') < at::date AND note::int > 0 AND at > '2000-01-01'::date))",
+        "INSERT INTO events VALUES (now(), '20000101')");
+  }
+
   @Test
   void refusesCallThatWouldReadTheShardTime() {
     Sql.assertSqlState(
