@@ -2,6 +2,7 @@ package io.kiloshard.agent.page;
 
 import io.kiloshard.core.shard.ChangeBatch;
 import io.kiloshard.core.shard.ChangePoll;
+import io.kiloshard.core.shard.MoveAttempt;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -41,6 +42,10 @@ public final class ChangePublisher {
 
   void removeShard(ShardPublisher shard) {
     shards.remove(shard);
+  }
+
+  boolean hasExport(MoveAttempt move) {
+    return shards.stream().anyMatch(shard -> shard.hasExport(move));
   }
 
   /** {@code disconnector} closes the subscriber's connection. */

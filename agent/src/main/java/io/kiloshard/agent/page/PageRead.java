@@ -127,10 +127,10 @@ final class PageRead {
           ? awaitRefresh(found).thenCompose(_ -> readThroughCache(lookup))
           : readFromShards();
     }
+    BucketSet staleBuckets =
+        found == null ? BucketSet.ALL : findStaleBuckets(found, cache.readVersions(found));
     if (found != null) {
-      Listing regrouped =
-          cache.regroupListing(
-              found, lookup, request.group(), findStaleBuckets(found, cache.readVersions(found)));
+      Listing regrouped = cache.regroupListing(found, lookup, request.group(), staleBuckets);
       if (!regrouped.equals(found)) {
         arrivalVersions = null;
         return readListing(lookup, regrouped);
@@ -147,8 +147,7 @@ final class PageRead {
       return readFromShards();
     }
     Listing listing = found != null ? found : cache.createListing(lookup, Listing.Key.of(request));
-    BitSet staleIndexes =
-        findIndexes(listing, findStaleBuckets(listing, cache.readVersions(listing)));
+    BitSet staleIndexes = findIndexes(listing, staleBuckets);
     CompletableFuture<SortedRows> current =
         snapshot != null && isCovered && isRefreshable(snapshot.rows(), staleIndexes.cardinality())
             ? refreshShards(listing, snapshot.rows(), staleIndexes, start)

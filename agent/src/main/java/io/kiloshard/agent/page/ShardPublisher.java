@@ -69,16 +69,25 @@ public final class ShardPublisher {
     publisher.replaceLeases();
   }
 
+  boolean hasExport(MoveAttempt move) {
+    return exports.contains(move);
+  }
+
   /** Must be called before any request for a gained bucket is admitted. */
   public void setOwnership(BucketSet newOwnedBuckets, List<MoveAttempt> newImports) {
     BucketSet gained = newOwnedBuckets.subtract(ownedBuckets);
-    publisher.localCache.invalidateBuckets(gained);
+    BucketSet unobserved = gained;
     // The other gains are those of a new epoch, whose first lease invalidates them.
     for (MoveAttempt move : imports) {
       if (gained.intersects(move.buckets())) {
         publishChange(publisher.getSubscriptions(), new ChangeBatch.Activation(move));
+        // The local cache has all writes of a source that this agent serves.
+        if (publisher.hasExport(move)) {
+          unobserved = unobserved.subtract(move.buckets());
+        }
       }
     }
+    publisher.localCache.invalidateBuckets(unobserved);
     recordWrittenBuckets(gained);
     activationDelivery = Deliveries.combine(activationDelivery, untakenDelivery);
     untakenDelivery = Deliveries.DELIVERED;

@@ -45,16 +45,12 @@ public final class WriteObserver {
 
   private final Map<TransactionId, List<Runnable>> deferredInvalidations = new HashMap<>();
 
-  /** For each table slot, the cache's clock at the last schema change with that scope. */
-  private final Map<Integer, Long> changeTimesByTable = new HashMap<>();
-
-  /** The same for a transaction that may have changed any table. */
-  private long shardChangeTime;
+  /** The schema changes, and the transactions that may have changed any table. */
+  private final Invalidations schemaChanges = new Invalidations();
 
   public WriteObserver(PageCache cache, ShardPublisher publisher, LongSupplier schemaVersion) {
     this.cache = cache;
     this.publisher = publisher;
-
     this.schemaVersion = schemaVersion;
   }
 
@@ -108,7 +104,7 @@ public final class WriteObserver {
 
   private void invalidateShard() {
     publisher.invalidateBuckets(publisher.findReachableBuckets());
-    shardChangeTime = cache.getClock();
+    recordSchemaChange(Invalidations.ALL_TABLES);
   }
 
   private void invalidateTable(Execute request, TableName table) {
@@ -210,21 +206,22 @@ public final class WriteObserver {
     return schemaVersion.getAsLong() > request.catalogVersion()
         && (scope == null
             || write.startSchemaVersion() > request.catalogVersion()
-            || shardChangeTime > write.startTime()
+            || schemaChanges.getLastTime(Invalidations.ALL_TABLES) > write.startTime()
             || scope.tables().stream()
                 .anyMatch(
                     table ->
-                        changeTimesByTable.getOrDefault(Invalidations.getTableSlot(table), 0L)
+                        schemaChanges.getLastTime(Invalidations.getTableSlot(table))
                             > write.startTime()));
   }
 
   private void recordSchemaChange(@Nullable WriteScope scope) {
     if (scope != null) {
-      scope
-          .tables()
-          .forEach(
-              table -> changeTimesByTable.put(Invalidations.getTableSlot(table), cache.getClock()));
+      scope.tables().forEach(table -> recordSchemaChange(Invalidations.getTableSlot(table)));
     }
+  }
+
+  private void recordSchemaChange(int tableSlot) {
+    schemaChanges.recordWrite(tableSlot, BucketSet.ALL, cache.getClock());
   }
 
   private void invalidateAtCommit(Write write, Runnable invalidation) {

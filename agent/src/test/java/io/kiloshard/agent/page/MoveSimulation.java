@@ -63,6 +63,14 @@ final class MoveSimulation {
             .toList());
   }
 
+  /** Returns the buckets that a proxy routes to the first agent. */
+  BucketSet findFirstAgentBuckets() {
+    return BucketSet.of(
+        IntStream.range(0, routedOwners.length)
+            .filter(bucket -> routedOwners[bucket] % simulation.publishers.size() == 0)
+            .toArray());
+  }
+
   void claimOnAllShards(BucketSet buckets) {
     wronglyClaimedBuckets = buckets;
     IntStream.range(0, simulation.shardPublishers.size()).forEach(this::publishOwnership);

@@ -3,6 +3,7 @@ package io.kiloshard.agent.page;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.core.routing.BucketSet;
+import java.util.List;
 import java.util.Random;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
@@ -38,6 +39,50 @@ class PageServiceTest {
     assertThat(simulation.pendingReadCount).isZero();
     assertThat(simulation.refusedReadCount).isZero();
     assertThat(simulation.violations).isEmpty();
+  }
+
+  @Property(tries = 500, seed = "1")
+  void pagesStayExactWhileBucketsMoveWithinAndBetweenAgents(@ForAll long seed) {
+    var random = new Random(seed);
+    var simulation =
+        new PageSimulation(
+            random,
+            1 + random.nextInt(2),
+            3 + random.nextInt(4),
+            1 << 20,
+            random.nextInt(1 << random.nextInt(8)));
+    int keyCount = 2 << random.nextInt(5);
+    for (int step = 0; step < 3_000; step++) {
+      simulation.listedBuckets = simulation.moves.findFirstAgentBuckets();
+      // Without reads, a bucket can leave and return before any listing is regrouped.
+      if (step / 300 % 2 == 0 && !simulation.listedBuckets.isEmpty()) {
+        simulation.runRandomStep(keyCount);
+      } else if (random.nextInt(10) == 0) {
+        simulation.startWrite(random.nextInt(keyCount), false, false);
+      }
+      if (random.nextInt(20) == 0) {
+        simulation.moves.startRandomMove();
+      }
+      simulation.runEvent();
+    }
+    simulation.runAllEvents();
+
+    assertThat(simulation.pendingReadCount).isZero();
+    assertThat(simulation.violations).isEmpty();
+  }
+
+  @Example
+  void queriesABucketThatHasReturnedFromAnotherAgent() {
+    var simulation = new PageSimulation(new Random(1), 2, 4, 1 << 20, 300);
+    simulation.listedBuckets = simulation.moves.findFirstAgentBuckets();
+    simulation.countQueriesOfRead(0, PageSimulation.NO_CURSOR);
+    for (int targetId : List.of(1, 0)) {
+      simulation.moves.startMove(0, targetId, false);
+      simulation.runAllEvents();
+    }
+
+    simulation.countQueriesOfRead(0, PageSimulation.NO_CURSOR);
+    assertThat(simulation.queriedShardIds).containsExactly(0);
   }
 
   @Example
@@ -91,6 +136,8 @@ class PageServiceTest {
 
     simulation.moves.startMove(0, 1, false);
     simulation.runAllEvents();
+    assertThat(simulation.countQueriesOfRead(0, PageSimulation.NO_CURSOR)).isZero();
+    simulation.commitUnknownWrite(1);
     assertThat(simulation.countQueriesOfRead(0, PageSimulation.NO_CURSOR)).isBetween(2, 4);
 
     simulation.servesReads = false;

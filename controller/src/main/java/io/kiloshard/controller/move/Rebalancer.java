@@ -1,5 +1,7 @@
 package io.kiloshard.controller.move;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kiloshard.controller.state.ClusterState;
 import io.kiloshard.controller.state.MovePlan;
 import io.kiloshard.core.routing.Buckets;
@@ -8,80 +10,108 @@ import io.kiloshard.core.routing.ShardInfo;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.Iterator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** Plans the fewest bucket moves that even out the active shards' bucket counts. */
+/**
+ * Plans the fewest bucket moves that even out the active shards' bucket counts. Among such plans it
+ * prefers moves within an agent, which use no network and leave the agent's cached pages valid.
+ */
 public final class Rebalancer {
-  private Rebalancer() {}
+  private final int[] owners;
+  private final Map<Integer, String> agentNames = new HashMap<>();
+  private final Map<Integer, Integer> bucketCounts = new HashMap<>();
+
+  /** The bucket count that each active shard has after the moves. */
+  private final Map<Integer, Integer> quotas = new TreeMap<>();
+
+  private Rebalancer(RoutingTable table, MovePlan plan) {
+    owners = plan.computeFinalOwners(table);
+    table.shards().forEach(shard -> agentNames.put(shard.id(), shard.getPrimaryNode().agentName()));
+    for (int owner : owners) {
+      bucketCounts.merge(owner, 1, Integer::sum);
+    }
+    for (ShardInfo shard : ClusterState.listShards(table, ShardInfo.State.ACTIVE)) {
+      quotas.put(shard.id(), getBucketCount(shard.id()));
+    }
+  }
 
   /** Returns the target of each bucket that must move after the moves of {@code plan}. */
   public static Map<Integer, Integer> planRebalance(RoutingTable table, MovePlan plan) {
-    int[] owners = plan.computeFinalOwners(table);
-    Map<Integer, Integer> bucketCounts = countActiveBuckets(table, owners);
-    // The fullest shards keep the remainder, since each such bucket is one move less.
-    List<Integer> shardIds =
-        bucketCounts.entrySet().stream()
-            .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
-            .map(Map.Entry::getKey)
-            .toList();
-    Map<Integer, Integer> quotas = new TreeMap<>();
-    for (int index = 0; index < shardIds.size(); index++) {
-      quotas.put(shardIds.get(index), Math.ceilDiv(Buckets.COUNT - index, shardIds.size()));
-    }
-    return assignBuckets(owners, quotas);
+    var rebalancer = new Rebalancer(table, plan);
+    rebalancer.quotas.replaceAll((_, _) -> Buckets.COUNT / rebalancer.quotas.size());
+    return rebalancer.planMoves();
   }
 
   /** Like {@link #planRebalance}, but moves only the buckets of shards that are not active. */
   static Map<Integer, Integer> planDrain(RoutingTable table, MovePlan plan) {
-    int[] owners = plan.computeFinalOwners(table);
-    Map<Integer, Integer> quotas = countActiveBuckets(table, owners);
-    for (int owner : owners) {
-      if (!quotas.containsKey(owner)) {
-        quotas.merge(
-            Collections.min(quotas.entrySet(), Map.Entry.comparingByValue()).getKey(),
-            1,
-            Integer::sum);
-      }
-    }
-    return assignBuckets(owners, quotas);
-  }
-
-  private static Map<Integer, Integer> countActiveBuckets(RoutingTable table, int[] owners) {
-    Map<Integer, Integer> bucketCounts = new TreeMap<>();
-    ClusterState.listShards(table, ShardInfo.State.ACTIVE)
-        .forEach(shard -> bucketCounts.put(shard.id(), 0));
-    for (int owner : owners) {
-      bucketCounts.computeIfPresent(owner, (_, count) -> count + 1);
-    }
-    return bucketCounts;
+    return new Rebalancer(table, plan).planMoves();
   }
 
   /** Each shard keeps its lowest buckets, so bucket 0 and its unsharded tables move last. */
-  private static Map<Integer, Integer> assignBuckets(int[] owners, Map<Integer, Integer> quotas) {
+  private Map<Integer, Integer> planMoves() {
+    raiseQuotas();
     Map<Integer, Integer> deficits = new TreeMap<>(quotas);
     List<Integer> surplusBuckets = new ArrayList<>();
     for (int bucket = 0; bucket < owners.length; bucket++) {
-      if (deficits.getOrDefault(owners[bucket], 0) > 0) {
-        deficits.merge(owners[bucket], -1, Integer::sum);
-      } else {
+      if (!tryReduceDeficit(deficits, owners[bucket])) {
         surplusBuckets.add(bucket);
       }
     }
     // Every pair of source and target costs a table scan, so a source's buckets stay together.
-    Iterator<Integer> buckets =
-        surplusBuckets.stream()
-            .sorted(Comparator.comparingInt(bucket -> owners[bucket]))
-            .iterator();
+    surplusBuckets.sort(Comparator.comparingInt(bucket -> owners[bucket]));
     Map<Integer, Integer> targets = new TreeMap<>();
-    deficits.forEach(
-        (shardId, deficit) -> {
-          for (int index = 0; index < deficit; index++) {
-            targets.put(buckets.next(), shardId);
+    for (boolean mayChangeAgent : List.of(false, true)) {
+      for (int targetId : quotas.keySet()) {
+        for (int bucket : surplusBuckets) {
+          if (!targets.containsKey(bucket)
+              && (mayChangeAgent || getAgentName(owners[bucket]).equals(getAgentName(targetId)))
+              && tryReduceDeficit(deficits, targetId)) {
+            targets.put(bucket, targetId);
           }
-        });
+        }
+      }
+    }
     return targets;
+  }
+
+  /** Raises the lowest quotas until they cover all buckets. */
+  private void raiseQuotas() {
+    Map<String, Integer> deficitsByAgent = new HashMap<>();
+    agentNames.forEach(
+        (shardId, agentName) ->
+            deficitsByAgent.merge(
+                agentName,
+                quotas.getOrDefault(shardId, 0) - getBucketCount(shardId),
+                Integer::sum));
+    Comparator<Map.Entry<Integer, Integer>> priority =
+        Map.Entry.<Integer, Integer>comparingByValue()
+            // A bucket that its shard may keep is one move less.
+            .thenComparing(quota -> quota.getValue() >= getBucketCount(quota.getKey()))
+            .thenComparing(quota -> deficitsByAgent.getOrDefault(getAgentName(quota.getKey()), 0));
+    int quotaSum = quotas.values().stream().mapToInt(Integer::intValue).sum();
+    for (; quotaSum < Buckets.COUNT; quotaSum++) {
+      int shardId = Collections.min(quotas.entrySet(), priority).getKey();
+      quotas.merge(shardId, 1, Integer::sum);
+      deficitsByAgent.merge(getAgentName(shardId), 1, Integer::sum);
+    }
+  }
+
+  private static boolean tryReduceDeficit(Map<Integer, Integer> deficits, int shardId) {
+    if (deficits.getOrDefault(shardId, 0) == 0) {
+      return false;
+    }
+    deficits.merge(shardId, -1, Integer::sum);
+    return true;
+  }
+
+  private int getBucketCount(int shardId) {
+    return bucketCounts.getOrDefault(shardId, 0);
+  }
+
+  private String getAgentName(int shardId) {
+    return requireNonNull(agentNames.get(shardId));
   }
 }

@@ -3,11 +3,13 @@ package io.kiloshard.controller.move;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.controller.state.MovePlan;
+import io.kiloshard.core.routing.Address;
 import io.kiloshard.core.routing.BucketOwner;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.routing.RoutingTable;
 import io.kiloshard.core.routing.ShardInfo;
+import io.kiloshard.core.routing.ShardNode;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -18,6 +20,8 @@ import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
 
 class RebalancerTest {
+  private static final int AGENT_COUNT = 2;
+
   @Property(tries = 200, seed = "1")
   void balancesWithFewestMoves(
       @ForAll @IntRange(min = 1, max = 300) int shardCount, @ForAll long seed) {
@@ -61,6 +65,23 @@ class RebalancerTest {
   }
 
   @Test
+  void changesAgentOnlyForBucketsThatItsShardsCannotKeep() {
+    RoutingTable evenGrowth = createTable(64, 8);
+    RoutingTable unevenGrowth = createTable(4, 1);
+    RoutingTable initial = createTable(64, 0);
+    RoutingTable draining =
+        initial.withShard(initial.shards().getLast().withState(ShardInfo.State.DRAINING));
+
+    assertThat(countAgentChanges(evenGrowth, Rebalancer.planRebalance(evenGrowth, MovePlan.EMPTY)))
+        .isZero();
+    assertThat(
+            countAgentChanges(unevenGrowth, Rebalancer.planRebalance(unevenGrowth, MovePlan.EMPTY)))
+        .isEqualTo(512 - 2 * 205);
+    assertThat(countAgentChanges(draining, Rebalancer.planDrain(draining, MovePlan.EMPTY)))
+        .isZero();
+  }
+
+  @Test
   void drainsOnlyTheDrainingShard() {
     RoutingTable initial = createTable(4, 2);
     RoutingTable table =
@@ -83,8 +104,18 @@ class RebalancerTest {
   }
 
   private static ShardInfo createShard(int id) {
-    return ShardInfo.createInitial(id, "shard-" + id, "identity", List.of())
+    var address = new Address("localhost", 1);
+    var node = new ShardNode("shard-" + id, address, null, "agent-" + id % AGENT_COUNT, address);
+    return ShardInfo.createInitial(id, node.name(), "identity", List.of(node))
         .withState(ShardInfo.State.ACTIVE);
+  }
+
+  private static long countAgentChanges(RoutingTable table, Map<Integer, Integer> moves) {
+    assertThat(moves).isNotEmpty();
+    return moves.entrySet().stream()
+        .filter(
+            move -> table.owners()[move.getKey()] % AGENT_COUNT != move.getValue() % AGENT_COUNT)
+        .count();
   }
 
   private static List<Integer> countBuckets(RoutingTable table, Map<Integer, Integer> moves) {
