@@ -22,6 +22,7 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -65,10 +66,7 @@ public final class ShardMoves {
             CancelMoves.METHOD,
             CancelMoves.class,
             request -> shards.apply(request.sourceShardId()).cancelMoves())
-        .registerMethod(
-            BucketReport.METHOD,
-            BucketReport.Request.class,
-            request -> shards.apply(request.shardId()).createReport())
+        .registerMethod(BucketReport.METHOD, Empty.class, _ -> createReports(agent))
         .registerMethod(
             MovePeers.BEGIN_IMPORT,
             MovePeers.BeginImport.class,
@@ -162,6 +160,15 @@ public final class ShardMoves {
   private Empty cancelMoves() {
     exports.values().forEach(Export::cancel);
     return new Empty();
+  }
+
+  private static BucketReport.Reply createReports(AgentContext agent) {
+    return new BucketReport.Reply(
+        agent.listShards().stream()
+            .collect(
+                Collectors.toMap(
+                    ShardRuntime::getShardId,
+                    shard -> shard.getService(ShardMoves.class).createReport())));
   }
 
   private BucketReport createReport() {

@@ -10,12 +10,11 @@ import io.kiloshard.core.shard.PreparedName;
 import io.kiloshard.core.shard.PreparedTransactions;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
-import java.util.stream.Stream;
 
 /** Concurrent control calls to the agents. A shard that does not answer is absent from a result. */
 public final class AgentClient {
@@ -35,20 +34,8 @@ public final class AgentClient {
 
   /** Returns the reports by shard ID. */
   public Map<Integer, BucketReport> fetchBucketReports(RoutingTable table) {
-    Map<Integer, BucketReport> reports = new ConcurrentHashMap<>();
-    waitForAll(
-        table.shards().stream()
-            .map(
-                shard ->
-                    client
-                        .callAsync(
-                            getAgentAddress(shard),
-                            BucketReport.METHOD,
-                            new BucketReport.Request(shard.id()),
-                            BucketReport.class,
-                            REPORT_TIMEOUT)
-                        .thenAccept(report -> reports.put(shard.id(), report))));
-    return reports;
+    return fetchFromAgents(
+        table, BucketReport.METHOD, BucketReport.Reply.class, BucketReport.Reply::reportsByShard);
   }
 
   /** Returns the prepared transactions by shard ID. */
@@ -65,29 +52,30 @@ public final class AgentClient {
     return fetchFromAgents(table, LoadReport.METHOD, LoadReport.class, LoadReport::loadByShard);
   }
 
+  /**
+   * Ignores what an agent reports about a shard whose primary it no longer has in {@code table}.
+   */
   private <R, V> Map<Integer, V> fetchFromAgents(
       RoutingTable table,
       String method,
       Class<R> replyType,
       Function<R, Map<Integer, V>> getEntries) {
-    Map<Integer, V> entries = new ConcurrentHashMap<>();
-    waitForAll(
-        table.shards().stream()
-            .map(AgentClient::getAgentAddress)
-            .distinct()
-            .map(
-                agent ->
-                    client
-                        .callAsync(agent, method, new Empty(), replyType, REPORT_TIMEOUT)
-                        .thenApply(getEntries)
-                        .thenAccept(entries::putAll)));
+    Map<InetSocketAddress, CompletableFuture<Map<Integer, V>>> repliesByAgent = new HashMap<>();
+    Map<Integer, CompletableFuture<Map<Integer, V>>> repliesByShard = new HashMap<>();
+    for (ShardInfo shard : table.shards()) {
+      repliesByShard.put(
+          shard.id(),
+          repliesByAgent.computeIfAbsent(
+              getAgentAddress(shard),
+              agent ->
+                  client
+                      .callAsync(agent, method, new Empty(), replyType, REPORT_TIMEOUT)
+                      .thenApply(getEntries)
+                      .exceptionally(_ -> Map.of())));
+    }
+    Map<Integer, V> entries = new HashMap<>();
+    repliesByShard.forEach((shardId, reply) -> entries.computeIfAbsent(shardId, reply.join()::get));
     return entries;
-  }
-
-  private static void waitForAll(Stream<CompletableFuture<Void>> calls) {
-    CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
-        .exceptionally(_ -> null)
-        .join();
   }
 
   private static InetSocketAddress getAgentAddress(ShardInfo shard) {

@@ -3,6 +3,7 @@ package io.kiloshard.core.move;
 import io.kiloshard.core.routing.BucketOwner;
 import io.kiloshard.core.routing.BucketSet;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,8 +17,8 @@ public record BucketReport(
     List<BucketOwner> owned, BucketSet foreign, List<Progress> moves, @Nullable String lastError) {
   public static final String METHOD = "move.report";
 
-  /** Asks an agent for the report. */
-  public record Request(int shardId) {}
+  /** The reports of the shards that an agent serves. */
+  public record Reply(Map<Integer, BucketReport> reportsByShard) {}
 
   /** The steps of an attempt. */
   public enum Phase {

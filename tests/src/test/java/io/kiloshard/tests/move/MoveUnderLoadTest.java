@@ -241,9 +241,10 @@ class MoveUnderLoadTest {
 
   private static Optional<BucketReport> tryReadReport(int shardId) {
     try {
-      return Optional.of(
-          callAgent(
-              shardId, BucketReport.METHOD, new BucketReport.Request(shardId), BucketReport.class));
+      return Optional.ofNullable(
+          callAgent(shardId, BucketReport.METHOD, new Empty(), BucketReport.Reply.class)
+              .reportsByShard()
+              .get(shardId));
     } catch (SqlException e) {
       return Optional.empty();
     }
