@@ -5,6 +5,7 @@ import io.kiloshard.cli.local.LocalCluster;
 import io.kiloshard.cli.local.LocalTopology;
 import io.kiloshard.cli.local.NodeProbe;
 import io.kiloshard.cli.node.ExternalShard;
+import io.kiloshard.cli.node.ShardLauncher;
 import io.kiloshard.controller.admin.AdminRequests.AddShards;
 import io.kiloshard.controller.status.ClusterStatus;
 import io.kiloshard.core.config.ClusterConfig;
@@ -14,6 +15,7 @@ import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.routing.ShardNode;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -27,6 +29,8 @@ import picocli.CommandLine.Option;
 
 @Command(name = "add", description = "Add shards and move their share of the buckets to them.")
 final class ShardAddCommand implements Callable<Integer> {
+  private static final Duration START_TIMEOUT = Duration.ofSeconds(5);
+
   @Mixin ClusterOptions options;
 
   @Option(
@@ -86,7 +90,7 @@ final class ShardAddCommand implements Callable<Integer> {
 
   /** Returns the nodes of each new shard, primary first. */
   private List<List<ShardNode>> prepareShards(ClusterStatus status)
-      throws IOException, SQLException {
+      throws IOException, SQLException, InterruptedException {
     if (attach != null) {
       return List.of(List.of(prepareExternalNode(attach, status)));
     }
@@ -122,7 +126,8 @@ final class ShardAddCommand implements Callable<Integer> {
   }
 
   /** Reuses the nodes that an interrupted command configured but did not submit. */
-  private List<List<ShardNode>> startLocalShards(ClusterStatus status) throws IOException {
+  private List<List<ShardNode>> startLocalShards(ClusterStatus status)
+      throws IOException, InterruptedException {
     LocalCluster cluster = options.openCluster();
     ClusterConfig config = cluster.getConfig();
     List<String> names =
@@ -142,7 +147,12 @@ final class ShardAddCommand implements Callable<Integer> {
     // Otherwise the supervisor would run one initdb for each node as soon as it sees them.
     cluster.markStopped(newNodes);
     cluster = cluster.updateConfig(newConfig);
-    cluster.startNodes(nodes);
+    new ShardLauncher(newConfig).createMissingDirectories(nodes);
+    // Servers that start together would take the CPUs from the running shards.
+    for (NodeConfig node : nodes) {
+      cluster.startNodes(List.of(node));
+      cluster.waitForNodes(List.of(node), START_TIMEOUT, _ -> {});
+    }
     return convertToNodeLists(newConfig, names);
   }
 

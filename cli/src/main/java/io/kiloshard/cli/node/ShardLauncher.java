@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 
 /** Creates the data directories of shard nodes and prepares their PostgreSQL processes. */
@@ -101,8 +102,12 @@ public final class ShardLauncher {
       DurableFiles.deleteTree(copy);
       PostgresInstallation.runToCompletion(
           new ProcessBuilder("cp", "-a", template.toString(), copy.toString()), "");
-      PostgresInstallation.runToCompletion(
-          installation.createProcess("initdb", copy, "--sync-only"), "");
+      // "initdb --sync-only" would queue all files at once, ahead of the running shards' commits.
+      try (Stream<Path> paths = Files.walk(copy)) {
+        for (Path path : paths.toList()) {
+          DurableFiles.syncPath(path);
+        }
+      }
       Files.move(copy, directory, StandardCopyOption.ATOMIC_MOVE);
       DurableFiles.syncPath(Path.of(config.dataDirectory()));
     } catch (IOException e) {

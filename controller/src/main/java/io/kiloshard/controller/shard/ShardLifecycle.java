@@ -28,6 +28,8 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,6 +43,10 @@ public final class ShardLifecycle {
 
   /** How long ready shards wait for those that are still starting, so that all join together. */
   private static final Duration MAX_JOIN_DELAY = Duration.ofSeconds(20);
+
+  /** An agent activates a shard after initializing it, which takes about this long. */
+  private static final Executor AFTER_ACTIVATION =
+      CompletableFuture.delayedExecutor(400, TimeUnit.MILLISECONDS);
 
   private final ClusterConfig config;
   private final ClusterState state;
@@ -63,14 +69,11 @@ public final class ShardLifecycle {
       return;
     }
     RoutingTable table = state.readTable();
-    Map<ShardInfo, CompletableFuture<Empty>> initializations = new LinkedHashMap<>();
-    for (ShardInfo shard : ClusterState.listShards(table, ShardInfo.State.CREATING)) {
-      initializations.put(shard, initializeShard(table, shard));
-    }
+
     Set<Integer> readyShardIds = new HashSet<>();
     List<Integer> joiningShardIds = new ArrayList<>();
     List<SqlException> failures = new ArrayList<>();
-    for (var initialization : initializations.entrySet()) {
+    for (var initialization : initializeShards(table).entrySet()) {
       int shardId = initialization.getKey().id();
       try {
         initialization.getValue().join();
@@ -135,6 +138,27 @@ public final class ShardLifecycle {
         }
       }
     }
+  }
+
+  /** Once the cluster serves clients, each agent initializes one shard at a time. */
+  private Map<ShardInfo, CompletableFuture<Empty>> initializeShards(RoutingTable table) {
+    boolean isFounded = ClusterState.isFounded(table);
+    Map<ShardInfo, CompletableFuture<Empty>> initializations = new LinkedHashMap<>();
+    Map<String, CompletableFuture<?>> predecessorsByAgent = new HashMap<>();
+    for (ShardInfo shard : ClusterState.listShards(table, ShardInfo.State.CREATING)) {
+      String agentName = shard.getPrimaryNode().agentName();
+      CompletableFuture<Empty> initialization =
+          predecessorsByAgent
+              .getOrDefault(agentName, CompletableFuture.allOf())
+              .thenCompose(_ -> initializeShard(table, shard));
+      initializations.put(shard, initialization);
+      if (isFounded) {
+        predecessorsByAgent.put(
+            agentName,
+            initialization.thenRunAsync(() -> {}, AFTER_ACTIVATION).handle((_, _) -> true));
+      }
+    }
+    return initializations;
   }
 
   private CompletableFuture<Empty> initializeShard(RoutingTable table, ShardInfo shard) {

@@ -7,18 +7,24 @@ import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.UserConfig;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.routing.RoutingTable;
 import io.kiloshard.core.rpc.ControlMethods;
 import io.kiloshard.core.shard.AcceptDataLoss;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.WriteScope;
+import io.kiloshard.proxy.gateway.Futures;
 import io.kiloshard.proxy.gateway.SessionGateway;
 import io.kiloshard.proxy.gateway.ShardClient;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Serves the control requests that add, remove or repair the catalog's member shards. */
 public final class MembershipService {
@@ -55,7 +61,7 @@ public final class MembershipService {
                 gateway,
                 settings,
                 (access, catalog) ->
-                    applyChange(access, catalog, change.shardIds(), member)
+                    applyChange(access, catalog, change, member)
                         .thenApply(_ -> Result.ofCommand(""))));
     return new MembershipChange.Reply(client.getView().getCatalog().version());
   }
@@ -105,19 +111,44 @@ public final class MembershipService {
         .join();
   }
 
-  private static CompletableFuture<Void> applyChange(
-      CatalogAccess access, Catalog catalog, List<Integer> shardIds, boolean member) {
+  /** All shards of {@code change} join or leave with one catalog version. */
+  private static CompletableFuture<?> applyChange(
+      CatalogAccess access, Catalog catalog, MembershipChange change, boolean member) {
     List<Integer> changedIds =
-        shardIds.stream().filter(id -> catalog.shardIds().contains(id) != member).toList();
+        change.shardIds().stream().filter(id -> catalog.shardIds().contains(id) != member).toList();
     if (changedIds.isEmpty()) {
-      return CompletableFuture.completedFuture(null);
+      return CompletableFuture.allOf();
     }
-    if (member) {
-      return ShardJoiner.joinShards(access, catalog, changedIds);
-    }
-    List<Integer> remaining =
-        catalog.shardIds().stream().filter(id -> !changedIds.contains(id)).toList();
-    return access.storeCatalog(
-        catalog.shardIds(), catalog.changeMembers(remaining), WriteScope.EMPTY);
+    List<Integer> joiningIds = member ? changedIds : List.of();
+    List<Integer> allIds = Stream.concat(catalog.shardIds().stream(), joiningIds.stream()).toList();
+    Catalog next =
+        catalog.changeMembers(
+            allIds.stream().filter(id -> member || !changedIds.contains(id)).toList());
+    RoutingTable table = change.routingTable();
+    return runByAgent(table, joiningIds, id -> ShardJoiner.copySchema(access, catalog, id))
+        // Writes to reference tables wait from here on, so all shards copy them at once.
+        .thenCompose(
+            _ ->
+                Futures.mapConcurrently(
+                    joiningIds, id -> ShardJoiner.copyReferenceRows(access, catalog, id)))
+        .thenCompose(
+            _ ->
+                runByAgent(
+                    table, allIds, id -> access.storeCatalog(List.of(id), next, WriteScope.EMPTY)));
+  }
+
+  /**
+   * Runs {@code action} for one shard of each agent at a time, which leaves its host's CPUs to
+   * clients.
+   */
+  private static CompletableFuture<?> runByAgent(
+      RoutingTable table, List<Integer> shardIds, Function<Integer, CompletableFuture<?>> action) {
+    Map<Optional<String>, List<Integer>> shardIdsByAgent =
+        shardIds.stream()
+            .collect(
+                Collectors.groupingBy(
+                    id -> table.findShard(id).map(shard -> shard.getPrimaryNode().agentName())));
+    return Futures.mapConcurrently(
+        shardIdsByAgent.values(), agentShardIds -> Futures.runSequentially(agentShardIds, action));
   }
 }

@@ -4,14 +4,12 @@ import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.json.Json;
 import io.kiloshard.core.shard.Result;
-import io.kiloshard.core.shard.WriteScope;
 import io.kiloshard.proxy.gateway.Futures;
 import io.kiloshard.sql.ddl.CheckTime;
 import io.kiloshard.sql.ddl.SequenceRestarts;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 
 /** Gives a new shard the schema and the reference rows, while the catalog is locked. */
 final class ShardJoiner {
@@ -29,21 +27,15 @@ final class ShardJoiner {
     this.sourceShardId = sourceShardId;
   }
 
-  /** Makes all of {@code newShardIds} members with one catalog version. */
-  static CompletableFuture<Void> joinShards(
-      CatalogAccess access, Catalog catalog, List<Integer> newShardIds) {
-    List<ShardJoiner> joiners =
-        newShardIds.stream()
-            .map(
-                shardId -> new ShardJoiner(access, catalog, catalog.shardIds().getFirst(), shardId))
-            .toList();
-    List<Integer> shardIds =
-        Stream.concat(catalog.shardIds().stream(), newShardIds.stream()).toList();
-    return Futures.mapConcurrently(
-            joiners, joiner -> joiner.copyRoles().thenCompose(_ -> joiner.replayLog()))
-        .thenCompose(_ -> Futures.mapConcurrently(joiners, ShardJoiner::copyReferenceTables))
-        .thenCompose(
-            _ -> access.storeCatalog(shardIds, catalog.changeMembers(shardIds), WriteScope.EMPTY));
+  static CompletableFuture<Void> copySchema(CatalogAccess access, Catalog catalog, int newShardId) {
+    var joiner = new ShardJoiner(access, catalog, catalog.shardIds().getFirst(), newShardId);
+    return joiner.copyRoles().thenCompose(_ -> joiner.replayLog());
+  }
+
+  static CompletableFuture<Void> copyReferenceRows(
+      CatalogAccess access, Catalog catalog, int newShardId) {
+    return new ShardJoiner(access, catalog, catalog.shardIds().getFirst(), newShardId)
+        .copyReferenceTables();
   }
 
   /**
