@@ -1,14 +1,15 @@
 package io.kiloshard.agent.execution;
 
 import io.kiloshard.agent.backend.BackendPool;
-import io.kiloshard.agent.backend.Command;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.agent.schema.ShardSchema;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.Table;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.ShardReply;
+import java.sql.SQLException;
 import java.util.ArrayDeque;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -52,7 +53,7 @@ final class CatalogBarrier {
    */
   void holdUntilLowered(@Nullable PendingRequest request, Runnable action) {
     if (isRaised()) {
-      heldActions.add(new HeldAction(request, action));
+      holdAction(request, action);
     } else {
       action.run();
     }
@@ -83,9 +84,16 @@ final class CatalogBarrier {
   boolean isStale(PendingStatement statement) {
     Catalog admitted = statement.admittedCatalog;
     Catalog current = runtime.getCatalog();
-    if (admitted == null || admitted.version() == current.version()) {
-      return false;
-    }
+    return admitted != null
+        && admitted.version() != current.version()
+        && isAffected(statement, admitted, current);
+  }
+
+  private void holdAction(@Nullable PendingRequest request, Runnable action) {
+    heldActions.add(new HeldAction(request, action));
+  }
+
+  private static boolean isAffected(PendingStatement statement, Catalog admitted, Catalog current) {
     if (!statement.profile.statement.needsStartTimes(admitted)
         && statement.profile.statement.needsStartTimes(current)) {
       return true;
@@ -103,24 +111,35 @@ final class CatalogBarrier {
     }
   }
 
+  /** The pool has no superuser backend as a rule, and statements would wait while one starts. */
   private CompletableFuture<Void> reloadCatalog() {
-    Command query = Command.ofUnprepared(ShardSchema.SELECT_CATALOG);
-    return pool.runReserved(BackendPool.SUPERUSER_SETTINGS, query)
-        .thenRun(
-            () -> {
-              Catalog catalog =
-                  ShardSchema.decodeCatalog(Objects.requireNonNull(query.getFirstValue()));
-              Catalog previous = runtime.getCatalog();
-              if (catalog.version() > previous.version()) {
-                runtime.setCatalog(catalog);
-              }
-              if (catalog.schemaVersion() > previous.schemaVersion()) {
-                pool.invalidateStatements();
-              }
-              raisedCount--;
-              while (!isRaised() && !heldActions.isEmpty()) {
-                heldActions.remove().action().run();
-              }
-            });
+    return CompletableFuture.supplyAsync(
+            this::readCatalog, task -> runtime.startThread("catalog-reload", task))
+        .thenAcceptAsync(this::lowerBarrier, runtime.getEventLoop());
+  }
+
+  private Catalog readCatalog() {
+    try {
+      return runtime.withConnection(ShardSchema::readCatalog);
+    } catch (SQLException e) {
+      throw new SqlException(SqlState.UNAVAILABLE, "cannot read the catalog: " + e.getMessage());
+    }
+  }
+
+  private void lowerBarrier(Catalog catalog) {
+    if (!runtime.isOpen()) {
+      throw runtime.createClosedError();
+    }
+    Catalog previous = runtime.getCatalog();
+    if (catalog.version() > previous.version()) {
+      runtime.setCatalog(catalog);
+    }
+    if (catalog.schemaVersion() > previous.schemaVersion()) {
+      pool.invalidateStatements();
+    }
+    raisedCount--;
+    while (!isRaised() && !heldActions.isEmpty()) {
+      heldActions.remove().action().run();
+    }
   }
 }

@@ -24,8 +24,13 @@ final class ForeignKeyErrors {
   /** Replaces a violation that such a row may have caused in {@code transaction} by 40001. */
   static ShardReply translateReply(
       ShardReply reply, ShardResources shard, BucketGate.@Nullable Ticket transaction) {
-    if (reply instanceof Failed(SqlException error)
-        && VIOLATION_SQL_STATES.contains(error.getSqlState())
+    return reply instanceof Failed failed ? translateFailure(failed, shard, transaction) : reply;
+  }
+
+  private static ShardReply translateFailure(
+      Failed reply, ShardResources shard, BucketGate.@Nullable Ticket transaction) {
+    SqlException error = reply.error();
+    if (VIOLATION_SQL_STATES.contains(error.getSqlState())
         && transaction != null
         // A write to a reference table counts as a write of every bucket.
         && transaction.getWrittenBuckets().containsAll(BucketSet.ALL)

@@ -134,11 +134,13 @@ final class TransactionTable implements TransactionControl {
       case PREPARE -> transaction.prepareCommit(request, end.getPreparedName());
       case COMMIT_PREPARED -> transaction.finishPrepared(request, true);
       case ROLLBACK_PREPARED -> transaction.finishPrepared(request, false);
-      case ROLLBACK, RESOLVE -> {
-        transaction.abort(Transaction.createUnknownError());
-        transaction.enqueueRequest(request, () -> replyAfterEnd(request, end));
-      }
+      case ROLLBACK, RESOLVE -> abortAndReply(transaction, request, end);
     }
+  }
+
+  private void abortAndReply(Transaction transaction, PendingRequest request, End end) {
+    transaction.abort(Transaction.createUnknownError());
+    transaction.enqueueRequest(request, () -> replyAfterEnd(request, end));
   }
 
   void abortTransactions(Object origin, SqlException error) {

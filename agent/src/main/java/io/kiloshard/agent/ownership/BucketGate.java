@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Admits statements to the buckets that a shard owns, and holds them during a cutover. It keeps no
  * durable state. Confined to the event loop.
+ *
+ * <p>What only a move runs has its own methods: linking a lambda or loading a class discards the
+ * compiled code of the method that contains it.
  */
 public final class BucketGate {
   /** Requests that ended while held are dropped whenever this many more have been added. */
@@ -101,8 +104,7 @@ public final class BucketGate {
 
   /** Tests whether an autocommit read of {@code buckets} would be accepted at once. */
   public boolean admitsReads(BucketSet buckets) {
-    return owned.containsAll(buckets)
-        && (holds.isEmpty() || holds.stream().noneMatch(hold -> hold.sealed));
+    return owned.containsAll(buckets) && (holds.isEmpty() || !hasSealedHold());
   }
 
   /**
@@ -119,11 +121,7 @@ public final class BucketGate {
   public void admitRequest(Request request, @Nullable Ticket transaction) {
     BucketSet buckets = request.getBuckets();
     if (!owned.containsAll(buckets)) {
-      BucketSet foreign = buckets.subtract(owned);
-      request.reject(
-          new NotExecuted(
-              Reason.NOT_OWNER,
-              knownOwners.stream().filter(owner -> foreign.contains(owner.bucket())).toList()));
+      request.reject(createRedirect(buckets.subtract(owned)));
     } else if (transaction != null && transaction.predatesActivation(buckets)) {
       request.reject(
           new Failed(
@@ -154,6 +152,16 @@ public final class BucketGate {
     holds.add(hold);
     hold.completeIfDrained();
     return hold;
+  }
+
+  private boolean hasSealedHold() {
+    return holds.stream().anyMatch(hold -> hold.sealed);
+  }
+
+  private ShardReply createRedirect(BucketSet foreign) {
+    return new NotExecuted(
+        Reason.NOT_OWNER,
+        knownOwners.stream().filter(owner -> foreign.contains(owner.bucket())).toList());
   }
 
   /** Returns false if the request may pass every hold. */
@@ -223,10 +231,14 @@ public final class BucketGate {
 
     public void release() {
       registry.remove(this);
-      completeAdmissionWaits();
-      if (!holds.isEmpty()) {
-        holds.stream().filter(this::blocksHold).toList().forEach(Hold::completeIfDrained);
+      if (!admissionWaits.isEmpty() || !holds.isEmpty()) {
+        notifyMoves();
       }
+    }
+
+    private void notifyMoves() {
+      completeAdmissionWaits();
+      holds.stream().filter(this::blocksHold).toList().forEach(Hold::completeIfDrained);
     }
 
     /** Avoids the cost of generating an identity hash for each statement. */
