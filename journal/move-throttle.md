@@ -108,6 +108,62 @@ They cost no measurable throughput. Three alternating closed loops on 4 million 
 Two smaller costs were removed without a separate timing. Every waiting attempt polled the copy budget, which took a tenth of the agent's
 background threads, and each round sent the routing table for every running attempt.
 
-The target is still missed. A p99 over a minute allows 0.6 s of slow requests, pacing already uses 15 of the 25 ms, and the join alone takes
-about that long: it starts the servers on the same host, and commits on all 72 shards behind their catalog barriers. The local cache also still
-queries source and target for each listing, because a bucket leaves its agent.
+The target was still missed. A p99 over a minute allows 0.6 s of slow requests, pacing already uses 15 of the 25 ms, and the join alone takes
+about that long: it starts the servers on the same host, and commits on all 72 shards behind their catalog barriers. The local cache also
+queried source and target for each listing.
+
+## Counting slow requests
+
+A p99 for each second hid what mattered. A modified load generator instead counted the requests over 25 ms in 100 ms intervals, by class, and
+the counts were matched with the logs of PostgreSQL, deoptimization and class loading. "Slow" below is that count in milliseconds of the class's
+traffic. A p99 of 25 ms allows 10 for each second.
+
+Each row is one run on a new 64-shard cluster, at half of its closed-loop rate, with `shard add --count 8`. Other work shared the machine and its disk, so
+**these four runs turned `fsync` off on the old shards** to isolate the CPU effects. Each row includes the ones above.
+
+| Change | ops/s | Seconds | Page queries/s at the end | Slow routed, `merchant_page`, `transfer` |
+|---|--:|--:|--:|---|
+| None (`474cd16`) | 37,000 | 50 | 8,977 | 1,021; 1,212; 1,970 |
+| Moves within an agent, reports per agent, catalog reload on the control connection | 35,000 | 50 | 12,374 | 545; 1,253; 1,579 |
+| The cache keeps such buckets; proxies without speculation and with less inlining | 40,000 | 50 | 2,012 | 503; 461; 1,497 |
+| Servers start, initialize and store the catalog one at a time | 47,000 | 30 | | 151; 194; 355 |
+
+- **The join opened 66 backends behind the catalog barriers.** The reload needed a superuser, and those backends had been closed as idle. Without
+  them, the join's slow routed requests fell from 441 to 102.
+- **Moves within an agent first made the cache worse,** because the target invalidated each gained bucket. That is unnecessary if the same cache saw the source's writes.
+  A bucket that changes agent still costs each listing a query of source and target.
+- **Proxies discarded dozens of compiled methods,** and agents some twenty, half of them from type speculation, which has its own option.
+  The rest were lambdas and classes in branches that had never run. Those branches now have their own methods, and four deoptimizations remain in an agent.
+- **`initdb --sync-only` delayed all commits by 25 ms for each new shard,** because it queues the whole directory at once. The copy now syncs one file at a time.
+  `up --shards 64` took 15.4 and 16.6 s before, and 16.4 and 16.5 s after.
+
+To separate the compiler options' cost from the host's speed, the second agent and proxy of one cluster got the options and the first did not.
+The figures are the second's user time over the first's, in one closed loop each:
+
+| Options of the second | Agent | Proxy |
+|---|--:|--:|
+| None | 1.01 | 1.10 |
+| No speculation | 1.11 | 1.07 |
+| Also less inlining | 1.16 | 1.24 |
+
+Proxies therefore keep their inlining.
+
+### What gained nothing
+
+- The command's own JVM seemed to cause a peak at its start. Three alternating trials with it idle-scheduled, confined to background CPUs or unchanged did not differ. The peak was other work on the disk.
+- Scheduler settings, in three alternating 4 s trials at 42,000 ops/s with durable commits. `transfer` p99 in ms:
+
+| Setting | p99 |
+|---|---|
+| Defaults | 33, 38, 20 |
+| Nine times the weight for the JVMs | 51, 30, 19 |
+| A 0.1 ms time slice for the loops | 22, 27, 22 |
+| All backends off both agents' CPUs | 25, 22, 23 |
+| And off the proxies' | 27, 23, 21 |
+| Backends without `SCHED_BATCH` | 22, 20, 33 |
+| Nice value 10 for the JVMs' other threads | 20, 23, 20 |
+
+- Four agents instead of two had a `transfer` p99 of 229 ms at that rate, in one run. The host may also have been slower then.
+
+A scheduler trace at that rate shows why none helped: the median wait for a CPU is 0.05 ms and the p99 1 ms, in every process. A disk request takes 0.14 ms.
+By calculation, a transfer's median of 10 ms is some forty such steps and ten iterations of an agent's loop, none of which dominates.
