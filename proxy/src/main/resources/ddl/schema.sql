@@ -162,10 +162,10 @@ SELECT json_build_object('relations', coalesce(json_agg(relation), '[]'),
                          'check_definitions', ARRAY(SELECT definition FROM user_check),
                          'time_parsing_check_names', ARRAY(
                            SELECT conname FROM user_check
-                            WHERE definition ~ '\m((jsonb?_)?populate_record|(date|time\w*)_in)\('
+                            WHERE definition ~ '\m((jsonb?_)?populate_record|(date|time\w*|record|array|domain|(multi)?range)_in)"?\('
                                -- Only a cast through text has these three fields in sequence. Each
                                -- lookup of the client's time is one such cast.
-                               OR regexp_count(definition, '''kiloshard\.\w+_time''::[\w.]+, true') < (
+                               OR regexp_count(definition, '''kiloshard\.\w+_time''::[\w".]+, true') < (
                                     SELECT count(*) FROM regexp_matches(conbin::text,
                                              ':resulttype (\d+) :resultcollid \d+ :coerceformat', 'g') m
                                      WHERE kiloshard.contains_type(m[1]::oid, '^(date|time)'))),

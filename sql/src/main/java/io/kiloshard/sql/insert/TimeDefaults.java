@@ -7,6 +7,8 @@ import io.kiloshard.core.error.SqlException;
 import io.kiloshard.sql.analysis.Analysis;
 import io.kiloshard.sql.analysis.Block;
 import io.kiloshard.sql.analysis.Source;
+import io.kiloshard.sql.model.Expression;
+import io.kiloshard.sql.model.FromItem.TableReference;
 import io.kiloshard.sql.model.Insert;
 import io.kiloshard.sql.model.QueryBody;
 import io.kiloshard.sql.model.Span;
@@ -14,6 +16,7 @@ import io.kiloshard.sql.model.Splicer;
 import io.kiloshard.sql.rewrite.TransactionTime;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +32,7 @@ public final class TimeDefaults {
     return write.getStatement() instanceof Insert insert
         && insert.columns().isEmpty()
         && !listOmittedColumns(analysis, write, insert).isEmpty()
-        && getQuery(write).hasTrait(Block.Trait.UNKNOWN_OUTPUTS);
+        && getQuery(write, insert).hasTrait(Block.Trait.UNKNOWN_OUTPUTS);
   }
 
   /**
@@ -51,16 +54,17 @@ public final class TimeDefaults {
     if (omitted.isEmpty()) {
       return null;
     }
-    Block query = getQuery(write);
+    Block query = getQuery(write, insert);
     if (insert.columns().isEmpty() && !query.getOutputs().isEmpty()) {
-      if (query.hasTrait(Block.Trait.UNKNOWN_OUTPUTS)) {
+      Optional<Integer> columnCount = countColumns(analysis.root(), insert, query);
+      if (columnCount.isEmpty()) {
         throw SqlException.unsupported(
             "this INSERT inside WITH needs a column list, because a default of table "
                 + table.name()
                 + " reads the time",
             "List the target columns.");
       }
-      return addColumnList(analysis.sql(), insert, table, query.getOutputs().size());
+      return addColumnList(analysis.sql(), insert, table, columnCount.get());
     }
     var names = new ArrayList<>(insert.columns());
     var addedItems = new ArrayList<String>();
@@ -75,6 +79,8 @@ public final class TimeDefaults {
     if (select != null
         && !select.items().isEmpty()
         && !select.isTableCommand()
+        // A default that equals a grouping expression would be NULL in the sets that omit it.
+        && !select.hasGroupingSets()
         && !(select.isDistinct() && select.distinctOn().isEmpty())) {
       // In a subquery, an untyped literal would become text instead of taking its column's type.
       splicer.insertText(select.items().getLast().span().end(), addedText);
@@ -101,7 +107,42 @@ public final class TimeDefaults {
         .toList();
   }
 
-  private static Block getQuery(Block insert) {
-    return insert.getNestedBlocks().getFirst().block();
+  /** Counts the outputs of {@code query}, also if it selects {@code *} from a write inside WITH. */
+  private static Optional<Integer> countColumns(Block root, Insert insert, Block query) {
+    if (!query.hasTrait(Block.Trait.UNKNOWN_OUTPUTS)) {
+      return Optional.of(query.getOutputs().size());
+    }
+    QueryBody.Select select = query.getSelect();
+    if (select == null
+        || select.from().size() != 1
+        || !(select.from().getFirst() instanceof TableReference reference)
+        || !insert.with().isEmpty()
+        || !query.getStatement().with().isEmpty()
+        || select.items().stream()
+            .anyMatch(item -> item.expression() instanceof Expression.FieldSelection)) {
+      return Optional.empty();
+    }
+    int starCount =
+        (int)
+            select.items().stream()
+                .filter(item -> item.expression() instanceof Expression.Star)
+                .count();
+    return root.getStatement().with().stream()
+        .filter(entry -> reference.names().equals(List.of(entry.name())))
+        .findFirst()
+        .flatMap(entry -> findNestedBlock(root, entry.bodySpan()))
+        .filter(body -> !body.hasTrait(Block.Trait.UNKNOWN_OUTPUTS))
+        .map(body -> select.items().size() - starCount + starCount * body.getOutputs().size());
+  }
+
+  private static Block getQuery(Block write, Insert insert) {
+    return findNestedBlock(write, insert.sourceSpan()).orElseThrow();
+  }
+
+  private static Optional<Block> findNestedBlock(Block parent, Span span) {
+    return parent.getNestedBlocks().stream()
+        .filter(nested -> nested.span().equals(span))
+        .map(Block.Nested::block)
+        .findFirst();
   }
 }

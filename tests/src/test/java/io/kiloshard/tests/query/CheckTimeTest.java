@@ -176,12 +176,35 @@ class CheckTimeTest {
             "INSERT INTO events SELECT * FROM unnest(ARRAY[21, 22])",
             "INSERT INTO events SELECT * FROM json_populate_record(NULL::events, json_build_object('id', 21))",
             "WITH ids AS (SELECT 21) INSERT INTO events TABLE ids",
+            "WITH added AS (INSERT INTO events VALUES (21) RETURNING *) INSERT INTO events SELECT id + 1 FROM added",
+            "WITH added AS (INSERT INTO events VALUES (21)) INSERT INTO events SELECT 22",
+            "WITH added AS (INSERT INTO events VALUES (21) RETURNING id + 1), copied AS (INSERT INTO events SELECT * FROM added) INSERT INTO events VALUES (23)",
+            "WITH added AS (INSERT INTO events VALUES (21) RETURNING id + 1, at), copied AS (INSERT INTO events TABLE added) INSERT INTO events VALUES (23)",
             "WITH added AS (INSERT INTO events VALUES (21) RETURNING id) INSERT INTO events SELECT id + 1 FROM added",
             "WITH added AS (INSERT INTO events SELECT 21) INSERT INTO events VALUES (22, DEFAULT)")) {
       assertSameInBothModes(sql, connection -> Sql.executeUpdate(connection, sql));
     }
     schema.assertSameRows(
         "WITH changed AS (UPDATE events SET at = DEFAULT WHERE id = 1 RETURNING at) SELECT at = now() FROM changed");
+  }
+
+  @Test
+  void groupingSetsDoNotNullifyDefault() throws Exception {
+    schema.executeOnBoth("CREATE TABLE totals (row_count int, day date DEFAULT CURRENT_DATE)");
+    schema.assertSameRows(
+        "INSERT INTO totals (row_count) SELECT count(*) FROM generate_series(1, 3) GROUP BY ROLLUP (CURRENT_DATE) RETURNING day IS NULL");
+  }
+
+  @Test
+  void quotedIdentifiersDoNotChangeWhichChecksAreRefused() throws SQLException {
+    schema.executeOnBoth("SET quote_all_identifiers = on", "CREATE TYPE due AS (at timestamptz)");
+    Sql.assertSqlState(
+        "0A000",
+        schema.getClusterConnection(),
+        "CREATE TABLE notes (body jsonb CHECK ((jsonb_populate_record(NULL::due, body)).at > '2000-01-01'))");
+    schema.executeOnBoth(
+        "CREATE TABLE events (at timestamptz CHECK (at = now()))",
+        "INSERT INTO events VALUES (now())");
   }
 
   @Test
@@ -341,6 +364,7 @@ class CheckTimeTest {
         "note::timestamptz > now()",
         "(note::jsonb ->> 'due')::date > '2000-01-01'",
         "cardinality(string_to_array(note, ',')::date[]) > 0",
+        "array_in(note::cstring, 1082, -1) IS NOT NULL",
         "NOT isempty(note::tstzrange)"
       })
   void refusesCheckThatParsesATime(String condition) throws Exception {
