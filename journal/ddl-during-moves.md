@@ -18,6 +18,10 @@ The wrong assumption behind both wrong answers was that a version check at the e
 did start again, but their statements under the old catalog had committed. Both new checks run after the statement has its table
 lock, so DDL on that table cannot commit between the check and the statement's commit.
 
+`ALTER SCHEMA RENAME` locks no table, so the target's check still passes while the source has committed the change and the target has
+only prepared it. A test that stages the change stream of that interval on the source overwrote **26 of 26 rows that the target owned**.
+The source therefore also checks its own version after it creates the slot, and ends the attempt when the stream reaches a catalog change.
+
 ## Options for validation
 
 Compared by reasoning; only the last was built.

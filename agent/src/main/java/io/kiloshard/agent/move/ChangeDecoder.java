@@ -51,6 +51,8 @@ final class ChangeDecoder {
       """
           .formatted(BucketRows.UPDATING_FOREIGN_KEY_CONDITION);
 
+  private static final TableName CATALOG_TABLE = new TableName("kiloshard", "catalog");
+
   private final Map<TableName, Table> movingTables;
   private final BucketSet buckets;
   private final Map<Integer, Relation> relations = new HashMap<>();
@@ -91,9 +93,13 @@ final class ChangeDecoder {
 
   private void readRelation(ByteBuf message) {
     int oid = message.readInt();
-    Table table =
-        movingTables.get(
-            new TableName(ResponseBodies.readString(message), ResponseBodies.readString(message)));
+    var name =
+        new TableName(ResponseBodies.readString(message), ResponseBodies.readString(message));
+    if (name.equals(CATALOG_TABLE)) {
+      // Later changes use the names of the next catalog, which the target may only have prepared.
+      throw Export.createSchemaChangeError();
+    }
+    Table table = movingTables.get(name);
     if (table == null) {
       relations.remove(oid);
       return;

@@ -4,6 +4,7 @@ import io.kiloshard.agent.ownership.BucketGate;
 import io.kiloshard.agent.page.ShardPublisher;
 import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.ShardRuntime;
+import io.kiloshard.agent.schema.ShardSchema;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.error.SqlException;
@@ -112,6 +113,10 @@ final class Export {
           runtime.withConnection(source -> new ChangeDecoder(source, catalog, attempt.buckets()));
       var changes = new ChangeStream(runtime, replication, decoder, writer);
       String snapshotName = changes.createSlot();
+      // The decoder detects only the catalog changes that follow the snapshot.
+      if (runtime.withConnection(ShardSchema::readCatalog).version() != catalog.version()) {
+        throw createSchemaChangeError();
+      }
       phase = Phase.COPYING;
       try (Connection source = runtime.openConnection();
           var _ = SnapshotWatchdog.watchConnection(runtime, source)) {
@@ -120,6 +125,10 @@ final class Export {
       phase = Phase.STREAMING;
       Cutover.run(new CutoverSteps(changes, writer));
     }
+  }
+
+  static SqlException createSchemaChangeError() {
+    return new SqlException(SqlState.SERIALIZATION_FAILURE, "the schema changed during the move");
   }
 
   /** Returns statements that set the sequences' positions, which logical decoding omits. */
@@ -203,8 +212,7 @@ final class Export {
     public boolean sealHold() {
       // DDL writes every bucket, so the version cannot change while the drained hold is intact.
       if (runtime.getCatalog().version() != catalog.version()) {
-        throw new SqlException(
-            SqlState.SERIALIZATION_FAILURE, "the schema changed during the move");
+        throw createSchemaChangeError();
       }
       // The hold's timeout still applies while an unreachable subscriber's lease runs out.
       runtime.awaitOnLoop(() -> Objects.requireNonNull(leaseReplacement));

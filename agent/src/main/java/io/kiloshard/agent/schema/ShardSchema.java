@@ -17,8 +17,6 @@ import java.util.List;
 
 /** Creates and checks the bookkeeping schema of a shard. */
 public final class ShardSchema {
-  public static final String SELECT_CATALOG = "SELECT document FROM kiloshard.catalog";
-
   private static final int FORMAT_VERSION = 1;
   private static final List<String> SCRIPTS =
       List.of("shard.sql", "catalog.sql", "checks.sql", "buckets.sql", "query.sql", "repair.sql");
@@ -114,10 +112,8 @@ public final class ShardSchema {
   }
 
   public static Catalog readCatalog(Connection connection) throws SQLException {
-    return decodeCatalog(Queries.queryValue(connection, String.class, SELECT_CATALOG));
-  }
-
-  public static Catalog decodeCatalog(String document) {
+    String document =
+        Queries.queryValue(connection, String.class, "SELECT document FROM kiloshard.catalog");
     return Json.decode(document.getBytes(StandardCharsets.UTF_8), Catalog.class);
   }
 

@@ -117,14 +117,18 @@ final class SchemaChanger {
         Stream.concat(replayStatements.stream(), identityStatements.stream()).toList();
     DdlLogEntry entry = DdlLogEntry.createEntry(next.version(), context.getSettings(), statements);
     List<Integer> loggingShardIds = statements.isEmpty() ? List.of() : next.shardIds();
-    return Futures.runSequentially(
-            builder.getRowChecks(), check -> check.verifyRows(access, next.shardIds(), foreignRows))
+    // A row check deletes foreign rows, which requires a replica identity.
+    return Futures.runSequentially(identityStatements, this::executeOnMembers)
+        .thenCompose(
+            _ ->
+                Futures.runSequentially(
+                    builder.getRowChecks(),
+                    check -> check.verifyRows(access, next.shardIds(), foreignRows)))
         .thenCompose(
             _ ->
                 statements.isEmpty()
                     ? CompletableFuture.allOf()
                     : OWNER_CHECK.verifyRows(access, next.shardIds().subList(0, 1), foreignRows))
-        .thenCompose(_ -> Futures.runSequentially(identityStatements, this::executeOnMembers))
         .thenCompose(
             _ ->
                 Futures.mapConcurrently(

@@ -138,11 +138,7 @@ class SchemaChangeDuringMoveTest {
     Sql.executeSql(
         connection, "CREATE TABLE amounts (amount int PRIMARY KEY) WITH (reference = true)");
     moveUntilCleanup();
-    long sourceKey =
-        Sql.queryLong(
-            connection,
-            "SELECT min(n) FROM generate_series(1, 20000) n WHERE hashint8extended(n, 0) & 1023 = "
-                + (2 + sourceIndex));
+    long sourceKey = findKeyOnShard(sourceIndex);
 
     Sql.executeSql(
         connection,
@@ -210,6 +206,74 @@ class SchemaChangeDuringMoveTest {
     assertThat(countRows("items")).isEqualTo(countRows(MOVING_KEYS));
   }
 
+  @Test
+  void dropsThePrimaryKeyInAChangeThatChecksRows() throws SQLException {
+    Sql.executeSql(
+        connection,
+        "CREATE TABLE items (id int PRIMARY KEY) WITH (shard_key = 'id')",
+        "INSERT INTO items SELECT n FROM " + MOVING_KEYS);
+    moveUntilCleanup();
+
+    Sql.executeSql(
+        connection,
+        "DELETE FROM items",
+        "ALTER TABLE items DROP CONSTRAINT items_pkey, ADD serial bigint GENERATED ALWAYS AS IDENTITY");
+
+    assertThat(cluster.queryShards("SELECT serial FROM m.items")).isEmpty();
+  }
+
+  /**
+   * Renaming a schema locks no table, so the import continues while the target has only prepared
+   * the change. A transaction on the source alone produces the change stream of that interval.
+   */
+  @Test
+  void appliesNoChangeAfterACatalogThatTheTargetLacks() throws SQLException {
+    long targetKey = findKeyOnShard(1 - sourceIndex);
+    Sql.executeSql(
+        connection,
+        "CREATE TABLE items (id int, owner int) WITH (shard_key = 'id')",
+        "CREATE SCHEMA n",
+        "CREATE TABLE n.items (id int, owner int PRIMARY KEY) WITH (shard_key = 'owner')",
+        "INSERT INTO items SELECT " + targetKey + ", n FROM " + MOVING_KEYS,
+        "INSERT INTO n.items SELECT n, n FROM " + MOVING_KEYS);
+    moveUntilImportOf("z.last");
+
+    String swapSql =
+        """
+        ALTER SCHEMA m RENAME TO swapped; ALTER SCHEMA n RENAME TO m; ALTER SCHEMA swapped RENAME TO n;
+        UPDATE kiloshard.catalog SET version = version
+        """;
+    Sql.executeSql(source, "BEGIN", swapSql, "UPDATE m.items SET id = id", swapSql, "COMMIT");
+    finishMove();
+
+    assertThat(countRows("items WHERE id = " + targetKey)).isEqualTo(countRows(MOVING_KEYS));
+    Sql.executeSql(connection, "DROP SCHEMA n CASCADE");
+  }
+
+  @Test
+  void rejectsASnapshotWithANewerCatalog() throws SQLException {
+    String setVersionSql =
+        "UPDATE kiloshard.catalog SET document = jsonb_set(document::jsonb, '{version}', to_jsonb(version + %d))";
+    Sql.executeSql(source, setVersionSql.formatted(1));
+    try {
+      startMove();
+
+      Polling.waitUntil(
+          "the attempt fails",
+          () -> cluster.getStatus().toString().contains("the schema changed during the move"));
+    } finally {
+      Sql.executeSql(source, setVersionSql.formatted(0));
+    }
+  }
+
+  /** Returns a key of a bucket that never leaves the shard with {@code shardIndex}. */
+  private long findKeyOnShard(int shardIndex) throws SQLException {
+    return Sql.queryLong(
+        connection,
+        "SELECT min(n) FROM generate_series(1, 20000) n WHERE hashint8extended(n, 0) & 1023 = "
+            + (2 + shardIndex));
+  }
+
   private void createInvalidRows(String table) throws SQLException {
     Sql.executeSql(
         connection,
@@ -247,10 +311,7 @@ class SchemaChangeDuringMoveTest {
 
   private void moveUntilLockWait(Connection shard, String table) throws SQLException {
     Sql.executeSql(shard, "BEGIN", "LOCK " + table + " IN SHARE MODE");
-    String targetName = "shard-" + (1 - sourceIndex);
-    move =
-        CompletableFuture.runAsync(
-            () -> cluster.runCommand("bucket", "move", "0", "--to", targetName));
+    startMove();
     Polling.waitUntil(
         "the move waits for " + table,
         () ->
@@ -259,6 +320,13 @@ class SchemaChangeDuringMoveTest {
                     "SELECT count(*) FROM pg_locks WHERE relation = ?::regclass AND NOT granted",
                     table)
                 > 0);
+  }
+
+  private void startMove() {
+    String targetName = "shard-" + (1 - sourceIndex);
+    move =
+        CompletableFuture.runAsync(
+            () -> cluster.runCommand("bucket", "move", "0", "--to", targetName));
   }
 
   private void finishMove() throws SQLException {
