@@ -68,7 +68,9 @@ final class ShardSupervisor implements AutoCloseable {
           delayMillis = MIN_RETRY_DELAY_MILLIS;
         } catch (SQLException | RuntimeException e) {
           String problem =
-              e instanceof SQLException || e instanceof SqlException
+              e instanceof SQLException
+                      || e instanceof SqlException
+                      || e instanceof IllegalArgumentException
                   ? String.valueOf(e.getMessage())
                   : SqlException.from(e).getMessage();
           closeRuntime(problem);

@@ -17,7 +17,7 @@ import java.util.List;
 
 /** Creates and checks the bookkeeping schema of a shard. */
 public final class ShardSchema {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final List<String> SCRIPTS =
       List.of("shard.sql", "catalog.sql", "checks.sql", "buckets.sql", "query.sql", "repair.sql");
 
