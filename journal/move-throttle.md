@@ -167,3 +167,25 @@ Proxies therefore keep their inlining.
 
 A scheduler trace at that rate shows why none helped: the median wait for a CPU is 0.05 ms and the p99 1 ms, in every process. A disk request takes 0.14 ms.
 By calculation, a transfer's median of 10 ms is some forty such steps and ten iterations of an agent's loop, none of which dominates.
+
+## Result
+
+Old and new code alternated on new clusters with durable commits, for 60 s at 35,000 ops/s. The host was slower in all three runs of the new code:
+PostgreSQL's CPU time for an operation in the preceding closed loop was 95, 106 and 86 µs, against 97, 120 and 117.
+
+| p99, ms | `474cd16` | `265ba3d` |
+|---|---|---|
+| `get_order` | 33, 39, 25 | 26, 26, 28 |
+| `merchant_page` | 51, 56, 32 | 25, 25, 28 |
+| `transfer` | 71, 72, 44 | 44, 46, 49 |
+| The worst second | 150, 200, 122 | 62, 66, 68 |
+
+The new code costs some throughput. With both clusters up and alternating 4 s closed loops, the old code served 53,295, 52,745 and 56,551 ops/s, and the new
+51,964, 50,508 and 50,708. Proxies used 2 to 5 µs more for an operation, presumably because they do not speculate. The paired comparison above had not shown that.
+
+The target is still missed; docs/scale.md has the runs. Two costs are known and remain:
+
+- The join commits on all shards at once, and holds each shard's statements for 10 to 30 ms. With the backlog, that takes a quarter to a third of the
+  slow transfers that a minute allows. A change of members alone would not need to hold statements that name buckets.
+- At a low rate the CPUs are idle, so moves run at full speed and write 200 MB/s. One such run on a busy host had a `transfer` p99 of 245 ms. The guess is a saturated disk,
+  but a repeat at 8,000 ops/s on a quiet host, without the removal, had 14 ms and finished in 20 s.
