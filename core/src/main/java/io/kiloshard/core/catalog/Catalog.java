@@ -3,7 +3,6 @@ package io.kiloshard.core.catalog;
 import io.kiloshard.core.json.Json;
 import io.kiloshard.core.routing.BucketSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -117,9 +116,9 @@ public record Catalog(
    * Whether {@code sql} may name a table that differs in {@code other} or matches {@code filter}.
    */
   public boolean referencesChangedTable(String sql, Catalog other, Predicate<Table> filter) {
-    String text = normalizeText(sql);
+    var search = new NameSearch(sql);
     return Stream.concat(tables.stream(), other.tables.stream())
-        .filter(table -> containsName(text, table))
+        .filter(table -> search.mayContainName(table.name().name()))
         .anyMatch(
             table ->
                 !findTable(table.name()).equals(other.findTable(table.name()))
@@ -127,16 +126,7 @@ public record Catalog(
   }
 
   public static boolean mayNameTable(String sql, Table table) {
-    return containsName(normalizeText(sql), table);
-  }
-
-  private static boolean containsName(String normalizedSql, Table table) {
-    return normalizedSql.contains(normalizeText(table.name().name()))
-        || normalizedSql.contains("u&");
-  }
-
-  private static String normalizeText(String text) {
-    return text.replace("\"", "").toLowerCase(Locale.ROOT);
+    return new NameSearch(sql).mayContainName(table.name().name());
   }
 
   public Optional<Table> findTable(TableName name) {

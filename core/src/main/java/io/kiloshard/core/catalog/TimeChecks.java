@@ -1,7 +1,6 @@
 package io.kiloshard.core.catalog;
 
 import java.util.List;
-import java.util.Locale;
 
 /**
  * The objects through which a statement can evaluate a CHECK constraint that reads the time. Names
@@ -28,28 +27,6 @@ public record TimeChecks(List<String> tableNames, List<String> typeNames) {
   }
 
   private static boolean containsAnyName(String sql, List<String> names) {
-    if (names.isEmpty()) {
-      return false;
-    }
-    String text = sql.toLowerCase(Locale.ROOT);
-    return text.contains("u&\"")
-        || names.stream()
-            .anyMatch(
-                name -> containsWord(text, name.toLowerCase(Locale.ROOT).replace("\"", "\"\"")));
-  }
-
-  private static boolean containsWord(String text, String word) {
-    for (int start = text.indexOf(word); start >= 0; start = text.indexOf(word, start + 1)) {
-      if (!isWordCharacter(text, start - 1) && !isWordCharacter(text, start + word.length())) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private static boolean isWordCharacter(String text, int index) {
-    return index >= 0
-        && index < text.length()
-        && (Character.isLetterOrDigit(text.charAt(index)) || text.charAt(index) == '_');
+    return !names.isEmpty() && names.stream().anyMatch(new NameSearch(sql)::mayContainName);
   }
 }

@@ -23,6 +23,13 @@ class TimeChecksTest {
   }
 
   @Test
+  void identifierThatPostgresqlTruncatesNamesTheTable() {
+    var checks = new TimeChecks(List.of("t".repeat(63)), List.of());
+    assertThat(checks.isReachableFrom("DELETE FROM " + "t".repeat(70), true)).isTrue();
+    assertThat(checks.isReachableFrom("DELETE FROM " + "t".repeat(62), true)).isFalse();
+  }
+
+  @Test
   void domainCheckAffectsAllWritesAndReadsThatNameTheType() {
     var checks = new TimeChecks(List.of(), List.of("past"));
     assertThat(checks.isReachableFrom("INSERT INTO notes DEFAULT VALUES", true)).isTrue();
