@@ -7,6 +7,7 @@ import io.kiloshard.agent.schema.EpochFence;
 import io.kiloshard.agent.schema.ShardRoles;
 import io.kiloshard.agent.schema.ShardSchema;
 import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.json.FormatVersionException;
 import io.kiloshard.core.routing.ShardInfo;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -70,7 +71,7 @@ final class ShardSupervisor implements AutoCloseable {
           String problem =
               e instanceof SQLException
                       || e instanceof SqlException
-                      || e instanceof IllegalArgumentException
+                      || e instanceof FormatVersionException
                   ? String.valueOf(e.getMessage())
                   : SqlException.from(e).getMessage();
           closeRuntime(problem);

@@ -45,12 +45,9 @@ public final class Json {
     }
   }
 
-  /** Refuses a stored record that a release with another format wrote. */
   public static void checkFormatVersion(String recordName, int actual, int supported) {
     if (actual != supported) {
-      throw new IllegalArgumentException(
-          "%s has format version %d, but this release reads version %d"
-              .formatted(recordName, actual, supported));
+      throw new FormatVersionException(recordName, actual, supported);
     }
   }
 }

@@ -12,11 +12,10 @@ import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.core.shard.StartTimes;
 import io.kiloshard.proxy.gateway.ShardGateway;
 import io.kiloshard.sql.lexer.Lexer;
 import io.kiloshard.sql.rewrite.RelativeWords;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -123,8 +122,7 @@ SELECT (SELECT string_agg(coalesce(kiloshard.has_invalid_time(probe, $2)::int::t
                         : oid)
             .mapToObj(Integer::toString)
             .collect(joining(",", "{", "}"));
-    Instant time =
-        Instant.EPOCH.plus(context.getStartTimes().transactionMicros(), ChronoUnit.MICROS);
+
     return getGateway()
         .executeOnAnyShard(
             ShardCall.ofText(
@@ -132,7 +130,7 @@ SELECT (SELECT string_agg(coalesce(kiloshard.has_invalid_time(probe, $2)::int::t
                 PROBE_QUERY,
                 new String(Json.encode(probes), UTF_8),
                 types,
-                time.toString()))
+                StartTimes.formatTime(context.getStartTimes().transactionMicros())))
         .thenApply(RelativeTimeResolver::readRow);
   }
 
