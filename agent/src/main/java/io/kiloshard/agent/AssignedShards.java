@@ -19,6 +19,9 @@ import java.util.Map;
 
 /** Runs a {@link ShardSupervisor} for each shard whose primary this agent serves. Thread-safe. */
 final class AssignedShards implements AutoCloseable {
+  private static final long ACTIVATION_TIMEOUT_MILLIS = 500;
+  private static final long ACTIVATION_POLL_MILLIS = 20;
+
   private final AgentContext context;
   private final Map<Integer, ShardSupervisor> supervisors = new HashMap<>();
   private boolean closed;
@@ -69,12 +72,19 @@ final class AssignedShards implements AutoCloseable {
     supervisors.keySet().removeAll(unassigned.keySet());
   }
 
-  private Empty initializeShard(InitializeShard request) throws SQLException, IOException {
+  /** Waits for the activation too, so that the controller can prepare one shard at a time. */
+  private Empty initializeShard(InitializeShard request)
+      throws SQLException, IOException, InterruptedException {
     try (Connection connection =
         new ShardDatabase(context.getConfig(), request.shard().getPrimaryNode()).openConnection()) {
       ShardSchema.initializeShard(connection, request);
     }
     retryActivation(request.shard());
+    for (long millis = 0;
+        millis < ACTIVATION_TIMEOUT_MILLIS && context.findShard(request.shard().id()) == null;
+        millis += ACTIVATION_POLL_MILLIS) {
+      Thread.sleep(ACTIVATION_POLL_MILLIS);
+    }
     return new Empty();
   }
 

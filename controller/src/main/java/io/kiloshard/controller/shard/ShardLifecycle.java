@@ -28,8 +28,6 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,10 +41,6 @@ public final class ShardLifecycle {
 
   /** How long ready shards wait for those that are still starting, so that all join together. */
   private static final Duration MAX_JOIN_DELAY = Duration.ofSeconds(20);
-
-  /** An agent activates a shard after initializing it, which takes about this long. */
-  private static final Executor AFTER_ACTIVATION =
-      CompletableFuture.delayedExecutor(400, TimeUnit.MILLISECONDS);
 
   private final ClusterConfig config;
   private final ClusterState state;
@@ -104,8 +98,8 @@ public final class ShardLifecycle {
   }
 
   /**
-   * Returns the shards that joined. Each catalog change briefly holds every shard's statements, so
-   * they join together, and one at a time only if that fails.
+   * Returns the shards that joined. Each catalog change commits on every shard, so they join
+   * together, and one at a time only if that fails.
    */
   private List<Integer> joinShards(
       List<Integer> shardIds, RoutingTable table, List<SqlException> failures) {
@@ -153,9 +147,7 @@ public final class ShardLifecycle {
               .thenCompose(_ -> initializeShard(table, shard));
       initializations.put(shard, initialization);
       if (isFounded) {
-        predecessorsByAgent.put(
-            agentName,
-            initialization.thenRunAsync(() -> {}, AFTER_ACTIVATION).handle((_, _) -> true));
+        predecessorsByAgent.put(agentName, initialization.handle((_, _) -> true));
       }
     }
     return initializations;
