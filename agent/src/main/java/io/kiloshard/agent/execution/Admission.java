@@ -29,10 +29,10 @@ record Admission(
     Access access = statement.getAccess();
     if (access == Access.TRANSACTION_CONTROL) {
       action.run();
-    } else if (inCatalogChange || access == Access.DDL) {
+    } else if (inCatalogChange || access.changesCatalog()) {
       shard.runtime().getGate().admitRequest(this, transaction);
     } else {
-      shard.barrier().holdUntilLowered(statement, this::checkCatalog);
+      shard.barrier().holdUntilLowered(statement.getCatalogScope(), statement, this::checkCatalog);
     }
   }
 
@@ -47,7 +47,7 @@ record Admission(
       return BucketSet.EMPTY;
     }
     // Through foreign keys, a write to a reference table can reach rows of any bucket.
-    return getBuckets().isEmpty() || statement.getAccess() == Access.DDL
+    return getBuckets().isEmpty() || statement.getAccess().changesCatalog()
         ? BucketSet.ALL
         : getBuckets();
   }

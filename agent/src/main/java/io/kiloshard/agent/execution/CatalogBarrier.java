@@ -7,6 +7,7 @@ import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.ShardReply;
 import java.sql.SQLException;
 import java.util.ArrayDeque;
@@ -21,13 +22,25 @@ import org.jspecify.annotations.Nullable;
  * the change's own locks, so they are validated when they end. Confined to the event loop.
  */
 final class CatalogBarrier {
+  /** The part of the catalog that a request depends on. */
+  enum Scope {
+    SCHEMA,
+    SCHEMA_AND_MEMBERS;
+
+    /** Corresponds to {@link Catalog#getRequestVersion}. */
+    static Scope of(BucketSet buckets) {
+      return buckets.isEmpty() ? SCHEMA_AND_MEMBERS : SCHEMA;
+    }
+  }
+
   private record HeldAction(@Nullable PendingRequest request, Runnable action) {}
 
   private final ShardRuntime runtime;
   private final BackendPool pool;
   private final Queue<HeldAction> heldActions = new ArrayDeque<>();
   private final Queue<CompletableFuture<Void>> drainWaiters = new ArrayDeque<>();
-  private int raisedCount;
+  private int changeCount;
+  private int schemaChangeCount;
   private int activeBatchCount;
 
   CatalogBarrier(ShardRuntime runtime, BackendPool pool) {
@@ -35,13 +48,13 @@ final class CatalogBarrier {
     this.pool = pool;
   }
 
-  /** Whether the runtime's catalog may be behind the shard's. */
-  boolean isRaised() {
-    return raisedCount > 0;
+  /** Whether {@code scope} of the runtime's catalog may be behind the shard's. */
+  boolean isRaised(Scope scope) {
+    return (scope == Scope.SCHEMA ? schemaChangeCount : changeCount) > 0;
   }
 
-  void runWhenLowered(Runnable action) {
-    holdUntilLowered(null, action);
+  void runWhenLowered(Scope scope, Runnable action) {
+    holdUntilLowered(scope, null, action);
   }
 
   void removeFinished() {
@@ -51,8 +64,8 @@ final class CatalogBarrier {
   /**
    * As {@link #runWhenLowered}, but {@code action} may be dropped once {@code request} finishes.
    */
-  void holdUntilLowered(@Nullable PendingRequest request, Runnable action) {
-    if (isRaised()) {
+  void holdUntilLowered(Scope scope, @Nullable PendingRequest request, Runnable action) {
+    if (isRaised(scope)) {
       holdAction(request, action);
     } else {
       action.run();
@@ -70,14 +83,12 @@ final class CatalogBarrier {
 
   /** Runs a commit that may change the catalog, and loads the catalog before it returns. */
   CompletableFuture<ShardReply> commitCatalogChange(
-      Supplier<CompletableFuture<ShardReply>> commit) {
-    raisedCount++;
-    var drained = new CompletableFuture<Void>();
-    drainWaiters.add(drained);
-    notifyIfDrained();
-    return drained
+      boolean changesSchema, Supplier<CompletableFuture<ShardReply>> commit) {
+    changeCount++;
+    schemaChangeCount += changesSchema ? 1 : 0;
+    return (changesSchema ? drainBatches() : CompletableFuture.allOf())
         .thenCompose(_ -> commit.get())
-        .thenCompose(reply -> reloadCatalog().thenApply(_ -> reply));
+        .thenCompose(reply -> reloadCatalog(changesSchema).thenApply(_ -> reply));
   }
 
   /** Whether a change since the statement's admission can affect its plan. */
@@ -105,6 +116,13 @@ final class CatalogBarrier {
         table -> !sameMembers && table.kind() == Table.Kind.REFERENCE && statement.mayWrite());
   }
 
+  private CompletableFuture<Void> drainBatches() {
+    var drained = new CompletableFuture<Void>();
+    drainWaiters.add(drained);
+    notifyIfDrained();
+    return drained;
+  }
+
   private void notifyIfDrained() {
     while (activeBatchCount == 0 && !drainWaiters.isEmpty()) {
       drainWaiters.remove().complete(null);
@@ -112,10 +130,10 @@ final class CatalogBarrier {
   }
 
   /** The pool has no superuser backend as a rule, and statements would wait while one starts. */
-  private CompletableFuture<Void> reloadCatalog() {
+  private CompletableFuture<Void> reloadCatalog(boolean changesSchema) {
     return CompletableFuture.supplyAsync(
             this::readCatalog, task -> runtime.startThread("catalog-reload", task))
-        .thenAcceptAsync(this::lowerBarrier, runtime.getEventLoop());
+        .thenAcceptAsync(catalog -> lowerBarrier(catalog, changesSchema), runtime.getEventLoop());
   }
 
   private Catalog readCatalog() {
@@ -126,7 +144,7 @@ final class CatalogBarrier {
     }
   }
 
-  private void lowerBarrier(Catalog catalog) {
+  private void lowerBarrier(Catalog catalog, boolean changesSchema) {
     if (!runtime.isOpen()) {
       throw runtime.createClosedError();
     }
@@ -137,8 +155,9 @@ final class CatalogBarrier {
     if (catalog.schemaVersion() > previous.schemaVersion()) {
       pool.invalidateStatements();
     }
-    raisedCount--;
-    while (!isRaised() && !heldActions.isEmpty()) {
+    changeCount--;
+    schemaChangeCount -= changesSchema ? 1 : 0;
+    while (changeCount == 0 && !heldActions.isEmpty()) {
       heldActions.remove().action().run();
     }
   }

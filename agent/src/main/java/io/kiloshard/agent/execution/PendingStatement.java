@@ -73,6 +73,10 @@ final class PendingStatement extends PendingRequest {
     return describeOnly ? Access.READ : profile.statement.access();
   }
 
+  CatalogBarrier.Scope getCatalogScope() {
+    return CatalogBarrier.Scope.of(request.buckets());
+  }
+
   boolean mayWrite() {
     return getAccess() != Access.READ;
   }

@@ -184,7 +184,7 @@ public final class ShardExecutor {
     return shard.runtime().isOpen()
         && acceptsNewWork()
         && shard.runtime().getGate().admitsReads(buckets)
-        && !shard.barrier().isRaised()
+        && !shard.barrier().isRaised(CatalogBarrier.Scope.of(buckets))
         && shard.runtime().getCatalog().getRequestVersion(buckets) == catalogVersion
         && shard.commitCounter().hasCommit(commitCounter);
   }
@@ -245,6 +245,7 @@ public final class ShardExecutor {
     shard
         .barrier()
         .holdUntilLowered(
+            CatalogBarrier.Scope.SCHEMA_AND_MEMBERS,
             request,
             () ->
                 request.completeWithReply(

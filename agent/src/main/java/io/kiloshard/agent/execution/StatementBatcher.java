@@ -164,7 +164,11 @@ final class StatementBatcher {
             .handle(
                 (backend, failure) -> {
                   if (failure == null) {
-                    shard.barrier().runWhenLowered(() -> sendBatch(backend));
+                    // Only reference writes depend on the members after admission, and they are
+                    // never batched.
+                    shard
+                        .barrier()
+                        .runWhenLowered(CatalogBarrier.Scope.SCHEMA, () -> sendBatch(backend));
                   } else {
                     failQueue(SqlException.from(failure));
                   }

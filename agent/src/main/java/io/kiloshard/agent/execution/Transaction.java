@@ -67,6 +67,7 @@ final class Transaction {
   private long preparedNanos;
   private int statementCount;
   private boolean changesCatalog;
+  private boolean changesSchema;
   private boolean isConnectedCopy;
 
   Transaction(
@@ -93,6 +94,7 @@ final class Transaction {
   void inheritPrepared(PreparedName name) {
     shard.writes().inheritTransaction(id);
     changesCatalog = true;
+    changesSchema = true;
     registerAtGate(false, BucketSet.ALL);
     markPrepared(name);
   }
@@ -321,7 +323,8 @@ final class Transaction {
   }
 
   private void runStatement(PendingStatement statement) {
-    changesCatalog |= statement.getAccess() == Access.DDL;
+    changesCatalog |= statement.getAccess().changesCatalog();
+    changesSchema |= statement.getAccess() == Access.DDL;
     isConnectedCopy |= statement.isCopy();
     statementCount++;
     Command command = statement.createCommand();
@@ -361,11 +364,14 @@ final class Transaction {
                     shard
                         .barrier()
                         .runWhenLowered(
+                            statement.getCatalogScope(),
                             () -> handler.accept(reply, shard.barrier().isStale(statement)))));
   }
 
   private CompletableFuture<ShardReply> runCommit(Supplier<CompletableFuture<ShardReply>> commit) {
-    return changesCatalog ? shard.barrier().commitCatalogChange(commit) : commit.get();
+    return changesCatalog
+        ? shard.barrier().commitCatalogChange(changesSchema, commit)
+        : commit.get();
   }
 
   private void endWithReply(PendingRequest request, CompletableFuture<ShardReply> lastStep) {

@@ -228,7 +228,7 @@ public final class WriteObserver {
     Execute request = write.request();
     Runnable checked =
         () -> {
-          if (request.call().statement().access() == Access.DDL) {
+          if (request.call().statement().access().changesCatalog()) {
             invalidation.run();
             recordSchemaChange(request.call().statement().writeScope());
           } else if (isPlanOutdated(write)) {

@@ -22,7 +22,7 @@ abstract class AgentFixture {
   @BeforeEach
   void connectProxy() {
     proxy = agent.connectProxy();
-    proxy.catalogVersion = agent.getRuntime().getCatalog().version();
+    proxy.catalogVersion = agent.getRuntime().getCatalog().schemaVersion();
     assertThat(proxy.runWrite("DROP TABLE IF EXISTS items")).isEqualTo("DROP TABLE");
     proxy.runWrite("CREATE TABLE items (id int PRIMARY KEY, amount int NOT NULL DEFAULT 0)");
   }

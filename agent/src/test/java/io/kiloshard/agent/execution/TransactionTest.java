@@ -8,10 +8,13 @@ import io.kiloshard.agent.TestProxy;
 import io.kiloshard.agent.schema.ShardRoles;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.json.Json;
+import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.Isolation;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardReply.Completed;
+import io.kiloshard.core.shard.ShardRequest.End;
+import io.kiloshard.core.shard.ShardRequest.Execute;
 import io.kiloshard.core.shard.ShardRequest.Fetch;
 import io.kiloshard.core.shard.ShardRequest.Participation;
 import io.kiloshard.core.shard.ShardRequest.Step;
@@ -24,6 +27,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -164,15 +168,7 @@ class TransactionTest extends AgentFixture {
     Participation change = createTransaction();
     proxy.sendStatement(change, Access.DDL, "SELECT pg_advisory_xact_lock(1)");
     proxy.sendStatement(change, Access.DDL, "ALTER TABLE items ADD note text");
-    proxy
-        .sendStatement(
-            change,
-            Access.DDL,
-            "SELECT kiloshard.store_catalog($1, $2, $3)",
-            ShardRoles.deriveToken(agent.getConfig()),
-            Long.toString(next.version()),
-            new String(Json.encode(next), StandardCharsets.UTF_8))
-        .join();
+    storeCatalog(change, Access.DDL, next);
     var unrelated =
         proxy.sendStatement(
             createTransaction(), Access.WRITE, "SELECT 7 FROM pg_advisory_xact_lock(1)");
@@ -188,6 +184,55 @@ class TransactionTest extends AgentFixture {
     assertThat(awaitText(unrelated)).isEqualTo("7");
     proxy.catalogVersion = next.version();
     assertThat(proxy.runRead("SELECT * FROM items")).isEqualTo("SELECT 0");
+  }
+
+  @Test
+  void changeOfMembersHoldsOnlyRequestsWithoutBuckets() throws SQLException {
+    Catalog next = agent.getRuntime().getCatalog().changeMembers(List.of(0, 1));
+    proxy
+        .sendStatement(
+            null, Access.WRITE, "CREATE TABLE deferred (id int UNIQUE INITIALLY DEFERRED)")
+        .join();
+    Participation blocker = createTransaction();
+    Participation change = createTransaction();
+    proxy.runWrite(blocker, "INSERT INTO deferred VALUES (1)");
+    proxy.runWrite(change, "INSERT INTO deferred VALUES (1)");
+    storeCatalog(change, Access.MEMBERSHIP, next);
+    var commit = proxy.sendRequest(new End(0, Step.COMMIT, change.id(), 0));
+    agent.waitForBackends(1, WAITS_FOR_LOCK);
+
+    var withoutBuckets =
+        proxy.sendRequest(
+            new Execute(
+                0,
+                ShardCall.ofText(Access.READ, "SELECT 1"),
+                proxy.settings,
+                null,
+                BucketSet.EMPTY,
+                next.version() - 1,
+                null,
+                1,
+                0,
+                0));
+    assertThat(proxy.runWrite("INSERT INTO items VALUES (1)")).isEqualTo("INSERT 0 1");
+    assertThat(proxy.runWrite(blocker, "INSERT INTO items VALUES (2)")).isEqualTo("INSERT 0 1");
+    assertThat(List.of(commit, withoutBuckets)).noneMatch(CompletableFuture::isDone);
+
+    proxy.runStep(blocker, Step.ROLLBACK);
+    assertThat(awaitText(commit)).isEqualTo("COMMIT");
+    assertThat(awaitText(withoutBuckets)).isEqualTo("STALE_CATALOG");
+  }
+
+  private void storeCatalog(Participation change, Access access, Catalog catalog) {
+    proxy
+        .sendStatement(
+            change,
+            access,
+            "SELECT kiloshard.store_catalog($1, $2, $3)",
+            ShardRoles.deriveToken(agent.getConfig()),
+            Long.toString(catalog.version()),
+            new String(Json.encode(catalog), StandardCharsets.UTF_8))
+        .join();
   }
 
   private String copyRows(String data) {

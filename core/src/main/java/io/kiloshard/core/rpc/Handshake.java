@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * then an HMAC over both nonces. The server sends its HMAC only after verifying the client's.
  */
 final class Handshake {
-  private static final int PROTOCOL_VERSION = 1;
+  private static final int PROTOCOL_VERSION = 2;
   private static final int NONCE_BYTES = 16;
   private static final SecureRandom RANDOM = new SecureRandom();
 

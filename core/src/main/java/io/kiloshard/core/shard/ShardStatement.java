@@ -43,7 +43,16 @@ public record ShardStatement(
     /** Savepoint commands, which are valid in a failed transaction. No check applies. */
     TRANSACTION_CONTROL,
     /** Runs on its own backend outside any transaction block, as VACUUM must. */
-    MAINTENANCE
+    MAINTENANCE,
+    /**
+     * As {@link #DDL}, but stores a catalog that differs only in its members. Unless the
+     * transaction also has DDL on that shard, its commit holds only requests without buckets.
+     */
+    MEMBERSHIP;
+
+    public boolean changesCatalog() {
+      return this == DDL || this == MEMBERSHIP;
+    }
   }
 
   public ShardStatement {
@@ -91,7 +100,7 @@ public record ShardStatement(
           catalog.timeChecks().isReachableFrom(sql, true) && !sql.startsWith("LOCK");
       // The statement may add and validate the first constraint that reads the time.
       case DDL -> true;
-      case MAINTENANCE, TRANSACTION_CONTROL -> false;
+      case MAINTENANCE, MEMBERSHIP, TRANSACTION_CONTROL -> false;
     };
   }
 

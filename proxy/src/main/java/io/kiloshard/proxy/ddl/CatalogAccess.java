@@ -116,15 +116,19 @@ record CatalogAccess(ShardGateway gateway, String token) {
   /** Invalidates the cached pages of {@code scope}, or all if that is null. */
   CompletableFuture<Void> storeCatalog(
       List<Integer> shardIds, Catalog catalog, @Nullable WriteScope scope) {
-    ShardCall call =
-        ShardCall.ofText(
-                Access.DDL,
-                "SELECT kiloshard.store_catalog($1, $2, $3)",
-                token,
-                Long.toString(catalog.version()),
-                formatJson(catalog))
-            .withWriteScope(scope);
-    return gateway.executeOnShards(shardIds, call).thenRun(() -> gateway.stageCatalog(catalog));
+    return gateway
+        .executeOnShards(shardIds, createStoreCall(Access.DDL, catalog).withWriteScope(scope))
+        .thenRun(() -> gateway.stageCatalog(catalog));
+  }
+
+  /** The caller must stage {@code catalog} once every shard has run the call. */
+  ShardCall createStoreCall(Access access, Catalog catalog) {
+    return ShardCall.ofText(
+        access,
+        "SELECT kiloshard.store_catalog($1, $2, $3)",
+        token,
+        Long.toString(catalog.version()),
+        formatJson(catalog));
   }
 
   CompletableFuture<Result> appendLogEntry(int shardId, DdlLogEntry entry) {

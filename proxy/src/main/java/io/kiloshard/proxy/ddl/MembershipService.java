@@ -12,6 +12,7 @@ import io.kiloshard.core.rpc.ControlMethods;
 import io.kiloshard.core.shard.AcceptDataLoss;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.SessionSettings;
+import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.WriteScope;
 import io.kiloshard.proxy.gateway.Futures;
@@ -125,6 +126,10 @@ public final class MembershipService {
         catalog.changeMembers(
             allIds.stream().filter(id -> member || !changedIds.contains(id)).toList());
     RoutingTable table = change.routingTable();
+    ShardCall storeCall =
+        access
+            .createStoreCall(ShardStatement.Access.MEMBERSHIP, next)
+            .withWriteScope(WriteScope.EMPTY);
     return runByAgent(table, joiningIds, id -> ShardJoiner.copySchema(access, catalog, id))
         // Writes to reference tables wait from here on, so all shards copy them at once.
         .thenCompose(
@@ -132,9 +137,8 @@ public final class MembershipService {
                 Futures.mapConcurrently(
                     joiningIds, id -> ShardJoiner.copyReferenceRows(access, catalog, id)))
         .thenCompose(
-            _ ->
-                runByAgent(
-                    table, allIds, id -> access.storeCatalog(List.of(id), next, WriteScope.EMPTY)));
+            _ -> runByAgent(table, allIds, id -> access.gateway().executeOnShard(id, storeCall)))
+        .thenRun(() -> access.gateway().stageCatalog(next));
   }
 
   /**
