@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 public final class ControllerServer implements AutoCloseable {
   private static final Duration ROUND_INTERVAL = Duration.ofMillis(50);
 
+  /** While a drained shard deletes its rows, each check fetches the reports of all shards. */
+  private static final Duration REMOVAL_INTERVAL = Duration.ofMillis(500);
+
   private final EventLoopGroup group = Transport.createEventLoopGroup("controller", 1);
   private final ControlMethods methods = new ControlMethods();
   private final ClusterConfig config;
@@ -100,7 +103,7 @@ public final class ControllerServer implements AutoCloseable {
         List.of(
             Thread.ofVirtual().name("replication").start(replication::runAsLeader),
             new PeriodicTask(ROUND_INTERVAL, lifecycle::createShards).startThread("shard-creation"),
-            new PeriodicTask(ROUND_INTERVAL, lifecycle::removeDrainedShards)
+            new PeriodicTask(REMOVAL_INTERVAL, lifecycle::removeDrainedShards)
                 .startThread("shard-removal"),
             new PeriodicTask(ROUND_INTERVAL, scheduler::runRound).startThread("move-scheduler"));
     try {
