@@ -2,12 +2,16 @@ package io.kiloshard.agent.page;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.FetchSizes;
 import io.kiloshard.core.shard.RowBatch;
+import io.kiloshard.core.shard.ShardGroup;
 import io.kiloshard.pgwire.value.MergeHeap;
 import io.kiloshard.pgwire.value.RowComparator;
+import io.kiloshard.pgwire.value.RowCursor;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -25,7 +29,12 @@ final class GroupMerge {
   private static final int REFRESH_MARGIN_ROWS = 3;
 
   private final ShardReader reader;
+
+  /** Whether the query is a prefix. The result of another cannot be refreshed. */
+  private final boolean hasBucketColumn;
+
   private final RowComparator comparator;
+  private final List<ShardGroup.Assignment> assignments;
   private final int minRowCount;
   private final int maxRowCount;
   private final int[] limits;
@@ -37,14 +46,18 @@ final class GroupMerge {
    */
   GroupMerge(
       ShardReader reader,
+      boolean hasBucketColumn,
       RowComparator comparator,
-      int shardCount,
+      ShardGroup group,
       int minRowCount,
       int maxRowCount) {
     this.reader = reader;
+    this.hasBucketColumn = hasBucketColumn;
     this.comparator = comparator;
     this.minRowCount = minRowCount;
     this.maxRowCount = maxRowCount;
+    assignments = group.getAssignments();
+    int shardCount = assignments.size();
     limits = new int[shardCount];
     Arrays.fill(
         limits,
@@ -63,16 +76,19 @@ final class GroupMerge {
   /** Replaces the rows of some shards. The result ends no later than the rows that are kept. */
   CompletableFuture<SortedRows> refreshShards(SortedRows rows, BitSet staleIndexes) {
     if (staleIndexes.cardinality() < limits.length) {
-      known = rows.withoutShards(staleIndexes);
+      BucketSet staleBuckets = BucketSet.EMPTY;
       for (int index = staleIndexes.nextSetBit(0);
           index >= 0;
           index = staleIndexes.nextSetBit(index + 1)) {
-        // A shard whose buckets have changed has no known rows.
-        int knownCount = rows.countRows(index);
+        BucketSet buckets = assignments.get(index).buckets();
+        staleBuckets = staleBuckets.union(buckets);
+        // Buckets from another agent have no known rows.
+        int knownCount = rows.countRows(buckets);
         int expectedCount =
             knownCount > 0 ? knownCount : rows.getRowCount() * 5 / 4 / limits.length;
         limits[index] = (int) FetchSizes.roundLimit(expectedCount + REFRESH_MARGIN_ROWS);
       }
+      known = rows.withoutBuckets(staleBuckets);
     }
     return readAndMerge(staleIndexes);
   }
@@ -102,7 +118,7 @@ final class GroupMerge {
       heap.addBatch(index, batches[index]);
     }
     byte[][] rows = new byte[maxRowCount][];
-    short[] shardIndexes = new short[maxRowCount];
+    short[] buckets = new short[maxRowCount];
     int rowCount = 0;
     int knownCount = 0;
     while (true) {
@@ -111,21 +127,22 @@ final class GroupMerge {
               ? known.getRowCount()
               : known.findRowIndex(knownCount, heap.peekRow(), false);
       int copyCount = Math.min(knownEnd - knownCount, maxRowCount - rowCount);
-      known.copyTo(knownCount, rows, shardIndexes, rowCount, copyCount);
+      known.copyTo(knownCount, rows, buckets, rowCount, copyCount);
       knownCount += copyCount;
       rowCount += copyCount;
       if (rowCount == maxRowCount || heap.isEmpty() || !known.coversRows(knownCount + 1)) {
         boolean isComplete =
             heap.isEmpty() && known.isComplete() && knownCount == known.getRowCount();
-        return completedFuture(new SortedRows(rows, shardIndexes, rowCount, isComplete));
+        return completedFuture(new SortedRows(rows, buckets, rowCount, isComplete));
       }
-      int shardIndex = heap.peekRow().getSourceIndex();
-      rows[rowCount] = heap.peekRow().copyRow();
-      shardIndexes[rowCount++] = (short) shardIndex;
+      RowCursor row = heap.peekRow();
+      int shardIndex = row.getSourceIndex();
+      rows[rowCount] = hasBucketColumn ? row.copyRowWithoutLastInt() : row.copyRow();
+      buckets[rowCount++] = (short) (hasBucketColumn ? row.getLastInt() : 0);
       if (!heap.removeRow() && batches[shardIndex].rowCount() == limits[shardIndex]) {
         return rowCount < minRowCount
             ? refillShard(shardIndex)
-            : completedFuture(new SortedRows(rows, shardIndexes, rowCount, false));
+            : completedFuture(new SortedRows(rows, buckets, rowCount, false));
       }
     }
   }

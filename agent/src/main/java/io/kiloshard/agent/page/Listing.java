@@ -1,5 +1,6 @@
 package io.kiloshard.agent.page;
 
+import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.PageQuery;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.RowBatch;
@@ -70,7 +71,7 @@ final class Listing {
   record PendingQuery(long version, int limit, CompletableFuture<RowBatch> rows) {}
 
   /** The only difference between two versions of a shard's rows. */
-  private record Change(int shardIndex, long oldVersion, long newVersion, byte[] row) {}
+  private record Change(int bucket, long oldVersion, long newVersion, byte[] row) {}
 
   final Key key;
 
@@ -154,15 +155,29 @@ final class Listing {
     snapshot = newSnapshot;
   }
 
+  /** Returns the buckets whose rows were not read at {@code versions} or later. */
+  BucketSet findStaleBuckets(long[] versions) {
+    if (snapshot == null) {
+      return key.group().getBuckets();
+    }
+    BucketSet stale = BucketSet.EMPTY;
+    for (int index = 0; index < versions.length; index++) {
+      if (snapshot.versions()[index] < versions[index]) {
+        stale = stale.union(key.group().getAssignments().get(index).buckets());
+      }
+    }
+    return stale;
+  }
+
   /** Keeps {@code row} as the change between the two versions, and returns the added bytes. */
-  long addChange(int shardIndex, long oldVersion, long newVersion, WrittenRow row) {
+  long addChange(int bucket, long oldVersion, long newVersion, WrittenRow row) {
     if (format == null
         || !row.format().hasSameColumns(format)
         || !Arrays.equals(row.partitionValue(), partitionValue)) {
       return 0;
     }
     long oldBytes = ownBytes;
-    changes.add(new Change(shardIndex, oldVersion, newVersion, row.data()));
+    changes.add(new Change(bucket, oldVersion, newVersion, row.data()));
     ownBytes += CHANGE_OVERHEAD_BYTES + row.data().length;
     removeChanges(getMaxChangeCount());
     return ownBytes - oldBytes;
@@ -176,9 +191,10 @@ final class Listing {
     SortedRows rows = snapshot.rows();
     long[] versions = snapshot.versions().clone();
     for (Change change : changes) {
-      if (versions[change.shardIndex()] == change.oldVersion()) {
-        versions[change.shardIndex()] = change.newVersion();
-        rows.putRow(change.row(), change.shardIndex(), comparator, maxRowCount);
+      int shardIndex = key.group().findIndex(change.bucket());
+      if (versions[shardIndex] == change.oldVersion()) {
+        versions[shardIndex] = change.newVersion();
+        rows.putRow(change.row(), change.bucket(), comparator, maxRowCount);
       }
     }
     snapshot = new Snapshot(rows, versions);

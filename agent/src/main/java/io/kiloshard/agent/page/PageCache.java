@@ -10,10 +10,8 @@ import io.kiloshard.core.shard.ShardGroup;
 import io.kiloshard.core.shard.WrittenRow;
 import io.kiloshard.pgwire.value.RowComparator;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,61 +91,36 @@ public final class PageCache {
   }
 
   /**
-   * Returns a listing that has the buckets of {@code group}, and its assignments for {@code
-   * staleBuckets}, so that they can be queried. A move changes no row, so the other assignments
-   * keep their rows even if their buckets have moved.
+   * Replaces {@code old} by a listing for {@code group}. A move changes no row, so a shard is stale
+   * only if one of its buckets was stale or absent before.
    */
-  Listing regroupListing(
-      Listing old, PageCall.Lookup lookup, ShardGroup group, BucketSet staleBuckets) {
-    ShardGroup oldGroup = old.key.group();
-    ShardGroup newGroup =
-        oldGroup.equals(group) ? oldGroup : mixGroups(oldGroup, group, staleBuckets);
-    if (newGroup.equals(oldGroup)) {
-      return old;
-    }
+  Listing regroupListing(Listing old, PageCall.Lookup lookup, ShardGroup group) {
     Listing.Snapshot snapshot = old.getSnapshot();
-    long[] oldVersions = readVersions(old);
-    if (!old.isEvicted) {
-      requireNonNull(listingsByPartition.get(lookup.partitionHash())).remove(old);
-      evictListing(old);
-    }
-    Listing listing = addListing(lookup, old.key.withGroup(newGroup));
+    BucketSet oldBuckets = old.key.group().getBuckets();
+    BucketSet currentBuckets = oldBuckets.subtract(old.findStaleBuckets(readVersions(old)));
+    requireNonNull(listingsByPartition.get(lookup.partitionHash())).remove(old);
+    evictListing(old);
+    Listing listing = addListing(lookup, old.key.withGroup(group));
     listing.maxRowCount = old.maxRowCount;
     if (snapshot == null) {
       return listing;
     }
-    int[] newIndexes = new int[oldVersions.length];
     // A version of 0 precedes the listing's creation, so its shard is stale.
     long[] versions = new long[listing.writeTimes.length];
-    for (int index = 0; index < newIndexes.length; index++) {
-      newIndexes[index] = newGroup.getAssignments().indexOf(oldGroup.getAssignments().get(index));
-      if (newIndexes[index] >= 0 && snapshot.versions()[index] == oldVersions[index]) {
-        versions[newIndexes[index]] = listing.writeTimes[newIndexes[index]];
+    for (int index = 0; index < versions.length; index++) {
+      if (currentBuckets.containsAll(group.getAssignments().get(index).buckets())) {
+        versions[index] = listing.writeTimes[index];
       }
     }
-    listing.setSnapshot(new Listing.Snapshot(snapshot.rows().renumberShards(newIndexes), versions));
+    BucketSet removedBuckets = oldBuckets.subtract(group.getBuckets());
+    listing.setSnapshot(
+        new Listing.Snapshot(
+            removedBuckets.isEmpty()
+                ? snapshot.rows()
+                : snapshot.rows().withoutBuckets(removedBuckets),
+            versions));
     updateSize(listing);
     return listing;
-  }
-
-  /** Replaces as few assignments of {@code oldGroup} as possible by those of {@code group}. */
-  private static ShardGroup mixGroups(
-      ShardGroup oldGroup, ShardGroup group, BucketSet staleBuckets) {
-    BucketSet common = oldGroup.getBuckets().intersect(group.getBuckets());
-    BucketSet expanded = BucketSet.ALL.subtract(common).union(staleBuckets);
-    for (int size = 0; size < expanded.size(); ) {
-      size = expanded.size();
-      expanded = group.expandToAssignments(oldGroup.expandToAssignments(expanded));
-    }
-    BucketSet replaced = expanded;
-    return new ShardGroup(
-        Stream.concat(
-                oldGroup.getAssignments().stream()
-                    .filter(old -> !old.buckets().intersects(replaced)),
-                group.getAssignments().stream()
-                    .filter(current -> current.buckets().intersects(replaced)))
-            .sorted(Comparator.comparingInt(ShardGroup.Assignment::shardId))
-            .toList());
   }
 
   Listing createListing(PageCall.Lookup lookup, Listing.Key key) {
@@ -194,8 +167,8 @@ public final class PageCache {
         if (index < 0 || listing.writeTimes[index] == clock) {
           continue;
         }
-        if (row != null && group.getAssignments().get(index).buckets().containsAll(buckets)) {
-          chargeBytes(listing, listing.addChange(index, listing.writeTimes[index], clock, row));
+        if (row != null && buckets.size() == 1) {
+          chargeBytes(listing, listing.addChange(bucket, listing.writeTimes[index], clock, row));
         }
         listing.writeTimes[index] = clock;
       }

@@ -1,6 +1,7 @@
 package io.kiloshard.agent.page;
 
 import io.kiloshard.core.shard.PageCall;
+import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.SortKey;
@@ -39,13 +40,22 @@ final class PagePlan {
         new Variant(statement, limit), _ -> statement.appendSql(" LIMIT " + limit));
   }
 
+  /** Adds the result format of a prefix's bucket column. */
+  Parameters addBucketFormat(Parameters parameters) {
+    return parameters.withBinaryColumns(getColumnCount(), getColumnCount() + 1);
+  }
+
+  private int getColumnCount() {
+    return sortKeys.getLast().columnIndex() + 1;
+  }
+
   /** Returns the number of sorted {@code rows} that the keyset condition removes. */
   int countRowsBeforePage(SortedRows rows, PageCall.Lookup lookup) {
     byte[][] cursor = lookup.cursor();
     if (cursor.length == 0) {
       return 0;
     }
-    byte[][] cursorRow = new byte[sortKeys.getLast().columnIndex() + 1][];
+    byte[][] cursorRow = new byte[getColumnCount()][];
     for (int index = 0; index < cursor.length; index++) {
       cursorRow[sortKeys.get(index).columnIndex()] = cursor[index];
     }

@@ -4,6 +4,7 @@ import static io.kiloshard.agent.page.ListingPolicy.MAX_READ_ROW_COUNT;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.PageCall;
 import io.kiloshard.core.shard.PageQuery;
@@ -11,7 +12,6 @@ import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.core.shard.RowFormat;
 import io.kiloshard.core.shard.ShardCall;
-import io.kiloshard.core.shard.ShardGroup;
 import io.kiloshard.core.shard.ShardGroup.Assignment;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardRequest;
@@ -99,9 +99,8 @@ final class PageRead {
       return CompletableFuture.failedFuture(new CancellationException());
     }
     return createMerge(
-            createReader(
-                request.group(), request.call().query().statement(), request.call().parameters()),
-            request.group(),
+            createReader(request.call().query().statement(), request.call().parameters()),
+            /* hasBucketColumn= */ false,
             request.rowCount(),
             request.rowCount())
         .readAllShards()
@@ -127,14 +126,9 @@ final class PageRead {
           ? awaitRefresh(found).thenCompose(_ -> readThroughCache(lookup))
           : readFromShards();
     }
-    BucketSet staleBuckets =
-        found == null ? BucketSet.ALL : findStaleBuckets(found, cache.readVersions(found));
-    if (found != null) {
-      Listing regrouped = cache.regroupListing(found, lookup, request.group(), staleBuckets);
-      if (!regrouped.equals(found)) {
-        arrivalVersions = null;
-        return readListing(lookup, regrouped);
-      }
+    if (found != null && !found.key.group().equals(request.group())) {
+      arrivalVersions = null;
+      return readListing(lookup, cache.regroupListing(found, lookup, request.group()));
     }
     // A cursor beyond the known rows may be at any depth.
     boolean isDepthKnown =
@@ -147,12 +141,11 @@ final class PageRead {
       return readFromShards();
     }
     Listing listing = found != null ? found : cache.createListing(lookup, Listing.Key.of(request));
-    BitSet staleIndexes = findIndexes(listing, staleBuckets);
+    BitSet staleIndexes = findIndexes(findStaleBuckets(listing, cache.readVersions(listing)));
     CompletableFuture<SortedRows> current =
         snapshot != null && isCovered && isRefreshable(snapshot.rows(), staleIndexes.cardinality())
             ? refreshShards(listing, snapshot.rows(), staleIndexes, start)
-            : readAllShards(
-                cache.regroupListing(listing, lookup, request.group(), BucketSet.ALL), end);
+            : readAllShards(listing, end);
     return current.thenCompose(rows -> slicePage(rows, plan.countRowsBeforePage(rows, lookup)));
   }
 
@@ -170,7 +163,7 @@ final class PageRead {
     return storeRows(
         listing,
         reader ->
-            createMerge(reader, listing.key.group(), keptCount, keptCount)
+            createMerge(reader, /* hasBucketColumn= */ true, keptCount, keptCount)
                 .refreshShards(rows, staleIndexes));
   }
 
@@ -183,7 +176,7 @@ final class PageRead {
     return storeRows(
         listing,
         reader ->
-            createMerge(reader, listing.key.group(), Math.min(end, readCount), readCount)
+            createMerge(reader, /* hasBucketColumn= */ true, Math.min(end, readCount), readCount)
                 .readAllShards());
   }
 
@@ -194,7 +187,7 @@ final class PageRead {
     CompletableFuture<SortedRows> current =
         merge.apply(
             shareQueries(
-                createReader(key.group(), key.prefix().statement(), key.parameters()),
+                createReader(key.prefix().statement(), plan.addBucketFormat(key.parameters())),
                 listing,
                 versions));
     listing.refreshCount++;
@@ -249,17 +242,7 @@ final class PageRead {
 
   /** A shard that cannot serve reads counts as stale, so that its query reports the reason. */
   private BucketSet findStaleBuckets(Listing listing, long[] versions) {
-    Listing.Snapshot snapshot = listing.getSnapshot();
-    if (snapshot == null) {
-      return request.group().getBuckets();
-    }
-    BucketSet stale = findBlockedBuckets();
-    for (int index = 0; index < versions.length; index++) {
-      if (snapshot.versions()[index] < versions[index]) {
-        stale = stale.union(listing.key.group().getAssignments().get(index).buckets());
-      }
-    }
-    return stale;
+    return listing.findStaleBuckets(versions).union(findBlockedBuckets());
   }
 
   private BucketSet findBlockedBuckets() {
@@ -272,11 +255,10 @@ final class PageRead {
     return blocked;
   }
 
-  private static BitSet findIndexes(Listing listing, BucketSet buckets) {
-    List<Assignment> listed = listing.key.group().getAssignments();
+  private BitSet findIndexes(BucketSet buckets) {
     var indexes = new BitSet();
-    for (int index = 0; index < listed.size(); index++) {
-      indexes.set(index, listed.get(index).buckets().intersects(buckets));
+    for (int index = 0; index < assignments.size(); index++) {
+      indexes.set(index, assignments.get(index).buckets().intersects(buckets));
     }
     return indexes;
   }
@@ -290,16 +272,15 @@ final class PageRead {
   }
 
   private GroupMerge createMerge(
-      GroupMerge.ShardReader reader, ShardGroup group, int minRowCount, int maxRowCount) {
+      GroupMerge.ShardReader reader, boolean hasBucketColumn, int minRowCount, int maxRowCount) {
     return new GroupMerge(
-        reader, plan.getComparator(), group.getAssignments().size(), minRowCount, maxRowCount);
+        reader, hasBucketColumn, plan.getComparator(), request.group(), minRowCount, maxRowCount);
   }
 
-  private GroupMerge.ShardReader createReader(
-      ShardGroup group, ShardStatement statement, Parameters parameters) {
+  private GroupMerge.ShardReader createReader(ShardStatement statement, Parameters parameters) {
     return (shardIndex, limit) ->
         queryShard(
-            group.getAssignments().get(shardIndex),
+            assignments.get(shardIndex),
             new ShardCall(plan.limitStatement(statement, limit), parameters));
   }
 
@@ -309,7 +290,7 @@ final class PageRead {
   private GroupMerge.ShardReader shareQueries(
       GroupMerge.ShardReader reader, Listing listing, long[] versions) {
     return (shardIndex, limit) -> {
-      Assignment shard = listing.key.group().getAssignments().get(shardIndex);
+      Assignment shard = assignments.get(shardIndex);
       Listing.PendingQuery pending = listing.pendingQueries[shardIndex];
       if (pending != null
           && pending.version() >= versions[shardIndex]
@@ -364,10 +345,7 @@ final class PageRead {
             fetchedBytes += completed.rows().length();
             rows.complete(completed.rows());
           } else {
-            refusal =
-                reply instanceof ShardReply.Failed || reply.isStaleCatalog() || reply.isRedirect()
-                    ? reply
-                    : NOT_MERGED;
+            refusal = isReportedToProxy(reply) ? reply : NOT_MERGED;
             rows.cancel(false);
           }
         });
@@ -376,5 +354,12 @@ final class PageRead {
       source.expediteBatches(shard.shardId());
     }
     return rows;
+  }
+
+  /** The bucket column reads the shard key, a privilege that the proxy's own query may not need. */
+  private static boolean isReportedToProxy(ShardReply reply) {
+    return reply instanceof ShardReply.Failed(SqlException error)
+        ? !error.hasSqlState(SqlState.INSUFFICIENT_PRIVILEGE)
+        : reply.isStaleCatalog() || reply.isRedirect();
   }
 }

@@ -1,25 +1,25 @@
 package io.kiloshard.agent.page;
 
+import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.pgwire.value.RowBatchBuilder;
 import io.kiloshard.pgwire.value.RowComparator;
 import io.kiloshard.pgwire.value.RowCursor;
 import java.util.Arrays;
-import java.util.BitSet;
 
 /**
  * The first rows of a sorted query over a group of shards. No row that is absent sorts before the
  * last one. Confined to the event loop.
  */
 final class SortedRows {
-  /** An array's header and padding, its reference and its shard index. */
+  /** An array's header and padding, its reference and its bucket. */
   private static final int ROW_OVERHEAD_BYTES = 32;
 
   /** One DataRow message each, so that a refresh shares the rows that it keeps. */
   private byte[][] rows;
 
-  /** For each row, the index in the group of the shard that it came from. */
-  private short[] shardIndexes;
+  /** The bucket of each row, which a move does not change. */
+  private short[] buckets;
 
   /**
    * The array index of the first row. New rows usually sort first, so the free space precedes it.
@@ -35,9 +35,9 @@ final class SortedRows {
   /**
    * Copies the first {@code rowCount} elements. {@code isComplete} means that no more rows exist.
    */
-  SortedRows(byte[][] rows, short[] shardIndexes, int rowCount, boolean isComplete) {
+  SortedRows(byte[][] rows, short[] buckets, int rowCount, boolean isComplete) {
     this.rows = Arrays.copyOf(rows, rowCount);
-    this.shardIndexes = Arrays.copyOf(shardIndexes, rowCount);
+    this.buckets = Arrays.copyOf(buckets, rowCount);
     this.rowCount = rowCount;
     this.isComplete = isComplete;
     rowBytes = countBytes(0, rowCount);
@@ -60,10 +60,10 @@ final class SortedRows {
     return isComplete || count <= rowCount;
   }
 
-  int countRows(int shardIndex) {
+  int countRows(BucketSet selected) {
     int count = 0;
     for (int index = offset; index < offset + rowCount; index++) {
-      count += shardIndexes[index] == shardIndex ? 1 : 0;
+      count += selected.contains(buckets[index]) ? 1 : 0;
     }
     return count;
   }
@@ -101,13 +101,13 @@ final class SortedRows {
 
   /** Copies references to {@code count} rows, and their shard indexes. */
   void copyTo(
-      int startIndex, byte[][] targetRows, short[] targetShardIndexes, int targetIndex, int count) {
+      int startIndex, byte[][] targetRows, short[] targetBuckets, int targetIndex, int count) {
     System.arraycopy(rows, offset + startIndex, targetRows, targetIndex, count);
-    System.arraycopy(shardIndexes, offset + startIndex, targetShardIndexes, targetIndex, count);
+    System.arraycopy(buckets, offset + startIndex, targetBuckets, targetIndex, count);
   }
 
   /** Adds {@code row}, or replaces the one with its sort key, which must be unique. */
-  void putRow(byte[] row, int shardIndex, RowComparator comparator, int maxRowCount) {
+  void putRow(byte[] row, int bucket, RowComparator comparator, int maxRowCount) {
     RowCursor cursor = comparator.createCursor(new RowBatch(row, 0, row.length, 1));
     int index = findRowIndex(0, cursor, false);
     if (!coversRows(index + 1)) {
@@ -119,12 +119,12 @@ final class SortedRows {
       if (offset == 0) {
         reallocateArrays(Math.max(maxRowCount, index));
       }
-      copyTo(0, rows, shardIndexes, offset - 1, index);
+      copyTo(0, rows, buckets, offset - 1, index);
       offset--;
       rowCount++;
     }
     rows[offset + index] = row;
-    shardIndexes[offset + index] = (short) shardIndex;
+    buckets[offset + index] = (short) bucket;
     rowBytes += row.length;
   }
 
@@ -137,38 +137,25 @@ final class SortedRows {
     }
     int newOffset = rowCount / 8 + 1;
     byte[][] newRows = new byte[newOffset + rowCount][];
-    short[] newIndexes = new short[newRows.length];
-    copyTo(0, newRows, newIndexes, newOffset, rowCount);
+    short[] newBuckets = new short[newRows.length];
+    copyTo(0, newRows, newBuckets, newOffset, rowCount);
     rows = newRows;
-    shardIndexes = newIndexes;
+    buckets = newBuckets;
     offset = newOffset;
   }
 
-  /** Returns a copy with the first rows of the query over the remaining shards. */
-  SortedRows withoutShards(BitSet removedIndexes) {
+  /** Returns a copy with the first rows of the query over the remaining buckets. */
+  SortedRows withoutBuckets(BucketSet removed) {
     byte[][] keptRows = new byte[rowCount][];
-    short[] keptIndexes = new short[rowCount];
+    short[] keptBuckets = new short[rowCount];
     int keptCount = 0;
     for (int index = offset; index < offset + rowCount; index++) {
-      if (!removedIndexes.get(shardIndexes[index])) {
+      if (!removed.contains(buckets[index])) {
         keptRows[keptCount] = rows[index];
-        keptIndexes[keptCount++] = shardIndexes[index];
+        keptBuckets[keptCount++] = buckets[index];
       }
     }
-    return new SortedRows(keptRows, keptIndexes, keptCount, isComplete);
-  }
-
-  /** Gives shard {@code i} the index {@code newIndexes[i]}, or removes it if that is negative. */
-  SortedRows renumberShards(int[] newIndexes) {
-    var removedIndexes = new BitSet();
-    for (int index = 0; index < newIndexes.length; index++) {
-      removedIndexes.set(index, newIndexes[index] < 0);
-    }
-    SortedRows result = withoutShards(removedIndexes);
-    for (int index = 0; index < result.rowCount; index++) {
-      result.shardIndexes[index] = (short) newIndexes[result.shardIndexes[index]];
-    }
-    return result;
+    return new SortedRows(keptRows, keptBuckets, keptCount, isComplete);
   }
 
   private int countBytes(int startIndex, int endIndex) {

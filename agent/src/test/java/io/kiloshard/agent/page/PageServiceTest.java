@@ -3,6 +3,7 @@ package io.kiloshard.agent.page;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.core.routing.BucketSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import net.jqwik.api.Example;
@@ -83,6 +84,27 @@ class PageServiceTest {
 
     simulation.countQueriesOfRead(0, PageSimulation.NO_CURSOR);
     assertThat(simulation.queriedShardIds).containsExactly(0);
+  }
+
+  @Example
+  void queriesOnlyAStaleShardAfterAGrowthThatChangedAllShards() {
+    var simulation = new PageSimulation(new Random(1), 8, 1 << 20, 3_000);
+    simulation.countQueriesOfRead(0, PageSimulation.NO_CURSOR);
+    var sourceIds = new HashSet<>(List.of(0));
+    for (int bucket = 0; bucket < simulation.moves.getBucketCount(); bucket++) {
+      if (sourceIds.add(simulation.moves.getOwner(bucket))) {
+        simulation.moves.startMove(bucket, 0, false);
+        simulation.runAllEvents();
+      }
+    }
+    simulation.commitUnknownWrite(3);
+
+    simulation.countQueriesOfRead(0, PageSimulation.NO_CURSOR);
+    assertThat(simulation.queriedShardIds).containsExactlyInAnyOrder(0, 3);
+
+    simulation.listedBuckets = BucketSet.ALL.subtract(BucketSet.of(1));
+    assertThat(simulation.countQueriesOfRead(0, PageSimulation.NO_CURSOR)).isZero();
+    assertThat(simulation.violations).isEmpty();
   }
 
   @Example

@@ -203,7 +203,9 @@ class PageSimulation implements PageSource {
     Runnable endTransaction =
         () -> {
           observer.endTransaction(transaction.id());
-          observer.delayEndReply(transaction.id(), acknowledge).accept(createReply(List.of()));
+          observer
+              .delayEndReply(transaction.id(), acknowledge)
+              .accept(createReply(List.of(), false));
         };
     observer.observeStatement(
         request,
@@ -212,7 +214,7 @@ class PageSimulation implements PageSource {
           List<Long> row =
               List.of(key % PARTITION_COUNT, value, key)
                   .subList(0, observed.equals(request) ? 1 : 3);
-          Runnable reply = () -> replySink.accept(createReply(List.of(row)));
+          Runnable reply = () -> replySink.accept(createReply(List.of(row), false));
           if (inTransaction) {
             reply.run();
           }
@@ -341,16 +343,23 @@ class PageSimulation implements PageSource {
               moves.admitsRequest(request.shardId(), buckets, false)
                   ? query.get()
                   : rowsAtAdmission;
-          events.add(() -> replySink.accept(createReply(rows)));
+          events.add(
+              () ->
+                  replySink.accept(createReply(rows, call.statement().sql().startsWith("prefix"))));
         });
   }
 
-  private static ShardReply createReply(List<List<Long>> rows) {
+  private byte[][] encodeRow(List<Long> row, boolean hasBucketColumn) {
+    var values = new ArrayList<>(row.stream().map(PageSimulation::encodeLong).toList());
+    if (hasBucketColumn) {
+      values.add(ByteBuffer.allocate(Integer.BYTES).putInt(bucketByKey.get(row.getLast())).array());
+    }
+    return values.toArray(byte[][]::new);
+  }
+
+  private ShardReply createReply(List<List<Long>> rows, boolean hasBucketColumn) {
     return new ShardReply.Completed(
-        RowBatch.encodeRows(
-            rows.stream()
-                .map(row -> row.stream().map(PageSimulation::encodeLong).toArray(byte[][]::new))
-                .toList()),
+        RowBatch.encodeRows(rows.stream().map(row -> encodeRow(row, hasBucketColumn)).toList()),
         "",
         0,
         List.of(),

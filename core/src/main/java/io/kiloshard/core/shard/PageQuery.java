@@ -16,13 +16,15 @@ public record PageQuery(ShardStatement statement, List<SortKey> sortKeys, @Nulla
    * Its result depends only on its parameters and on the rows of one partition of {@code table}. A
    * partition is the set of rows with one value in one column, such as a merchant's orders.
    *
+   * @param statement returns the row's bucket as an additional last column, of type int4
    * @param projection null unless the query lists its whole partition by a unique sort key
    */
   public record Prefix(
       ShardStatement statement, TableName table, @Nullable Projection projection) {}
 
   /**
-   * The table columns that a prefix returns, of which the last are {@code sortColumns}.
+   * The table columns that a prefix returns before the bucket, of which the last are {@code
+   * sortColumns}.
    *
    * @param partitionIndex the index of its column in {@link WriteScope#partitionColumns}
    * @param hasCanonicalLastKey whether equal values of the last sort column have equal bytes

@@ -49,17 +49,6 @@ public final class ShardGroup {
     return indexes[bucket];
   }
 
-  /** Returns {@code selected} with all buckets of each assignment that has one of them. */
-  public BucketSet expandToAssignments(BucketSet selected) {
-    BucketSet expanded = selected;
-    for (Assignment assignment : assignments) {
-      if (assignment.buckets().intersects(selected)) {
-        expanded = expanded.union(assignment.buckets());
-      }
-    }
-    return expanded;
-  }
-
   @Override
   public boolean equals(@Nullable Object other) {
     return this == other

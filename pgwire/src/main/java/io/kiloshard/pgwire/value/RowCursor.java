@@ -38,6 +38,20 @@ public final class RowCursor {
     return comparator.compare(data, keyOffsets, row, rowKeyOffsets);
   }
 
+  /** Returns the last column, which must be a binary int4 and not NULL. */
+  public int getLastInt() {
+    return DataRows.getInt(data, DataRows.getRowEnd(data, rowOffset) - Integer.BYTES);
+  }
+
+  /** Returns the current row without the column of {@link #getLastInt}. */
+  public byte[] copyRowWithoutLastInt() {
+    byte[] row =
+        Arrays.copyOfRange(
+            data, rowOffset, DataRows.getRowEnd(data, rowOffset) - 2 * Integer.BYTES);
+    DataRows.writeHeader(row, 0, row.length, DataRows.getColumnCount(data, rowOffset) - 1);
+    return row;
+  }
+
   public byte[] copyRow() {
     return Arrays.copyOfRange(data, rowOffset, DataRows.getRowEnd(data, rowOffset));
   }

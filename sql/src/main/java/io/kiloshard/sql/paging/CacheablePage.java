@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * global index can restrict to a few shards.
  *
  * @param prefixQuery the query without its keyset condition, ORDER BY and LIMIT, with the sort
- *     columns after the visible ones
+ *     columns and the row's bucket after the visible ones
  * @param prefixSql maps the client's parameters to those of {@code prefixQuery}
  * @param cursor the values of the keyset condition, one for each leading sort column
  */

@@ -103,11 +103,12 @@ public final class CacheablePagePlanner {
     Source source = block.getSources().getFirst();
     RenumberedSql prefix =
         new SqlTemplate(
-                "SELECT %s FROM %s WHERE %s"
+                "SELECT %s, %s FROM %s WHERE %s"
                     .formatted(
                         columns.stream()
                             .map(column -> SqlText.quoteIdentifier(column.name()))
                             .collect(joining(", ")),
+                        table.formatBucketExpression(source.getQualifier()),
                         source.getItem().span().getText(sql),
                         filters.stream()
                             .map(filter -> '(' + filter.span().getText(sql) + ')')

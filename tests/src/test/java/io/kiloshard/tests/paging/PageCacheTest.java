@@ -1,5 +1,6 @@
 package io.kiloshard.tests.paging;
 
+import io.kiloshard.core.testing.Polling;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.tests.harness.MirroredSchema;
@@ -186,6 +187,28 @@ class PageCacheTest {
       assertThat(Sql.executeUpdate(connection, "INSERT INTO ratings VALUES (2, 1, 1)")).isOne();
     } finally {
       Sql.executeSql(connection, "SET ROLE kiloshard", "DROP TABLE ratings");
+    }
+  }
+
+  @Test
+  void pageNeedsNoPrivilegeOnTheShardKey() throws SQLException {
+ Polling.waitUntil("no shard filters by the shard key", () -> cluster.queryShards("SELECT 1 FROM kiloshard.ownership WHERE has_foreign_rows").isEmpty());
+    Connection connection = schema.getClusterConnection();
+    Sql.executeSql(
+        connection,
+        "CREATE TABLE votes (voter text, topic int, rank int) WITH (shard_key = 'voter')",
+        "CREATE INDEX ON votes (topic, rank)",
+        "INSERT INTO votes SELECT n, 1, n FROM generate_series(1, 50) n",
+        "REVOKE SELECT ON votes FROM kiloshard_read_only",
+        "GRANT SELECT (topic, rank) ON votes TO kiloshard_application",
+        "SET ROLE kiloshard_application");
+    try {
+      assertThat(
+              Sql.queryRows(
+                  connection, "SELECT rank FROM votes WHERE topic = 1 ORDER BY rank LIMIT 2"))
+          .containsExactly(List.of("1"), List.of("2"));
+    } finally {
+      Sql.executeSql(connection, "SET ROLE kiloshard", "DROP TABLE votes");
     }
   }
 
