@@ -2,7 +2,6 @@ package io.kiloshard.agent.execution;
 
 import io.kiloshard.agent.pacing.BatchPacer;
 import io.kiloshard.agent.runtime.AgentContext;
-import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.shard.LoadReport;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -10,21 +9,25 @@ import java.util.stream.Collectors;
 
 /** Measures the load on all shards of an agent. */
 public final class AgentLoad {
+  /** A statement is late if it has taken longer than {@code move_target_latency_millis}. */
+  public record StatementCounts(long totalCount, long lateCount) {}
+
   private AgentLoad() {}
+
+  public static StatementCounts countStatements(AgentContext agent) {
+    List<ShardResources> shards = listResources(agent);
+    return new StatementCounts(
+        shards.stream().mapToLong(shard -> shard.metrics().getStatementCount()).sum(),
+        shards.stream().mapToLong(shard -> shard.metrics().getLateCount()).sum());
+  }
 
   /** Returns the statement counters of every shard that {@code agent} serves. */
   public static LoadReport reportLoad(AgentContext agent) {
     return new LoadReport(
-        agent.listShards().stream()
+        listResources(agent).stream()
             .collect(
                 Collectors.toMap(
-                    ShardRuntime::getShardId,
-                    runtime ->
-                        runtime
-                            .getService(ShardExecutor.class)
-                            .getResources()
-                            .metrics()
-                            .getLoad())));
+                    shard -> shard.runtime().getShardId(), shard -> shard.metrics().getLoad())));
   }
 
   /**
@@ -35,10 +38,7 @@ public final class AgentLoad {
     long cutoffNanos =
         System.nanoTime()
             - TimeUnit.MILLISECONDS.toNanos(StatementBatcher.STATEMENT_TIMEOUT_MILLIS);
-    List<ShardResources> shards =
-        agent.listShards().stream()
-            .map(runtime -> runtime.getService(ShardExecutor.class).getResources())
-            .toList();
+    List<ShardResources> shards = listResources(agent);
     return new BatchPacer.Demand(
         shards.stream()
             .mapToInt(
@@ -52,5 +52,11 @@ public final class AgentLoad {
             .mapToLong(shard -> shard.metrics().getStatementCount())
             .average()
             .orElse(0));
+  }
+
+  private static List<ShardResources> listResources(AgentContext agent) {
+    return agent.listShards().stream()
+        .map(runtime -> runtime.getService(ShardExecutor.class).getResources())
+        .toList();
   }
 }

@@ -60,6 +60,12 @@ final class Batch {
     return buckets;
   }
 
+  void recordLatencies(ShardMetrics metrics, long nowNanos) {
+    for (PendingStatement statement : statements) {
+      metrics.recordLatency(nowNanos - statement.receivedNanos);
+    }
+  }
+
   /** Returns how many writes succeeded before a failure rolled them back. */
   int countUndoneWrites(Outcome outcome) {
     int failedIndex = countCompletedStatements(outcome);

@@ -142,11 +142,13 @@ final class PinnedBackend {
     Command mark = CommitCounter.createMarkCommand();
     var allCommands = new ArrayList<>(commands);
     allCommands.add(commands.size() - 1, mark);
+    long startNanos = System.nanoTime();
     return lease
         .backend()
         .runExchange(allCommands)
         .thenCompose(
             outcome -> {
+              shard.metrics().recordLatency(System.nanoTime() - startNanos);
               SqlException error = outcome.error();
               ShardReply reply =
                   error != null

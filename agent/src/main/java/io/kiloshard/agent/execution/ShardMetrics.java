@@ -1,6 +1,7 @@
 package io.kiloshard.agent.execution;
 
 import io.kiloshard.agent.runtime.ShardRuntime;
+import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.shard.LoadReport;
@@ -10,6 +11,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /** The request metrics of one shard. The counters continue across runtimes. */
@@ -19,6 +21,8 @@ final class ShardMetrics {
   final Counter rejectedStatements;
 
   private final Counter statements;
+  private final Counter lateStatements;
+  private final long targetLatencyNanos;
   private final long[] countsByBucket = new long[Buckets.COUNT];
   private final ShardRuntime runtime;
   private final MeterRegistry registry;
@@ -29,6 +33,10 @@ final class ShardMetrics {
     registry = runtime.getAgent().getMeterRegistry();
     tags = Tags.of("shard", runtime.getInfo().name());
     statements = registry.counter("kiloshard.agent.statements", tags);
+    lateStatements = registry.counter("kiloshard.agent.late.statements", tags);
+    targetLatencyNanos =
+        TimeUnit.MILLISECONDS.toNanos(
+            runtime.getAgent().getConfig().getLong(Setting.MOVE_TARGET_LATENCY_MILLIS));
     batches = registry.counter("kiloshard.agent.batches", tags);
     isolatedStatements = registry.counter("kiloshard.agent.isolated.statements", tags);
     rejectedStatements = registry.counter("kiloshard.agent.rejected.statements", tags);
@@ -39,6 +47,17 @@ final class ShardMetrics {
     if (buckets.size() == 1) {
       countsByBucket[buckets.findNext(0)]++;
     }
+  }
+
+  /** Records a batched statement or a commit. Others can be slow because of their locks or size. */
+  void recordLatency(long latencyNanos) {
+    if (latencyNanos > targetLatencyNanos) {
+      lateStatements.increment();
+    }
+  }
+
+  long getLateCount() {
+    return (long) lateStatements.count();
   }
 
   long getStatementCount() {

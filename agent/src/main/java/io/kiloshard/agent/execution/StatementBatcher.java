@@ -206,6 +206,7 @@ final class StatementBatcher {
                 outcome -> {
                   runningCount--;
                   lastDurationNanos = System.nanoTime() - sendNanos;
+                  batch.recordLatencies(shard.metrics(), sendNanos + lastDurationNanos);
                   overloadDetector.recordCompletion(queue.size(), sendNanos + lastDurationNanos);
                   busyBuckets =
                       runningCount == 0 ? BucketSet.EMPTY : busyBuckets.subtract(writtenBuckets);

@@ -6,8 +6,8 @@ import java.util.function.LongSupplier;
 
 /**
  * The number of copy streams that an agent's host has CPU for. It rises while the utilization is
- * below the target and falls above it. A fraction is the share of the time that one stream may run.
- * Thread-safe. See journal/move-throttle.md.
+ * below the target and falls above it, within a {@link LatencyLimit}. A fraction is the share of
+ * the time that one stream may run. Thread-safe. See journal/move-throttle.md.
  */
 final class CopyBudget {
   static final long SAMPLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
@@ -31,15 +31,21 @@ final class CopyBudget {
 
   private final double targetUtilization;
   private final DoubleSupplier utilizationSampler;
+  private final LatencyLimit latencyLimit;
   private final LongSupplier nanoClock;
   private double streamCount;
   private long lastSampleNanos;
   private long lastAttemptNanos;
   private long nextDeletionNanos;
 
-  CopyBudget(double targetUtilization, DoubleSupplier utilizationSampler, LongSupplier nanoClock) {
+  CopyBudget(
+      double targetUtilization,
+      DoubleSupplier utilizationSampler,
+      LatencyLimit latencyLimit,
+      LongSupplier nanoClock) {
     this.targetUtilization = targetUtilization;
     this.utilizationSampler = utilizationSampler;
+    this.latencyLimit = latencyLimit;
     this.nanoClock = nanoClock;
     lastSampleNanos = nanoClock.getAsLong() - EXPIRY_NANOS;
     lastAttemptNanos = lastSampleNanos;
@@ -50,11 +56,15 @@ final class CopyBudget {
     long elapsedNanos = nanoClock.getAsLong() - lastSampleNanos;
     if (elapsedNanos >= SAMPLE_INTERVAL_NANOS) {
       lastSampleNanos += elapsedNanos;
-      double previous = elapsedNanos < EXPIRY_NANOS ? streamCount : MIN_STREAM_COUNT;
-      double change = GAIN * (targetUtilization - utilizationSampler.getAsDouble());
-      streamCount = Math.clamp(previous + change, MIN_STREAM_COUNT, MAX_STREAM_COUNT);
+      double previous = elapsedNanos < EXPIRY_NANOS ? streamCount : 0;
+      double change =
+          targetUtilization < 1
+              ? GAIN * (targetUtilization - utilizationSampler.getAsDouble())
+              : MAX_STREAM_COUNT;
+      streamCount =
+          Math.clamp(previous + change, MIN_STREAM_COUNT, latencyLimit.sampleLimit(previous));
     }
-    return targetUtilization < 1 ? streamCount : MAX_STREAM_COUNT;
+    return streamCount;
   }
 
   /**

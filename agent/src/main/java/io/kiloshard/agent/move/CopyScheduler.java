@@ -1,5 +1,6 @@
 package io.kiloshard.agent.move;
 
+import io.kiloshard.agent.execution.AgentLoad;
 import io.kiloshard.agent.execution.ShardExecutor;
 import io.kiloshard.agent.pacing.CpuSampler;
 import io.kiloshard.agent.runtime.AgentContext;
@@ -32,6 +33,7 @@ final class CopyScheduler {
         new CopyBudget(
             agent.getConfig().getInt(Setting.MOVE_TARGET_CPU_PERCENT) / 100.0,
             CpuSampler.isSupported() ? new CpuSampler()::sampleHostUtilization : () -> 0,
+            new LatencyLimit(() -> AgentLoad.countStatements(agent)),
             System::nanoTime);
   }
 

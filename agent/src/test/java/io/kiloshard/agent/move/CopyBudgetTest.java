@@ -3,6 +3,8 @@ package io.kiloshard.agent.move;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import io.kiloshard.agent.execution.AgentLoad.StatementCounts;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class CopyBudgetTest {
@@ -11,9 +13,13 @@ class CopyBudgetTest {
   private long nowNanos;
   private double clientCores;
   private double streamCount;
+  private StatementCounts counts = new StatementCounts(0, 0);
   private final CopyBudget budget =
       new CopyBudget(
-          0.75, () -> Math.min(1, (clientCores + streamCount) / CORE_COUNT), () -> nowNanos);
+          0.75,
+          () -> Math.min(1, (clientCores + streamCount) / CORE_COUNT),
+          new LatencyLimit(() -> counts),
+          () -> nowNanos);
 
   @Test
   void usesTheCoresThatClientsLeaveBelowTheTarget() {
@@ -51,11 +57,52 @@ class CopyBudgetTest {
     assertThat(budget.chargeDeletion(1000)).isEqualTo(7000);
   }
 
+  @Test
+  void staysBelowTheStreamsThatSaturateADisk() {
+    int delayedSampleCount = 0;
+    double streamSum = 0;
+    for (int index = 0; index < 1000; index++) {
+      delayedSampleCount += streamCount > 2 ? 1 : 0;
+      runStatements(streamCount > 2 ? 300 : 0);
+      streamSum += streamCount;
+    }
+
+    assertThat(delayedSampleCount).isBetween(1, 20);
+    assertThat(streamSum / 1000).isBetween(1.2, 2.0);
+  }
+
+  @Test
+  void countsALongStallOnce() {
+    IntStream.range(0, 50).forEach(_ -> runStatements(0));
+    IntStream.range(0, 10).forEach(_ -> runStatements(1000));
+    assertThat(streamCount).isEqualTo(CopyBudget.MIN_STREAM_COUNT);
+
+    IntStream.range(0, 3).forEach(_ -> runStatements(0));
+    assertThat(streamCount).isCloseTo(3, within(0.2));
+  }
+
+  @Test
+  void ignoresStatementsThatWereLateBeforeTheMove() {
+    IntStream.range(0, 50).forEach(_ -> runStatements(100));
+
+    assertThat(streamCount).isCloseTo(6, within(0.1));
+  }
+
+  private void runStatements(int lateCountPerThousand) {
+    counts =
+        new StatementCounts(counts.totalCount() + 1000, counts.lateCount() + lateCountPerThousand);
+    runSample();
+  }
+
+  private void runSample() {
+    nowNanos += CopyBudget.SAMPLE_INTERVAL_NANOS;
+    streamCount = budget.getStreamCount();
+  }
+
   private void runSamples(double busyCores) {
     clientCores = busyCores;
     for (int index = 0; index < 20; index++) {
-      nowNanos += CopyBudget.SAMPLE_INTERVAL_NANOS;
-      streamCount = budget.getStreamCount();
+      runSample();
     }
   }
 }

@@ -74,6 +74,9 @@ public enum Setting {
   /** CPU utilization of a source or target host above which moves slow down; 100 is unlimited. */
   MOVE_TARGET_CPU_PERCENT(60, 0, 100),
 
+  /** Moves slow down while they make short statements or commits take longer in an agent. */
+  MOVE_TARGET_LATENCY_MILLIS(25, 1, Integer.MAX_VALUE),
+
   // Shard processes
 
   /** Whether an agent reaches the shards on its own host through Unix sockets instead of TCP. */

@@ -1,8 +1,8 @@
 package io.kiloshard.tests.paging;
 
-import io.kiloshard.core.testing.Polling;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kiloshard.core.testing.Polling;
 import io.kiloshard.tests.harness.MirroredSchema;
 import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
@@ -192,7 +192,12 @@ class PageCacheTest {
 
   @Test
   void pageNeedsNoPrivilegeOnTheShardKey() throws SQLException {
- Polling.waitUntil("no shard filters by the shard key", () -> cluster.queryShards("SELECT 1 FROM kiloshard.ownership WHERE has_foreign_rows").isEmpty());
+    Polling.waitUntil(
+        "no shard filters by the shard key",
+        () ->
+            cluster
+                .queryShards("SELECT 1 FROM kiloshard.ownership WHERE has_foreign_rows")
+                .isEmpty());
     Connection connection = schema.getClusterConnection();
     Sql.executeSql(
         connection,
