@@ -5,9 +5,9 @@ import java.util.function.DoubleSupplier;
 import java.util.function.LongSupplier;
 
 /**
- * The number of copy streams that an agent's host has CPU for. It rises while the utilization is
- * below the target and falls above it, within a {@link LatencyLimit}. A fraction is the share of
- * the time that one stream may run. Thread-safe. See journal/move-throttle.md.
+ * The number of copy streams that an agent's host has capacity for. It rises while the CPU
+ * utilization is below the target and falls above it, within a {@link LatencyLimit}. A fraction is
+ * the share of the time that one stream may run. Thread-safe. See journal/move-throttle.md.
  */
 final class CopyBudget {
   static final long SAMPLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);

@@ -10,6 +10,9 @@ import java.util.function.Supplier;
 final class LatencyLimit {
   private static final double MAX_LATE_SHARE = 0.01;
 
+  /** With little traffic, a sample exceeds any share by chance. */
+  private static final int IGNORED_LATE_COUNT = 2;
+
   // Factors per sample, before and after the first delay. Each further delay costs clients time.
   private static final double FAST_GROWTH = 1.15;
   private static final double SLOW_GROWTH = 1.01;
@@ -18,8 +21,8 @@ final class LatencyLimit {
   private StatementCounts lastCounts = new StatementCounts(0, 0);
   private double allowedLateShare;
   private double streamCount;
-  private double growth;
-  private boolean wasDelayed;
+  private boolean hasBeenDelayed;
+  private boolean wasLastSampleDelayed;
 
   LatencyLimit(Supplier<StatementCounts> counter) {
     this.counter = counter;
@@ -34,25 +37,28 @@ final class LatencyLimit {
     StatementCounts counts = counter.get();
     // A shard that restarts makes the counts fall.
     long statementCount = Math.max(0, counts.totalCount() - lastCounts.totalCount());
-    double lateShare =
-        (double) Math.clamp(counts.lateCount() - lastCounts.lateCount(), 0, statementCount)
-            / Math.max(1, statementCount);
+    long lateCount = Math.clamp(counts.lateCount() - lastCounts.lateCount(), 0, statementCount);
     lastCounts = counts;
     if (usedStreamCount == 0) {
       // Slower moves cannot help statements that are late without them.
-      allowedLateShare = MAX_LATE_SHARE + 2 * lateShare;
+      allowedLateShare = MAX_LATE_SHARE + 2.0 * lateCount / Math.max(1, statementCount);
       streamCount = 2 * CopyBudget.MIN_STREAM_COUNT;
-      growth = FAST_GROWTH;
+      hasBeenDelayed = false;
     }
-    boolean isDelayed = lateShare > allowedLateShare;
-    if (isDelayed && !wasDelayed) {
-      streamCount = Math.max(usedStreamCount / 2, CopyBudget.MIN_STREAM_COUNT);
-      growth = SLOW_GROWTH;
+    boolean isDelayed = lateCount > allowedLateShare * statementCount + IGNORED_LATE_COUNT;
+    if (isDelayed && !wasLastSampleDelayed) {
+      streamCount =
+          Math.max(Math.min(streamCount, usedStreamCount) / 2, CopyBudget.MIN_STREAM_COUNT);
+      hasBeenDelayed = true;
     } else if (!isDelayed) {
-      streamCount = Math.min(streamCount * growth, CopyBudget.MAX_STREAM_COUNT);
+      streamCount =
+          Math.min(
+              streamCount * (hasBeenDelayed ? SLOW_GROWTH : FAST_GROWTH),
+              CopyBudget.MAX_STREAM_COUNT);
     }
-    wasDelayed = isDelayed;
-    if (statementCount == 0) {
+    wasLastSampleDelayed = isDelayed;
+    // After a delay, all clients may be waiting instead of idle.
+    if (statementCount == 0 && !hasBeenDelayed) {
       return CopyBudget.MAX_STREAM_COUNT;
     }
     return isDelayed ? CopyBudget.MIN_STREAM_COUNT : streamCount;

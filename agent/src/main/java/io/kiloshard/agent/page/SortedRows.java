@@ -99,7 +99,7 @@ final class SortedRows {
     return output.build();
   }
 
-  /** Copies references to {@code count} rows, and their shard indexes. */
+  /** Copies references to {@code count} rows, and their buckets. */
   void copyTo(
       int startIndex, byte[][] targetRows, short[] targetBuckets, int targetIndex, int count) {
     System.arraycopy(rows, offset + startIndex, targetRows, targetIndex, count);

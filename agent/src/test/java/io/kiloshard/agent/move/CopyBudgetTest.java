@@ -88,6 +88,32 @@ class CopyBudgetTest {
     assertThat(streamCount).isCloseTo(6, within(0.1));
   }
 
+  @Test
+  void keepsItsLimitWhileNoStatementFollowsADelay() {
+    runStatements(0);
+    runStatements(1000);
+    runSamples(0);
+
+    assertThat(streamCount).isLessThan(0.5);
+  }
+
+  @Test
+  void ignoresSingleLateStatementsOfLightTraffic() {
+    for (int index = 0; index < 100; index++) {
+      counts = new StatementCounts(20L * index, index / 10);
+      runSample();
+    }
+
+    assertThat(streamCount).isCloseTo(6, within(0.1));
+  }
+
+  @Test
+  void ignoresTheCpusWithATargetOfOne() {
+    var unlimited = new CopyBudget(1, () -> 1, new LatencyLimit(() -> counts), () -> nowNanos);
+
+    assertThat(unlimited.getStreamCount()).isEqualTo(CopyBudget.MAX_STREAM_COUNT);
+  }
+
   private void runStatements(int lateCountPerThousand) {
     counts =
         new StatementCounts(counts.totalCount() + 1000, counts.lateCount() + lateCountPerThousand);
