@@ -7,6 +7,8 @@ import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
@@ -39,7 +41,27 @@ class MembershipChangeTest {
         assertThat(Sql.queryLong(addedShard, "SELECT version FROM kiloshard.catalog")).isEqualTo(4);
       }
       assertCachedPagesSurviveAJoin(cluster, connection);
+      assertConcurrentWritesReachAJoiningCopy(cluster, connection);
     }
+  }
+
+  private static void assertConcurrentWritesReachAJoiningCopy(
+      TestCluster cluster, Connection connection) throws SQLException {
+    var addition =
+        CompletableFuture.runAsync(() -> cluster.runCommand("shard", "add", "--no-rebalance"));
+    long rowCount = Sql.queryLong(connection, "SELECT count(*) FROM regions");
+    while (!addition.isDone()) {
+      try {
+        rowCount += Sql.executeUpdate(connection, "INSERT INTO regions VALUES (?)", rowCount + 1);
+      } catch (SQLException e) {
+        assertThat(e.getSQLState()).isEqualTo("40001");
+      }
+    }
+    addition.join();
+
+    assertThat(cluster.queryShards("SELECT count(*) FROM public.regions"))
+        .hasSize(6)
+        .containsOnly(List.of(Long.toString(rowCount)));
   }
 
   private static void assertCachedPagesSurviveAJoin(TestCluster cluster, Connection connection)
