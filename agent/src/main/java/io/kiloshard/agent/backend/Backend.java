@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -23,6 +24,8 @@ public final class Backend {
   /** PostgreSQL ignores a cancel request that arrives between two messages. */
   private static final long CANCEL_REPEAT_MILLIS = 100;
 
+  private static final long MIN_IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
+
   long idleSinceNanos;
   boolean hasBeenLeased;
   final BackendAffinity affinity;
@@ -36,6 +39,10 @@ public final class Backend {
 
   /** PostgreSQL defines a custom parameter when it is first set, for the life of the backend. */
   private final Set<String> customParameterNames = new HashSet<>();
+
+  /** The backends that one scatter opened would otherwise exit together, and occupy all CPUs. */
+  private final long idleTimeoutNanos =
+      ThreadLocalRandom.current().nextLong(MIN_IDLE_TIMEOUT_NANOS, 2 * MIN_IDLE_TIMEOUT_NANOS);
 
   private SessionSettings settings;
   private CompletableFuture<Outcome> exchange =
@@ -157,6 +164,10 @@ public final class Backend {
                   ? applySettings(target)
                   : CompletableFuture.failedFuture(error);
             });
+  }
+
+  boolean hasIdleTimedOut(long nowNanos) {
+    return nowNanos - idleSinceNanos > idleTimeoutNanos;
   }
 
   void invalidateStatements() {

@@ -37,7 +37,6 @@ public final class BackendPool {
   /** An open backend is how the runtime notices a server restart. */
   private static final int MIN_OPEN_COUNT = 2;
 
-  private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
   private static final long RECENT_USE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private static final long TURNOVER_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -166,10 +165,12 @@ public final class BackendPool {
 
   /** Closes the backends that have been idle for too long, and forgets withdrawn requests. */
   public void removeExpired(long nowNanos) {
-    while (openBackends.size() > MIN_OPEN_COUNT
-        && !idleBackends.isEmpty()
-        && nowNanos - idleBackends.getFirst().idleSinceNanos > IDLE_TIMEOUT_NANOS) {
-      closeOldestIdle();
+    for (int index = idleBackends.size() - 1;
+        index >= 0 && openBackends.size() > MIN_OPEN_COUNT;
+        index--) {
+      if (idleBackends.get(index).hasIdleTimedOut(nowNanos)) {
+        closeIdle(index);
+      }
     }
     for (Quota quota : quotas) {
       quota.waiters.removeIf(waiter -> waiter.lease().isDone());
@@ -308,7 +309,7 @@ public final class BackendPool {
       if (idleBackends.isEmpty()) {
         return;
       }
-      closeOldestIdle();
+      closeIdle(0);
     }
     connectingCount++;
     nextGrowthNanos = System.nanoTime() + BUSY_GROWTH_INTERVAL_NANOS;
@@ -342,8 +343,8 @@ public final class BackendPool {
     serveWaiters();
   }
 
-  private void closeOldestIdle() {
-    Backend backend = idleBackends.removeFirst();
+  private void closeIdle(int index) {
+    Backend backend = idleBackends.remove(index);
     openBackends.remove(backend);
     backend.close();
   }
