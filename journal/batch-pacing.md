@@ -87,3 +87,14 @@ shards keep their latency.
 
 That limit holds closed loops of 100 to 300 connections near 30,000 operations a second. With 55 µs, the medians of three trials on a busy
 host rose by 16% at 128 connections and 18% at 256, but the `transfer` p99 at 256 went from 29 to 50 ms. It stays at 120 µs.
+
+The same limit leaves an open loop of 26,000 a second almost unpaced. Three alternating 4-second trials on a quiet host, and one closed loop each:
+
+| Limit for each statement | `get_order` p50, ms | `transfer` p99, ms | ops/s with 64 connections |
+|---|---|---|--:|
+| **120 µs** | 1.2, 1.7, 1.6 | 26, 20, 18 | 36,814 |
+| 250 µs | 1.4, 2.2, 3.7 | 18, 26, 145 | 32,342 |
+| 1,000 µs | 4.1, 8.0, 9.9 | 19, 17, 15 | 13,593 |
+
+An agent cannot tell the two kinds of client apart, so the limit stays. At 46,000 a second, the median `transfer` p99 of four trials was 31, 23, 26 and 27 ms
+with intervals of 13, **15**, 17 and 19 ms.

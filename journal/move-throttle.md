@@ -13,12 +13,12 @@ Figures are single runs on 8-core VMs whose speed differs by up to a factor of 1
 | Signal | Verdict |
 |---|---|
 | A fixed row rate (`moves throttle`) | Kept for operators, but no default suits both an idle and a busy host |
-| Statement latency in the agent | Not built: a disk-bound shard is always slow, so its moves would always crawl |
+| Statement latency in the agent | Rejected at first: a disk-bound shard is always slow, so its moves would always crawl |
 | A low scheduling priority for the import's backends | Not built: they hold buffer and WAL locks that clients need |
 | CPU utilization of the source's and the target's host | Chosen, as `CopyBudget` |
 
 A saturated agent still gets a quarter of one stream, and runs one attempt at a time. Many slow attempts
-would each retain WAL, and then decode it at the same moment. The budget does not see a saturated disk.
+would each retain WAL, and then decode it at the same moment. This signal does not see [a saturated disk](#a-saturated-disk).
 
 ## Copy rate
 
@@ -56,7 +56,7 @@ had almost only copies and commits, and its CPU use fell during the moves. The a
 and JIT compilers rose from 0.6% to 6% of the host.
 
 Reading the agent's code then found a cause that no throttle can fix: a cached listing's key included every shard's
-buckets, so **each cutover emptied the page cache**. `PageCache.regroupListing` now keeps the unchanged shards' rows.
+buckets, so **each cutover emptied the page cache**. `PageCache.regroupListing` then kept the unchanged shards' rows.
 
 With that change, 16 idle cores with 64 shards at 38,500 ops/s had a p99 of 16 ms steady and 412 ms while rebalancing
 (`3cf6713`); there is no run without it on that host. The peak came in seconds 5 to 12. Joining shards also emptied every
@@ -167,8 +167,9 @@ Proxies therefore keep their inlining.
 
 A scheduler trace at that rate shows why none helped: the median wait for a CPU is 0.05 ms and the p99 1 ms, in every process. A disk request takes 0.14 ms.
 By calculation, a transfer's median of 10 ms is some forty such steps and ten iterations of an agent's loop, none of which dominates.
+That was wrong: [its three commits do](tail-latency.md#the-steps-of-a-transfer).
 
-## Result
+## First result
 
 Old and new code alternated on new clusters with durable commits, for 60 s at 35,000 ops/s. The host was slower in all three runs of the new code:
 PostgreSQL's CPU time for an operation in the preceding closed loop was 95, 106 and 86 µs, against 97, 120 and 117.
@@ -183,9 +184,63 @@ PostgreSQL's CPU time for an operation in the preceding closed loop was 95, 106 
 The new code costs some throughput. With both clusters up and alternating 4 s closed loops, the old code served 53,295, 52,745 and 56,551 ops/s, and the new
 51,964, 50,508 and 50,708. Proxies used 2 to 5 µs more for an operation, presumably because they do not speculate. The paired comparison above had not shown that.
 
-The target is still missed; docs/scale.md has the runs. Two costs are known and remain:
+The target was still missed. `benchmarks/rebalance` gave a `transfer` p99, before and during the moves, of 19 and 245 ms at 7,800 ops/s, 35 and 34 ms
+at 27,900, and 45 and 72 ms at 39,200. Two costs were known:
 
 - The join commits on all shards at once, and holds each shard's statements for 10 to 30 ms. With the backlog, that takes a quarter to a third of the
   slow transfers that a minute allows. A change of members alone would not need to hold statements that name buckets.
 - At a low rate the CPUs are idle, so moves run at full speed and write 200 MB/s. One such run on a busy host had a `transfer` p99 of 245 ms. The guess is a saturated disk,
   but a repeat at 8,000 ops/s on a quiet host, without the removal, had 14 ms and finished in 20 s.
+
+## Joining without a hold
+
+A proxy now stores a change of members with its own access kind, and that commit holds only the requests without buckets. Every reference write begins
+with such a request on each copy. In one growth at 42,000 ops/s with only this change and longer batch intervals, no 100 ms interval before the tenth second of the moves had over 40 ms of slow
+transfers. Later runs showed up to 50 ms at the join.
+
+## Chained assignments
+
+That run still had a `transfer` p99 of 38 ms. Its peaks were at cutovers, and grew from 62 ms to 372 ms as the rebalance went on. Then a removal moved two
+buckets to the other agent, and **the cluster fell 4 s behind for over 20 s.**
+
+The target's event loop spent 35% of its time in `GroupMerge.mergeRows`, nearly all of it called from `refillShard`. The guess was a long series of refills, and a
+parallel refill was written. A log of slow pages then showed no refill at all. Probably javac had merged two equal lambdas, so that the profile named the wrong caller. The parallel refill was dropped untimed.
+
+The same moves on a new cluster were harmless, which pointed to the cause. A listing knew each row's shard, so a stale shard had to be expanded until it filled whole
+old and new assignments. After a growth, an old shard shares a bucket with a new shard, which shares one with seven or more other old shards, and so on. One stale shard then
+made every listing query most shards.
+
+| Option | Verdict |
+|---|---|
+| Query the parts of an old assignment at their new owners | Not built: a drained shard has 15 parts, and each needs a filtered scan |
+| Hash the shard key in the agent | Not built: the query need not select it |
+| **Return each row's bucket from the listing's query** | Chosen. Writes need no such column, because only those on one bucket are applied |
+
+A listing now adopts any assignment without losing a row. The agent that loses a bucket queries nothing, and the other queries one shard. Three mutations of that rule
+each failed all four page simulations. A covering index without the shard key loses its index-only scan for these queries; that cost is not measured.
+
+## What is left of a move
+
+The mean latency of transfers in the 100 ms after each kind of event, above that of the surrounding six seconds:
+
+| Event | At 36,000 ops/s, ms | At 35,000 with rarer collections, ms |
+|---|--:|--:|
+| An attempt starts | 1.5 | 1.0 |
+| A cutover | 2.5 | 1.2 |
+| An ANALYZE of `orders` ends | 1.4 | 0.7 |
+| A young collection starts | 8.2 | 1.9, the generator's included |
+
+The largest was [not part of a move](tail-latency.md#concurrent-collections). A peak in the middle of every `benchmarks/rebalance` measurement was
+[not either](tail-latency.md#idle-backends).
+
+## A saturated disk
+
+The guess about the 245 ms run was tested by limiting the servers' writes to 125 MB/s with a block I/O cgroup. At 8,000 ops/s, a growth then raised the `transfer` p99 from
+10 to 334 ms.
+
+`LatencyLimit` counts the batched statements and commits that take over 25 ms. It allows 1% plus twice their share before the move, which answers the objection to this signal.
+The budget starts at half a stream and grows by 15% a sample. The first late sample of a series halves it, and it then grows by 1%, because a throttled disk gives no warning before it delays everything.
+The same test then had 19 ms, and took 30 s instead of 22.
+
+`benchmarks/move-bucket --rows 8000000` on one host still moved 178,124 rows a second. A review found two faults by simulation: a stall that blocked all clients looked like an idle agent,
+and at 100 statements a second, single late ones held the budget at 0.39 streams.

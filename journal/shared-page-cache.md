@@ -84,9 +84,9 @@ With 16 agents on 32 cores at 55,000 ops/s, a growth from 32 to 36 shards kept i
 
 | Option | Verdict |
 |---|---|
-| Store each row's bucket, and relabel the rows at a cutover | Not built: one more column in every query and write |
+| Store each row's bucket, and relabel the rows at a cutover | Rejected at first, for one more column in every query and write; [built later](move-throttle.md#chained-assignments) |
 | Keep a listing's assignments forever, and query all owners of each | Not built: after a growth from 1 to 64 shards, every invalidation would cost 64 queries |
-| **Record writes by bucket, and change an assignment only when it must be queried** | Built. Stale buckets are expanded until they fill whole old and new assignments |
+| **Record writes by bucket, and change an assignment only when it must be queried** | Built first. Stale buckets are expanded until they fill whole old and new assignments |
 
 Pages no longer wait for a cutover. Each rule was removed in turn, and 1,500 runs of the move simulation counted the failures.
 

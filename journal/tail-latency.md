@@ -29,7 +29,7 @@ Safepoint logs showed that each Java process was stopped for more than the 1% of
   13 KB per operation, 74% of it in [page merges](merchant-pages.md).
 - Left alone, both concurrent collectors grow the heap to its limit: an agent reached 3.3 GB with Shenandoah
   and 4.0 GB with ZGC. With Shenandoah, a proxy's CPU time rose from 44 to 83 µs per operation in one phase,
-  probably from page faults. The agent therefore collects its young generation every 3 s.
+  probably from page faults. The agent therefore collects its young generation on a [timer](#concurrent-collections), at first every 3 s.
 - Proxies keep the serial collector for its [footprint](proxy-footprint.md).
 - The parallel collector was the generator's default for half an hour. With a 1 GB young generation it had
   looked harmless.
@@ -112,3 +112,45 @@ Four alternating 3-second trials at 60,000 a second on an idle machine, by their
 
 Three agents reached 94,000 to 102,000 in a closed loop against 83,000 to 87,000 for two, in one run each. Their tail at 60,000 and
 66,000 was no better, so the default stays.
+
+## The steps of a transfer
+
+Timers in a modified build, at 45,000 operations a second. The transfer's median was 9.6 ms. Cells are the mean and the p99 in ms.
+
+| Step | From the agent to PostgreSQL and back | From the proxy |
+|---|--:|--:|
+| Each UPDATE | 0.55, 2.7 | 1.13, 5.1 |
+| PREPARE TRANSACTION | 1.40, 5.4 | 1.91, 6.6 |
+| COMMIT with the decision | 1.56, 5.9 | 2.15, 7.1 |
+| COMMIT PREPARED | 1.51, 5.6 | 2.11, 7.8 |
+
+The three commits are over half, and each still takes 1.2 to 1.5 ms at 3,000 a second. A block trace showed three sequential requests for each `fdatasync`: the WAL, its inode and a
+cache flush. Of the calls over 3 ms, 61 to 72% overlapped no slow request, so they waited for a CPU. About 17% overlapped the writing of a new WAL segment.
+
+- **`wal_init_zero=off`** had a `transfer` p99 of 21 and 34 ms, against 36 and 27. Not adopted.
+- **Six scheduler variants** in four alternating trials gained nothing. The median followed the host's speed instead: 8 ms when PostgreSQL needed 119 µs an operation, and 14 ms at 139 µs.
+- **Preparing all shards at once** needs two rounds, but four flushes and a decision row on every shard. By calculation it saves a tenth of the median and none of the tail. Not built.
+- **Replying to COMMIT PREPARED before its flush** would save 1.5 ms. After a crash, the shard could then serve no read until the decision shard answers. Not built.
+
+## Concurrent collections
+
+ZGC's pauses are short, but averaging the transfers around each collection showed 7 to 8 ms more in its first 100 ms. The probable cause is that each reference and compiled method takes a barrier's slow path once per phase.
+
+Two agents of one cluster got different options, for 70 s at 38,000 a second. The figure is the share of all transfers that the agent's collections pushed over twice the median; a p99 allows 1%.
+
+| Run | Options | Share | Memory, GB |
+|--:|---|--:|--:|
+| 1 | ZGC every 3 s | 0.44% | 0.9 |
+| 1, 3 | Generational Shenandoah every 5 s, huge pages | 0.57%, 0.18% | 1.3, 1.6 |
+| 2 | ZGC every 4 s, one thread, early tenuring | 0.19% | 1.3 |
+| 2 | **ZGC every 10 s, no proactive collection** | 0.09% | 2.4 |
+| 3 | The same every 12 s, one thread | 0.04% | 2.7 |
+
+Shenandoah had looked five times better than ZGC in two consecutive runs, which the paired run did not confirm. G1 with immediate tenuring paused for 37 to 96 ms.
+
+## Idle backends
+
+Most measurements of `benchmarks/rebalance` had one or two seconds with a p99 of 29 to 92 ms, between seconds 26 and 31. Two runs matched the 262,144th insert, so the guess was a growing array in the
+generator. It has none, and its log showed no collection or deoptimization. The seconds were instead about a minute after an audit, whose scatter opens a backend on every shard. All of those reached their idle timeout together.
+
+Each backend now has its own timeout between 60 and 120 s. In one run each at 36,000 a second, the worst second after the first had a p99 of 56 ms before and 21 ms after.
