@@ -185,7 +185,7 @@ The new code costs some throughput. With both clusters up and alternating 4 s cl
 51,964, 50,508 and 50,708. Proxies used 2 to 5 µs more for an operation, presumably because they do not speculate. The paired comparison above had not shown that.
 
 The target was still missed. `benchmarks/rebalance` gave a `transfer` p99, before and during the moves, of 19 and 245 ms at 7,800 ops/s, 35 and 34 ms
-at 27,900, and 45 and 72 ms at 39,200. Two costs were known:
+at 27,900, and 45 and 72 ms at 39,200. Its two scores were 11,130 and 39,830. Two costs were known:
 
 - The join commits on all shards at once, and holds each shard's statements for 10 to 30 ms. With the backlog, that takes a quarter to a third of the
   slow transfers that a minute allows. A change of members alone would not need to hold statements that name buckets.
@@ -240,7 +240,29 @@ The guess about the 245 ms run was tested by limiting the servers' writes to 125
 
 `LatencyLimit` counts the batched statements and commits that take over 25 ms. It allows 1% plus twice their share before the move, which answers the objection to this signal.
 The budget starts at half a stream and grows by 15% a sample. The first late sample of a series halves it, and it then grows by 1%, because a throttled disk gives no warning before it delays everything.
-The same test then had 19 ms, and took 30 s instead of 22.
+The same test then had 19 ms, and took 30 s instead of 22. That comparison was flawed: the first cluster was older and had grown before. In the
+alternating runs below, the old code had only 25 ms at that limit, so the other two pairs used 60 MB/s.
 
 `benchmarks/move-bucket --rows 8000000` on one host still moved 178,124 rows a second. A review found two faults by simulation: a stall that blocked all clients looked like an idle agent,
 and at 100 statements a second, single late ones held the budget at 0.39 streams.
+
+## Result
+
+Old and new code alternated on new clusters at a fixed 35,000 ops/s, which may exceed 70% of the score on the slower hosts. The first 60 s cover most of a growth. The next 30 s cover its end and,
+if it ended early enough, three moves between agents. A second growth then ran for 32 s at 8,000 ops/s, with limited writes.
+
+| | `265ba3d` | `21a096a` |
+|---|---|---|
+| Preceding closed loop, ops/s | 62,860; 66,062; 59,098 | 65,681; 85,546; 93,166 |
+| CPU time lost to the host | 1.0%, 0.2%, 0.2% | 0.6%, 0.1%, 6.1% |
+| First 60 s: `get_order` p99, ms | 26, 22, 27 | 22, 21, 24 |
+| `merchant_page` | 28, 21, 29 | 20, 19, 21 |
+| `transfer` | 42, 31, 44 | 30, 25, 41 |
+| The worst second | 62, 45, 86 | 34, 29, 46 |
+| Next 30 s: `transfer` | 39, 218, 41 | 27, 20, 87 |
+| At 125, 60 and 60 MB/s: `get_order` | 8; 1,572; 3,195 | 6, 6, 10 |
+| `transfer` | 25; 2,096; 3,719 | 20, 246, 39 |
+
+The closed loops differ by more than these changes can explain, so the host's speed varied too. Only the second old run reached all three moves between agents. The third had 21 overload errors on the limited disk.
+
+docs/scale.md has the runs at 70% of a measured score. At 60 MB/s, the smallest budget may itself exceed the disk; a lower one would slow every move on a saturated host.
