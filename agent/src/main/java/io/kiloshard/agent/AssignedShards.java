@@ -10,7 +10,6 @@ import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.core.rpc.Empty;
 import io.kiloshard.core.shard.AcceptDataLoss;
 import io.kiloshard.core.shard.InitializeShard;
-import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.HashMap;
@@ -73,8 +72,7 @@ final class AssignedShards implements AutoCloseable {
   }
 
   /** Waits for the activation too, so that the controller can prepare one shard at a time. */
-  private Empty initializeShard(InitializeShard request)
-      throws SQLException, IOException, InterruptedException {
+  private Empty initializeShard(InitializeShard request) throws SQLException, InterruptedException {
     try (Connection connection =
         new ShardDatabase(context.getConfig(), request.shard().getPrimaryNode()).openConnection()) {
       ShardSchema.initializeShard(connection, request);

@@ -4,6 +4,7 @@ import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.ShardDatabase;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.agent.schema.EpochFence;
+import io.kiloshard.agent.schema.SchemaMigrator;
 import io.kiloshard.agent.schema.ShardRoles;
 import io.kiloshard.agent.schema.ShardSchema;
 import io.kiloshard.core.error.SqlException;
@@ -98,6 +99,7 @@ final class ShardSupervisor implements AutoCloseable {
         new ShardDatabase(agent.getConfig(), shard.getPrimaryNode()).openConnection()) {
       ShardSchema.checkIdentity(connection, shard);
       long epoch = EpochFence.raiseEpoch(connection);
+      SchemaMigrator.migrateSchema(connection);
       ShardRoles.synchronizeRoles(connection, agent.getConfig());
       ShardInfo current =
           agent.getRoutingTable().findShard(shard.id()).filter(this::hasSamePrimary).orElse(shard);

@@ -84,7 +84,7 @@ public final class ProxyServer implements AutoCloseable {
   private static Map<EventLoop, SessionServices> createServices(
       ClusterConfig config, EventLoopGroup group, ClusterView view, RpcSecurity security) {
     var queryEngine = new QueryEngine(config);
-    var ddlEngine = new DdlEngine(config);
+    var ddlEngine = new DdlEngine();
     var settingResolver = new SettingResolver(config);
     var services = new HashMap<EventLoop, SessionServices>();
     for (EventExecutor executor : group) {

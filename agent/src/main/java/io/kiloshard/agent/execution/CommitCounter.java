@@ -2,6 +2,7 @@ package io.kiloshard.agent.execution;
 
 import io.kiloshard.agent.backend.Command;
 import io.kiloshard.agent.runtime.Queries;
+import io.kiloshard.core.shard.InternalCall;
 import io.kiloshard.core.shard.PreparedName;
 import io.kiloshard.core.shard.ShardStatement;
 import java.nio.charset.StandardCharsets;
@@ -20,22 +21,22 @@ import java.util.TreeMap;
  * began the next epoch at a lower mark. See journal/stale-disk-detection.md.
  */
 public final class CommitCounter {
-  /** The SQL expression that makes a mark and returns its sequence value. */
-  static final String MARK_EXPRESSION = "kiloshard.mark_commit()";
+  /** The statement that makes a mark and returns its sequence value. */
+  static final String MARK_SQL = InternalCall.createSql("mark_commit()");
 
   /** The sequence values that one mark uses. */
   private static final int MARK_STRIDE = 33;
 
   private static final int EPOCH_SHIFT = 32;
   private static final long OFFSET_MASK = (1L << EPOCH_SHIFT) - 1;
-  private static final ShardStatement MARK = Command.createStatement("SELECT " + MARK_EXPRESSION);
+  private static final ShardStatement MARK = Command.createStatement(MARK_SQL);
   private static final ShardStatement MARK_IF_WRITTEN =
       Command.createStatement(
           """
-          SELECT %s, pg_catalog.pg_current_xact_id()
+          %s, pg_catalog.pg_current_xact_id()
            WHERE pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL
           """
-              .formatted(MARK_EXPRESSION));
+              .formatted(MARK_SQL));
   private static final ShardStatement BEGIN = Command.createStatement("BEGIN READ WRITE");
   private static final ShardStatement ROLLBACK = Command.createStatement("ROLLBACK");
 

@@ -33,9 +33,9 @@ public final class CommitMarker {
 
   /** Blocks until a new mark is durable and counted. */
   public static void commitMark(ShardRuntime runtime) throws SQLException {
-    String sql = "SELECT " + CommitCounter.MARK_EXPRESSION;
     long mark =
-        runtime.withConnection(connection -> Queries.queryValue(connection, Long.class, sql));
+        runtime.withConnection(
+            connection -> Queries.queryValue(connection, Long.class, CommitCounter.MARK_SQL));
     runtime.callOnLoop(() -> runtime.getService(CommitCounter.class).recordMark(mark));
   }
 

@@ -7,6 +7,7 @@ import io.kiloshard.agent.backend.Command;
 import io.kiloshard.agent.backend.Outcome;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.shard.InternalCall;
 import io.kiloshard.core.shard.Isolation;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.SessionSettings;
@@ -42,8 +43,7 @@ final class PinnedBackend {
    * and the commit that stores their value on another shard does not flush that record.
    */
   private static final ShardStatement WRITE_WAL =
-      Command.createStatement(
-          "SELECT pg_catalog.pg_logical_emit_message(true, 'kiloshard.sequence', '')");
+      Command.createStatement(InternalCall.createSql("write_wal()"));
 
   private record Lease(Backend backend, TransactionSettings settings, Portals portals) {}
 

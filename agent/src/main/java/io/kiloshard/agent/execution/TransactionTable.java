@@ -3,9 +3,9 @@ package io.kiloshard.agent.execution;
 import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.backend.Command;
 import io.kiloshard.agent.runtime.TransactionControl;
-import io.kiloshard.agent.schema.ShardRoles;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.shard.InternalCall;
 import io.kiloshard.core.shard.Isolation;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.PreparedName;
@@ -36,7 +36,7 @@ import java.util.function.Function;
  */
 final class TransactionTable implements TransactionControl {
   private static final ShardStatement RECORD_DECISION =
-      Command.createStatement("SELECT kiloshard.record_decision($1, $2)");
+      Command.createStatement(InternalCall.createSql("record_decision($1)"));
   private static final ShardStatement SELECT_DECISION =
       Command.createStatement("SELECT FROM kiloshard.decisions WHERE transaction_id = $1");
   private static final long LONG_TRANSACTION_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -44,7 +44,6 @@ final class TransactionTable implements TransactionControl {
   private static final String ROLLBACK_TAG = "ROLLBACK";
 
   private final ShardResources shard;
-  private final String token;
   private final Map<TransactionId, Transaction> transactions = new HashMap<>();
 
   /** Lets the periodic recovery tasks skip the event loop, which would pay for waking them. */
@@ -52,7 +51,6 @@ final class TransactionTable implements TransactionControl {
 
   TransactionTable(ShardResources shard) {
     this.shard = shard;
-    token = ShardRoles.deriveToken(shard.runtime().getAgent().getConfig());
   }
 
   boolean isEmpty() {
@@ -129,8 +127,7 @@ final class TransactionTable implements TransactionControl {
       case COMMIT_WITH_DECISION ->
           transaction.commit(
               request,
-              new Command(
-                  RECORD_DECISION, Parameters.ofText(token, end.transactionId().toString())));
+              new Command(RECORD_DECISION, Parameters.ofText(end.transactionId().toString())));
       case PREPARE -> transaction.prepareCommit(request, end.getPreparedName());
       case COMMIT_PREPARED -> transaction.finishPrepared(request, true);
       case ROLLBACK_PREPARED -> transaction.finishPrepared(request, false);

@@ -31,8 +31,7 @@ final class ImportWriter implements AutoCloseable {
 
   private static final String CHANGE_BATCH_KIND = "changes";
   private static final String SET_OWNER_SQL = "SET SESSION AUTHORIZATION " + ShardRoles.OWNER_ROLE;
-  private static final String SUSPEND_CHECKS_SQL =
-      "RESET SESSION AUTHORIZATION; SELECT kiloshard.suspend_checks(); " + SET_OWNER_SQL;
+  private static final String SUSPEND_CHECKS_SQL = createSuperuserCall("suspend_checks()");
 
   /** Makes the equality operators of extension types visible, which row conditions use. */
   private static final String SET_SEARCH_PATH_SQL =
@@ -57,7 +56,11 @@ final class ImportWriter implements AutoCloseable {
             + TIMEOUT_SECONDS
             + "s");
     recordBatchSql =
-        "SELECT kiloshard.record_import_batch('" + attemptId + "', " + catalogVersion + ")";
+        createSuperuserCall("record_import_batch('" + attemptId + "', " + catalogVersion + ")");
+  }
+
+  private static String createSuperuserCall(String call) {
+    return "RESET SESSION AUTHORIZATION; SELECT kiloshard." + call + "; " + SET_OWNER_SQL;
   }
 
   long getBatchCount() {

@@ -43,16 +43,7 @@ public final class ShardRoles {
           .alterUserPassword(
               user.name(), config.deriveShardPassword(user.name()).toCharArray(), "scram-sha-256");
     }
-    Queries.execute(
-        connection,
-        "UPDATE kiloshard.shard SET token_hash = sha256(convert_to(?, 'UTF8'))",
-        deriveToken(config));
     connection.setAutoCommit(true);
-  }
-
-  /** Returns the argument that {@code kiloshard.check_token} accepts. */
-  public static String deriveToken(ClusterConfig config) {
-    return config.deriveSecret("bookkeeping");
   }
 
   private static void revokeAccess(Connection connection, String name) throws SQLException {

@@ -8,37 +8,26 @@ import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.json.Json;
 import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.core.shard.InitializeShard;
-import java.io.IOException;
-import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.List;
 
 /** Creates and checks the bookkeeping schema of a shard. */
 public final class ShardSchema {
-  private static final int FORMAT_VERSION = 2;
-  private static final List<String> SCRIPTS =
-      List.of("shard.sql", "catalog.sql", "checks.sql", "buckets.sql", "query.sql", "repair.sql");
-
   private ShardSchema() {}
 
   /** Creates the schema in one transaction, unless the shard already has it for this identity. */
   public static void initializeShard(Connection connection, InitializeShard request)
-      throws SQLException, IOException {
+      throws SQLException {
     connection.setAutoCommit(false);
     Queries.execute(
         connection, "SELECT pg_advisory_xact_lock(hashtext('kiloshard.initialize'), 0)");
     if (!isInitialized(connection)) {
-      for (String script : SCRIPTS) {
-        try (InputStream input = ShardSchema.class.getResourceAsStream("/schema/" + script)) {
-          Queries.execute(connection, new String(input.readAllBytes(), StandardCharsets.UTF_8));
-        }
-      }
+      SchemaMigrator.createSchema(connection);
       Queries.execute(
           connection,
           "INSERT INTO kiloshard.shard (format_version, identity) VALUES (?, ?)",
-          FORMAT_VERSION,
+          SchemaMigrator.VERSION,
           request.shard().identity());
       Queries.execute(
           connection,
@@ -59,7 +48,8 @@ public final class ShardSchema {
     Json.checkFormatVersion(
         "the schema of " + shard.name(),
         Queries.queryValue(connection, Integer.class, "SELECT format_version FROM kiloshard.shard"),
-        FORMAT_VERSION);
+        SchemaMigrator.OLDEST_VERSION,
+        SchemaMigrator.VERSION);
     String identity =
         Queries.queryValue(connection, String.class, "SELECT identity FROM kiloshard.shard");
     if (!identity.equals(shard.identity())) {

@@ -9,10 +9,10 @@ import io.kiloshard.agent.TestAgent;
 import io.kiloshard.agent.TestProxy;
 import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.schema.EpochFence;
-import io.kiloshard.agent.schema.ShardRoles;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.json.Json;
 import io.kiloshard.core.shard.AcceptDataLoss;
+import io.kiloshard.core.shard.InternalCall;
 import io.kiloshard.core.shard.ShardReply.Completed;
 import io.kiloshard.core.shard.ShardRequest.Participation;
 import io.kiloshard.core.shard.ShardRequest.Step;
@@ -250,16 +250,12 @@ class ShardRestartTest extends AgentFixture {
   private void storeRepairedCatalog() {
     Catalog repaired = agent.getRuntime().getCatalog().withVersion(proxy.catalogVersion);
     Participation repair = createTransaction();
-    String token = ShardRoles.deriveToken(agent.getConfig());
-    proxy
-        .sendStatement(repair, Access.DDL, "SELECT kiloshard.suspend_constraints($1)", token)
-        .join();
+    proxy.sendStatement(repair, Access.DDL, InternalCall.createSql("suspend_constraints()")).join();
     proxy
         .sendStatement(
             repair,
             Access.DDL,
-            "SELECT kiloshard.store_catalog($1, $2, $3)",
-            token,
+            InternalCall.createSql("store_catalog($1, $2)"),
             Long.toString(repaired.version()),
             new String(Json.encode(repaired), StandardCharsets.UTF_8))
         .join();

@@ -5,10 +5,10 @@ import static io.kiloshard.agent.TestProxy.createTransaction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.agent.TestProxy;
-import io.kiloshard.agent.schema.ShardRoles;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.json.Json;
 import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.shard.InternalCall;
 import io.kiloshard.core.shard.Isolation;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.ShardCall;
@@ -228,8 +228,7 @@ class TransactionTest extends AgentFixture {
         .sendStatement(
             change,
             access,
-            "SELECT kiloshard.store_catalog($1, $2, $3)",
-            ShardRoles.deriveToken(agent.getConfig()),
+            InternalCall.createSql("store_catalog($1, $2)"),
             Long.toString(catalog.version()),
             new String(Json.encode(catalog), StandardCharsets.UTF_8))
         .join();

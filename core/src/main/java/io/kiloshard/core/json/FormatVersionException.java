@@ -4,9 +4,9 @@ package io.kiloshard.core.json;
 public final class FormatVersionException extends IllegalArgumentException {
   private static final long serialVersionUID = 1;
 
-  FormatVersionException(String recordName, int actual, int supported) {
+  FormatVersionException(String recordName, int actual, int oldest, int newest) {
     super(
-        "%s has format version %d, but this release reads version %d"
-            .formatted(recordName, actual, supported));
+        "%s has format version %d, but this release reads version %s"
+            .formatted(recordName, actual, oldest == newest ? newest : oldest + " to " + newest));
   }
 }

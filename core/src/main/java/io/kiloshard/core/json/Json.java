@@ -46,8 +46,13 @@ public final class Json {
   }
 
   public static void checkFormatVersion(String recordName, int actual, int supported) {
-    if (actual != supported) {
-      throw new FormatVersionException(recordName, actual, supported);
+    checkFormatVersion(recordName, actual, supported, supported);
+  }
+
+  /** Accepts the versions from {@code oldest} to {@code newest}. The caller converts older ones. */
+  public static void checkFormatVersion(String recordName, int actual, int oldest, int newest) {
+    if (actual < oldest || actual > newest) {
+      throw new FormatVersionException(recordName, actual, oldest, newest);
     }
   }
 }

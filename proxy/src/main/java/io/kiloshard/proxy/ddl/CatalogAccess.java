@@ -3,6 +3,7 @@ package io.kiloshard.proxy.ddl;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.json.Json;
 import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.shard.InternalCall;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement.Access;
@@ -18,12 +19,8 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Runs statements and the shards' catalog functions inside one catalog-changing transaction.
- *
- * @param token proves to those functions that the caller is a proxy and not client SQL
- */
-record CatalogAccess(ShardGateway gateway, String token) {
+/** Runs statements and the shards' catalog functions inside one catalog-changing transaction. */
+record CatalogAccess(ShardGateway gateway) {
 
   /** Invalidates no cached page. {@link #storeCatalog} does that for the whole transaction. */
   CompletableFuture<Result> execute(int shardId, String sql, @Nullable String... arguments) {
@@ -72,7 +69,7 @@ record CatalogAccess(ShardGateway gateway, String token) {
 
   /** Locks and returns the copy of the catalog on {@code shardId}. */
   CompletableFuture<Catalog> lockShardCatalog(int shardId) {
-    return queryValue(shardId, "SELECT kiloshard.lock_catalog($1)", token)
+    return queryValue(shardId, InternalCall.createSql("lock_catalog()"))
         .thenApply(json -> Json.decode(json.getBytes(StandardCharsets.UTF_8), Catalog.class));
   }
 
@@ -81,7 +78,7 @@ record CatalogAccess(ShardGateway gateway, String token) {
    */
   CompletableFuture<?> lockShardCatalogs(List<Integer> shardIds) {
     return Futures.mapConcurrently(
-        shardIds, shardId -> execute(shardId, "SELECT FROM kiloshard.lock_catalog($1)", token));
+        shardIds, shardId -> execute(shardId, InternalCall.createSql("lock_catalog() IS NULL")));
   }
 
   /** Returns each owner's part of {@code buckets}, which cannot move until the transaction ends. */
@@ -99,18 +96,17 @@ record CatalogAccess(ShardGateway gateway, String token) {
 
   /** Returns the version of the last DDL log entry on {@code shardId}, or 0, as text. */
   CompletableFuture<String> readLogVersion(int shardId) {
-    return queryValue(
-        shardId, "SELECT coalesce(max(version), 0) FROM kiloshard.read_ddl_log($1)", token);
+    return queryValue(shardId, InternalCall.createSql("read_ddl_log_version()"));
   }
 
   /** Disables foreign keys, triggers and CHECK constraints until the transaction ends. */
   CompletableFuture<Result> suspendConstraints(int shardId) {
-    return execute(shardId, "SELECT kiloshard.suspend_constraints($1)", token);
+    return execute(shardId, InternalCall.createSql("suspend_constraints()"));
   }
 
   /** Sets {@code session_replication_role} until the transaction ends. */
   CompletableFuture<Result> setReplicationRole(int shardId, String role) {
-    return execute(shardId, "SELECT kiloshard.set_replication_role($1, $2)", token, role);
+    return execute(shardId, InternalCall.createSql("set_replication_role($1)"), role);
   }
 
   /** Invalidates the cached pages of {@code scope}, or all if that is null. */
@@ -125,8 +121,7 @@ record CatalogAccess(ShardGateway gateway, String token) {
   ShardCall createStoreCall(Access access, Catalog catalog) {
     return ShardCall.ofText(
         access,
-        "SELECT kiloshard.store_catalog($1, $2, $3)",
-        token,
+        InternalCall.createSql("store_catalog($1, $2)"),
         Long.toString(catalog.version()),
         formatJson(catalog));
   }
@@ -134,8 +129,7 @@ record CatalogAccess(ShardGateway gateway, String token) {
   CompletableFuture<Result> appendLogEntry(int shardId, DdlLogEntry entry) {
     return execute(
         shardId,
-        "SELECT kiloshard.append_ddl_log($1, $2, $3)",
-        token,
+        InternalCall.createSql("append_ddl_log($1, $2)"),
         Long.toString(entry.catalogVersion()),
         formatJson(entry));
   }

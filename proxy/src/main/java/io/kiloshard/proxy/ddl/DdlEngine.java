@@ -1,7 +1,6 @@
 package io.kiloshard.proxy.ddl;
 
 import io.kiloshard.core.catalog.Catalog;
-import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.BucketSet;
@@ -33,12 +32,7 @@ public final class DdlEngine {
   /** A statement that waits for a table lock blocks every later query on that table. */
   private static final Map<String, String> LOCK_TIMEOUT = Map.of("lock_timeout", "5s");
 
-  private final String token;
   private final CatalogReloader reloader = new CatalogReloader(this);
-
-  public DdlEngine(ClusterConfig config) {
-    token = config.deriveSecret("bookkeeping");
-  }
 
   public static boolean isDdl(List<Token> tokens) {
     return DdlParser.isDdl(tokens);
@@ -127,7 +121,7 @@ public final class DdlEngine {
     return gateway
         .withSettings(LOCK_TIMEOUT)
         .withSettings(settings.getValues())
-        .runAtomically(transaction -> body.apply(new CatalogAccess(transaction, token)));
+        .runAtomically(transaction -> body.apply(new CatalogAccess(transaction)));
   }
 
   private static CompletableFuture<Result> lockTables(QueryContext context, String sql) {

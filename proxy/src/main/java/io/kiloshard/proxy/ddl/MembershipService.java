@@ -36,7 +36,7 @@ public final class MembershipService {
   private MembershipService(ClusterConfig config, ShardClient client) {
     this.config = config;
     this.client = client;
-    engine = new DdlEngine(config);
+    engine = new DdlEngine();
   }
 
   public static void registerMethods(

@@ -3,6 +3,7 @@ package io.kiloshard.proxy.ddl;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.json.Json;
+import io.kiloshard.core.shard.InternalCall;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.proxy.gateway.Futures;
 import io.kiloshard.sql.ddl.CheckTime;
@@ -88,11 +89,10 @@ final class ShardJoiner {
                 .withoutTransaction()
                 .runAtomically(
                     transaction ->
-                        new CatalogAccess(transaction, access.token())
+                        new CatalogAccess(transaction)
                             .execute(
                                 newShardId,
-                                "SELECT kiloshard.create_missing_role($1, $2)",
-                                access.token(),
+                                InternalCall.createSql("create_missing_role($1)"),
                                 new String(name, StandardCharsets.UTF_8))));
   }
 
@@ -103,10 +103,7 @@ final class ShardJoiner {
             .thenCompose(
                 lastVersion ->
                     access.execute(
-                        sourceShardId,
-                        "SELECT entry FROM kiloshard.read_ddl_log($1) WHERE version > $2 ORDER BY version",
-                        access.token(),
-                        lastVersion));
+                        sourceShardId, InternalCall.createSql("read_ddl_log($1)"), lastVersion));
     return access.visitValues(entries, json -> replayEntry(Json.decode(json, DdlLogEntry.class)));
   }
 
@@ -118,7 +115,7 @@ final class ShardJoiner {
         .withSettings(entry.settings())
         .runAtomically(
             transaction -> {
-              var replay = new CatalogAccess(transaction, access.token());
+              var replay = new CatalogAccess(transaction);
               return Futures.runSequentially(
                       entry.statements(),
                       sql ->

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.shard.InternalCall;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.util.ArrayList;
@@ -259,6 +260,10 @@ public final class Lexer {
   }
 
   private void skipBlockComment() {
+    if (sql.startsWith(InternalCall.MARKER, offset)) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE, "the comment " + InternalCall.MARKER + " is reserved");
+    }
     int start = offset;
     int depth = 0;
     do {

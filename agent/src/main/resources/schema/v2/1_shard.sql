@@ -55,53 +55,7 @@ CREATE TABLE kiloshard.epochs (
 CREATE SEQUENCE kiloshard.commit_marks CACHE 33;
 SELECT setval('kiloshard.commit_marks', 1);
 
--- Precedes every commit. All names are qualified, because a SET clause would slow each call.
-CREATE FUNCTION kiloshard.mark_commit() RETURNS bigint LANGUAGE plpgsql SECURITY DEFINER AS $$
-DECLARE
-  mark bigint := 0;
-BEGIN
-  IF pg_catalog.current_setting('transaction_read_only')::boolean THEN
-    -- nextval would fail. PostgreSQL flushes a commit only if its transaction has written WAL.
-    PERFORM pg_catalog.pg_logical_emit_message(true, 'kiloshard.commit', '');
-  ELSE
-    FOR call_count IN 1..33 LOOP
-      mark := pg_catalog.nextval('kiloshard.commit_marks');
-    END LOOP;
-  END IF;
-  RETURN mark;
-END
-$$;
-
 -- A row means that the cross-shard transaction has committed.
 CREATE TABLE kiloshard.decisions (
   transaction_id uuid PRIMARY KEY
 );
-
--- Every new connection calls this, so that a replaced agent or a restarted server is noticed.
-CREATE FUNCTION kiloshard.is_current_epoch(candidate bigint) RETURNS boolean
-LANGUAGE sql STABLE SECURITY DEFINER
-RETURN (SELECT epoch = candidate AND server_started_at = pg_postmaster_start_time()
-          FROM kiloshard.epochs ORDER BY epoch DESC LIMIT 1);
-
--- Guards the functions that write bookkeeping inside a client's transaction.
-CREATE FUNCTION kiloshard.check_token(token text) RETURNS void
-LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
-BEGIN
-  PERFORM FROM kiloshard.shard WHERE token_hash = sha256(convert_to(token, 'UTF8'));
-  IF NOT FOUND THEN
-    RAISE insufficient_privilege USING MESSAGE = 'permission denied for schema kiloshard';
-  END IF;
-END
-$$;
-
--- Part of every cross-shard commit, so it avoids a SET clause and the call of check_token.
-CREATE FUNCTION kiloshard.record_decision(token text, transaction_id uuid) RETURNS void
-LANGUAGE plpgsql SECURITY DEFINER AS $$
-BEGIN
-  INSERT INTO kiloshard.decisions SELECT transaction_id FROM kiloshard.shard
-   WHERE token_hash OPERATOR(pg_catalog.=) pg_catalog.sha256(pg_catalog.convert_to(token, 'UTF8'));
-  IF NOT FOUND THEN
-    RAISE insufficient_privilege USING MESSAGE = 'permission denied for schema kiloshard';
-  END IF;
-END
-$$;

@@ -4,18 +4,9 @@
 -- changes them in the system catalogs and undoes that as it commits. Other sessions never see the
 -- change, and no table is locked. journal/copied-row-checks.md has the alternatives.
 
-CREATE TABLE kiloshard.suspended_checks (
-  catalog    regclass,
-  object_oid oid,
-  expression pg_node_tree,
-  PRIMARY KEY (catalog, object_oid),
-  -- The type pg_node_tree has no input function, so this constraint supplies the substitute.
-  CONSTRAINT always_true CHECK (true)
-);
-
 -- With is_enforced, restores a constraint; without, suspends it. expression is null for NOT NULL.
-CREATE FUNCTION kiloshard.replace_check(catalog regclass, object_oid oid, expression pg_node_tree,
-                                        is_enforced boolean) RETURNS void
+CREATE OR REPLACE FUNCTION kiloshard.replace_check(catalog regclass, object_oid oid, expression pg_node_tree,
+                                                   is_enforced boolean) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
   changed record;
@@ -37,7 +28,7 @@ END
 $$;
 
 -- Suspends these constraints until the transaction ends. Only a superuser has the privileges.
-CREATE FUNCTION kiloshard.suspend_checks() RETURNS void
+CREATE OR REPLACE FUNCTION kiloshard.suspend_checks() RETURNS void
 LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
   -- Excludes schema changes, which fail on a concurrently updated row of a system catalog.
   SELECT FROM kiloshard.catalog FOR UPDATE;
@@ -56,34 +47,20 @@ LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
    WHERE conrelid = 'kiloshard.suspended_checks'::regclass AND conname = 'always_true';
 $$;
 
-CREATE FUNCTION kiloshard.restore_check() RETURNS trigger
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
-BEGIN
-  PERFORM kiloshard.replace_check(NEW.catalog, NEW.object_oid, NEW.expression, true);
-  DELETE FROM kiloshard.suspended_checks WHERE (catalog, object_oid) = (NEW.catalog, NEW.object_oid);
-  RETURN NULL;
-END
-$$;
-
--- No transaction can commit or prepare with a suspended constraint.
-CREATE CONSTRAINT TRIGGER restore_check AFTER INSERT ON kiloshard.suspended_checks
-DEFERRABLE INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION kiloshard.restore_check();
-ALTER TABLE kiloshard.suspended_checks ENABLE ALWAYS TRIGGER restore_check;
-
 REVOKE EXECUTE ON FUNCTION kiloshard.replace_check, kiloshard.suspend_checks,
   kiloshard.restore_check FROM PUBLIC;
 
 -- The role 'replica' skips foreign keys, until 'origin' or the end of the transaction.
-CREATE FUNCTION kiloshard.set_replication_role(token text, role_name text) RETURNS text
+CREATE OR REPLACE FUNCTION kiloshard.set_replication_role(role_name text) RETURNS text
 LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
-  SELECT kiloshard.check_token(token);
+  SELECT kiloshard.check_internal_call();
   SELECT set_config('session_replication_role', role_name, true);
 $$;
 
 -- Lets a proxy copy reference rows as they are and in any order, until the transaction ends.
-CREATE FUNCTION kiloshard.suspend_constraints(token text) RETURNS text
+CREATE OR REPLACE FUNCTION kiloshard.suspend_constraints() RETURNS text
 LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
-  SELECT kiloshard.check_token(token);
+  SELECT kiloshard.check_internal_call();
   SELECT kiloshard.suspend_checks();
   SELECT set_config('session_replication_role', 'replica', true);
 $$;

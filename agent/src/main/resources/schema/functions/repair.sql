@@ -1,7 +1,7 @@
 -- Functions for the repair after an accepted data loss. They run with the caller's privileges.
 
 -- The numeric columns that own a sequence, or whose default is its next value.
-CREATE FUNCTION kiloshard.list_sequence_columns()
+CREATE OR REPLACE FUNCTION kiloshard.list_sequence_columns()
 RETURNS TABLE (seqrelid regclass, relation regclass, column_name name)
 LANGUAGE sql STABLE SET search_path = pg_catalog AS $$
   SELECT sequence_oid, attrelid, attname
@@ -21,7 +21,7 @@ $$;
 
 -- Returns, for each of those columns, the value on this shard that its sequence reaches last.
 -- A value that would exhaust the sequence is ignored, because it is usually a sentinel.
-CREATE FUNCTION kiloshard.find_used_sequence_values() RETURNS jsonb
+CREATE OR REPLACE FUNCTION kiloshard.find_used_sequence_values() RETURNS jsonb
 LANGUAGE plpgsql SET search_path = pg_catalog AS $$
 DECLARE
   source record;
@@ -43,7 +43,7 @@ END
 $$;
 
 -- Advances each sequence, by whole increments, past a result of find_used_sequence_values.
-CREATE FUNCTION kiloshard.advance_sequences(used_values jsonb) RETURNS void
+CREATE OR REPLACE FUNCTION kiloshard.advance_sequences(used_values jsonb) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog AS $$
 DECLARE
   used record;
@@ -59,7 +59,7 @@ END
 $$;
 
 -- Returns a warning for each sequence whose used values find_used_sequence_values cannot find.
-CREATE FUNCTION kiloshard.describe_unattached_sequences() RETURNS SETOF text
+CREATE OR REPLACE FUNCTION kiloshard.describe_unattached_sequences() RETURNS SETOF text
 LANGUAGE sql STABLE SET search_path = pg_catalog AS $$
   SELECT format('sequence %s may repeat values, because it does not fill only numeric columns; '
                 'advance it with setval', seqrelid::regclass)
@@ -75,7 +75,7 @@ LANGUAGE sql STABLE SET search_path = pg_catalog AS $$
 $$;
 
 -- Returns a warning for each foreign key to target that rows on this shard violate.
-CREATE FUNCTION kiloshard.describe_violated_foreign_keys(target regclass) RETURNS SETOF text
+CREATE OR REPLACE FUNCTION kiloshard.describe_violated_foreign_keys(target regclass) RETURNS SETOF text
 LANGUAGE plpgsql SET search_path = pg_catalog AS $$
 DECLARE
   foreign_key record;

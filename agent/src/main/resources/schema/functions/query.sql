@@ -2,8 +2,8 @@
 
 -- Wraps each assignment to a shard key, a routing ID or the primary key of a reference table.
 -- compares_text is for types whose equal values can differ, such as citext and numeric.
-CREATE FUNCTION kiloshard.keep_key(old_value anycompatible, new_value anycompatible, column_name text,
-                                   compares_text boolean = false)
+CREATE OR REPLACE FUNCTION kiloshard.keep_key(old_value anycompatible, new_value anycompatible, column_name text,
+                                              compares_text boolean = false)
 RETURNS anycompatible LANGUAGE plpgsql IMMUTABLE PARALLEL SAFE AS $$
 BEGIN
   IF new_value IS DISTINCT FROM old_value
@@ -26,14 +26,14 @@ BEGIN
                                        'localtimestamp', 'current_date', 'current_time', 'localtime',
                                        'statement_timestamp']
   LOOP
-    EXECUTE format('CREATE FUNCTION kiloshard.%I(anyelement) RETURNS anyelement
+    EXECUTE format('CREATE OR REPLACE FUNCTION kiloshard.%I(anyelement) RETURNS anyelement
                     LANGUAGE sql IMMUTABLE PARALLEL SAFE AS ''SELECT $1''', function_name);
   END LOOP;
 END
 $$;
 
 -- Removes the lookups of the client's time, which the proxy's CheckTime adds, from a printed CHECK.
-CREATE FUNCTION kiloshard.restore_time_calls(definition text) RETURNS text
+CREATE OR REPLACE FUNCTION kiloshard.restore_time_calls(definition text) RETURNS text
 LANGUAGE plpgsql IMMUTABLE STRICT PARALLEL SAFE AS $$
 DECLARE
   lookup CONSTANT text = 'COALESCE\(+NULLIF\([\w".]+\(''kiloshard\.\w+_time''[^,]*, true\), [^,]*, ';
@@ -44,34 +44,34 @@ BEGIN
 END
 $$;
 
-CREATE FUNCTION kiloshard.pg_get_constraintdef(constraint_oid oid, pretty boolean = false) RETURNS text
+CREATE OR REPLACE FUNCTION kiloshard.pg_get_constraintdef(constraint_oid oid, pretty boolean = false) RETURNS text
 STABLE PARALLEL SAFE
 RETURN kiloshard.restore_time_calls(pg_catalog.pg_get_constraintdef(constraint_oid, pretty));
 
-CREATE FUNCTION kiloshard.pg_get_expr(expression pg_node_tree, relation oid, pretty boolean = false)
+CREATE OR REPLACE FUNCTION kiloshard.pg_get_expr(expression pg_node_tree, relation oid, pretty boolean = false)
 RETURNS text STABLE PARALLEL SAFE
 RETURN kiloshard.restore_time_calls(pg_catalog.pg_get_expr(expression, relation, pretty));
 
-CREATE FUNCTION kiloshard.pg_check_constraints() RETURNS SETOF information_schema.check_constraints
+CREATE OR REPLACE FUNCTION kiloshard.pg_check_constraints() RETURNS SETOF information_schema.check_constraints
 LANGUAGE sql STABLE AS $$
   SELECT constraint_catalog, constraint_schema, constraint_name, kiloshard.restore_time_calls(check_clause)
     FROM information_schema.check_constraints
 $$;
 
 -- Reads a parameter, preferring the values that the proxy holds for the session.
-CREATE FUNCTION kiloshard.current_setting(proxy_values jsonb, name text, missing_ok boolean = false)
+CREATE OR REPLACE FUNCTION kiloshard.current_setting(proxy_values jsonb, name text, missing_ok boolean = false)
 RETURNS text STABLE STRICT PARALLEL SAFE
 RETURN coalesce(proxy_values ->> lower(name), pg_catalog.current_setting(name, missing_ok));
 
 -- Identifies a relation on every shard. A TOAST relation's own name contains its table's OID.
-CREATE FUNCTION kiloshard.identify_relation(relation regclass) RETURNS text
+CREATE OR REPLACE FUNCTION kiloshard.identify_relation(relation regclass) RETURNS text
 STABLE STRICT SET search_path = pg_catalog
 RETURN coalesce(substring(relation::text FROM '^pg_toast\.pg_toast_(\d+)')::oid::regclass
                   || regexp_replace(relation::text, '^\D+\d+', ' toast'),
                 relation::text);
 
 -- This shard's sizes. The proxy sums them, and passes the result to the functions below.
-CREATE FUNCTION kiloshard.measure_sizes() RETURNS jsonb
+CREATE OR REPLACE FUNCTION kiloshard.measure_sizes() RETURNS jsonb
 RETURN (
   SELECT jsonb_build_object('sums', jsonb_object_agg(key, byte_count))
     FROM (SELECT measure || ' ' || kiloshard.identify_relation(c.oid), byte_count
@@ -84,32 +84,32 @@ RETURN (
           UNION ALL SELECT 'database', pg_database_size(current_database())) s(key, byte_count)
    WHERE byte_count IS NOT NULL);
 
-CREATE FUNCTION kiloshard.find_sum(sizes jsonb, measure text, relation regclass) RETURNS bigint
+CREATE OR REPLACE FUNCTION kiloshard.find_sum(sizes jsonb, measure text, relation regclass) RETURNS bigint
 STABLE RETURN (sizes -> 'sums' ->> (measure || ' ' || kiloshard.identify_relation(relation)))::bigint;
 
 -- System relations and other databases keep this shard's size.
-CREATE FUNCTION kiloshard.pg_relation_size(sizes jsonb, relation regclass, fork text = 'main')
+CREATE OR REPLACE FUNCTION kiloshard.pg_relation_size(sizes jsonb, relation regclass, fork text = 'main')
 RETURNS bigint
 RETURN coalesce(kiloshard.find_sum(sizes, fork, relation), pg_relation_size(relation, fork));
 
-CREATE FUNCTION kiloshard.pg_table_size(sizes jsonb, relation regclass) RETURNS bigint
+CREATE OR REPLACE FUNCTION kiloshard.pg_table_size(sizes jsonb, relation regclass) RETURNS bigint
 RETURN coalesce(kiloshard.find_sum(sizes, 'table', relation), pg_table_size(relation));
 
-CREATE FUNCTION kiloshard.pg_indexes_size(sizes jsonb, relation regclass) RETURNS bigint
+CREATE OR REPLACE FUNCTION kiloshard.pg_indexes_size(sizes jsonb, relation regclass) RETURNS bigint
 RETURN coalesce(kiloshard.find_sum(sizes, 'indexes', relation), pg_indexes_size(relation));
 
-CREATE FUNCTION kiloshard.pg_total_relation_size(sizes jsonb, relation regclass) RETURNS bigint
+CREATE OR REPLACE FUNCTION kiloshard.pg_total_relation_size(sizes jsonb, relation regclass) RETURNS bigint
 RETURN kiloshard.pg_table_size(sizes, relation) + kiloshard.pg_indexes_size(sizes, relation);
 
-CREATE FUNCTION kiloshard.pg_database_size(sizes jsonb, database_name name) RETURNS bigint
+CREATE OR REPLACE FUNCTION kiloshard.pg_database_size(sizes jsonb, database_name name) RETURNS bigint
 RETURN CASE WHEN database_name = current_database() THEN (sizes -> 'sums' ->> 'database')::bigint
             ELSE pg_database_size(database_name) END;
 
-CREATE FUNCTION kiloshard.pg_database_size(sizes jsonb, database_oid oid) RETURNS bigint
+CREATE OR REPLACE FUNCTION kiloshard.pg_database_size(sizes jsonb, database_oid oid) RETURNS bigint
 RETURN (SELECT kiloshard.pg_database_size(sizes, datname) FROM pg_database WHERE oid = database_oid);
 
 -- This shard's row estimates, counters and times in microseconds, in the same form as its sizes.
-CREATE FUNCTION kiloshard.measure_statistics() RETURNS jsonb
+CREATE OR REPLACE FUNCTION kiloshard.measure_statistics() RETURNS jsonb
 RETURN (
   SELECT jsonb_build_object('sums', coalesce(jsonb_object_agg(key || ' ' || name, number::bigint), '{}'))
     FROM (SELECT relid, to_jsonb(s) FROM pg_stat_all_tables s
@@ -127,7 +127,7 @@ RETURN (
    WHERE relation >= 16384 AND number IS NOT NULL);
 
 -- Returns the rows of pg_class or of the statistics view whose row type is that of template.
-CREATE FUNCTION kiloshard.pg_stat_sums(template anyelement, sums jsonb) RETURNS SETOF anyelement
+CREATE OR REPLACE FUNCTION kiloshard.pg_stat_sums(template anyelement, sums jsonb) RETURNS SETOF anyelement
 LANGUAGE plpgsql STABLE AS $$
 BEGIN
   IF pg_typeof(template)::text !~ '^pg_(stat|class$)' THEN
@@ -147,7 +147,7 @@ BEGIN
 END
 $$;
 
-CREATE FUNCTION kiloshard.reltuples(sums jsonb, relation oid) RETURNS real STABLE STRICT
+CREATE OR REPLACE FUNCTION kiloshard.reltuples(sums jsonb, relation oid) RETURNS real STABLE STRICT
 RETURN coalesce(kiloshard.find_sum(sums, 'reltuples', relation),
                 (SELECT reltuples FROM pg_class WHERE oid = relation));
 
@@ -159,7 +159,7 @@ BEGIN
   FOR column_name IN SELECT attname FROM pg_attribute
                       WHERE attrelid = 'pg_class'::regclass AND attname ~ '^rel(pages|all)'
   LOOP
-    EXECUTE format('CREATE FUNCTION kiloshard.%1$I(sums jsonb, relation oid) RETURNS integer STABLE STRICT
+    EXECUTE format('CREATE OR REPLACE FUNCTION kiloshard.%1$I(sums jsonb, relation oid) RETURNS integer STABLE STRICT
                     RETURN least(coalesce(kiloshard.find_sum(sums, %1$L, relation),
                                           (SELECT %1$I FROM pg_class WHERE oid = relation)), 2147483647)',
                    column_name);
@@ -168,7 +168,7 @@ END
 $$;
 
 -- Tests whether a type is, or is built from, a built-in type whose name matches name_pattern.
-CREATE FUNCTION kiloshard.contains_type(root regtype, name_pattern text) RETURNS boolean STABLE
+CREATE OR REPLACE FUNCTION kiloshard.contains_type(root regtype, name_pattern text) RETURNS boolean STABLE
 RETURN (
   WITH RECURSIVE component(oid) AS (
     SELECT root::oid
@@ -181,7 +181,7 @@ RETURN (
     FROM component JOIN pg_type USING (oid));
 
 -- Tests whether parsing a statement fails on the text of a date or time. The statement never runs.
-CREATE FUNCTION kiloshard.has_invalid_time(statement text, parameter_types regtype[]) RETURNS boolean
+CREATE OR REPLACE FUNCTION kiloshard.has_invalid_time(statement text, parameter_types regtype[]) RETURNS boolean
 LANGUAGE plpgsql AS $$
 DECLARE
   -- Unique, because a cancellation can leave the prepared statement behind.
@@ -201,7 +201,7 @@ END
 $$;
 
 -- Wraps a computed value that is cast to type_name.
-CREATE FUNCTION kiloshard.check_time_text(value text, type_name text) RETURNS text
+CREATE OR REPLACE FUNCTION kiloshard.check_time_text(value text, type_name text) RETURNS text
 LANGUAGE plpgsql STABLE STRICT PARALLEL SAFE AS $$
 BEGIN
   IF value COLLATE "C" ~* '(^|[^a-z])(now|today|tomorrow|yesterday)($|[^a-z])' THEN
@@ -216,19 +216,19 @@ BEGIN
 END
 $$;
 
-CREATE FUNCTION kiloshard.check_time_text(value text[], type_name text) RETURNS text[]
+CREATE OR REPLACE FUNCTION kiloshard.check_time_text(value text[], type_name text) RETURNS text[]
 STABLE PARALLEL SAFE
 RETURN CASE WHEN kiloshard.check_time_text(value::text, type_name) IS NOT NULL THEN value END;
 
-CREATE FUNCTION kiloshard.check_time_text(value varchar[], type_name text) RETURNS text[]
+CREATE OR REPLACE FUNCTION kiloshard.check_time_text(value varchar[], type_name text) RETURNS text[]
 STABLE PARALLEL SAFE RETURN kiloshard.check_time_text(value::text[], type_name);
 
-CREATE FUNCTION kiloshard.check_time_text(value anyelement, type_name text) RETURNS anyelement
+CREATE OR REPLACE FUNCTION kiloshard.check_time_text(value anyelement, type_name text) RETURNS anyelement
 LANGUAGE sql IMMUTABLE PARALLEL SAFE AS 'SELECT $1';
 
 -- Wraps an object, or an array of objects, whose fields become those of row_type or of a column
 -- definition list. definitions holds alternating column names and type names, which may be empty.
-CREATE FUNCTION kiloshard.check_time_fields(document anyelement, row_type regtype, definitions text[])
+CREATE OR REPLACE FUNCTION kiloshard.check_time_fields(document anyelement, row_type regtype, definitions text[])
 RETURNS anyelement LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
 BEGIN
   IF document::text ~* 'now|today|tomorrow|yesterday' THEN
@@ -242,21 +242,21 @@ BEGIN
 END
 $$;
 
-CREATE FUNCTION kiloshard.age(today date, value timestamptz) RETURNS interval
+CREATE OR REPLACE FUNCTION kiloshard.age(today date, value timestamptz) RETURNS interval
 STABLE PARALLEL SAFE RETURN pg_catalog.age(today::timestamptz, value);
 
-CREATE FUNCTION kiloshard.age(today date, value timestamp) RETURNS interval
+CREATE OR REPLACE FUNCTION kiloshard.age(today date, value timestamp) RETURNS interval
 IMMUTABLE PARALLEL SAFE RETURN pg_catalog.age(today::timestamp, value);
 
-CREATE FUNCTION kiloshard.age(today date, value xid) RETURNS integer
+CREATE OR REPLACE FUNCTION kiloshard.age(today date, value xid) RETURNS integer
 STABLE RETURN pg_catalog.age(value);
 
 -- Converts value to the type of template as an assignment does. A cast would truncate a long string.
-CREATE FUNCTION kiloshard.assign_value(template anyelement, value anycompatible) RETURNS anyelement
+CREATE OR REPLACE FUNCTION kiloshard.assign_value(template anyelement, value anycompatible) RETURNS anyelement
 LANGUAGE plpgsql STABLE PARALLEL SAFE AS 'BEGIN RETURN value; END';
 
 -- Wraps an argument of EXECUTE, and fails if only an explicit cast converts it to target_type.
-CREATE FUNCTION kiloshard.check_assignable(value anyelement, target_type regtype) RETURNS anyelement
+CREATE OR REPLACE FUNCTION kiloshard.check_assignable(value anyelement, target_type regtype) RETURNS anyelement
 LANGUAGE plpgsql STABLE AS $$
 BEGIN
   IF pg_typeof(value) <> target_type THEN
@@ -276,7 +276,7 @@ END
 $$;
 
 -- Tests whether the current role may read all of a view, and all of its expansion.
-CREATE FUNCTION kiloshard.can_expand_view(view_name text) RETURNS boolean LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION kiloshard.can_expand_view(view_name text) RETURNS boolean LANGUAGE plpgsql AS $$
 BEGIN
   EXECUTE format('EXPLAIN SELECT * FROM %s', view_name::regclass);
   EXECUTE 'EXPLAIN ' || pg_get_viewdef(view_name::regclass);
@@ -287,7 +287,7 @@ END
 $$;
 
 -- Converts a parameter's value from the form of SHOW to that of pg_settings.
-CREATE FUNCTION kiloshard.remove_unit(value text, unit text) RETURNS text STABLE
+CREATE OR REPLACE FUNCTION kiloshard.remove_unit(value text, unit text) RETURNS text STABLE
 RETURN CASE WHEN value IS NULL OR unit IS NULL OR value !~ '[a-zB]$' THEN value
             WHEN unit LIKE '%B'
             THEN (pg_size_bytes(value) / pg_size_bytes(regexp_replace(unit, '^(?=\D)', '1')))::text
@@ -295,7 +295,7 @@ RETURN CASE WHEN value IS NULL OR unit IS NULL OR value !~ '[a-zB]$' THEN value
                             / extract(epoch FROM (1 || unit)::interval))::text END;
 
 -- Returns pg_settings with the values that the proxy holds for the session.
-CREATE FUNCTION kiloshard.pg_settings(session jsonb) RETURNS SETOF pg_catalog.pg_settings
+CREATE OR REPLACE FUNCTION kiloshard.pg_settings(session jsonb) RETURNS SETOF pg_catalog.pg_settings
 LANGUAGE sql STABLE AS $$
   SELECT merged.*
     FROM pg_catalog.pg_settings s
@@ -310,7 +310,7 @@ LANGUAGE sql STABLE AS $$
 $$;
 
 -- A session-level lock belongs to another backend, so the session would wait for itself.
-CREATE FUNCTION kiloshard.check_advisory_key(key text, held_keys jsonb) RETURNS void
+CREATE OR REPLACE FUNCTION kiloshard.check_advisory_key(key text, held_keys jsonb) RETURNS void
   LANGUAGE plpgsql AS $$
 BEGIN
   IF jsonb_exists(held_keys, key) THEN
@@ -328,7 +328,7 @@ DECLARE
 BEGIN
   FOR definition IN
     SELECT format($function$
-             CREATE FUNCTION kiloshard.%1$I(session jsonb, %2$s) RETURNS %3$s LANGUAGE plpgsql STRICT AS $body$
+             CREATE OR REPLACE FUNCTION kiloshard.%1$I(session jsonb, %2$s) RETURNS %3$s LANGUAGE plpgsql STRICT AS $body$
              BEGIN
                PERFORM kiloshard.check_advisory_key(concat_ws(',', %4$s), session -> 'advisory_lock_keys');
                %5$s pg_catalog.%1$I(%4$s);

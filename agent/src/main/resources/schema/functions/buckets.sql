@@ -1,0 +1,24 @@
+-- Bucket ownership, and the moves into this shard.
+
+CREATE OR REPLACE FUNCTION kiloshard.read_ownership_state() RETURNS json
+LANGUAGE sql STABLE SECURITY DEFINER
+RETURN (SELECT json_build_object('has_foreign_rows', has_foreign_rows, 'revision', revision)
+          FROM kiloshard.ownership);
+
+-- Ends each transaction that imports rows, so that an abandoned attempt cannot commit. Nor can one
+-- of an older catalog, whose table names may now refer to tables with other shard keys.
+CREATE OR REPLACE FUNCTION kiloshard.record_import_batch(import_attempt uuid, catalog_version bigint)
+RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  UPDATE kiloshard.imports SET batch_count = batch_count + 1 WHERE attempt = import_attempt;
+  IF NOT FOUND THEN
+    RAISE object_not_in_prerequisite_state USING MESSAGE = 'the import was abandoned';
+  END IF;
+  IF (SELECT version FROM kiloshard.catalog) <> catalog_version THEN
+    RAISE serialization_failure USING MESSAGE = 'the schema changed during the move';
+  END IF;
+END
+$$;
+
+REVOKE EXECUTE ON FUNCTION kiloshard.record_import_batch FROM PUBLIC;

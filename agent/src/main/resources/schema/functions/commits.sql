@@ -1,0 +1,45 @@
+-- Commit marks, commit decisions and agent epochs.
+
+-- Precedes every commit. All names are qualified, because a SET clause would slow each call.
+CREATE OR REPLACE FUNCTION kiloshard.mark_commit() RETURNS bigint LANGUAGE plpgsql SECURITY DEFINER AS $$
+DECLARE
+  mark bigint := 0;
+BEGIN
+  IF NOT kiloshard.is_internal_call() THEN
+    PERFORM kiloshard.check_internal_call();
+  END IF;
+  IF pg_catalog.current_setting('transaction_read_only')::boolean THEN
+    -- nextval would fail. PostgreSQL flushes a commit only if its transaction has written WAL.
+    PERFORM pg_catalog.pg_logical_emit_message(true, 'kiloshard.commit', '');
+  ELSE
+    FOR call_count IN 1..33 LOOP
+      mark := pg_catalog.nextval('kiloshard.commit_marks');
+    END LOOP;
+  END IF;
+  RETURN mark;
+END
+$$;
+
+-- Every new connection calls this, so that a replaced agent or a restarted server is noticed.
+CREATE OR REPLACE FUNCTION kiloshard.is_current_epoch(candidate bigint) RETURNS boolean
+LANGUAGE sql STABLE SECURITY DEFINER
+RETURN (SELECT epoch = candidate AND server_started_at = pg_postmaster_start_time()
+          FROM kiloshard.epochs ORDER BY epoch DESC LIMIT 1);
+
+-- Part of every cross-shard commit, so it avoids a SET clause.
+CREATE OR REPLACE FUNCTION kiloshard.record_decision(transaction_id uuid) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER AS $$
+BEGIN
+  IF NOT kiloshard.is_internal_call() THEN
+    PERFORM kiloshard.check_internal_call();
+  END IF;
+  INSERT INTO kiloshard.decisions VALUES (transaction_id);
+END
+$$;
+
+-- Makes the commit flush, which PostgreSQL does only if the transaction has written WAL.
+CREATE OR REPLACE FUNCTION kiloshard.write_wal() RETURNS void
+LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+  SELECT kiloshard.check_internal_call();
+  SELECT pg_logical_emit_message(true, 'kiloshard.sequence', '');
+$$;
