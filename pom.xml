@@ -104,9 +104,9 @@
         <version>42.7.15</version>
       </dependency>
       <dependency>
-        <groupId>com.ongres.stringprep</groupId>
-        <artifactId>saslprep</artifactId>
-        <version>2.4</version>
+        <groupId>com.ongres.scram</groupId>
+        <artifactId>scram-client</artifactId>
+        <version>3.2</version>
       </dependency>
       <dependency>
         <groupId>org.hdrhistogram</groupId>

@@ -22,8 +22,8 @@
       <scope>test</scope>
     </dependency>
     <dependency>
-      <groupId>com.ongres.stringprep</groupId>
-      <artifactId>saslprep</artifactId>
+      <groupId>com.ongres.scram</groupId>
+      <artifactId>scram-client</artifactId>
     </dependency>
     <dependency>
       <groupId>org.postgresql</groupId>

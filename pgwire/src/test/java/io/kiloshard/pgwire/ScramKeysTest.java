@@ -1,5 +1,6 @@
 package io.kiloshard.pgwire;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.core.testing.TestPostgres;
@@ -35,7 +36,9 @@ class ScramKeysTest {
             ScramKeys.deriveKeys(
                 password, Base64.getDecoder().decode(verifier[2]), Integer.parseInt(verifier[1]));
 
-        assertThat(keys.computeServerSignature("")).as(password).isEqualTo(expected.doFinal());
+        assertThat(keys.computeServerSignature("transcript"))
+            .as(password)
+            .isEqualTo(expected.doFinal("transcript".getBytes(UTF_8)));
       }
     }
   }

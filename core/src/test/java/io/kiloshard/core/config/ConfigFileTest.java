@@ -79,6 +79,38 @@ class ConfigFileTest {
   }
 
   @Test
+  void resolvesAliasesAndMergeKeys() throws IOException {
+    ClusterConfig config =
+        parseConfig(
+            VALID_TEXT.replace(
+                "  - {name: shop, password: hunter2, access: read_only}\n",
+                """
+                  - &shop {name: shop, password: &shared 012345, access: read_only}
+                  - {name: writer, password: *shared, access: application}
+                  - {name: reader, <<: *shop}
+                  - {<<: *shop, name: owner, access: migration}
+                """));
+
+    assertThat(config.users())
+        .containsExactly(
+            new UserConfig("shop", "012345", AccessLevel.READ_ONLY),
+            new UserConfig("writer", "012345", AccessLevel.APPLICATION),
+            new UserConfig("reader", "012345", AccessLevel.READ_ONLY),
+            new UserConfig("owner", "012345", AccessLevel.MIGRATION));
+  }
+
+  @Test
+  void refusesExponentialAliases() {
+    var text = new StringBuilder("level0: &level0 [1]\n");
+    for (int level = 1; level < 15; level++) {
+      String aliases = ("*level" + (level - 1) + ", ").repeat(10);
+      text.append("level%1$d: &level%1$d [%2$s]\n".formatted(level, aliases));
+    }
+
+    assertThatThrownBy(() -> parseConfig(text.toString())).hasMessageContaining("100000 values");
+  }
+
+  @Test
   void acceptsYamlSpellingsOfSettings() throws IOException {
     ClusterConfig config =
         parseConfig(
@@ -113,7 +145,7 @@ class ConfigFileTest {
           port: 5433        | port: high     | :16: /nodes/2/port: 'high' is not a valid int
           port: 5433        | port: 70000    | :16: /nodes/2/port: port 70000 is outside
           port: 5433        | port: 7420     | :13: /nodes/2: address 127.0.0.1:7420 is already used
-          port: 5433        | role: shard    | :16: Duplicate field 'role'
+          port: 5433        | role: shard    | :16: /nodes/2/role: duplicate key
           agent: agent-0    | agent: id-0    | :17: /nodes/2/agent: no agent is named 'id-0'
           role: shard       | role: database | :14: /nodes/2/role: 'database' is not one of [proxy,
           loops: 3          | loops: 0       | :7: /settings/proxy_event_loops: proxy_event_loops must
@@ -121,6 +153,9 @@ class ConfigFileTest {
           work_mem: 8MB     | fsync: off     | :9: /postgresql/fsync: PostgreSQL parameter 'fsync'
           localhost         | db1.example    | :12: /nodes/1/host: 'db1.example' is not a loopback
           password: hunter2,| ""             | :5: /users/0/password: required key 'password'
+          hunter2           | *hunter2       | :5: found an undefined alias
+          hunter2           | !a hunter2     | :5: /users/0/password: tags are not supported
+          work_mem: 8MB     | a: &a [*a]     | :1: the file has over
           version: 1        | version: 2     | :1: /version: version must be 1
           secret: 0         | secret: @0     | :2: found character '@'
           """)
@@ -128,7 +163,7 @@ class ConfigFileTest {
     assertThatThrownBy(() -> parseConfig(VALID_TEXT.replace(original, replacement)))
         .isInstanceOf(ConfigException.class)
         .hasMessageContaining("cluster.yaml" + expected)
-        .hasMessageNotContaining(SECRET);
+        .hasMessageNotContainingAny(SECRET, "hunter2");
   }
 
   private ClusterConfig parseConfig(String text) throws IOException {

@@ -25,7 +25,7 @@ public final class ClientConnector {
   private final SocketAddress address;
   private final @Nullable SslContext tls;
   private final Map<String, String> startupParameters;
-  private final ScramClient.Password password;
+  private final Password password;
 
   /**
    * Creates a connector, which any number of event loops may share.
@@ -42,7 +42,7 @@ public final class ClientConnector {
     this.address = address;
     this.tls = tls;
     this.startupParameters = startupParameters;
-    this.password = new ScramClient.Password(password);
+    this.password = new Password(password);
   }
 
   /** Connects and logs in. The future completes on {@code loop}. */

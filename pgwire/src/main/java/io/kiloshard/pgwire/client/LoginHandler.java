@@ -1,5 +1,8 @@
 package io.kiloshard.pgwire.client;
 
+import com.ongres.scram.client.ScramClient;
+import com.ongres.scram.common.ClientFirstMessage;
+import com.ongres.scram.common.exception.ScramException;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.pgwire.ScramKeys;
@@ -13,6 +16,8 @@ import java.security.GeneralSecurityException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -26,26 +31,26 @@ final class LoginHandler extends ByteToMessageDecoder {
   private static final int SASL_FINAL = 12;
 
   private final Map<String, String> startupParameters;
-  private final ScramClient.Password password;
-  private final ScramClient scram;
+  private final Password password;
+  private final String nonce = UUID.randomUUID().toString();
   private final CompletableFuture<ServerSession> result;
   private final Map<String, String> serverParameters = new HashMap<>();
 
   /** Null without TLS, and once the server has accepted it. */
   private @Nullable ChannelHandler tlsHandler;
 
+  private @Nullable ScramClient scram;
   private boolean awaitingServerProof;
   private int pid;
   private int secretKey;
 
   LoginHandler(
       Map<String, String> startupParameters,
-      ScramClient.Password password,
+      Password password,
       @Nullable ChannelHandler tlsHandler,
       CompletableFuture<ServerSession> result) {
     this.startupParameters = startupParameters;
     this.password = password;
-    scram = new ScramClient(password);
     this.tlsHandler = tlsHandler;
     this.result = result;
   }
@@ -75,7 +80,7 @@ final class LoginHandler extends ByteToMessageDecoder {
 
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused)
-      throws GeneralSecurityException {
+      throws GeneralSecurityException, ScramException {
     if (tlsHandler != null) {
       // Bytes after the answer would be plain text that is taken for protected data.
       if (input.readByte() != 'S' || input.isReadable()) {
@@ -96,7 +101,7 @@ final class LoginHandler extends ByteToMessageDecoder {
   }
 
   private void handleMessage(ChannelHandlerContext context, byte type, ByteBuf body)
-      throws GeneralSecurityException {
+      throws GeneralSecurityException, ScramException {
     switch (type) {
       case 'R' -> handleAuthentication(context, body.readInt(), body);
       case 'S' ->
@@ -115,7 +120,7 @@ final class LoginHandler extends ByteToMessageDecoder {
   }
 
   private void handleAuthentication(ChannelHandlerContext context, int code, ByteBuf body)
-      throws GeneralSecurityException {
+      throws GeneralSecurityException, ScramException {
     String data = body.toString(StandardCharsets.UTF_8);
     switch (code) {
       case MD5_PASSWORD ->
@@ -126,13 +131,17 @@ final class LoginHandler extends ByteToMessageDecoder {
       case SASL -> {
         awaitingServerProof = true;
         context.writeAndFlush(
-            FrontendMessages.encodeSaslResponse(ScramKeys.MECHANISM, scram.createFirstMessage()));
+            FrontendMessages.encodeSaslResponse(
+                ScramKeys.MECHANISM, new ClientFirstMessage("*", nonce).toString()));
       }
-      case SASL_CONTINUE ->
-          context.writeAndFlush(
-              FrontendMessages.encodeSaslResponse(null, scram.createFinalMessage(data)));
+      case SASL_CONTINUE -> {
+        scram = password.resumeExchange(nonce, data);
+        context.writeAndFlush(
+            FrontendMessages.encodeSaslResponse(null, scram.clientFinalMessage().toString()));
+      }
       case SASL_FINAL -> {
-        scram.verifyServer(data);
+        Objects.requireNonNull(scram, "the server skipped the SCRAM challenge")
+            .serverFinalMessage(data);
         awaitingServerProof = false;
       }
       default -> {

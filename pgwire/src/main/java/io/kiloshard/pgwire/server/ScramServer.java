@@ -5,8 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.pgwire.ScramKeys;
-import java.security.GeneralSecurityException;
-import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.Base64;
 import java.util.regex.Matcher;
@@ -43,17 +41,12 @@ public final class ScramServer {
 
   public String handleClientFinal(String message) {
     Matcher matcher = matchMessage(CLIENT_FINAL, message);
-    try {
-      byte[] expectedProof = keys.computeClientProof(transcript);
-      if (!matcher.group(1).equals(expectedFinalPrefix)
-          || !MessageDigest.isEqual(expectedProof, Base64.getDecoder().decode(matcher.group(2)))) {
-        throw new SqlException(
-            SqlState.INVALID_PASSWORD, "password authentication failed for user \"" + user + '"');
-      }
-      return "v=" + encodeBase64(keys.computeServerSignature(transcript));
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("SHA-256 is unavailable", e);
+    if (!matcher.group(1).equals(expectedFinalPrefix)
+        || !keys.verifyClientProof(Base64.getDecoder().decode(matcher.group(2)), transcript)) {
+      throw new SqlException(
+          SqlState.INVALID_PASSWORD, "password authentication failed for user \"" + user + '"');
     }
+    return "v=" + encodeBase64(keys.computeServerSignature(transcript));
   }
 
   private static Matcher matchMessage(Pattern pattern, String message) {
