@@ -18,14 +18,24 @@ public final class Buckets {
   private Buckets() {}
 
   public static int hashInteger(long key) {
+    return extractFromId(hashIntegerExtended(key));
+  }
+
+  /** Returns all 64 bits of the hash whose low bits are the bucket of {@code key}. */
+  public static long hashIntegerExtended(long key) {
     // The fold makes int2, int4 and int8 values that are equal hash alike.
     int high = (int) (key >>> 32);
-    return JenkinsHash.hashInt((int) key ^ (key >= 0 ? high : ~high)) & MASK;
+    return JenkinsHash.hashInt((int) key ^ (key >= 0 ? high : ~high));
   }
 
   /** Hashes a text key's UTF-8 bytes or a uuid key's 16 bytes. */
   public static int hashBytes(byte[] key, int offset, int length) {
-    return JenkinsHash.hashBytes(key, offset, length) & MASK;
+    return extractFromId(JenkinsHash.hashBytes(key, offset, length));
+  }
+
+  /** Returns all 64 bits of the hash whose low bits are the bucket of {@code key}. */
+  public static long hashBytesExtended(byte[] key) {
+    return JenkinsHash.hashBytes(key, 0, key.length);
   }
 
   public static int hashText(String key) {

@@ -10,13 +10,13 @@ final class JenkinsHash {
     a = b = c = 0x9e3779b9 + length + 3923095;
   }
 
-  static int hashInt(int value) {
+  static long hashInt(int value) {
     var state = new JenkinsHash(Integer.BYTES);
     state.a += value;
     return state.finishHash();
   }
 
-  static int hashBytes(byte[] data, int offset, int length) {
+  static long hashBytes(byte[] data, int offset, int length) {
     var state = new JenkinsHash(length);
     int end = offset + length;
     int position = offset;
@@ -52,13 +52,14 @@ final class JenkinsHash {
     b += a;
   }
 
-  private int finishHash() {
+  private long finishHash() {
     c = (c ^ b) - Integer.rotateLeft(b, 14);
     a = (a ^ c) - Integer.rotateLeft(c, 11);
     b = (b ^ a) - Integer.rotateLeft(a, 25);
     c = (c ^ b) - Integer.rotateLeft(b, 16);
     a = (a ^ c) - Integer.rotateLeft(c, 4);
     b = (b ^ a) - Integer.rotateLeft(a, 14);
-    return (c ^ b) - Integer.rotateLeft(b, 24);
+    c = (c ^ b) - Integer.rotateLeft(b, 24);
+    return (long) b << 32 | Integer.toUnsignedLong(c);
   }
 }

@@ -8,14 +8,40 @@ import org.jspecify.annotations.Nullable;
  * @param copyData the whole input of a {@code COPY FROM STDIN}. A large load is a series of calls
  * @param rowLimit the most rows in the first batch, or 0 to leave that to the agent. A limit opens
  *     a portal at once, which pins a backend, so it suits results that are read incrementally
+ * @param keyHash the hash of the one shard key value of all sharded rows that the call can read,
+ *     write or lock, or {@link #ANY_KEY}. Its low bits are the bucket. It is PostgreSQL's extended
+ *     hash with seed 0, and in a child table the parent's ID
+ * @param isWholeStatement whether this is the only call that touches user tables for its client
+ *     statement
  */
 public record ShardCall(
-    ShardStatement statement, Parameters parameters, byte @Nullable [] copyData, int rowLimit) {
+    ShardStatement statement,
+    Parameters parameters,
+    byte @Nullable [] copyData,
+    int rowLimit,
+    long keyHash,
+    boolean isWholeStatement) {
+  public static final long ANY_KEY = -1;
+
   /** A row limit with which a query takes its snapshot, but neither reads nor locks a row yet. */
   public static final int NO_ROWS = -1;
 
   public ShardCall(ShardStatement statement, Parameters parameters) {
     this(statement, parameters, null, 0);
+  }
+
+  public ShardCall(
+      ShardStatement statement, Parameters parameters, byte @Nullable [] copyData, int rowLimit) {
+    this(statement, parameters, copyData, rowLimit, ANY_KEY, false);
+  }
+
+  public ShardCall withRouting(long newKeyHash, boolean isOnlyCall) {
+    return new ShardCall(statement, parameters, copyData, rowLimit, newKeyHash, isOnlyCall);
+  }
+
+  public ShardCall withEffects(Effects effects) {
+    return new ShardCall(
+        statement.withEffects(effects), parameters, copyData, rowLimit, keyHash, isWholeStatement);
   }
 
   /** Creates a call with text arguments of inferred types, text results and no bucket filter. */
@@ -32,8 +58,9 @@ public record ShardCall(
             statement.filteredSql(),
             statement.parameterTypes(),
             statement.access(),
-            scope);
-    return new ShardCall(scoped, parameters, copyData, rowLimit);
+            scope,
+            statement.effects());
+    return new ShardCall(scoped, parameters, copyData, rowLimit, keyHash, isWholeStatement);
   }
 
   /** Returns this call with a portal that evaluates only the rows that are requested from it. */
@@ -42,6 +69,8 @@ public record ShardCall(
         statement,
         parameters,
         copyData,
-        rowCount == 0 ? NO_ROWS : Math.clamp(rowCount, 1, Integer.MAX_VALUE));
+        rowCount == 0 ? NO_ROWS : Math.clamp(rowCount, 1, Integer.MAX_VALUE),
+        keyHash,
+        isWholeStatement);
   }
 }

@@ -1,6 +1,7 @@
 package io.kiloshard.core.shard;
 
 import com.github.benmanes.caffeine.cache.Interner;
+import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.ShardRequest.Cancel;
 import io.kiloshard.core.shard.ShardRequest.ClosePortal;
@@ -13,6 +14,8 @@ import io.kiloshard.core.shard.ShardRequest.Participation;
 import io.kiloshard.core.shard.ShardRequest.Step;
 import io.netty.buffer.ByteBuf;
 import java.util.HashMap;
+import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -129,14 +132,22 @@ public final class ShardRequestCodec {
     statements.writeValue(output, call.statement());
     call.parameters().writeTo(output);
     WireValues.writeBytes(output, call.copyData());
-    output.writeInt(call.rowLimit());
+    output
+        .writeInt(call.rowLimit())
+        .writeLong(call.keyHash())
+        .writeBoolean(call.isWholeStatement());
   }
 
   private ShardCall readCall(ByteBuf input) {
     ShardStatement statement = statements.readValue(input);
     Parameters parameters = WireValues.readParameters(input);
     return new ShardCall(
-        statement, parameters, WireValues.readNullableBytes(input), input.readInt());
+        statement,
+        parameters,
+        WireValues.readNullableBytes(input),
+        input.readInt(),
+        input.readLong(),
+        input.readBoolean());
   }
 
   static void writeStatement(ByteBuf output, ShardStatement statement) {
@@ -145,6 +156,7 @@ public final class ShardRequestCodec {
     WireValues.writeInts(output, statement.parameterTypes());
     output.writeByte(statement.access().ordinal());
     WireValues.writeOptional(output, statement.writeScope(), ShardRequestCodec::writeScope);
+    writeEffects(output, statement.effects());
   }
 
   static ShardStatement readStatement(ByteBuf input) {
@@ -154,7 +166,29 @@ public final class ShardRequestCodec {
             WireValues.readOptional(input, WireValues::readString),
             WireValues.readInts(input),
             ShardStatement.Access.values()[input.readByte()],
-            WireValues.readOptional(input, ShardRequestCodec::readScope)));
+            WireValues.readOptional(input, ShardRequestCodec::readScope),
+            readEffects(input)));
+  }
+
+  private static void writeEffects(ByteBuf output, Effects effects) {
+    WireValues.writeOptional(output, effects.readTables(), ShardRequestCodec::writeTables);
+    WireValues.writeOptional(output, effects.writtenTables(), ShardRequestCodec::writeTables);
+    WireValues.writeList(output, effects.flags(), (_, flag) -> output.writeByte(flag.ordinal()));
+  }
+
+  private static Effects readEffects(ByteBuf input) {
+    return new Effects(
+        WireValues.readOptional(input, ShardRequestCodec::readTables),
+        WireValues.readOptional(input, ShardRequestCodec::readTables),
+        Set.copyOf(WireValues.readList(input, _ -> Effects.Flag.values()[input.readByte()])));
+  }
+
+  private static void writeTables(ByteBuf output, List<TableName> tables) {
+    WireValues.writeList(output, tables, WireValues::writeTableName);
+  }
+
+  private static List<TableName> readTables(ByteBuf input) {
+    return WireValues.readList(input, WireValues::readTableName);
   }
 
   private static void writeScope(ByteBuf output, WriteScope scope) {

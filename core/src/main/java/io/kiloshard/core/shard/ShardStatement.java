@@ -23,7 +23,8 @@ public record ShardStatement(
     @Nullable String filteredSql,
     int[] parameterTypes,
     Access access,
-    @Nullable WriteScope writeScope) {
+    @Nullable WriteScope writeScope,
+    Effects effects) {
 
   /** What the statement does, which decides how the agent runs it. */
   public enum Access {
@@ -70,6 +71,19 @@ public record ShardStatement(
     this(sql, filteredSql, parameterTypes, access, null);
   }
 
+  public ShardStatement(
+      String sql,
+      @Nullable String filteredSql,
+      int[] parameterTypes,
+      Access access,
+      @Nullable WriteScope writeScope) {
+    this(sql, filteredSql, parameterTypes, access, writeScope, Effects.UNKNOWN);
+  }
+
+  public ShardStatement withEffects(Effects newEffects) {
+    return new ShardStatement(sql, filteredSql, parameterTypes, access, writeScope, newEffects);
+  }
+
   /** Creates a statement that needs no bucket filter, and writes or locks rows of one table. */
   public static ShardStatement ofTableWrite(Table table, String sql, int... parameterTypes) {
     return new ShardStatement(
@@ -83,7 +97,8 @@ public record ShardStatement(
         filteredSql == null ? null : filteredSql + suffix,
         parameterTypes,
         access,
-        writeScope);
+        writeScope,
+        effects);
   }
 
   /** Creates a statement that needs no bucket filter. */
@@ -112,6 +127,7 @@ public record ShardStatement(
             && sql.equals(statement.sql)
             && Objects.equals(filteredSql, statement.filteredSql)
             && Objects.equals(writeScope, statement.writeScope)
+            && effects.equals(statement.effects)
             && Arrays.equals(parameterTypes, statement.parameterTypes);
   }
 

@@ -13,22 +13,31 @@ public final class ShardKeys {
 
   /** Returns the bucket of the key of type {@code keyTypeOid} that equals the value. */
   public static int getBucket(int keyTypeOid, int valueTypeOid, boolean binary, byte[] value) {
-    if (ValueDecoder.isInteger(keyTypeOid)) {
-      OptionalLong key = ValueDecoder.decodeLong(valueTypeOid, binary, value);
-      return key.isPresent() ? Buckets.hashInteger(key.getAsLong()) : UNKNOWN;
-    }
-    if (keyTypeOid == TypeOids.UUID) {
-      byte[] key = ValueDecoder.decodeUuid(valueTypeOid, binary, value);
-      return key == null ? UNKNOWN : Buckets.hashBytes(key, 0, key.length);
-    }
-    return ValueDecoder.isText(keyTypeOid) && ValueDecoder.isText(valueTypeOid)
-        ? Buckets.hashBytes(value, 0, value.length)
-        : UNKNOWN;
+    OptionalLong hash = hashKey(keyTypeOid, valueTypeOid, binary, value);
+    return hash.isPresent() ? Buckets.extractFromId(hash.getAsLong()) : UNKNOWN;
   }
 
   /** Returns the bucket that a generated row ID carries. */
   public static int getIdBucket(int valueTypeOid, boolean binary, byte[] value) {
     OptionalLong id = ValueDecoder.decodeLong(valueTypeOid, binary, value);
     return id.isPresent() ? Buckets.extractFromId(id.getAsLong()) : UNKNOWN;
+  }
+
+  /** As {@link #getBucket}, but returns all 64 bits of the hash, or {@link #UNKNOWN}. */
+  public static long getHash(int keyTypeOid, int valueTypeOid, boolean binary, byte[] value) {
+    return hashKey(keyTypeOid, valueTypeOid, binary, value).orElse(UNKNOWN);
+  }
+
+  private static OptionalLong hashKey(
+      int keyTypeOid, int valueTypeOid, boolean binary, byte[] value) {
+    if (ValueDecoder.isInteger(keyTypeOid)) {
+      OptionalLong key = ValueDecoder.decodeLong(valueTypeOid, binary, value);
+      return key.isPresent() ? OptionalLong.of(Buckets.hashIntegerExtended(key.getAsLong())) : key;
+    }
+    byte[] key =
+        keyTypeOid == TypeOids.UUID
+            ? ValueDecoder.decodeUuid(valueTypeOid, binary, value)
+            : ValueDecoder.isText(keyTypeOid) && ValueDecoder.isText(valueTypeOid) ? value : null;
+    return key == null ? OptionalLong.empty() : OptionalLong.of(Buckets.hashBytesExtended(key));
   }
 }

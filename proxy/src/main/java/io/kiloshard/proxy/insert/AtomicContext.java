@@ -28,6 +28,16 @@ public final class AtomicContext implements QueryContext {
         .runAtomically(gateway -> body.apply(new AtomicContext(session, gateway)));
   }
 
+  /** Returns the context of a query that runs before the rest of its statement. */
+  static QueryContext createSubstatementContext(QueryContext session) {
+    return new AtomicContext(session, session.getGateway());
+  }
+
+  @Override
+  public boolean isSubstatement() {
+    return true;
+  }
+
   @Override
   public ShardGateway getGateway() {
     return gateway;

@@ -44,6 +44,11 @@ public final class RowRouter {
         : ShardKeys.getBucket(keyKind.getTypeOid(), valueTypeOid, isBinary, truncateSpaces(key));
   }
 
+  /** As {@link #findBucket}, but returns the whole hash. Not for child tables. */
+  long findKeyHash(int valueTypeOid, boolean isBinary, byte[] key) {
+    return ShardKeys.getHash(keyKind.getTypeOid(), valueTypeOid, isBinary, truncateSpaces(key));
+  }
+
   /** Rejects an explicit routing ID under which the row would be looked up in another bucket. */
   public void checkIdBucket(int idBucket, int rowBucket) {
     if (idBucket != rowBucket) {

@@ -17,10 +17,13 @@ import io.kiloshard.pgwire.value.ShardKeys;
 import io.kiloshard.proxy.gateway.ShardGateway;
 import io.kiloshard.proxy.gateway.ShardResult;
 import io.kiloshard.proxy.merge.Results;
+import io.kiloshard.proxy.query.BucketResolver;
 import io.kiloshard.proxy.query.PreparedQuery;
 import io.kiloshard.proxy.query.QueryContext;
 import io.kiloshard.proxy.query.QueryEngine;
 import io.kiloshard.sql.analysis.Analysis;
+import io.kiloshard.sql.analysis.EffectAnalyzer;
+import io.kiloshard.sql.analysis.KeyValue;
 import io.kiloshard.sql.insert.RenumberedSql;
 import io.kiloshard.sql.insert.SqlTemplate;
 import io.kiloshard.sql.insert.ValuesPlan;
@@ -84,7 +87,16 @@ public final class ValuesInsert implements PreparedQuery {
   @Override
   public CompletableFuture<Result> execute(QueryContext context, Parameters parameters) {
     return execute(
-        context, parameters, (_, bucket, call) -> context.getGateway().execute(bucket, call));
+        context,
+        parameters,
+        (_, bucket, call) ->
+            context
+                .getGateway()
+                .execute(
+                    bucket,
+                    call.withRouting(
+                        call.keyHash(),
+                        plan.evaluatedCells().isEmpty() && !context.isSubstatement())));
   }
 
   public CompletableFuture<Result> execute(
@@ -146,7 +158,7 @@ public final class ValuesInsert implements PreparedQuery {
         .thenCompose(
             query ->
                 query
-                    .execute(context, parameters)
+                    .execute(AtomicContext.createSubstatementContext(context), parameters)
                     .thenCompose(engine::collectRows)
                     .thenCompose(
                         result -> {
@@ -196,8 +208,26 @@ public final class ValuesInsert implements PreparedQuery {
                   access, text.sql(), text.selectTypes(arguments.types())));
       wholeInsert = whole;
     }
-    return invalidation.createCall(
-        whole.statement(), whole.text().selectParameters(arguments.parameters()));
+    return invalidation
+        .createCall(whole.statement(), whole.text().selectParameters(arguments.parameters()))
+        .withRouting(findKeyHash(arguments), false);
+  }
+
+  /** An explicit ID can conflict with a row of another key. */
+  private long findKeyHash(InsertArguments arguments) {
+    ValuesPlan.Row row = plan.rows().getFirst();
+    KeyValue key = row.key();
+    if (router == null
+        || key == null
+        || plan.rows().size() > 1
+        || row.explicitId() != null
+        || EffectAnalyzer.reachesOtherKeys(table)
+        || analysis.root().getSubtreeSources().size() > 1) {
+      return ShardCall.ANY_KEY;
+    }
+    var resolver = new BucketResolver(arguments.types(), arguments.parameters());
+    return router.findKeyHash(
+        resolver.getType(key), resolver.isBinary(key), requireNonNull(resolver.getBytes(key)));
   }
 
   private CompletableFuture<Result> scatterRows(

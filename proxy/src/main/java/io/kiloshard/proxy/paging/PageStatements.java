@@ -175,7 +175,8 @@ final class PageStatements {
       filteredSql =
           rewrite.apply(renumberParameter(filteredSql, parameterCount + 1, types.length + 1));
     }
-    return new ShardStatement(rewrite.apply(query.sql()), filteredSql, types, query.access());
+    return new ShardStatement(
+        rewrite.apply(query.sql()), filteredSql, types, query.access(), null, query.effects());
   }
 
   private static String renumberParameter(String sql, int oldNumber, int newNumber) {

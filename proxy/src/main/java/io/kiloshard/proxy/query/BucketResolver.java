@@ -9,6 +9,7 @@ import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.pgwire.value.ArrayValues;
 import io.kiloshard.pgwire.value.ShardKeys;
 import io.kiloshard.pgwire.value.ValueDecoder;
@@ -167,5 +168,18 @@ public record BucketResolver(int[] parameterTypes, Parameters parameters) {
   public boolean isBinary(KeyValue value) {
     return value instanceof KeyValue.Parameter(int index)
         && parameters.getFormat(index) == Parameters.BINARY_FORMAT;
+  }
+
+  /** Returns the value for {@link ShardCall#keyHash}. */
+  public long findKeyHash(BucketConstraint.@Nullable Key key) {
+    byte[] value = key == null ? null : getBytes(key.value());
+    if (key == null || value == null) {
+      return ShardCall.ANY_KEY;
+    }
+    int type = getType(key.value());
+    boolean isBinary = isBinary(key.value());
+    return key.kind() == KeyKind.ID
+        ? ValueDecoder.decodeLong(type, isBinary, value).orElse(ShardCall.ANY_KEY)
+        : ShardKeys.getHash(key.kind().getTypeOid(), type, isBinary, value);
   }
 }

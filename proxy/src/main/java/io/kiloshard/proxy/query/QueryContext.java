@@ -25,6 +25,11 @@ public interface QueryContext {
 
   boolean isReadOnly();
 
+  /** Whether the executed query is one of several that make up the client's statement. */
+  default boolean isSubstatement() {
+    return false;
+  }
+
   /** Returns the JSON document with the session's settings, cursors and advisory locks. */
   byte[] describeSession();
 

@@ -13,6 +13,7 @@ import io.kiloshard.proxy.gateway.ShardGateway;
 import io.kiloshard.proxy.merge.Results;
 import io.kiloshard.sql.analysis.Analysis;
 import io.kiloshard.sql.analysis.BucketConstraint;
+import io.kiloshard.sql.analysis.EffectAnalyzer;
 import io.kiloshard.sql.paging.CacheablePagePlanner;
 import io.kiloshard.sql.paging.Invalidation;
 import io.kiloshard.sql.plan.DistributedPlanner;
@@ -30,6 +31,7 @@ final class RoutedQuery implements PreparedQuery {
   private final Analysis analysis;
   private final Description description;
   private final BucketConstraint buckets;
+  private final BucketConstraint.@Nullable Key singleKey;
   private final ShardStatement statement;
   private final Invalidation invalidation;
   private final boolean readsNoState;
@@ -46,6 +48,7 @@ final class RoutedQuery implements PreparedQuery {
     this.memory = memory;
     Route route = Route.planRoute(analysis);
     buckets = route.buckets();
+    singleKey = EffectAnalyzer.findSingleKey(analysis);
     invalidation = Invalidation.planInvalidation(analysis, description);
     String sql = analysis.sql().substring(0, analysis.root().getStatement().span().end());
     statement =
@@ -75,7 +78,12 @@ final class RoutedQuery implements PreparedQuery {
                       ? LockingCursor.openCursor(query, context, parameters)
                       : query.execute(context, parameters));
     }
-    ShardCall call = invalidation.createCall(statement, parameters);
+    ShardCall call =
+        invalidation
+            .createCall(statement, parameters)
+            .withRouting(
+                new BucketResolver(description.parameterTypes(), parameters).findKeyHash(singleKey),
+                !context.isSubstatement());
     return executeOnBucket(
         readsNoState ? detachGateway(gateway) : gateway,
         bucket,

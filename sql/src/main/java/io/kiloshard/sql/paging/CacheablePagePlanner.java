@@ -7,6 +7,7 @@ import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TypeOids;
+import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.PageQuery;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.sql.analysis.Analysis;
@@ -119,7 +120,13 @@ public final class CacheablePagePlanner {
         prefix.sql() + " AND " + table.formatBucketFilter(source.getQualifier(), types.length + 1);
     return new CacheablePage(
         table,
-        new ShardStatement(prefix.sql(), filteredSql, types, ShardStatement.Access.READ),
+        new ShardStatement(
+            prefix.sql(),
+            filteredSql,
+            types,
+            ShardStatement.Access.READ,
+            null,
+            new Effects(List.of(table.name()), List.of(), Effects.UNKNOWN.flags())),
         prefix,
         columns.stream().skip(block.getOutputs().size()).map(Column::name).toList(),
         partitionColumn.name(),

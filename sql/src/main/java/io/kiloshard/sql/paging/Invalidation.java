@@ -7,6 +7,7 @@ import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.shard.Description;
+import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement;
@@ -14,6 +15,7 @@ import io.kiloshard.core.shard.WriteScope;
 import io.kiloshard.core.shard.WriteScope.PartitionColumn;
 import io.kiloshard.sql.analysis.Analysis;
 import io.kiloshard.sql.analysis.Block;
+import io.kiloshard.sql.analysis.EffectAnalyzer;
 import io.kiloshard.sql.insert.InsertDefaults;
 import io.kiloshard.sql.model.Expression;
 import io.kiloshard.sql.model.Insert;
@@ -31,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * @param returningSuffix the text that makes the statement return its rows' partition columns
  */
 public record Invalidation(
-    @Nullable WriteScope scope, String returningSuffix, int visibleColumnCount) {
+    @Nullable WriteScope scope, String returningSuffix, int visibleColumnCount, Effects effects) {
 
   private static final Set<Integer> HASHABLE_TYPES =
       Set.of(
@@ -69,7 +71,7 @@ public record Invalidation(
         || table == null
         || columns.isEmpty()
         || !canListPartitions(analysis.root(), table, columns, description.parameterTypes())) {
-      return new Invalidation(tableScope, "", 0);
+      return new Invalidation(tableScope, "", 0, EffectAnalyzer.findEffects(analysis));
     }
     int visibleColumnCount = description.fields() == null ? 0 : description.fields().size();
     String qualifier = analysis.root().getSources().getFirst().getQualifier();
@@ -82,13 +84,14 @@ public record Invalidation(
         columns.stream()
             .map(column -> qualifier + '.' + SqlText.quoteIdentifier(column.name()))
             .collect(joining(", ", visibleColumnCount > 0 ? ", " : " RETURNING ", "")),
-        visibleColumnCount);
+        visibleColumnCount,
+        EffectAnalyzer.findEffects(analysis));
   }
 
   /** Creates the statement for {@code sql}, which must not end with a semicolon or a comment. */
   public ShardStatement createStatement(
       ShardStatement.Access access, String sql, int[] parameterTypes) {
-    return new ShardStatement(sql + returningSuffix, null, parameterTypes, access, scope);
+    return new ShardStatement(sql + returningSuffix, null, parameterTypes, access, scope, effects);
   }
 
   /** Creates a call of a statement from {@link #createStatement}. */

@@ -13,6 +13,7 @@ import io.kiloshard.sql.analysis.Analysis.Feature;
 import io.kiloshard.sql.analysis.Block;
 import io.kiloshard.sql.analysis.Block.Trait;
 import io.kiloshard.sql.analysis.BucketConstraint;
+import io.kiloshard.sql.analysis.EffectAnalyzer;
 import io.kiloshard.sql.analysis.Source;
 import io.kiloshard.sql.analysis.SourceColumn;
 import io.kiloshard.sql.model.Query;
@@ -214,7 +215,10 @@ public final class DistributedPlanner {
     return new QueryPlanner(
         analysis,
         new PlanBuilder(
-            description.parameterTypes(), describer, Invalidation.findTableScope(analysis)),
+            description.parameterTypes(),
+            describer,
+            Invalidation.findTableScope(analysis),
+            EffectAnalyzer.findEffects(analysis)),
         broadcastsTables);
   }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.ShardStatement.Access;
 import io.kiloshard.core.shard.WriteScope;
@@ -27,10 +28,15 @@ final class PlanBuilder {
   private final ColumnDescriber describer;
   private final List<Intermediate> intermediates = new ArrayList<>();
   private final @Nullable WriteScope writeScope;
+  private final Effects effects;
   private int[] parameterTypes;
 
   PlanBuilder(
-      int[] clientParameterTypes, ColumnDescriber describer, @Nullable WriteScope writeScope) {
+      int[] clientParameterTypes,
+      ColumnDescriber describer,
+      @Nullable WriteScope writeScope,
+      Effects effects) {
+    this.effects = effects;
     this.writeScope = writeScope;
     this.parameterTypes = clientParameterTypes;
     this.describer = describer;
@@ -48,7 +54,7 @@ final class PlanBuilder {
     Arrays.setAll(
         types, index -> usedParameters.get(index) ? parameterTypes[index] : TypeOids.TEXT);
     return new Step(
-        new ShardStatement(sql, filteredSql, types, access, writeScope),
+        new ShardStatement(sql, filteredSql, types, access, writeScope, effects),
         usedParameters,
         buckets,
         null);

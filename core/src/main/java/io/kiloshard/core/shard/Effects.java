@@ -1,0 +1,57 @@
+package io.kiloshard.core.shard;
+
+import io.kiloshard.core.catalog.TableName;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a statement can read, write and observe, as declared by the code that rendered it. Nothing
+ * after the planner inspects the statement's text.
+ *
+ * @param readTables the user tables that it can read, through foreign key checks too, or null for
+ *     any table
+ * @param writtenTables the user tables whose rows it can change or lock, through foreign key
+ *     actions too, or null for any table
+ */
+public record Effects(
+    @Nullable List<TableName> readTables,
+    @Nullable List<TableName> writtenTables,
+    Set<Flag> flags) {
+
+  /** The properties that decide how a backend may run the statement. */
+  public enum Flag {
+    /** Changes state that outlives the transaction, so the backend must be reset afterwards. */
+    CHANGES_SESSION,
+    /** Could observe a batch's timeouts or its shared transaction, so it must run alone. */
+    UNBATCHABLE,
+    /** Advances a sequence. */
+    CALLS_NEXTVAL,
+    /** PostgreSQL converts a string literal once, with the TimeZone and DateStyle at Parse. */
+    STRING_LITERAL,
+    /** PostgreSQL checks the domains inside an array, row or range literal once, at Parse. */
+    CONTAINER_LITERAL
+  }
+
+  /** Assumes the worst, which is always correct. */
+  public static final Effects UNKNOWN = new Effects(null, null, EnumSet.allOf(Flag.class));
+
+  public Effects {
+    readTables = readTables == null ? null : List.copyOf(readTables);
+    writtenTables = writtenTables == null ? null : List.copyOf(writtenTables);
+    flags = Set.copyOf(flags);
+  }
+
+  public boolean hasFlag(Flag flag) {
+    return flags.contains(flag);
+  }
+
+  public boolean mayRead(TableName table) {
+    return readTables == null || readTables.contains(table);
+  }
+
+  public boolean mayWrite(TableName table) {
+    return writtenTables == null || writtenTables.contains(table);
+  }
+}
