@@ -1,5 +1,6 @@
 package io.kiloshard.agent;
 
+import io.kiloshard.core.shard.ShardConnection;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.net.Transport;
 import io.kiloshard.core.routing.BucketSet;
@@ -38,8 +39,7 @@ public final class TestProxy implements AutoCloseable {
   private static final AtomicLong LAST_ID = new AtomicLong();
 
   private final EventLoopGroup group = Transport.createEventLoopGroup("test-proxy", 1);
-  private final ShardRequestCodec codec = new ShardRequestCodec();
-  private final RpcConnection connection;
+  private final ShardConnection connection;
 
   // These fields apply to the requests that follow.
   public SessionSettings settings = new SessionSettings("kiloshard", Map.of());
@@ -48,7 +48,7 @@ public final class TestProxy implements AutoCloseable {
   public long queryId = 1;
 
   TestProxy(InetSocketAddress address, RpcSecurity security) {
-    connection = RpcConnection.connect(group.next(), address, security).join();
+    connection = new ShardConnection(RpcConnection.connect(group.next(), address, security).join());
   }
 
   public static Participation createTransaction() {
@@ -74,10 +74,7 @@ public final class TestProxy implements AutoCloseable {
   public CompletableFuture<ShardReply> sendRequest(ShardRequest request) {
     return CompletableFuture.supplyAsync(
             () ->
-                connection.call(
-                    ShardRequest.FRAME_TYPE,
-                    output -> codec.encodeRequest(output, request),
-                    ShardReplyCodec::decodeReply),
+                connection.sendRequest(request),
             group)
         .thenCompose(reply -> reply)
         .orTimeout(60, TimeUnit.SECONDS);

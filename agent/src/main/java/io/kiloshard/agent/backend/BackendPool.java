@@ -53,6 +53,11 @@ public final class BackendPool {
      * shards. Its limit is higher, or new transactions could fill two pools and deadlock.
      */
     JOINING,
+    /**
+     * As {@link #EXCLUSIVE}, with whose leases it is counted, for a transaction that begins with a
+     * read. Its own limit is lower, because a client that stops reading keeps the lease.
+     */
+    READING,
     /** Belongs to one transaction, or to one statement that may wait or be slow. */
     EXCLUSIVE
   }
@@ -64,15 +69,30 @@ public final class BackendPool {
     final Queue<Waiter> waiters = new ArrayDeque<>();
     final OverloadDetector overloadDetector = new OverloadDetector(System.nanoTime());
     final int limit;
-    final AtomicInteger leaseCount;
 
-    Quota(int limit, AtomicInteger leaseCount) {
+    /** The count that {@code limit} applies to. Several quotas may share it. */
+    final AtomicInteger sharedCount;
+
+    final int ownLimit;
+    int ownCount;
+
+    Quota(int limit, AtomicInteger sharedCount) {
+      this(limit, sharedCount, limit);
+    }
+
+    Quota(int limit, AtomicInteger sharedCount, int ownLimit) {
       this.limit = limit;
-      this.leaseCount = leaseCount;
+      this.sharedCount = sharedCount;
+      this.ownLimit = ownLimit;
+    }
+
+    void addLeases(int delta) {
+      sharedCount.addAndGet(delta);
+      ownCount += delta;
     }
 
     boolean isExhausted() {
-      return leaseCount.get() >= limit;
+      return sharedCount.get() >= limit || ownCount >= ownLimit;
     }
   }
 
@@ -111,7 +131,8 @@ public final class BackendPool {
           new Quota(sharedCount, new AtomicInteger()),
           // Batches rarely need half of their limit, and can wait for each other.
           new Quota(exclusiveCount + sharedCount / 2, transactionCount),
-          new Quota(exclusiveCount, transactionCount)
+          new Quota(exclusiveCount, transactionCount, exclusiveCount * 3 / 4),
+new Quota(exclusiveCount, transactionCount)
         };
   }
 
@@ -195,7 +216,7 @@ public final class BackendPool {
   }
 
   private void endLease(Quota quota, Backend backend) {
-    quota.leaseCount.decrementAndGet();
+    quota.addLeases(-1);
     if (servesTransactions(quota)) {
       lastTransactionEndNanos = System.nanoTime();
     }
@@ -225,7 +246,7 @@ public final class BackendPool {
           }
           break;
         }
-        quota.leaseCount.incrementAndGet();
+        quota.addLeases(1);
         grantLease(quota, quota.waiters.remove(), idleBackends.remove(index));
       }
     }
@@ -244,8 +265,7 @@ public final class BackendPool {
   }
 
   private boolean servesTransactions(Quota quota) {
-    return quota.equals(quotas[Purpose.EXCLUSIVE.ordinal()])
-        || quota.equals(quotas[Purpose.JOINING.ordinal()]);
+    return quota.sharedCount.equals(quotas[Purpose.EXCLUSIVE.ordinal()].sharedCount);
   }
 
   /**

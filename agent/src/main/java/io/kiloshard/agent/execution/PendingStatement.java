@@ -1,5 +1,6 @@
 package io.kiloshard.agent.execution;
 
+import io.kiloshard.core.shard.ShardConnection;
 import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.backend.Command;
 import io.kiloshard.agent.backend.SettingCommands;
@@ -56,11 +57,7 @@ final class PendingStatement extends PendingRequest {
     this.request = request;
     this.profile = profile;
     this.describeOnly = describeOnly;
-    byte[] copyData = request.call().copyData();
-    inputBytes = profile.statement.sql().length() + (copyData == null ? 0L : copyData.length);
-    for (byte[] value : request.call().parameters().values()) {
-      inputBytes += value == null ? 0 : value.length;
-    }
+    inputBytes = ShardConnection.getInputBytes(request);
   }
 
   static SqlException createOverflowError(String sqlState) {

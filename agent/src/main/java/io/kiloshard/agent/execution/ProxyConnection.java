@@ -1,5 +1,6 @@
 package io.kiloshard.agent.execution;
 
+import io.kiloshard.core.shard.ShardConnection;
 import io.kiloshard.agent.page.ChangePublisher;
 import io.kiloshard.agent.page.PageService;
 import io.kiloshard.agent.page.PageSource;
@@ -58,7 +59,8 @@ public final class ProxyConnection implements RpcHandler, PageSource {
 
   @Override
   public void handleRequest(byte type, int requestId, ByteBuf payload) {
-    if (type != ShardRequest.FRAME_TYPE) {
+    boolean isLarge = type == ShardConnection.LARGE_FRAME_TYPE;
+ if (type != ShardRequest.FRAME_TYPE && !isLarge) {
       if (subscriber == null) {
         subscriber = new SubscriberConnection(publisher, peer);
       }
@@ -66,9 +68,9 @@ public final class ProxyConnection implements RpcHandler, PageSource {
       return;
     }
     BusyPoller.reportRequest(this);
-    ShardRequest request = codec.decodeRequest(payload);
+    ShardRequest request = (isLarge ? new ShardRequestCodec() : codec).decodeRequest(payload);
     Consumer<ShardReply> replySink =
-        reply -> peer.sendReply(requestId, output -> ShardReplyCodec.encodeReply(output, reply));
+        reply -> peer.sendUnorderedReply(requestId, output -> ShardReplyCodec.encodeReply(output, reply));
     switch (request) {
       case ShardRequest.ReadPage read -> pages.readPage(this, read, replySink);
       case ShardRequest.ReadSharedPage read -> sharedPages.readPage(this, read.page(), replySink);
@@ -97,6 +99,11 @@ public final class ProxyConnection implements RpcHandler, PageSource {
     ShardReply refusal = executor.stallDetector.findRefusal(request);
     if (refusal != null) {
       replySink.accept(refusal);
+    } else if (!executor.getResources().requests().admitsBulkRequests()
+        && ShardConnection.getInputBytes(request) >= ShardConnection.BULK_REQUEST_BYTES) {
+      replySink.accept(
+          new ShardReply.Failed(
+              executor.getResources().createOverloadError("has too many large statements")));
     } else {
       executor.handleRequest(
           this,

@@ -1,5 +1,6 @@
 package io.kiloshard.agent.execution;
 
+import io.kiloshard.core.shard.ShardConnection;
 import io.kiloshard.core.shard.ShardReply;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,13 +15,16 @@ final class RequestRegistry {
   private final List<PendingRequest> requests = new ArrayList<>();
   private long requestBytes;
 
+  /** Bulk requests have their own limit, so that they cause no refusal of others. */
+  private long bulkRequestBytes;
+
   /** The statements that PostgreSQL has run successfully. */
   long completedStatementCount;
 
   <T extends PendingRequest> T addRequest(T request) {
     request.registryIndex = requests.size();
     requests.add(request);
-    requestBytes += request.inputBytes;
+    addBytes(request.inputBytes);
     return request;
   }
 
@@ -30,7 +34,7 @@ final class RequestRegistry {
   }
 
   void removeRequest(PendingRequest request) {
-    requestBytes -= request.inputBytes;
+    addBytes(-request.inputBytes);
     PendingRequest last = requests.removeLast();
     if (last.registryIndex != request.registryIndex) {
       last.registryIndex = request.registryIndex;
@@ -42,6 +46,10 @@ final class RequestRegistry {
     return requests.size() >= MAX_REQUEST_COUNT || requestBytes >= MAX_REQUEST_BYTES;
   }
 
+  boolean admitsBulkRequests() {
+    return bulkRequestBytes < MAX_REQUEST_BYTES;
+  }
+
   int getRequestCount() {
     return requests.size();
   }
@@ -49,5 +57,13 @@ final class RequestRegistry {
   /** Returns a copy, so the caller may finish the requests. */
   List<PendingRequest> findRequests(Predicate<PendingRequest> predicate) {
     return requests.stream().filter(predicate).toList();
+  }
+
+  private void addBytes(long delta) {
+    if (Math.abs(delta) >= ShardConnection.BULK_REQUEST_BYTES) {
+      bulkRequestBytes += delta;
+    } else {
+      requestBytes += delta;
+    }
   }
 }

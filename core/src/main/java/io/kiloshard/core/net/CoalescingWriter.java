@@ -1,5 +1,6 @@
 package io.kiloshard.core.net;
 
+import java.util.Objects;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOutboundBuffer;
@@ -42,6 +43,16 @@ public final class CoalescingWriter {
     return buffer;
   }
 
+  /** Removes the bytes from {@code startIndex} on, without a copy. The caller releases them. */
+  public ByteBuf detachTail(int startIndex) {
+    ByteBuf collected = Objects.requireNonNull(buffer);
+    ByteBuf tail = collected.retainedSlice(startIndex, collected.writerIndex() - startIndex);
+    // A slice has no spare capacity, so nothing can append to it and overwrite the tail.
+    buffer = collected.slice(0, startIndex);
+    flush();
+    return tail;
+  }
+
   /** Writes the collected bytes now. They are discarded if the channel is closed. */
   public void flush() {
     ByteBuf collected = buffer;
@@ -67,4 +78,6 @@ public final class CoalescingWriter {
     flushScheduled = false;
     flush();
   }
+
+
 }

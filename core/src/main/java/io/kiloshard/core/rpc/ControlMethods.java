@@ -54,7 +54,7 @@ public final class ControlMethods {
     Runnable sendReply;
     try {
       byte[] reply = Json.encode(handler.handleCall(request));
-      sendReply = () -> peer.sendReply(requestId, out -> out.writeBytes(reply));
+      sendReply = () -> peer.sendUnorderedReply(requestId, out -> out.writeBytes(reply));
     } catch (Exception e) {
       SqlException error = convertFailure(e);
       sendReply = () -> peer.replyError(requestId, error);

@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Framing, authentication and failure detection, common to both ends of a connection. A frame is an
  * int32 payload length, a type byte, an int32 request ID (0 if no reply is expected) and the
- * payload. Negative types belong to the transport.
+ * payload. Negative types belong to the transport. A large unordered message travels in fragments.
  */
 final class RpcChannel extends ByteToMessageDecoder {
   static final byte HANDSHAKE = -1;
@@ -29,11 +29,14 @@ final class RpcChannel extends ByteToMessageDecoder {
   static final byte REPLY = -3;
   static final byte ERROR = -4;
   static final byte CONTROL = -5;
+  static final byte FRAGMENT = -6;
+  static final byte FRAGMENT_ACK = -7;
+  static final int MAX_PAYLOAD_BYTES = 256 << 20;
 
   private static final Logger LOG = LoggerFactory.getLogger(RpcChannel.class);
   private static final int HEADER_BYTES = 9;
-  private static final int MAX_PAYLOAD_BYTES = 256 << 20;
-  private static final int MAX_HANDSHAKE_BYTES = 64;
+  
+  private static final int MAX_HANDSHAKE_BYTES = 256;
   private static final WriteBufferWaterMark WATER_MARK =
       new WriteBufferWaterMark(8 << 20, 16 << 20);
 
@@ -55,7 +58,10 @@ final class RpcChannel extends ByteToMessageDecoder {
   private final CoalescingWriter writer;
   private final Listener listener;
   private final boolean isClient;
+  private final FragmentSender fragmentSender = new FragmentSender(this);
+  private final FragmentAssembler fragmentAssembler;
   private @Nullable Handshake handshake;
+  private int version;
   private @Nullable String closeReason;
   private int ticksSinceRead;
   private int ticksSinceWrite;
@@ -67,12 +73,40 @@ final class RpcChannel extends ByteToMessageDecoder {
     this.handshake = new Handshake(security, isClient);
     this.isClient = isClient;
     this.listener = listener;
+    this.fragmentAssembler = new FragmentAssembler(listener);
     channel.config().setWriteBufferWaterMark(WATER_MARK);
   }
 
   /** Appends one frame. If {@code encoder} throws or exceeds the size limit, nothing is sent. */
   void writeFrame(byte type, int requestId, Consumer<ByteBuf> encoder) {
+    appendFrame(writer.getBuffer(), type, requestId, encoder);
+  }
+
+  /**
+   * As {@link #writeFrame}, but later frames may overtake a large payload until {@code onSent} runs.
+   * {@code requestId} must not be 0.
+   */
+  void writeUnordered(byte type, int requestId, Consumer<ByteBuf> encoder, Runnable onSent) {
     ByteBuf out = writer.getBuffer();
+    int startIndex = out.writerIndex();
+    appendFrame(out, type, requestId, encoder);
+    if (out.writerIndex() - startIndex <= HEADER_BYTES + FragmentSender.FRAGMENT_BYTES) {
+      onSent.run();
+      return;
+    }
+    ByteBuf payload = writer.detachTail(startIndex).skipBytes(HEADER_BYTES);
+    if (isOpen()) {
+      fragmentSender.addMessage(type, requestId, payload, onSent);
+    } else {
+      payload.release();
+    }
+  }
+
+  int getVersion() {
+    return version;
+  }
+
+  private void appendFrame(ByteBuf out, byte type, int requestId, Consumer<ByteBuf> encoder) {
     int startIndex = out.writerIndex();
     try {
       encoder.accept(out.writeInt(0).writeByte(type).writeInt(requestId));
@@ -150,16 +184,22 @@ final class RpcChannel extends ByteToMessageDecoder {
   }
 
   private void dispatchFrame(byte type, int requestId, ByteBuf payload) throws ProtocolException {
-    if (type == HEARTBEAT && handshake == null) {
-      return;
-    }
     if (handshake == null) {
-      listener.handleFrame(type, requestId, payload);
+      switch (type) {
+        case HEARTBEAT -> {}
+        case FRAGMENT_ACK -> fragmentSender.handleAcknowledgement();
+        case FRAGMENT -> {
+          writeFrame(FRAGMENT_ACK, 0, _ -> {});
+          fragmentAssembler.addFragment(requestId, payload);
+        }
+        default -> listener.handleFrame(type, requestId, payload);
+      }
     } else if (type != HANDSHAKE) {
       throw new ProtocolException("frame of type " + type + " before authentication");
     } else if (handshake.handleFrame(this, payload)) {
-      handshake = null;
-      listener.handleAuthenticated();
+      version = handshake.getVersion();
+ handshake = null;
+ listener.handleAuthenticated();
     }
   }
 
@@ -195,7 +235,9 @@ final class RpcChannel extends ByteToMessageDecoder {
     try {
       super.channelInactive(context);
     } finally {
-      listener.handleClosed(closeReason == null ? "closed by the peer" : closeReason);
+fragmentSender.close();
+fragmentAssembler.close();
+ listener.handleClosed(closeReason == null ? "closed by the peer" : closeReason);
     }
   }
 

@@ -1,5 +1,7 @@
 package io.kiloshard.core.rpc;
 
+import java.util.function.BiConsumer;
+import java.util.function.IntConsumer;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.net.Transport;
@@ -20,7 +22,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The client end of a multiplexed connection. Requests arrive in the order sent; replies come in
+ * The client end of a multiplexed connection. Requests arrive in the order sent, except those of {@link #callUnordered}; replies come in
  * any order. It does not reconnect. Instance methods must be called on the connection's event loop,
  * which also completes every future.
  */
@@ -28,17 +30,20 @@ public final class RpcConnection {
   private static final int MAX_PENDING_CALLS = 1 << 17;
 
   private final RpcChannel channel;
-  private final String peerName;
+  private final EventLoop loop;
+ private final String peerName;
   private final Map<Integer, PendingCall<?>> pendingCalls = new HashMap<>();
   private String closeReason = "connection closed";
   private int lastRequestId;
+ private BiConsumer<Byte, ByteBuf> notificationHandler = (_, _) -> {};
 
   private RpcConnection(
       Channel socket,
       String peerName,
       RpcSecurity security,
       CompletableFuture<RpcConnection> connected) {
-    this.peerName = peerName;
+    this.loop = socket.eventLoop();
+this.peerName = peerName;
     this.channel = new RpcChannel(socket, security, true, new ChannelListener(connected));
   }
 
@@ -83,22 +88,39 @@ public final class RpcConnection {
    */
   public <T extends @Nullable Object> CompletableFuture<T> call(
       byte type, Consumer<ByteBuf> encoder, Function<ByteBuf, T> decoder) {
+    return startCall(decoder, requestId -> channel.writeFrame(type, requestId, encoder));
+  }
+
+  /**
+   * As {@link #call}, but a large request does not delay later ones, which may overtake it until
+   * {@code onSent} runs. That may never happen if the future fails.
+   */
+  public <T extends @Nullable Object> CompletableFuture<T> callUnordered(
+      byte type, Consumer<ByteBuf> encoder, Function<ByteBuf, T> decoder, Runnable onSent) {
+    return startCall(
+        decoder, requestId -> channel.writeUnordered(type, requestId, encoder, onSent));
+  }
+
+  private <T extends @Nullable Object> CompletableFuture<T> startCall(
+      Function<ByteBuf, T> decoder, IntConsumer sender) {
     if (!isOpen()) {
       return CompletableFuture.failedFuture(createUnreachableError(peerName, closeReason));
     }
-    if (!isWritable()) {
-      return CompletableFuture.failedFuture(
-          new RpcException(SqlState.OVERLOADED, "the request queue for " + peerName + " is full"));
-    }
     int requestId = allocateRequestId();
-    try {
-      channel.writeFrame(type, requestId, encoder);
-    } catch (RuntimeException e) {
-      return CompletableFuture.failedFuture(e);
-    }
     var call = new PendingCall<>(decoder);
     pendingCalls.put(requestId, call);
+    try {
+      sender.accept(requestId);
+    } catch (RuntimeException e) {
+      pendingCalls.remove(requestId);
+      call.completeExceptionally(e);
+    }
     return call;
+  }
+
+  /** Sets the receiver of the type and payload of each {@link RpcPeer#sendNotification}. */
+  public void setNotificationHandler(BiConsumer<Byte, ByteBuf> handler) {
+    notificationHandler = handler;
   }
 
   /** Sends a message that has no reply. It is lost only if the connection closes. */
@@ -112,9 +134,23 @@ public final class RpcConnection {
     return channel.isOpen();
   }
 
-  /** Returns false while {@link #call} rejects requests because the queues are full. */
-  public boolean isWritable() {
-    return channel.isWritable() && pendingCalls.size() < MAX_PENDING_CALLS;
+  /** Whether the queues are so long that the caller should refuse new work. No call is refused. */
+  public boolean isCongested() {
+    return isOpen() && (!channel.isWritable() || pendingCalls.size() >= MAX_PENDING_CALLS);
+  }
+
+  /** Returns the negotiated {@link VersionRange version}. */
+  public int getVersion() {
+    return channel.getVersion();
+  }
+
+  public EventLoop getEventLoop() {
+    return loop;
+  }
+
+  @Override
+  public String toString() {
+    return peerName;
   }
 
   /** Returns the heartbeat timeout if that has closed this connection, and otherwise zero. */
@@ -176,6 +212,10 @@ public final class RpcConnection {
 
     @Override
     public void handleFrame(byte type, int requestId, ByteBuf payload) {
+      if (requestId == 0) {
+        notificationHandler.accept(type, payload);
+        return;
+      }
       PendingCall<?> call = pendingCalls.remove(requestId);
       if (call != null) {
         call.decodeReply(type, payload);

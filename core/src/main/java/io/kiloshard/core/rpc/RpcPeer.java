@@ -28,12 +28,24 @@ public final class RpcPeer {
    * encoder} throws, the connection closes, because an error reply would mean "not applied".
    */
   public void sendReply(int requestId, Consumer<ByteBuf> encoder) {
-    writeReply(RpcChannel.REPLY, requestId, encoder);
+    writeReply(RpcChannel.REPLY, requestId, encoder, true);
+  }
+
+  /** As {@link #sendReply}, but a large reply does not delay later ones, which may overtake it. */
+  public void sendUnorderedReply(int requestId, Consumer<ByteBuf> encoder) {
+    writeReply(RpcChannel.REPLY, requestId, encoder, false);
+  }
+
+  /** Sends a one-way message of {@code type} (0 to 127). A client may ignore it. */
+  public void sendNotification(byte type, Consumer<ByteBuf> encoder) {
+    if (isOpen()) {
+      channel.writeFrame(type, 0, encoder);
+    }
   }
 
   /** Fails the caller's future with a copy of {@code error}. */
   public void replyError(int requestId, SqlException error) {
-    writeReply(RpcChannel.ERROR, requestId, out -> ErrorCodec.writeError(out, error));
+    writeReply(RpcChannel.ERROR, requestId, out -> ErrorCodec.writeError(out, error), true);
   }
 
   /** Writes the buffered replies without waiting for the end of the event loop iteration. */
@@ -62,10 +74,14 @@ public final class RpcPeer {
     return channel;
   }
 
-  private void writeReply(byte type, int requestId, Consumer<ByteBuf> encoder) {
+  private void writeReply(byte type, int requestId, Consumer<ByteBuf> encoder, boolean isOrdered) {
     if (requestId != 0 && isOpen()) {
       try {
-        channel.writeFrame(type, requestId, encoder);
+        if (isOrdered) {
+channel.writeFrame(type, requestId, encoder);
+} else {
+channel.writeUnordered(type, requestId, encoder, () -> {});
+}
       } catch (RuntimeException e) {
         socket.pipeline().fireExceptionCaught(e);
       }

@@ -7,9 +7,15 @@ import io.kiloshard.core.crypto.Hmac;
 import io.netty.handler.ssl.SslContext;
 import org.jspecify.annotations.Nullable;
 
-/** The secret that both ends of a connection prove, and the TLS contexts if TLS is enabled. */
+/**
+ * The inputs of a handshake: the secret that both ends prove, the TLS contexts if TLS is enabled,
+ * and the versions to offer.
+ */
 public record RpcSecurity(
-    String secret, @Nullable SslContext clientTls, @Nullable SslContext serverTls) {
+    String secret, @Nullable SslContext clientTls, @Nullable SslContext serverTls, VersionRange versions) {
+  public RpcSecurity(String secret, @Nullable SslContext clientTls, @Nullable SslContext serverTls) {
+    this(secret, clientTls, serverTls, VersionRange.SUPPORTED);
+  }
 
   /** Loads the TLS files, so call it at start-up. */
   public static RpcSecurity from(ClusterConfig config) {
@@ -20,8 +26,8 @@ public record RpcSecurity(
   }
 
   /** Computes the proof of one side. {@code side} prevents reflection of the peer's proof. */
-  byte[] computeProof(String side, byte[] clientNonce, byte[] serverNonce) {
-    return Hmac.computeHmac(secret.getBytes(UTF_8), side.getBytes(UTF_8), clientNonce, serverNonce);
+  byte[] computeProof(String side, byte[] clientHello, byte[] serverHello) {
+    return Hmac.computeHmac(secret.getBytes(UTF_8), side.getBytes(UTF_8), clientHello, serverHello);
   }
 
   @Override

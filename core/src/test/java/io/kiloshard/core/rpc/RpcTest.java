@@ -1,5 +1,12 @@
 package io.kiloshard.core.rpc;
 
+import io.netty.buffer.ByteBufUtil;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -28,6 +35,7 @@ class RpcTest {
   private static final byte NEVER_REPLY = 2;
   private static final byte BLOCK_EVENT_LOOP = 3;
   private static final byte FILL_REPLY_QUEUE = 4;
+private static final byte ECHO_PAYLOAD = 5;
 
   private final EventLoopGroup serverGroup = Transport.createEventLoopGroup("server", 1);
   private final EventLoopGroup clientGroup = Transport.createEventLoopGroup("client", 1);
@@ -68,6 +76,58 @@ class RpcTest {
   }
 
   @Test
+  void deliversLargeMessagesIntactAfterTheSmallerOnesThatFollow() throws Exception {
+    RpcConnection connection = RpcConnection.connect(loop, address, SECURITY).join();
+    List<Integer> lengths = List.of(24 << 20, 3 << 20, 65_537, 65_536, 0);
+    var completedLengths = new CopyOnWriteArrayList<Integer>();
+    var replies = new ArrayList<CompletableFuture<Void>>();
+    var random = new Random(1);
+    loop.submit(
+            () -> {
+              for (int length : lengths) {
+                byte[] payload = new byte[length];
+                random.nextBytes(payload);
+                replies.add(
+                    connection
+                        .callUnordered(
+                            ECHO_PAYLOAD,
+                            out -> out.writeBytes(payload),
+                            ByteBufUtil::getBytes,
+                            () -> {})
+                        .thenAccept(
+                            actual -> {
+                              assertThat(Arrays.mismatch(actual, payload)).isEqualTo(-1);
+                              completedLengths.add(length);
+                            }));
+              }
+              assertThat(connection.isCongested()).isFalse();
+            })
+        .get();
+    replies.forEach(CompletableFuture::join);
+    assertThat(completedLengths).containsExactly(65_536, 0, 65_537, 3 << 20, 24 << 20);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 3, 3, 4, 3", "3, 4, 3, 3, 3", "3, 5, 4, 6, 5"})
+  void negotiatesHighestCommonVersion(
+      int clientMin, int clientMax, int serverMin, int serverMax, int expected) {
+    try (var server = startServer(new VersionRange(serverMin, serverMax))) {
+      var security = new RpcSecurity("secret", null, null, new VersionRange(clientMin, clientMax));
+      RpcConnection connection = RpcConnection.connect(loop, server.getAddress(), security).join();
+      assertThat(connection.getVersion()).isEqualTo(expected);
+      assertThat(sendRequest(connection, ECHO_LENGTH, 7).join()).isEqualTo(7);
+    }
+  }
+
+  @Test
+  void namesBothRangesIfNoVersionIsCommon() {
+    try (var server = startServer(new VersionRange(1, 2))) {
+      assertThat(getFailure(RpcConnection.connect(loop, server.getAddress(), SECURITY)))
+          .hasMessageContaining("the peer speaks RPC versions 1 to 2, and this node 3 to");
+    }
+  }
+
+  @Test
   void keepsIdleConnectionOpenBeyondReadTimeout() throws Exception {
     RpcConnection connection = RpcConnection.connect(loop, address, SECURITY).join();
     Thread.sleep(3500);
@@ -90,7 +150,7 @@ class RpcTest {
       out.writeInt(payloadLength);
       out.writeByte(ECHO_LENGTH);
       out.writeInt(1);
-      assertThat(socket.getInputStream().readAllBytes()).as("only the hello frame").hasSize(29);
+      assertThat(socket.getInputStream().readAllBytes()).as("only the hello frame").hasSize(33);
     }
     assertThat(firstRequestType).isNotDone();
   }
@@ -144,6 +204,15 @@ class RpcTest {
     }
   }
 
+  private RpcServer startServer(VersionRange versions) {
+    return RpcServer.start(
+        serverGroup,
+        new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+        new RpcSecurity("secret", null, null, versions),
+        methods,
+        this::createHandler);
+  }
+
   private RpcHandler createHandler(RpcPeer peer) {
     return (type, requestId, payload) -> {
       firstRequestType.complete(type);
@@ -153,6 +222,8 @@ class RpcTest {
       } else if (type == FILL_REPLY_QUEUE) {
         peer.sendReply(requestId, out -> out.writeZero(64 << 20));
         peer.flush();
+      } else if (type == ECHO_PAYLOAD) {
+        peer.sendUnorderedReply(requestId, out -> out.writeBytes(payload));
       } else if (type == BLOCK_EVENT_LOOP) {
         unblocked.join();
       }

@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.gateway;
 
+import io.kiloshard.core.shard.ShardConnection;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.Address;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One event loop's connection to one agent, opened on demand. Requests keep their order. */
+/** One event loop's connection to one agent, opened on demand.  */
 final class AgentConnection {
   static final ShardReply UNREACHABLE = new ShardReply.NotExecuted(ShardReply.Reason.UNAVAILABLE);
 
@@ -36,7 +37,7 @@ final class AgentConnection {
   private final RpcSecurity security;
   // Bounded by the sessions' requests in flight, and emptied when the connection attempt ends.
   private final ArrayDeque<QueuedRequest> queue = new ArrayDeque<>();
-  private ShardRequestCodec codec = new ShardRequestCodec();
+  private @Nullable ShardConnection requests;
   private @Nullable RpcConnection connection;
   private AgentLoad load = new AgentLoad(this::sendProbe);
   private boolean connecting;
@@ -51,20 +52,8 @@ final class AgentConnection {
   }
 
   CompletableFuture<ShardReply> sendRequest(ShardRequest request) {
-    RpcConnection current = connection;
-    if (current != null && current.isOpen()) {
-      CompletableFuture<ShardReply> reply =
-          current.call(
-              ShardRequest.FRAME_TYPE,
-              output -> codec.encodeRequest(output, request),
-              ShardReplyCodec::decodeReply);
-      AgentLoad currentLoad = load;
-      currentLoad.startRequest(reply);
-      return reply.handle(
-          (received, failure) -> {
-            currentLoad.finishRequest();
-            return failure == null ? received : convertFailure(current, SqlException.from(failure));
-          });
+    if (requests != null && isOpen()) {
+      return load.trackRequest(requests.sendRequest(request));
     }
     long nowNanos = System.nanoTime();
     if (nowNanos - nextAttemptNanos < 0
@@ -117,22 +106,12 @@ final class AgentConnection {
     failureLogged = failure != null;
     connecting = false;
     connection = opened;
-    codec = new ShardRequestCodec();
+    requests = opened == null ? null : new ShardConnection(opened);
     load = new AgentLoad(this::sendProbe);
     nextAttemptNanos = System.nanoTime() + RECONNECT_INTERVAL_NANOS;
     for (int remaining = queue.size(); remaining > 0; remaining--) {
       QueuedRequest queued = queue.remove();
       sendRequest(queued.request()).thenAccept(queued.reply()::complete);
     }
-  }
-
-  private static ShardReply convertFailure(RpcConnection connection, SqlException error) {
-    if (!(error instanceof RpcException)) {
-      // A request that was encoded but not decoded leaves the two dictionaries different.
-      connection.close();
-    } else if (error.hasSqlState(SqlState.UNAVAILABLE)) {
-      return UNREACHABLE;
-    }
-    return new ShardReply.Failed(error);
   }
 }

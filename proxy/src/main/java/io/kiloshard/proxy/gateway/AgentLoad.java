@@ -28,18 +28,21 @@ final class AgentLoad {
     return limiter.permitsStart(pendingCount);
   }
 
-  /** Counts a request until {@link #finishRequest}. One request at a time is also timed. */
-  void startRequest(CompletableFuture<?> reply) {
+  /** Counts a request until its {@code reply} arrives. One request at a time is also timed. */
+  <T> CompletableFuture<T> trackRequest(CompletableFuture<T> reply) {
     limiter.recordStart(++pendingCount);
-    if (!sampling) {
+    boolean isSample = !sampling;
+    if (isSample) {
       sampling = true;
       sampleStartNanos = System.nanoTime();
-      reply.whenComplete((_, _) -> finishSample());
     }
-  }
-
-  void finishRequest() {
-    pendingCount--;
+    return reply.whenComplete(
+        (_, _) -> {
+          pendingCount--;
+          if (isSample) {
+            finishSample();
+          }
+        });
   }
 
   void probeIfSlow(long nowNanos) {
