@@ -1,6 +1,5 @@
 package io.kiloshard.agent;
 
-import io.kiloshard.core.shard.ShardConnection;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.net.Transport;
 import io.kiloshard.core.routing.BucketSet;
@@ -10,17 +9,16 @@ import io.kiloshard.core.shard.Isolation;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.core.shard.ShardCall;
+import io.kiloshard.core.shard.ShardConnection;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardReply.Completed;
 import io.kiloshard.core.shard.ShardReply.Failed;
 import io.kiloshard.core.shard.ShardReply.NotExecuted;
-import io.kiloshard.core.shard.ShardReplyCodec;
 import io.kiloshard.core.shard.ShardRequest;
 import io.kiloshard.core.shard.ShardRequest.End;
 import io.kiloshard.core.shard.ShardRequest.Execute;
 import io.kiloshard.core.shard.ShardRequest.Participation;
 import io.kiloshard.core.shard.ShardRequest.Step;
-import io.kiloshard.core.shard.ShardRequestCodec;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.ShardStatement.Access;
 import io.kiloshard.core.shard.TransactionId;
@@ -72,10 +70,7 @@ public final class TestProxy implements AutoCloseable {
   }
 
   public CompletableFuture<ShardReply> sendRequest(ShardRequest request) {
-    return CompletableFuture.supplyAsync(
-            () ->
-                connection.sendRequest(request),
-            group)
+    return CompletableFuture.supplyAsync(() -> connection.sendRequest(request), group)
         .thenCompose(reply -> reply)
         .orTimeout(60, TimeUnit.SECONDS);
   }

@@ -132,7 +132,7 @@ public final class BackendPool {
           // Batches rarely need half of their limit, and can wait for each other.
           new Quota(exclusiveCount + sharedCount / 2, transactionCount),
           new Quota(exclusiveCount, transactionCount, exclusiveCount * 3 / 4),
-new Quota(exclusiveCount, transactionCount)
+          new Quota(exclusiveCount, transactionCount)
         };
   }
 

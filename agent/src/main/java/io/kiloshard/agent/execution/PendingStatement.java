@@ -1,6 +1,5 @@
 package io.kiloshard.agent.execution;
 
-import io.kiloshard.core.shard.ShardConnection;
 import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.backend.Command;
 import io.kiloshard.agent.backend.SettingCommands;
@@ -9,6 +8,7 @@ import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.core.shard.ShardConnection;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardReply.Completed;
 import io.kiloshard.core.shard.ShardReply.Described;

@@ -1,6 +1,5 @@
 package io.kiloshard.agent.execution;
 
-import io.kiloshard.core.shard.ShardConnection;
 import io.kiloshard.agent.page.ChangePublisher;
 import io.kiloshard.agent.page.PageService;
 import io.kiloshard.agent.page.PageSource;
@@ -15,6 +14,7 @@ import io.kiloshard.core.net.BusyPoller;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.rpc.RpcHandler;
 import io.kiloshard.core.rpc.RpcPeer;
+import io.kiloshard.core.shard.ShardConnection;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardReply.NotExecuted;
 import io.kiloshard.core.shard.ShardReply.Reason;
@@ -60,7 +60,7 @@ public final class ProxyConnection implements RpcHandler, PageSource {
   @Override
   public void handleRequest(byte type, int requestId, ByteBuf payload) {
     boolean isLarge = type == ShardConnection.LARGE_FRAME_TYPE;
- if (type != ShardRequest.FRAME_TYPE && !isLarge) {
+    if (type != ShardRequest.FRAME_TYPE && !isLarge) {
       if (subscriber == null) {
         subscriber = new SubscriberConnection(publisher, peer);
       }
@@ -70,7 +70,9 @@ public final class ProxyConnection implements RpcHandler, PageSource {
     BusyPoller.reportRequest(this);
     ShardRequest request = (isLarge ? new ShardRequestCodec() : codec).decodeRequest(payload);
     Consumer<ShardReply> replySink =
-        reply -> peer.sendUnorderedReply(requestId, output -> ShardReplyCodec.encodeReply(output, reply));
+        reply ->
+            peer.sendUnorderedReply(
+                requestId, output -> ShardReplyCodec.encodeReply(output, reply));
     switch (request) {
       case ShardRequest.ReadPage read -> pages.readPage(this, read, replySink);
       case ShardRequest.ReadSharedPage read -> sharedPages.readPage(this, read.page(), replySink);

@@ -48,8 +48,7 @@ class FlowControlTest extends AgentFixture {
 
   @Test
   void cancelDoesNotOvertakeItsLargeRequest() {
-    var query =
-        proxy.sendStatement(null, Access.WRITE, "SELECT pg_sleep(length($1))", LARGE_VALUE);
+    var query = proxy.sendStatement(null, Access.WRITE, "SELECT pg_sleep(length($1))", LARGE_VALUE);
     proxy.sendRequest(new Cancel(0, proxy.queryId));
     assertThat(TestProxy.awaitText(query)).isEqualTo(SqlState.QUERY_CANCELED);
   }

@@ -1,9 +1,9 @@
 package io.kiloshard.core.net;
 
-import java.util.Objects;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOutboundBuffer;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,6 +78,4 @@ public final class CoalescingWriter {
     flushScheduled = false;
     flush();
   }
-
-
 }

@@ -35,7 +35,7 @@ final class RpcChannel extends ByteToMessageDecoder {
 
   private static final Logger LOG = LoggerFactory.getLogger(RpcChannel.class);
   private static final int HEADER_BYTES = 9;
-  
+
   private static final int MAX_HANDSHAKE_BYTES = 256;
   private static final WriteBufferWaterMark WATER_MARK =
       new WriteBufferWaterMark(8 << 20, 16 << 20);
@@ -83,8 +83,8 @@ final class RpcChannel extends ByteToMessageDecoder {
   }
 
   /**
-   * As {@link #writeFrame}, but later frames may overtake a large payload until {@code onSent} runs.
-   * {@code requestId} must not be 0.
+   * As {@link #writeFrame}, but later frames may overtake a large payload until {@code onSent}
+   * runs. {@code requestId} must not be 0.
    */
   void writeUnordered(byte type, int requestId, Consumer<ByteBuf> encoder, Runnable onSent) {
     ByteBuf out = writer.getBuffer();
@@ -198,8 +198,8 @@ final class RpcChannel extends ByteToMessageDecoder {
       throw new ProtocolException("frame of type " + type + " before authentication");
     } else if (handshake.handleFrame(this, payload)) {
       version = handshake.getVersion();
- handshake = null;
- listener.handleAuthenticated();
+      handshake = null;
+      listener.handleAuthenticated();
     }
   }
 
@@ -235,9 +235,9 @@ final class RpcChannel extends ByteToMessageDecoder {
     try {
       super.channelInactive(context);
     } finally {
-fragmentSender.close();
-fragmentAssembler.close();
- listener.handleClosed(closeReason == null ? "closed by the peer" : closeReason);
+      fragmentSender.close();
+      fragmentAssembler.close();
+      listener.handleClosed(closeReason == null ? "closed by the peer" : closeReason);
     }
   }
 

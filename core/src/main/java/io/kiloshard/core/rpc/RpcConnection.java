@@ -1,7 +1,5 @@
 package io.kiloshard.core.rpc;
 
-import java.util.function.BiConsumer;
-import java.util.function.IntConsumer;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.net.Transport;
@@ -17,25 +15,27 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The client end of a multiplexed connection. Requests arrive in the order sent, except those of {@link #callUnordered}; replies come in
- * any order. It does not reconnect. Instance methods must be called on the connection's event loop,
- * which also completes every future.
+ * The client end of a multiplexed connection. Requests arrive in the order sent, except those of
+ * {@link #callUnordered}; replies come in any order. It does not reconnect. Instance methods must
+ * be called on the connection's event loop, which also completes every future.
  */
 public final class RpcConnection {
   private static final int MAX_PENDING_CALLS = 1 << 17;
 
   private final RpcChannel channel;
   private final EventLoop loop;
- private final String peerName;
+  private final String peerName;
   private final Map<Integer, PendingCall<?>> pendingCalls = new HashMap<>();
   private String closeReason = "connection closed";
   private int lastRequestId;
- private BiConsumer<Byte, ByteBuf> notificationHandler = (_, _) -> {};
+  private BiConsumer<Byte, ByteBuf> notificationHandler = (_, _) -> {};
 
   private RpcConnection(
       Channel socket,
@@ -43,7 +43,7 @@ public final class RpcConnection {
       RpcSecurity security,
       CompletableFuture<RpcConnection> connected) {
     this.loop = socket.eventLoop();
-this.peerName = peerName;
+    this.peerName = peerName;
     this.channel = new RpcChannel(socket, security, true, new ChannelListener(connected));
   }
 

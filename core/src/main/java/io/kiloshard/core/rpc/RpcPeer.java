@@ -78,10 +78,10 @@ public final class RpcPeer {
     if (requestId != 0 && isOpen()) {
       try {
         if (isOrdered) {
-channel.writeFrame(type, requestId, encoder);
-} else {
-channel.writeUnordered(type, requestId, encoder, () -> {});
-}
+          channel.writeFrame(type, requestId, encoder);
+        } else {
+          channel.writeUnordered(type, requestId, encoder, () -> {});
+        }
       } catch (RuntimeException e) {
         socket.pipeline().fireExceptionCaught(e);
       }

@@ -12,8 +12,12 @@ import org.jspecify.annotations.Nullable;
  * and the versions to offer.
  */
 public record RpcSecurity(
-    String secret, @Nullable SslContext clientTls, @Nullable SslContext serverTls, VersionRange versions) {
-  public RpcSecurity(String secret, @Nullable SslContext clientTls, @Nullable SslContext serverTls) {
+    String secret,
+    @Nullable SslContext clientTls,
+    @Nullable SslContext serverTls,
+    VersionRange versions) {
+  public RpcSecurity(
+      String secret, @Nullable SslContext clientTls, @Nullable SslContext serverTls) {
     this(secret, clientTls, serverTls, VersionRange.SUPPORTED);
   }
 

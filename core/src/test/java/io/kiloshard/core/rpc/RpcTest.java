@@ -1,18 +1,12 @@
 package io.kiloshard.core.rpc;
 
-import io.netty.buffer.ByteBufUtil;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
-import java.util.Random;
-import java.util.concurrent.CopyOnWriteArrayList;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.net.Transport;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.io.DataOutputStream;
@@ -20,12 +14,18 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -35,7 +35,7 @@ class RpcTest {
   private static final byte NEVER_REPLY = 2;
   private static final byte BLOCK_EVENT_LOOP = 3;
   private static final byte FILL_REPLY_QUEUE = 4;
-private static final byte ECHO_PAYLOAD = 5;
+  private static final byte ECHO_PAYLOAD = 5;
 
   private final EventLoopGroup serverGroup = Transport.createEventLoopGroup("server", 1);
   private final EventLoopGroup clientGroup = Transport.createEventLoopGroup("client", 1);

@@ -1,16 +1,11 @@
 package io.kiloshard.proxy.gateway;
 
-import io.kiloshard.core.shard.ShardConnection;
-import io.kiloshard.core.error.SqlException;
-import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.Address;
 import io.kiloshard.core.rpc.RpcConnection;
-import io.kiloshard.core.rpc.RpcException;
 import io.kiloshard.core.rpc.RpcSecurity;
+import io.kiloshard.core.shard.ShardConnection;
 import io.kiloshard.core.shard.ShardReply;
-import io.kiloshard.core.shard.ShardReplyCodec;
 import io.kiloshard.core.shard.ShardRequest;
-import io.kiloshard.core.shard.ShardRequestCodec;
 import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -20,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One event loop's connection to one agent, opened on demand.  */
+/** One event loop's connection to one agent, opened on demand. */
 final class AgentConnection {
   static final ShardReply UNREACHABLE = new ShardReply.NotExecuted(ShardReply.Reason.UNAVAILABLE);
 
