@@ -132,7 +132,8 @@ WITH RECURSIVE user_check AS MATERIALIZED (
                     'target_columns', json_agg(ta.attname ORDER BY k.position),
                     'assigns_columns', bool_or(f.confupdtype IN ('n', 'd') OR f.confdeltype IN ('n', 'd')),
                     'assigns_defaults', bool_or('d' IN (f.confupdtype, f.confdeltype)),
-                    'cascades_updates', bool_or(f.confupdtype = 'c'))
+                    'cascades_updates', bool_or(f.confupdtype = 'c'),
+                    'cascades_deletes', bool_or(f.confdeltype = 'c'))
              FROM pg_catalog.pg_constraint f
             CROSS JOIN LATERAL unnest(f.conkey, f.confkey) WITH ORDINALITY k(source, target, position)
              JOIN pg_catalog.pg_class t ON t.oid = f.confrelid

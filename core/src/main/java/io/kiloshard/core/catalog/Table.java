@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param columns in the order of {@code SELECT *}
  * @param hasDeferrableConstraints if so, writes to the table never share a commit
  * @param hasCascades whether a foreign key action can write other rows when this table is written
+ * @param foreignKeys null if the release that stored the catalog did not record them
  */
 public record Table(
     TableName name,
@@ -30,7 +31,44 @@ public record Table(
     List<Index> indexes,
     boolean hasDeferrableConstraints,
     boolean hasCascades,
-    List<GlobalIndex> globalIndexes) {
+    List<GlobalIndex> globalIndexes,
+    @Nullable List<ForeignKey> foreignKeys,
+    List<GlobalUniqueKey> globalUniqueKeys,
+    List<Trait> traits) {
+  /** Properties that few tables have. */
+  public enum Trait {
+    /** Declared with {@code keep_ids}, so it never gets a routing ID. */
+    KEEPS_IDS,
+    /** Its rows are stored in its partitions. */
+    PARTITIONED,
+    /** Its rows are also those of a partitioned table, which has the same placement. */
+    PARTITION,
+    /** Has a user's trigger, which may change the new row and write other rows of its bucket. */
+    TRIGGERS
+  }
+
+  /** A catalog of format version 1 lacks the last two lists. */
+  public Table {
+    globalUniqueKeys = Objects.requireNonNullElse(globalUniqueKeys, List.of());
+    traits = Objects.requireNonNullElse(traits, List.of());
+  }
+
+  public boolean hasTrait(Trait trait) {
+    return traits.contains(trait);
+  }
+
+  /** Tests whether a write can change a table that the statement does not name. */
+  public boolean hasIndirectWrites() {
+    return hasCascades
+        || hasTrait(Trait.TRIGGERS)
+        || hasTrait(Trait.PARTITIONED)
+        || hasTrait(Trait.PARTITION);
+  }
+
+  /** Tests whether a write may be replayed, and commit together with those of other clients. */
+  public boolean canShareCommit() {
+    return !hasDeferrableConstraints && !hasTrait(Trait.TRIGGERS);
+  }
 
   public Table withGlobalIndexes(List<GlobalIndex> newIndexes) {
     return new Table(
@@ -43,7 +81,10 @@ public record Table(
         indexes,
         hasDeferrableConstraints,
         hasCascades,
-        newIndexes);
+        newIndexes,
+        foreignKeys,
+        globalUniqueKeys,
+        traits);
   }
 
   /** Where the rows are. */

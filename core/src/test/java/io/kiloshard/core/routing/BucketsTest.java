@@ -87,6 +87,9 @@ class BucketsTest {
             List.of(),
             false,
             false,
+            List.of(),
+            List.of(),
+            List.of(),
             List.of());
     BucketSet selected = BucketSet.fromPredicate(_ -> random.nextBoolean());
     String sql =

@@ -21,6 +21,9 @@ public final class TestTables {
         List.of(),
         false,
         false,
+        List.of(),
+        List.of(),
+        List.of(),
         List.of());
   }
 }

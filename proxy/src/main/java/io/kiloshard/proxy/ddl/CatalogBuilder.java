@@ -237,6 +237,9 @@ final class CatalogBuilder {
         relation.indexes(),
         relation.hasDeferrableConstraints(),
         relation.hasCascades(),
+        List.of(),
+        relation.foreignKeys(),
+        List.of(),
         List.of());
   }
 

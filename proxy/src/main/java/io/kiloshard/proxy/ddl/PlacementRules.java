@@ -2,6 +2,7 @@ package io.kiloshard.proxy.ddl;
 
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.Column;
+import io.kiloshard.core.catalog.ForeignKey;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.Table.Kind;
@@ -54,7 +55,7 @@ final class PlacementRules {
       relation.uniqueKeys().forEach(key -> checkUniqueKey(table, key));
       relation.exclusionKeys().forEach(key -> checkExclusionKey(table, key));
     }
-    for (Relation.ForeignKey key : relation.foreignKeys()) {
+    for (ForeignKey key : relation.foreignKeys()) {
       checkForeignKey(table, key, catalog.findTable(key.target()).orElseThrow());
     }
   }
@@ -120,7 +121,7 @@ final class PlacementRules {
     }
   }
 
-  private static void checkForeignKey(Table table, Relation.ForeignKey key, Table target) {
+  private static void checkForeignKey(Table table, ForeignKey key, Table target) {
     if (key.assignsDefaults()
         && table.columns().stream()
             .filter(column -> key.columns().contains(column.name()))

@@ -1,6 +1,7 @@
 package io.kiloshard.proxy.ddl;
 
 import io.kiloshard.core.catalog.Column;
+import io.kiloshard.core.catalog.ForeignKey;
 import io.kiloshard.core.catalog.Index;
 import io.kiloshard.core.catalog.TableName;
 import java.util.List;
@@ -39,16 +40,6 @@ record Relation(
       boolean holdsOid) {}
 
   record UniqueKey(String name, List<String> columns) {}
-
-  /** With {@code assignsColumns}, the key has a SET NULL or SET DEFAULT action. */
-  record ForeignKey(
-      String name,
-      List<String> columns,
-      TableName target,
-      List<String> targetColumns,
-      boolean assignsColumns,
-      boolean assignsDefaults,
-      boolean cascadesUpdates) {}
 
   Optional<Attribute> findAttribute(@Nullable String columnName) {
     return attributes.stream()
