@@ -1,15 +1,15 @@
 package io.kiloshard.agent;
 
+import io.kiloshard.agent.cache.ChangePublisher;
+import io.kiloshard.agent.cache.LeaseGrantor;
+import io.kiloshard.agent.cache.PageService;
+import io.kiloshard.agent.cache.SharedPageService;
 import io.kiloshard.agent.execution.AgentLoad;
 import io.kiloshard.agent.execution.CommitWitness;
 import io.kiloshard.agent.execution.ProxyConnection;
 import io.kiloshard.agent.execution.ShardExecutor;
 import io.kiloshard.agent.move.ShardMoves;
 import io.kiloshard.agent.pacing.BatchPacer;
-import io.kiloshard.agent.page.ChangePublisher;
-import io.kiloshard.agent.page.LeaseGrantor;
-import io.kiloshard.agent.page.PageService;
-import io.kiloshard.agent.page.SharedPageService;
 import io.kiloshard.agent.recovery.Recovery;
 import io.kiloshard.agent.replication.ReplicatedPrimary;
 import io.kiloshard.agent.runtime.AgentContext;

@@ -1,10 +1,10 @@
 package io.kiloshard.agent.execution;
 
-import io.kiloshard.agent.page.ChangePublisher;
-import io.kiloshard.agent.page.PageService;
-import io.kiloshard.agent.page.PageSource;
-import io.kiloshard.agent.page.SharedPageService;
-import io.kiloshard.agent.page.SubscriberConnection;
+import io.kiloshard.agent.cache.ChangePublisher;
+import io.kiloshard.agent.cache.PageService;
+import io.kiloshard.agent.cache.PageSource;
+import io.kiloshard.agent.cache.SharedPageService;
+import io.kiloshard.agent.cache.SubscriberConnection;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.ReadLease;
 import io.kiloshard.agent.runtime.ShardRuntime;

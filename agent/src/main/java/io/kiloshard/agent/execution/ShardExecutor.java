@@ -3,10 +3,10 @@ package io.kiloshard.agent.execution;
 import io.kiloshard.agent.backend.BackendConnector;
 import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.backend.Command;
+import io.kiloshard.agent.cache.CommitObserver;
+import io.kiloshard.agent.cache.PageCache;
+import io.kiloshard.agent.cache.ShardPublisher;
 import io.kiloshard.agent.pacing.BatchPacer;
-import io.kiloshard.agent.page.PageCache;
-import io.kiloshard.agent.page.ShardPublisher;
-import io.kiloshard.agent.page.WriteObserver;
 import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.agent.runtime.TransactionControl;
@@ -102,7 +102,7 @@ public final class ShardExecutor {
             metrics,
             BatchSizer.start(runtime, metrics),
             pacer,
-            new WriteObserver(
+            new CommitObserver(
                 pageCache,
                 runtime.getService(ShardPublisher.class),
                 () -> runtime.getCatalog().schemaVersion()));

@@ -1,8 +1,8 @@
 package io.kiloshard.agent.execution;
 
 import io.kiloshard.agent.backend.BackendPool;
+import io.kiloshard.agent.cache.CommitObserver;
 import io.kiloshard.agent.pacing.BatchPacer;
-import io.kiloshard.agent.page.WriteObserver;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
@@ -20,7 +20,7 @@ record ShardResources(
     ShardMetrics metrics,
     BatchSizer sizer,
     BatchPacer pacer,
-    WriteObserver writes) {
+    CommitObserver writes) {
 
   /** A failed step leaves requests and backends in an unknown state, which only a restart ends. */
   void restartOnFailure(CompletableFuture<?> step) {

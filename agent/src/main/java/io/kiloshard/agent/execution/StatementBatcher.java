@@ -3,7 +3,7 @@ package io.kiloshard.agent.execution;
 import io.kiloshard.agent.backend.Backend;
 import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.backend.OverloadDetector;
-import io.kiloshard.agent.page.ReplyFence;
+import io.kiloshard.agent.cache.ReplyFence;
 import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.routing.BucketSet;

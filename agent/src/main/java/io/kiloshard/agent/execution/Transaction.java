@@ -2,8 +2,8 @@ package io.kiloshard.agent.execution;
 
 import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.backend.Command;
+import io.kiloshard.agent.cache.ReplyFence;
 import io.kiloshard.agent.ownership.BucketGate;
-import io.kiloshard.agent.page.ReplyFence;
 import io.kiloshard.agent.runtime.TransactionControl;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;

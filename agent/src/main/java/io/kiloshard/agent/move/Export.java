@@ -1,7 +1,7 @@
 package io.kiloshard.agent.move;
 
+import io.kiloshard.agent.cache.ShardPublisher;
 import io.kiloshard.agent.ownership.BucketGate;
-import io.kiloshard.agent.page.ShardPublisher;
 import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.agent.schema.ShardSchema;

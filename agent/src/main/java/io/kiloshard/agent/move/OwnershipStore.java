@@ -1,7 +1,7 @@
 package io.kiloshard.agent.move;
 
+import io.kiloshard.agent.cache.ShardPublisher;
 import io.kiloshard.agent.execution.CommitMarker;
-import io.kiloshard.agent.page.ShardPublisher;
 import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.json.Json;

@@ -1,0 +1,123 @@
+package io.kiloshard.agent.cache;
+
+import io.kiloshard.core.shard.ChangeBatch;
+import io.kiloshard.core.shard.ChangePoll;
+import io.kiloshard.core.shard.MoveAttempt;
+import io.netty.channel.EventLoop;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * The agents that cache rows of this agent's shards, and the partitions that each of them watches.
+ * See journal/shared-page-cache.md. Confined to the event loop.
+ */
+public final class ChangePublisher {
+  private static final long TICK_MILLIS = 50;
+  static final int MAX_WATCHED_PARTITION_COUNT = 1 << 18;
+
+  /** The number of shard reads that a polled format counts as in {@link RowCaptures}. */
+  private static final int READS_PER_POLL = 64;
+
+  final PageCache localCache;
+  final EventLoop loop;
+  private final List<Subscription> subscriptions = new ArrayList<>();
+  private final Map<Long, List<Subscription>> watchersByPartition = new HashMap<>();
+  private final List<ShardPublisher> shards = new ArrayList<>();
+  private boolean isTickScheduled;
+
+  /** Creates a publisher for the writes that are observed for {@code localCache}. */
+  public ChangePublisher(EventLoop loop, PageCache localCache) {
+    this.loop = loop;
+    this.localCache = localCache;
+  }
+
+  void addShard(ShardPublisher shard) {
+    shards.add(shard);
+  }
+
+  void removeShard(ShardPublisher shard) {
+    shards.remove(shard);
+  }
+
+  boolean hasExport(MoveAttempt move) {
+    return shards.stream().anyMatch(shard -> shard.hasExport(move));
+  }
+
+  /** {@code disconnector} closes the subscriber's connection. */
+  Subscription addSubscription(Runnable disconnector) {
+    var subscription = new Subscription(loop, this::grantLeases, disconnector);
+    subscriptions.add(subscription);
+    scheduleTick();
+    return subscription;
+  }
+
+  List<Subscription> getSubscriptions() {
+    return subscriptions;
+  }
+
+  List<Subscription> getWatchers(long partitionHash) {
+    return watchersByPartition.getOrDefault(partitionHash, List.of());
+  }
+
+  /** At the limit, all subscribers start again, which removes the watches of evicted listings. */
+  void watchPartition(Subscription subscription, long partitionHash, int tableSlot) {
+    if (watchersByPartition.size() >= MAX_WATCHED_PARTITION_COUNT && !subscription.isClosed()) {
+      subscriptions.forEach(Subscription::close);
+    }
+    subscription.watchTable(tableSlot);
+    List<Subscription> watchers =
+        watchersByPartition.computeIfAbsent(partitionHash, _ -> new ArrayList<>(1));
+    if (!watchers.contains(subscription)) {
+      watchers.add(subscription);
+    }
+  }
+
+  void handlePoll(Subscription subscription, ChangePoll poll, Consumer<ChangeBatch> replySink) {
+    for (Long partitionHash : poll.uncachedPartitionHashes()) {
+      watchersByPartition.computeIfPresent(
+          partitionHash,
+          (_, watchers) -> watchers.remove(subscription) && watchers.isEmpty() ? null : watchers);
+    }
+    poll.formats().forEach(format -> localCache.captures.recordRead(format, READS_PER_POLL));
+    subscription.handlePoll(replySink);
+  }
+
+  /** Completes once no subscriber uses a lease that was granted before this call. */
+  CompletableFuture<Void> replaceLeases() {
+    return CompletableFuture.allOf(
+        subscriptions.stream()
+            .map(Subscription::requestBatch)
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  private List<ChangeBatch.Lease> grantLeases() {
+    var leases = new ArrayList<ChangeBatch.Lease>(shards.size());
+    shards.forEach(shard -> shard.grantLease().ifPresent(leases::add));
+    return leases;
+  }
+
+  private void scheduleTick() {
+    if (!isTickScheduled && !subscriptions.isEmpty()) {
+      isTickScheduled = true;
+      loop.schedule(this::checkTimeouts, TICK_MILLIS, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  private void checkTimeouts() {
+    isTickScheduled = false;
+    scheduleTick();
+    for (Subscription subscription : List.copyOf(subscriptions)) {
+      if (subscription.checkTimeouts()) {
+        subscriptions.remove(subscription);
+        watchersByPartition
+            .values()
+            .removeIf(watchers -> watchers.remove(subscription) && watchers.isEmpty());
+      }
+    }
+  }
+}

@@ -1,0 +1,225 @@
+package io.kiloshard.agent.cache;
+
+import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.shard.PageQuery;
+import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.core.shard.RowBatch;
+import io.kiloshard.core.shard.RowFormat;
+import io.kiloshard.core.shard.SessionSettings;
+import io.kiloshard.core.shard.ShardGroup;
+import io.kiloshard.core.shard.ShardRequest;
+import io.kiloshard.core.shard.SortKey;
+import io.kiloshard.core.shard.WrittenRow;
+import io.kiloshard.pgwire.value.RowComparator;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One query's cached rows. Its version for an assignment of its group is the cache's clock at the
+ * last write to those buckets that can have affected it. The buckets may have moved since the rows
+ * were read. It receives no writes after its eviction. Confined to the event loop.
+ */
+final class Listing {
+  private static final int OVERHEAD_BYTES = 768;
+  private static final int CHANGE_OVERHEAD_BYTES = 64;
+  private static final int MIN_CHANGE_CAPACITY = 128;
+  private static final int CHANGE_CAPACITY_PER_SHARD = 8;
+
+  /**
+   * Everything other than the stored rows and the schema that decides the result of a prefix query.
+   */
+  record Key(
+      PageQuery.Prefix prefix,
+      List<SortKey> sortKeys,
+      Parameters parameters,
+      SessionSettings settings,
+      ShardGroup group) {
+    static Key of(ShardRequest.ReadPage cacheable) {
+      return new Key(
+          Objects.requireNonNull(cacheable.call().query().prefix()),
+          cacheable.call().query().sortKeys(),
+          Objects.requireNonNull(cacheable.call().lookup()).parameters(),
+          cacheable.settings(),
+          cacheable.group());
+    }
+
+    Key withGroup(ShardGroup newGroup) {
+      return new Key(prefix, sortKeys, parameters, settings, newGroup);
+    }
+
+    /** Compares everything except the group. */
+    boolean matchesQuery(Key other) {
+      return prefix.equals(other.prefix)
+          && sortKeys.equals(other.sortKeys)
+          && settings.equals(other.settings)
+          && Arrays.equals(parameters.formats(), other.parameters.formats())
+          && Arrays.deepEquals(parameters.values(), other.parameters.values())
+          && Arrays.equals(parameters.resultFormats(), other.parameters.resultFormats());
+    }
+  }
+
+  /** Rows, and for each shard of the group the version at or after which it was read. */
+  record Snapshot(SortedRows rows, long[] versions) {}
+
+  /** A query that concurrent readers of the same version share. */
+  record PendingQuery(long version, int limit, CompletableFuture<RowBatch> rows) {}
+
+  /** The only difference between two versions of a shard's rows. */
+  private record Change(int bucket, long oldVersion, long newVersion, byte[] row) {}
+
+  final Key key;
+
+  /** Null unless written rows can be applied. */
+  private @Nullable RowFormat format;
+
+  final int tableSlot;
+
+  /** {@link #writeTimes} include the {@link Invalidations} up to this time. */
+  long invalidationTime;
+
+  /** For each shard, the time of the last write to the partition, or of the listing's creation. */
+  final long[] writeTimes;
+
+  /** The newest query of each shard, while it is in flight. */
+  final @Nullable PendingQuery[] pendingQueries;
+
+  /** How many rows readers have needed, with a margin. */
+  int maxRowCount;
+
+  /** The readers that will store a snapshot. */
+  int refreshCount;
+
+  /** Completes when the newest of those readers has stored its snapshot or has failed. */
+  CompletableFuture<?> lastRefresh = CompletableFuture.completedFuture(true);
+
+  /** The writes that other agents have published since the last read. */
+  int unreadWriteCount;
+
+  long chargedBytes;
+  boolean isEvicted;
+
+  private final byte @Nullable [] partitionValue;
+  private final Queue<Change> changes = new ArrayDeque<>(1);
+  private @Nullable Snapshot snapshot;
+
+  /** The size without the snapshot. */
+  private long ownBytes;
+
+  Listing(Key key, byte @Nullable [] partitionValue, long creationTime) {
+    this.key = key;
+    this.partitionValue = partitionValue;
+    format = createFormat(key, 0);
+    tableSlot = Invalidations.getTableSlot(key.prefix().table());
+    invalidationTime = creationTime;
+    writeTimes = new long[key.group().getAssignments().size()];
+    Arrays.fill(writeTimes, creationTime);
+    pendingQueries = new PendingQuery[writeTimes.length];
+    ownBytes =
+        OVERHEAD_BYTES
+            + 3L * Long.BYTES * writeTimes.length
+            + key.prefix().statement().sql().length();
+    for (byte[] value : key.parameters().values()) {
+      ownBytes += value == null ? 0 : 2L * value.length;
+    }
+  }
+
+  @Nullable RowFormat getFormat(long catalogVersion) {
+    if (format != null && format.catalogVersion() != catalogVersion) {
+      format = createFormat(key, catalogVersion);
+    }
+    return format;
+  }
+
+  int getMaxChangeCount() {
+    // A listing is deep because it gets many writes, also during one refresh.
+    return Math.max(
+        Math.max(MIN_CHANGE_CAPACITY, maxRowCount / 8),
+        CHANGE_CAPACITY_PER_SHARD * writeTimes.length);
+  }
+
+  long estimateHeapBytes() {
+    return ownBytes + (snapshot == null ? 0 : snapshot.rows().estimateHeapBytes());
+  }
+
+  @Nullable Snapshot getSnapshot() {
+    return snapshot;
+  }
+
+  void setSnapshot(Snapshot newSnapshot) {
+    snapshot = newSnapshot;
+  }
+
+  /** Returns the buckets whose rows were not read at {@code versions} or later. */
+  BucketSet findStaleBuckets(long[] versions) {
+    if (snapshot == null) {
+      return key.group().getBuckets();
+    }
+    BucketSet stale = BucketSet.EMPTY;
+    for (int index = 0; index < versions.length; index++) {
+      if (snapshot.versions()[index] < versions[index]) {
+        stale = stale.union(key.group().getAssignments().get(index).buckets());
+      }
+    }
+    return stale;
+  }
+
+  /** Keeps {@code row} as the change between the two versions, and returns the added bytes. */
+  long addChange(int bucket, long oldVersion, long newVersion, WrittenRow row) {
+    if (format == null
+        || !row.format().hasSameColumns(format)
+        || !Arrays.equals(row.partitionValue(), partitionValue)) {
+      return 0;
+    }
+    long oldBytes = ownBytes;
+    changes.add(new Change(bucket, oldVersion, newVersion, row.data()));
+    ownBytes += CHANGE_OVERHEAD_BYTES + row.data().length;
+    removeChanges(getMaxChangeCount());
+    return ownBytes - oldBytes;
+  }
+
+  /** Brings the snapshot as far as the kept changes reach. Returns false if there are none. */
+  boolean applyChanges(RowComparator comparator) {
+    if (snapshot == null || changes.isEmpty()) {
+      return false;
+    }
+    SortedRows rows = snapshot.rows();
+    long[] versions = snapshot.versions().clone();
+    for (Change change : changes) {
+      int shardIndex = key.group().findIndex(change.bucket());
+      if (versions[shardIndex] == change.oldVersion()) {
+        versions[shardIndex] = change.newVersion();
+        rows.putRow(change.row(), change.bucket(), comparator, maxRowCount);
+      }
+    }
+    snapshot = new Snapshot(rows, versions);
+    // A refresh in progress stores the versions from its start, and needs the changes again.
+    removeChanges(refreshCount == 0 ? 0 : getMaxChangeCount());
+    return true;
+  }
+
+  private void removeChanges(int remainingCount) {
+    while (changes.size() > remainingCount) {
+      ownBytes -= CHANGE_OVERHEAD_BYTES + changes.remove().row().length;
+    }
+  }
+
+  static @Nullable RowFormat createFormat(Key key, long catalogVersion) {
+    PageQuery.Projection projection = key.prefix().projection();
+    return projection == null
+        ? null
+        : new RowFormat(
+            key.prefix().table(),
+            projection,
+            IntStream.range(0, projection.columns().size())
+                .mapToObj(key.parameters()::getResultFormat)
+                .toList(),
+            key.settings(),
+            catalogVersion);
+  }
+}

@@ -1,0 +1,242 @@
+package io.kiloshard.agent.cache;
+
+import static java.util.Objects.requireNonNull;
+
+import com.github.benmanes.caffeine.cache.Interner;
+import io.kiloshard.core.catalog.TableName;
+import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.shard.PageCall;
+import io.kiloshard.core.shard.ShardGroup;
+import io.kiloshard.core.shard.WrittenRow;
+import io.kiloshard.pgwire.value.RowComparator;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The first rows of recently listed partitions, merged over the agent's shards. A listing has a
+ * version for each shard, which every write that can affect it raises. A reader notes the versions
+ * before it queries a shard, so rows that raced with a write are never taken as current. Confined
+ * to the event loop.
+ */
+public final class PageCache {
+  /** Bounds the work of a write. */
+  private static final int MAX_LISTINGS_PER_PARTITION = 16;
+
+  /** Receives the partition of a listing. */
+  interface PartitionVisitor {
+    void visitPartition(long partitionHash, int tableSlot);
+  }
+
+  final RowCaptures captures = new RowCaptures();
+
+  private final long maxBytes;
+  private final LinkedHashMap<Long, List<Listing>> listingsByPartition =
+      new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
+  private final Invalidations invalidations = new Invalidations();
+  private PartitionVisitor creationListener = (_, _) -> {};
+
+  /** Listings share equal groups, which are larger than most listings' rows. */
+  private final Interner<ShardGroup> groups = Interner.newWeakInterner();
+
+  private long byteCount;
+
+  /** Counts writes and new listings. */
+  private long clock;
+
+  public PageCache(long maxBytes) {
+    this.maxBytes = maxBytes;
+  }
+
+  boolean isEnabled() {
+    return maxBytes > 0;
+  }
+
+  long getByteCount() {
+    return byteCount;
+  }
+
+  long getClock() {
+    return clock;
+  }
+
+  /** Sets what runs for a new listing before its first query. */
+  void setCreationListener(PartitionVisitor listener) {
+    creationListener = listener;
+  }
+
+  /** Keeps the {@code maxCount} most recently used partitions, and visits them. */
+  void retainPartitions(int maxCount, PartitionVisitor visitor) {
+    while (listingsByPartition.size() > maxCount) {
+      evictOldestPartition();
+    }
+    listingsByPartition.forEach(
+        (hash, listings) ->
+            listings.forEach(listing -> visitor.visitPartition(hash, listing.tableSlot)));
+  }
+
+  /** Returns the listing with its written rows applied. Its group may differ from the key's. */
+  @Nullable Listing findListing(PageCall.Lookup lookup, Listing.Key key, RowComparator comparator) {
+    for (Listing listing : listingsByPartition.getOrDefault(lookup.partitionHash(), List.of())) {
+      if (listing.key.matchesQuery(key)) {
+        listing.unreadWriteCount = 0;
+        if (listing.applyChanges(comparator)) {
+          updateSize(listing);
+        }
+        return listing.isEvicted ? null : listing;
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Replaces {@code old} by a listing for {@code group}. A move changes no row, so a shard is stale
+   * only if one of its buckets was stale or absent before.
+   */
+  Listing regroupListing(Listing old, PageCall.Lookup lookup, ShardGroup group) {
+    Listing.Snapshot snapshot = old.getSnapshot();
+    BucketSet oldBuckets = old.key.group().getBuckets();
+    BucketSet currentBuckets = oldBuckets.subtract(old.findStaleBuckets(readVersions(old)));
+    requireNonNull(listingsByPartition.get(lookup.partitionHash())).remove(old);
+    evictListing(old);
+    Listing listing = addListing(lookup, old.key.withGroup(group));
+    listing.maxRowCount = old.maxRowCount;
+    if (snapshot == null) {
+      return listing;
+    }
+    // A version of 0 precedes the listing's creation, so its shard is stale.
+    long[] versions = new long[listing.writeTimes.length];
+    for (int index = 0; index < versions.length; index++) {
+      if (currentBuckets.containsAll(group.getAssignments().get(index).buckets())) {
+        versions[index] = listing.writeTimes[index];
+      }
+    }
+    BucketSet removedBuckets = oldBuckets.subtract(group.getBuckets());
+    listing.setSnapshot(
+        new Listing.Snapshot(
+            removedBuckets.isEmpty()
+                ? snapshot.rows()
+                : snapshot.rows().withoutBuckets(removedBuckets),
+            versions));
+    updateSize(listing);
+    return listing;
+  }
+
+  Listing createListing(PageCall.Lookup lookup, Listing.Key key) {
+    Listing listing = addListing(lookup, key);
+    creationListener.visitPartition(lookup.partitionHash(), listing.tableSlot);
+    return listing;
+  }
+
+  private Listing addListing(PageCall.Lookup lookup, Listing.Key key) {
+    List<Listing> listings =
+        listingsByPartition.computeIfAbsent(lookup.partitionHash(), _ -> new ArrayList<>(1));
+    if (listings.size() == MAX_LISTINGS_PER_PARTITION) {
+      evictListing(listings.removeLast());
+    }
+    var listing =
+        new Listing(key.withGroup(groups.intern(key.group())), lookup.partitionValue(), ++clock);
+    listings.addFirst(listing);
+    updateSize(listing);
+    return listing;
+  }
+
+  /** Returns the current version of the listing's rows for each assignment of its group. */
+  long[] readVersions(Listing listing) {
+    applyInvalidations(listing);
+    return listing.writeTimes.clone();
+  }
+
+  /** Must follow each change of the listing's snapshot. */
+  void updateSize(Listing listing) {
+    if (!listing.isEvicted) {
+      chargeBytes(listing, listing.estimateHeapBytes() - listing.chargedBytes);
+      evictExcess();
+    }
+  }
+
+  /** Raises the partition's version. Without {@code row}, the buckets must be queried again. */
+  void recordWrite(BucketSet buckets, long partitionHash, @Nullable WrittenRow row) {
+    clock++;
+    for (Listing listing : listingsByPartition.getOrDefault(partitionHash, List.of())) {
+      applyInvalidations(listing);
+      ShardGroup group = listing.key.group();
+      for (int bucket = buckets.findNext(0); bucket >= 0; bucket = buckets.findNext(bucket + 1)) {
+        int index = group.findIndex(bucket);
+        if (index < 0 || listing.writeTimes[index] == clock) {
+          continue;
+        }
+        if (row != null && buckets.size() == 1) {
+          chargeBytes(listing, listing.addChange(bucket, listing.writeTimes[index], clock, row));
+        }
+        listing.writeTimes[index] = clock;
+      }
+    }
+    evictExcess();
+  }
+
+  /**
+   * Counts a write from another agent, and evicts the listings whose updates have cost more than
+   * reading them again would. Returns true if the partition has no listing afterwards.
+   */
+  boolean evictUnreadListings(long partitionHash) {
+    List<Listing> listings = listingsByPartition.getOrDefault(partitionHash, List.of());
+    for (int index = listings.size() - 1; index >= 0; index--) {
+      Listing listing = listings.get(index);
+      if (++listing.unreadWriteCount > listing.getMaxChangeCount()) {
+        evictListing(listings.remove(index));
+      }
+    }
+    if (listings.isEmpty()) {
+      listingsByPartition.remove(partitionHash);
+    }
+    return listings.isEmpty();
+  }
+
+  void invalidateTable(BucketSet buckets, TableName table) {
+    invalidations.recordWrite(Invalidations.getTableSlot(table), buckets, ++clock);
+  }
+
+  void invalidateBuckets(BucketSet buckets) {
+    if (!buckets.isEmpty()) {
+      invalidations.recordWrite(Invalidations.ALL_TABLES, buckets, ++clock);
+    }
+  }
+
+  boolean isInvalidatedAfter(BucketSet buckets, TableName table, long time) {
+    return invalidations.findLastTime(Invalidations.getTableSlot(table), buckets) > time;
+  }
+
+  private void applyInvalidations(Listing listing) {
+    if (invalidations.getLastTime(listing.tableSlot) <= listing.invalidationTime) {
+      return;
+    }
+    listing.invalidationTime = clock;
+    List<ShardGroup.Assignment> assignments = listing.key.group().getAssignments();
+    for (int index = 0; index < assignments.size(); index++) {
+      long time = invalidations.findLastTime(listing.tableSlot, assignments.get(index).buckets());
+      listing.writeTimes[index] = Math.max(listing.writeTimes[index], time);
+    }
+  }
+
+  private void chargeBytes(Listing listing, long addedBytes) {
+    listing.chargedBytes += addedBytes;
+    byteCount += addedBytes;
+  }
+
+  private void evictExcess() {
+    while (byteCount > maxBytes) {
+      evictOldestPartition();
+    }
+  }
+
+  private void evictOldestPartition() {
+    listingsByPartition.pollFirstEntry().getValue().forEach(this::evictListing);
+  }
+
+  private void evictListing(Listing listing) {
+    listing.isEvicted = true;
+    byteCount -= listing.chargedBytes;
+  }
+}

@@ -1,0 +1,66 @@
+package io.kiloshard.agent.cache;
+
+import io.kiloshard.core.shard.PageCall;
+import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.core.shard.RowBatch;
+import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.core.shard.SortKey;
+import io.kiloshard.pgwire.value.RowComparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** What an agent derives once from a page query. Confined to the event loop. */
+final class PagePlan {
+  private record Variant(ShardStatement statement, int limit) {}
+
+  private final List<SortKey> sortKeys;
+
+  /** Indexed by the number of leading sort keys that are compared. */
+  private final List<RowComparator> comparators;
+
+  /** Bounded, because limits are rounded. */
+  private final Map<Variant, ShardStatement> limitedStatements = new HashMap<>();
+
+  PagePlan(List<SortKey> sortKeys) {
+    this.sortKeys = sortKeys;
+    comparators =
+        IntStream.rangeClosed(0, sortKeys.size())
+            .mapToObj(count -> new RowComparator(sortKeys.subList(0, count)))
+            .toList();
+  }
+
+  RowComparator getComparator() {
+    return comparators.getLast();
+  }
+
+  ShardStatement limitStatement(ShardStatement statement, int limit) {
+    return limitedStatements.computeIfAbsent(
+        new Variant(statement, limit), _ -> statement.appendSql(" LIMIT " + limit));
+  }
+
+  /** Adds the result format of a prefix's bucket column. */
+  Parameters addBucketFormat(Parameters parameters) {
+    return parameters.withBinaryColumns(getColumnCount(), getColumnCount() + 1);
+  }
+
+  private int getColumnCount() {
+    return sortKeys.getLast().columnIndex() + 1;
+  }
+
+  /** Returns the number of sorted {@code rows} that the keyset condition removes. */
+  int countRowsBeforePage(SortedRows rows, PageCall.Lookup lookup) {
+    byte[][] cursor = lookup.cursor();
+    if (cursor.length == 0) {
+      return 0;
+    }
+    byte[][] cursorRow = new byte[getColumnCount()][];
+    for (int index = 0; index < cursor.length; index++) {
+      cursorRow[sortKeys.get(index).columnIndex()] = cursor[index];
+    }
+    RowBatch bound = RowBatch.encodeRows(List.<byte[][]>of(cursorRow));
+    return rows.findRowIndex(
+        0, comparators.get(cursor.length).createCursor(bound), !lookup.includesCursor());
+  }
+}

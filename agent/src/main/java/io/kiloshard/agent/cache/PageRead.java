@@ -1,0 +1,365 @@
+package io.kiloshard.agent.cache;
+
+import static io.kiloshard.agent.cache.ListingPolicy.MAX_READ_ROW_COUNT;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.shard.PageCall;
+import io.kiloshard.core.shard.PageQuery;
+import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.core.shard.RowBatch;
+import io.kiloshard.core.shard.RowFormat;
+import io.kiloshard.core.shard.ShardCall;
+import io.kiloshard.core.shard.ShardGroup.Assignment;
+import io.kiloshard.core.shard.ShardReply;
+import io.kiloshard.core.shard.ShardRequest;
+import io.kiloshard.core.shard.ShardRequest.ReadPage;
+import io.kiloshard.core.shard.ShardStatement;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** One page request. It queries only the shards whose cached rows are not current. */
+final class PageRead {
+  /** A deep listing whose stale shards hold more than this is read again from its start. */
+  private static final int MAX_REFRESHED_BYTES = 4 << 20;
+
+  /** The same for one shard, whose rows must fit in one reply. */
+  private static final int MAX_REFRESHED_SHARD_BYTES = 256 << 10;
+
+  /** A listing holds this multiple of the rows that a page needs, for the pages that follow. */
+  private static final int READ_AHEAD_FACTOR = 3;
+
+  /** The second refresh that a request waits for has started after its arrival, but it may fail. */
+  private static final int MAX_REFRESH_WAIT_COUNT = 4;
+
+  private static final int MAX_FETCHED_BYTES = 2 << 20;
+  static final ShardReply NOT_MERGED = new ShardReply.NotExecuted(ShardReply.Reason.NOT_MERGED);
+
+  /** The refusal of a request whose listing was replaced while it waited, as after a cutover. */
+  static final ShardReply EVICTED = new ShardReply.NotExecuted(ShardReply.Reason.NOT_OWNER);
+
+  private final PageCache cache;
+  private final PageSource source;
+  private final ListingPolicy policy;
+  private final PagePlan plan;
+  private final ReadPage request;
+  private final List<Assignment> assignments;
+  private @Nullable ShardReply refusal;
+
+  /** The listing's versions when the request arrived, if it has waited for another refresh. */
+  private long @Nullable [] arrivalVersions;
+
+  private int refreshWaitCount;
+  private boolean isFirstRound = true;
+  private int queryCount;
+  private int fetchedRowCount;
+  private long fetchedBytes;
+  private long maxFetchedBytes = MAX_FETCHED_BYTES;
+
+  PageRead(PageCache cache, PageSource source, PagePlan plan, ReadPage request) {
+    this.cache = cache;
+    this.source = source;
+    policy = source.getListingPolicy();
+    this.plan = plan;
+    this.request = request;
+    assignments = request.group().getAssignments();
+  }
+
+  int getQueryCount() {
+    return queryCount;
+  }
+
+  /** The future never fails. */
+  CompletableFuture<ShardReply> readPage() {
+    PageQuery.Prefix prefix = request.call().query().prefix();
+    PageCall.Lookup lookup = request.call().lookup();
+    CompletableFuture<RowBatch> page =
+        prefix == null || lookup == null || !cache.isEnabled()
+            ? readFromShards()
+            : readThroughCache(lookup);
+    isFirstRound = false;
+    return page.handle(
+        (rows, failure) -> {
+          if (failure == null) {
+            return new ShardReply.Page(rows, fetchedRowCount);
+          }
+          return refusal != null ? refusal : new ShardReply.Failed(SqlException.from(failure));
+        });
+  }
+
+  private CompletableFuture<RowBatch> readFromShards() {
+    if (policy.isShared()) {
+      refusal = NOT_MERGED;
+      return CompletableFuture.failedFuture(new CancellationException());
+    }
+    return createMerge(
+            createReader(request.call().query().statement(), request.call().parameters()),
+            /* hasBucketColumn= */ false,
+            request.rowCount(),
+            request.rowCount())
+        .readAllShards()
+        .thenApply(rows -> rows.copyRows(0, request.rowCount()));
+  }
+
+  private CompletableFuture<RowBatch> readThroughCache(PageCall.Lookup lookup) {
+    return readListing(
+        lookup, cache.findListing(lookup, Listing.Key.of(request), plan.getComparator()));
+  }
+
+  private CompletableFuture<RowBatch> readListing(PageCall.Lookup lookup, @Nullable Listing found) {
+    Listing.Snapshot snapshot = found == null ? null : found.getSnapshot();
+    int start = snapshot == null ? 0 : plan.countRowsBeforePage(snapshot.rows(), lookup);
+    int end = start + request.rowCount();
+    boolean isCovered = snapshot != null && snapshot.rows().coversRows(end);
+    if (found != null && snapshot != null && isCovered && isCurrent(found)) {
+      recordRead(found);
+      return slicePage(snapshot.rows(), start);
+    }
+    if (found != null && found.refreshCount > 0 && policy.isShared()) {
+      return refreshWaitCount++ < MAX_REFRESH_WAIT_COUNT
+          ? awaitRefresh(found).thenCompose(_ -> readThroughCache(lookup))
+          : readFromShards();
+    }
+    if (found != null && !found.key.group().equals(request.group())) {
+      arrivalVersions = null;
+      return readListing(lookup, cache.regroupListing(found, lookup, request.group()));
+    }
+    // A cursor beyond the known rows may be at any depth.
+    boolean isDepthKnown =
+        lookup.cursor().length == 0 || snapshot != null && snapshot.rows().coversRows(start + 1);
+    if (!isCovered && (!isDepthKnown || end > MAX_READ_ROW_COUNT)) {
+      if (found != null) {
+        // Inserts push a busy partition's cursors deeper, so the rows that they displace are kept.
+        found.maxRowCount = Math.min(found.maxRowCount * 2, policy.maxRowCount());
+      }
+      return readFromShards();
+    }
+    Listing listing = found != null ? found : cache.createListing(lookup, Listing.Key.of(request));
+    BitSet staleIndexes = findIndexes(findStaleBuckets(listing, cache.readVersions(listing)));
+    CompletableFuture<SortedRows> current =
+        snapshot != null && isCovered && isRefreshable(snapshot.rows(), staleIndexes.cardinality())
+            ? refreshShards(listing, snapshot.rows(), staleIndexes, start)
+            : readAllShards(listing, end);
+    return current.thenCompose(rows -> slicePage(rows, plan.countRowsBeforePage(rows, lookup)));
+  }
+
+  /** Queries the stale shards of a listing for a page at {@code start}. */
+  private CompletableFuture<SortedRows> refreshShards(
+      Listing listing, SortedRows rows, BitSet staleIndexes, int start) {
+    // Each refresh costs in proportion to the depth, which therefore decays after a deep read.
+    int neededCount =
+        Math.min(start + request.rowCount() * READ_AHEAD_FACTOR, policy.maxRowCount());
+    listing.maxRowCount =
+        Math.max(Math.max(neededCount, listing.maxRowCount - 1), policy.minRowCount());
+    int keptCount =
+        Math.min(listing.maxRowCount, Math.max(rows.getRowCount() * 9 / 8, MAX_READ_ROW_COUNT));
+    maxFetchedBytes += keptCount > MAX_READ_ROW_COUNT ? 2 * MAX_REFRESHED_BYTES : 0;
+    return storeRows(
+        listing,
+        reader ->
+            createMerge(reader, /* hasBucketColumn= */ true, keptCount, keptCount)
+                .refreshShards(rows, staleIndexes));
+  }
+
+  /** Replaces all rows of a listing, for a page that ends at {@code end}. */
+  private CompletableFuture<SortedRows> readAllShards(Listing listing, int end) {
+    int neededCount =
+        Math.clamp((long) end * READ_AHEAD_FACTOR, policy.minRowCount(), MAX_READ_ROW_COUNT);
+    listing.maxRowCount = Math.max(listing.maxRowCount, neededCount);
+    int readCount = Math.min(listing.maxRowCount, MAX_READ_ROW_COUNT);
+    return storeRows(
+        listing,
+        reader ->
+            createMerge(reader, /* hasBucketColumn= */ true, Math.min(end, readCount), readCount)
+                .readAllShards());
+  }
+
+  private CompletableFuture<SortedRows> storeRows(
+      Listing listing, Function<GroupMerge.ShardReader, CompletableFuture<SortedRows>> merge) {
+    long[] versions = cache.readVersions(listing);
+    Listing.Key key = listing.key;
+    CompletableFuture<SortedRows> current =
+        merge.apply(
+            shareQueries(
+                createReader(key.prefix().statement(), plan.addBucketFormat(key.parameters())),
+                listing,
+                versions));
+    listing.refreshCount++;
+    CompletableFuture<SortedRows> stored =
+        current
+            .whenComplete((_, _) -> listing.refreshCount--)
+            .thenApply(
+                rows -> {
+                  recordRead(listing);
+                  listing.setSnapshot(new Listing.Snapshot(rows, versions));
+                  cache.updateSize(listing);
+                  return rows;
+                });
+    listing.lastRefresh = stored.handle((_, _) -> true);
+    return stored;
+  }
+
+  private boolean isRefreshable(SortedRows rows, int staleCount) {
+    long shardBytes = rows.estimateHeapBytes() / assignments.size();
+    return rows.getRowCount() <= MAX_READ_ROW_COUNT
+        || shardBytes <= MAX_REFRESHED_SHARD_BYTES
+            && shardBytes * staleCount <= MAX_REFRESHED_BYTES;
+  }
+
+  private CompletableFuture<Void> awaitRefresh(Listing listing) {
+    if (arrivalVersions == null && findBlockedBuckets().isEmpty()) {
+      arrivalVersions = cache.readVersions(listing);
+    }
+    return listing.lastRefresh.thenRun(
+        () -> {
+          if (listing.isEvicted) {
+            refusal = EVICTED;
+            throw new CancellationException();
+          }
+        });
+  }
+
+  /** Tests whether {@code listing} has every write from before the request's arrival. */
+  private boolean isCurrent(Listing listing) {
+    long[] versions = arrivalVersions != null ? arrivalVersions : cache.readVersions(listing);
+    return listing.key.group().getBuckets().equals(request.group().getBuckets())
+        && findStaleBuckets(listing, versions).isEmpty();
+  }
+
+  /** Must follow a successful query, which proves that writes may return the same columns. */
+  private void recordRead(Listing listing) {
+    RowFormat format = listing.getFormat(request.catalogVersion());
+    if (format != null) {
+      cache.captures.recordRead(format, assignments.size());
+    }
+  }
+
+  /** A shard that cannot serve reads counts as stale, so that its query reports the reason. */
+  private BucketSet findStaleBuckets(Listing listing, long[] versions) {
+    return listing.findStaleBuckets(versions).union(findBlockedBuckets());
+  }
+
+  private BucketSet findBlockedBuckets() {
+    BucketSet blocked = BucketSet.EMPTY;
+    for (int index = 0; index < assignments.size(); index++) {
+      if (!canServeReads(assignments.get(index), request.commitCounters()[index])) {
+        blocked = blocked.union(assignments.get(index).buckets());
+      }
+    }
+    return blocked;
+  }
+
+  private BitSet findIndexes(BucketSet buckets) {
+    var indexes = new BitSet();
+    for (int index = 0; index < assignments.size(); index++) {
+      indexes.set(index, assignments.get(index).buckets().intersects(buckets));
+    }
+    return indexes;
+  }
+
+  /** Writes may have moved the page beyond the known rows. */
+  private CompletableFuture<RowBatch> slicePage(SortedRows known, int start) {
+    int end = start + request.rowCount();
+    return known.coversRows(end)
+        ? completedFuture(known.copyRows(start, request.rowCount()))
+        : readFromShards();
+  }
+
+  private GroupMerge createMerge(
+      GroupMerge.ShardReader reader, boolean hasBucketColumn, int minRowCount, int maxRowCount) {
+    return new GroupMerge(
+        reader, hasBucketColumn, plan.getComparator(), request.group(), minRowCount, maxRowCount);
+  }
+
+  private GroupMerge.ShardReader createReader(ShardStatement statement, Parameters parameters) {
+    return (shardIndex, limit) ->
+        queryShard(
+            assignments.get(shardIndex),
+            new ShardCall(plan.limitStatement(statement, limit), parameters));
+  }
+
+  /**
+   * Without sharing, every reader of a busy partition would repeat the query for the same write.
+   */
+  private GroupMerge.ShardReader shareQueries(
+      GroupMerge.ShardReader reader, Listing listing, long[] versions) {
+    return (shardIndex, limit) -> {
+      Assignment shard = assignments.get(shardIndex);
+      Listing.PendingQuery pending = listing.pendingQueries[shardIndex];
+      if (pending != null
+          && pending.version() >= versions[shardIndex]
+          && pending.limit() >= limit
+          && canServeReads(shard, request.getCommitCounter(shard.shardId()))) {
+        return pending
+            .rows()
+            .thenApply(rows -> rows.sliceRows(0, Math.min(limit, rows.rowCount())))
+            .exceptionallyCompose(_ -> reader.readRows(shardIndex, limit));
+      }
+      var started =
+          new Listing.PendingQuery(versions[shardIndex], limit, reader.readRows(shardIndex, limit));
+      listing.pendingQueries[shardIndex] = started;
+      return started
+          .rows()
+          .whenComplete(
+              (_, _) -> {
+                if (started.equals(listing.pendingQueries[shardIndex])) {
+                  listing.pendingQueries[shardIndex] = null;
+                }
+              });
+    };
+  }
+
+  private boolean canServeReads(Assignment shard, long commitCounter) {
+    return source.canServeReads(
+        shard.shardId(), shard.buckets(), request.catalogVersion(), commitCounter);
+  }
+
+  private CompletableFuture<RowBatch> queryShard(Assignment shard, ShardCall call) {
+    var execute =
+        new ShardRequest.Execute(
+            shard.shardId(),
+            call,
+            request.settings(),
+            null,
+            shard.buckets(),
+            request.catalogVersion(),
+            null,
+            request.queryId(),
+            request.holdBudgetMillis(),
+            request.getCommitCounter(shard.shardId()));
+    var rows = new CompletableFuture<RowBatch>();
+    queryCount++;
+    source.dispatchRequest(
+        execute,
+        reply -> {
+          if (reply instanceof ShardReply.Completed completed
+              && completed.notices().isEmpty()
+              && fetchedBytes < maxFetchedBytes) {
+            fetchedRowCount += completed.rows().rowCount();
+            fetchedBytes += completed.rows().length();
+            rows.complete(completed.rows());
+          } else {
+            refusal = isReportedToProxy(reply) ? reply : NOT_MERGED;
+            rows.cancel(false);
+          }
+        });
+    if (!isFirstRound) {
+      // The page has already waited for one paced batch.
+      source.expediteBatches(shard.shardId());
+    }
+    return rows;
+  }
+
+  /** The bucket column reads the shard key, a privilege that the proxy's own query may not need. */
+  private static boolean isReportedToProxy(ShardReply reply) {
+    return reply instanceof ShardReply.Failed(SqlException error)
+        ? !error.hasSqlState(SqlState.INSUFFICIENT_PRIVILEGE)
+        : reply.isStaleCatalog() || reply.isRedirect();
+  }
+}

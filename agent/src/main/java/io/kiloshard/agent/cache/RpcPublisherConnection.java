@@ -1,0 +1,58 @@
+package io.kiloshard.agent.cache;
+
+import io.kiloshard.core.rpc.RpcConnection;
+import io.kiloshard.core.shard.ChangeBatch;
+import io.kiloshard.core.shard.ChangeCodec;
+import io.kiloshard.core.shard.ChangePoll;
+import io.kiloshard.core.shard.ShardReply;
+import io.kiloshard.core.shard.ShardReplyCodec;
+import io.kiloshard.core.shard.ShardRequest;
+import io.kiloshard.core.shard.ShardRequestCodec;
+import java.util.concurrent.CompletableFuture;
+
+/** A {@link PublisherConnection} over the network. Confined to the event loop. */
+final class RpcPublisherConnection implements PublisherConnection {
+  private final RpcConnection connection;
+  private final ChangeCodec changeCodec = new ChangeCodec();
+  private final ShardRequestCodec requestCodec = new ShardRequestCodec();
+
+  RpcPublisherConnection(RpcConnection connection) {
+    this.connection = connection;
+  }
+
+  @Override
+  public void watchPartition(long partitionHash, int tableSlot) {
+    connection.sendFrame(
+        ChangeCodec.WATCH_FRAME_TYPE,
+        output -> output.writeLong(partitionHash).writeInt(tableSlot));
+  }
+
+  @Override
+  public CompletableFuture<ChangeBatch> pollChanges(ChangePoll poll) {
+    return connection.call(
+        ChangeCodec.POLL_FRAME_TYPE,
+        output -> changeCodec.encodePoll(output, poll),
+        changeCodec::decodeBatch);
+  }
+
+  @Override
+  public CompletableFuture<ShardReply> sendRequest(ShardRequest request) {
+    return connection
+        .call(
+            ShardRequest.FRAME_TYPE,
+            output -> requestCodec.encodeRequest(output, request),
+            ShardReplyCodec::decodeReply)
+        .exceptionally(
+            _ -> {
+              // A request that was encoded but not decoded leaves the two dictionaries different.
+              connection.close();
+              return new ShardReply.NotExecuted(ShardReply.Reason.UNAVAILABLE);
+            });
+  }
+
+  @Override
+  public void unsubscribe() {
+    connection.sendFrame(ChangeCodec.UNSUBSCRIBE_FRAME_TYPE, _ -> {});
+    connection.close();
+  }
+}

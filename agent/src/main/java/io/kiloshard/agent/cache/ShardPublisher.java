@@ -1,0 +1,213 @@
+package io.kiloshard.agent.cache;
+
+import io.kiloshard.core.catalog.TableName;
+import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.shard.ChangeBatch;
+import io.kiloshard.core.shard.MoveAttempt;
+import io.kiloshard.core.shard.ShardReply;
+import io.kiloshard.core.shard.TransactionId;
+import io.kiloshard.core.shard.WrittenRow;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends one shard runtime's committed changes to the agents that cache its rows, and tells when a
+ * write may be acknowledged. Confined to the event loop.
+ */
+public final class ShardPublisher {
+  private final ChangePublisher publisher;
+  private final ReplyFence fence;
+  private final int shardId;
+  private final LongSupplier schemaVersion;
+  private final long epoch;
+  private final BooleanSupplier grantsLeases;
+  private final List<MoveAttempt> exports = new ArrayList<>();
+  private final Map<TransactionId, CompletableFuture<Void>> transactionDeliveries = new HashMap<>();
+  private CompletableFuture<Void> unassignedDelivery = Deliveries.DELIVERED;
+  private CompletableFuture<Void> schemaDelivery = Deliveries.DELIVERED;
+  private CompletableFuture<Void> activationDelivery = Deliveries.DELIVERED;
+  private long publishedSchemaVersion;
+  private BucketSet ownedBuckets = BucketSet.EMPTY;
+  private List<MoveAttempt> imports = List.of();
+
+  /** {@code grantsLeases} is false while the shard does not serve reads. */
+  ShardPublisher(
+      ChangePublisher publisher,
+      int shardId,
+      long epoch,
+      LongSupplier schemaVersion,
+      BooleanSupplier grantsLeases) {
+    this.publisher = publisher;
+    fence = new ReplyFence(publisher.loop);
+    this.shardId = shardId;
+    this.schemaVersion = schemaVersion;
+    this.epoch = epoch;
+    this.grantsLeases = grantsLeases;
+    publishedSchemaVersion = schemaVersion.getAsLong();
+  }
+
+  /**
+   * Must follow the last write to the moved buckets. Completes once every subscriber with a lease
+   * has those writes and also requires the target's lease. The buckets may then be released.
+   */
+  public CompletableFuture<Void> beginExport(MoveAttempt move) {
+    exports.add(move);
+    return publisher.replaceLeases();
+  }
+
+  /** Must follow {@link #setOwnership} if the buckets were released. */
+  public void endExport(MoveAttempt move) {
+    exports.remove(move);
+    publisher.replaceLeases();
+  }
+
+  boolean hasExport(MoveAttempt move) {
+    return exports.contains(move);
+  }
+
+  /** Must be called before any request for a gained bucket is admitted. */
+  public void setOwnership(BucketSet newOwnedBuckets, List<MoveAttempt> newImports) {
+    BucketSet gained = newOwnedBuckets.subtract(ownedBuckets);
+    BucketSet unobserved = gained;
+    // The other gains are those of a new epoch, whose first lease invalidates them.
+    for (MoveAttempt move : imports) {
+      if (gained.intersects(move.buckets())) {
+        publishChange(publisher.getSubscriptions(), new ChangeBatch.Activation(move));
+        // The local cache has all writes of a source that this agent serves.
+        if (publisher.hasExport(move)) {
+          unobserved = unobserved.subtract(move.buckets());
+        }
+      }
+    }
+    publisher.localCache.invalidateBuckets(unobserved);
+    recordWrittenBuckets(gained);
+    activationDelivery = Deliveries.combine(activationDelivery, unassignedDelivery);
+    unassignedDelivery = Deliveries.DELIVERED;
+    ownedBuckets = newOwnedBuckets;
+    imports = newImports;
+    publisher.replaceLeases();
+  }
+
+  /** Completes once writes to the gained buckets no longer make subscribers query them. */
+  public CompletableFuture<Void> awaitActivationDelivery() {
+    return activationDelivery;
+  }
+
+  /** Returns the buckets that a cascade can write. Imported rows may be activated unchanged. */
+  BucketSet findReachableBuckets() {
+    return imports.stream().map(MoveAttempt::buckets).reduce(ownedBuckets, BucketSet::union);
+  }
+
+  Optional<ChangeBatch.Lease> grantLease() {
+    return grantsLeases.getAsBoolean()
+        ? Optional.of(
+            new ChangeBatch.Lease(
+                shardId,
+                epoch,
+                schemaVersion.getAsLong(),
+                ownedBuckets,
+                List.copyOf(exports),
+                imports))
+        : Optional.empty();
+  }
+
+  /**
+   * With several watchers, one could show the row before another has it, so all must query. Until
+   * an activation is delivered, some watches may not have arrived.
+   */
+  void publishWrite(BucketSet buckets, long partitionHash, @Nullable WrittenRow row) {
+    List<Subscription> watchers = publisher.getWatchers(partitionHash);
+    publishChange(
+        watchers,
+        new ChangeBatch.PartitionChange(
+            shardId,
+            buckets,
+            partitionHash,
+            watchers.size() == 1 && activationDelivery.isDone() ? row : null));
+  }
+
+  void publishTableChange(BucketSet buckets, TableName table) {
+    if (!publisher.getSubscriptions().isEmpty()) {
+      publishChange(
+          publisher.getSubscriptions().stream()
+              .filter(subscription -> subscription.watchesTable(table))
+              .toList(),
+          new ChangeBatch.TableChange(buckets, table));
+    }
+  }
+
+  /** Invalidates the buckets' rows in the local cache and in those of all subscribers. */
+  void invalidateBuckets(BucketSet buckets) {
+    publisher.localCache.invalidateBuckets(buckets);
+    publishChange(publisher.getSubscriptions(), new ChangeBatch.BucketChange(buckets));
+  }
+
+  ReplyFence.Commit beginCommit(BucketSet buckets) {
+    return fence.beginCommit(buckets);
+  }
+
+  /** Attributes the changes that were just published to {@code buckets}. */
+  void recordWrittenBuckets(BucketSet buckets) {
+    if (!unassignedDelivery.isDone()) {
+      fence.addDelivery(buckets, unassignedDelivery);
+    }
+  }
+
+  /**
+   * Sends the reply of a statement on {@code buckets} once the writes that it reveals are
+   * delivered.
+   */
+  void sendAfterDelivery(BucketSet buckets, ShardReply reply, Consumer<ShardReply> replySink) {
+    if (publisher.getSubscriptions().isEmpty()) {
+      replySink.accept(reply);
+      return;
+    }
+    CompletableFuture<Void> delivery = takeDelivery();
+    fence.runAfterVisibleWrites(
+        buckets, () -> Deliveries.runAfter(delivery, () -> replySink.accept(reply)));
+  }
+
+  /** Attributes the changes that were just published to a transaction that has ended. */
+  void recordTransactionEnd(TransactionId id) {
+    CompletableFuture<Void> delivery = takeDelivery();
+    if (!delivery.isDone()) {
+      transactionDeliveries.put(id, delivery);
+      delivery.thenRun(() -> transactionDeliveries.remove(id));
+    }
+  }
+
+  /** Delays every report of a transaction's end, whichever request has caused that end. */
+  void runAfterTransactionDelivery(TransactionId id, Runnable acknowledgement) {
+    Deliveries.runAfter(
+        transactionDeliveries.getOrDefault(id, Deliveries.DELIVERED), acknowledgement);
+  }
+
+  /**
+   * After a schema change, replies also wait until no subscriber serves the old version, whose
+   * listings can have other partition hashes.
+   */
+  private CompletableFuture<Void> takeDelivery() {
+    if (publishedSchemaVersion != schemaVersion.getAsLong()) {
+      publishedSchemaVersion = schemaVersion.getAsLong();
+      schemaDelivery = publisher.replaceLeases();
+    }
+    CompletableFuture<Void> delivery = Deliveries.combine(unassignedDelivery, schemaDelivery);
+    unassignedDelivery = Deliveries.DELIVERED;
+    return delivery;
+  }
+
+  private void publishChange(List<Subscription> subscriptions, ChangeBatch.Change change) {
+    for (Subscription subscription : subscriptions) {
+      unassignedDelivery =
+          Deliveries.combine(unassignedDelivery, subscription.publishChange(change));
+    }
+  }
+}

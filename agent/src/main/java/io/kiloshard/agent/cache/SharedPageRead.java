@@ -1,0 +1,184 @@
+package io.kiloshard.agent.cache;
+
+import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.shard.ShardGroup;
+import io.kiloshard.core.shard.ShardGroup.Assignment;
+import io.kiloshard.core.shard.ShardReply;
+import io.kiloshard.core.shard.ShardRequest;
+import io.kiloshard.core.shard.ShardRequest.ReadPage;
+import java.util.BitSet;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+
+/**
+ * One page request over the shards of all agents. A shard's cached rows are current for it if the
+ * shard's lease is valid at any time after the request has arrived. Confined to the event loop.
+ */
+final class SharedPageRead implements PageSource {
+  final Object origin;
+  final ReadPage request;
+  final Consumer<ShardReply> replySink;
+  private final ChangeSubscriber subscriber;
+  private final List<Assignment> assignments;
+
+  /** The proxy's query ID is unique only within its own connection. */
+  final long forwardedQueryId;
+
+  private final BitSet undecidedIndexes = new BitSet();
+  private final BitSet leasedIndexes = new BitSet();
+  private final BitSet queriedShardIds = new BitSet();
+  private boolean isCancelled;
+  int restartCount;
+
+  SharedPageRead(
+      ChangeSubscriber subscriber,
+      Object origin,
+      ReadPage request,
+      long forwardedQueryId,
+      Consumer<ShardReply> replySink) {
+    this.subscriber = subscriber;
+    this.origin = origin;
+    this.request = request;
+    this.forwardedQueryId = forwardedQueryId;
+    this.replySink = replySink;
+    assignments = request.group().getAssignments();
+    undecidedIndexes.set(0, assignments.size());
+  }
+
+  /** Returns true once each shard has had a valid lease or fails {@code isAwaited}. */
+  boolean checkLeases(long nowNanos, IntPredicate isAwaited) {
+    for (int index = undecidedIndexes.nextSetBit(0);
+        index >= 0;
+        index = undecidedIndexes.nextSetBit(index + 1)) {
+      Assignment shard = assignments.get(index);
+      HeldLease lease = subscriber.requestLease(shard.shardId(), nowNanos);
+      if (lease != null || !isAwaited.test(shard.shardId())) {
+        undecidedIndexes.clear(index);
+        leasedIndexes.set(index, lease != null);
+      }
+    }
+    return undecidedIndexes.isEmpty();
+  }
+
+  /** Returns the range of the schema versions in the leases of {@code group}. */
+  LongSummaryStatistics summarizeVersions(ShardGroup group) {
+    var versions = new LongSummaryStatistics();
+    group
+        .getAssignments()
+        .forEach(shard -> versions.accept(getLease(shard.shardId()).getGrant().schemaVersion()));
+    return versions;
+  }
+
+  boolean hasAllLeases() {
+    return leasedIndexes.cardinality() == assignments.size();
+  }
+
+  /** Returns the request for the buckets that leases cover, each assigned to its leased shard. */
+  ReadPage createLeasedRequest(long nowNanos) {
+    ShardGroup group = findLeasedGroup(nowNanos);
+    return new ReadPage(
+        group,
+        request.call(),
+        request.rowCount(),
+        request.settings(),
+        request.catalogVersion(),
+        forwardedQueryId,
+        request.holdBudgetMillis(),
+        group.equals(request.group())
+            ? request.commitCounters()
+            : group.getAssignments().stream()
+                .mapToLong(shard -> request.getCommitCounter(shard.shardId()))
+                .toArray());
+  }
+
+  /**
+   * A bucket goes to another shard than the proxy's only if that one no longer claims it, because
+   * an old disk can claim a bucket that has moved.
+   */
+  private ShardGroup findLeasedGroup(long nowNanos) {
+    BucketSet released = BucketSet.EMPTY;
+    for (int index = leasedIndexes.nextSetBit(0);
+        index >= 0;
+        index = leasedIndexes.nextSetBit(index + 1)) {
+      Assignment shard = assignments.get(index);
+      BucketSet covered = subscriber.findCoveredBuckets(getLease(shard.shardId()), nowNanos);
+      if (!covered.containsAll(shard.buckets())) {
+        released = released.union(shard.buckets().subtract(covered));
+      }
+    }
+    if (released.isEmpty() && hasAllLeases()) {
+      return request.group();
+    }
+    var bucketsByShard = new TreeMap<Integer, BucketSet>();
+    for (Assignment shard : leasedIndexes.stream().mapToObj(assignments::get).toList()) {
+      bucketsByShard.put(shard.shardId(), shard.buckets().subtract(released));
+    }
+    for (HeldLease lease : subscriber.listValidLeases(nowNanos)) {
+      BucketSet gained = subscriber.findCoveredBuckets(lease, nowNanos).intersect(released);
+      bucketsByShard.merge(lease.getGrant().shardId(), gained, BucketSet::union);
+      released = released.subtract(gained);
+    }
+    bucketsByShard.values().removeIf(BucketSet::isEmpty);
+    return new ShardGroup(
+        bucketsByShard.entrySet().stream()
+            .map(entry -> new Assignment(entry.getKey(), entry.getValue()))
+            .toList());
+  }
+
+  void cancelQueries() {
+    isCancelled = true;
+    queriedShardIds.stream()
+        .forEach(
+            shardId ->
+                getLease(shardId)
+                    .connection
+                    .sendRequest(new ShardRequest.Cancel(shardId, forwardedQueryId)));
+  }
+
+  @Override
+  public boolean canServeReads(
+      int shardId, BucketSet buckets, long catalogVersion, long commitCounter) {
+    HeldLease lease = getLease(shardId);
+    return lease.getGrant().schemaVersion() == catalogVersion
+        && lease.hasCommit(commitCounter)
+        && !subscriber.isContested(buckets);
+  }
+
+  @Override
+  public void dispatchRequest(ShardRequest query, Consumer<ShardReply> querySink) {
+    if (isCancelled) {
+      querySink.accept(PageRead.NOT_MERGED);
+      return;
+    }
+    queriedShardIds.set(query.shardId());
+    HeldLease lease = getLease(query.shardId());
+    lease
+        .connection
+        .sendRequest(query)
+        .thenAccept(
+            reply -> {
+              if (reply instanceof ShardReply.Completed
+                  && query instanceof ShardRequest.Execute execute) {
+                lease.recordAdmission(execute.commitCounter());
+              }
+              querySink.accept(reply);
+            });
+  }
+
+  @Override
+  public ListingPolicy getListingPolicy() {
+    return ListingPolicy.createShared(assignments.size());
+  }
+
+  /** Other agents pace these queries like any read. */
+  @Override
+  public void expediteBatches(int shardId) {}
+
+  private HeldLease getLease(int shardId) {
+    return Objects.requireNonNull(subscriber.findLease(shardId));
+  }
+}

@@ -1,0 +1,214 @@
+package io.kiloshard.agent.cache;
+
+import io.kiloshard.agent.runtime.AgentContext;
+import io.kiloshard.core.routing.Address;
+import io.kiloshard.core.routing.ShardNode;
+import io.kiloshard.core.rpc.RpcConnection;
+import io.kiloshard.core.rpc.RpcSecurity;
+import io.kiloshard.core.shard.RowFormat;
+import io.kiloshard.core.shard.ShardReply;
+import io.kiloshard.core.shard.ShardRequest;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.channel.EventLoop;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers page requests over the shards of all agents from one cache, so that a page costs one
+ * message however many agents exist. See journal/shared-page-cache.md. Confined to the event loop.
+ */
+public final class SharedPageService {
+  /** Covers a slow agent, whose shard would otherwise get a query for every page. */
+  private static final long LEASE_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final long RETRY_INTERVAL_MILLIS = 50;
+  private static final int MAX_WAITING_COUNT = 8192;
+  private static final int MAX_RESTART_COUNT = 8;
+
+  /** The time from which reads have found a shard without a lease after {@code expiryNanos}. */
+  private record Lapse(long expiryNanos, long startNanos) {}
+
+  private final EventLoop loop;
+  private final PageService pages;
+  private final ChangeSubscriber subscriber;
+  private final Map<Long, SharedPageRead> readsByQueryId = new HashMap<>();
+  private final Map<Integer, Lapse> lapsesByShard = new HashMap<>();
+  private List<SharedPageRead> waitingReads = new ArrayList<>();
+  private boolean isRetryScheduled;
+  private long lastQueryId;
+
+  /** The time from which reads have found the leases inconsistent. */
+  private @Nullable Long gapStartNanos;
+
+  SharedPageService(
+      EventLoop loop,
+      long maxCacheBytes,
+      MeterRegistry registry,
+      ChangeSubscriber.Network network) {
+    this.loop = loop;
+    pages = new PageService(maxCacheBytes, registry, "kiloshard.shared.page");
+    subscriber = new ChangeSubscriber(loop, pages.getCache(), network, this::retryWaitingReads);
+    FunctionCounter.builder(
+            "kiloshard.shared.page.change.batches", subscriber, ChangeSubscriber::getBatchCount)
+        .register(registry);
+  }
+
+  public static SharedPageService create(AgentContext agent, long maxCacheBytes) {
+    RpcSecurity security = RpcSecurity.from(agent.getConfig());
+    var network =
+        new ChangeSubscriber.Network() {
+          @Override
+          public List<Address> listAgents(int shardId) {
+            return agent.getRoutingTable().findShard(shardId).stream()
+                .flatMap(shard -> shard.nodes().stream())
+                .map(ShardNode::agentAddress)
+                .toList();
+          }
+
+          @Override
+          public Set<Address> listAllAgents() {
+            return agent.getRoutingTable().shards().stream()
+                .flatMap(shard -> shard.nodes().stream())
+                .map(ShardNode::agentAddress)
+                .collect(Collectors.toSet());
+          }
+
+          @Override
+          public CompletableFuture<PublisherConnection> connect(Address address) {
+            return RpcConnection.connect(agent.getEventLoop(), address.toSocketAddress(), security)
+                .thenApply(RpcPublisherConnection::new);
+          }
+        };
+    return new SharedPageService(
+        agent.getEventLoop(), maxCacheBytes, agent.getMeterRegistry(), network);
+  }
+
+  /** {@code origin} identifies the proxy's connection. */
+  public void readPage(
+      Object origin, ShardRequest.ReadPage request, Consumer<ShardReply> replySink) {
+    var read = new SharedPageRead(subscriber, origin, request, ++lastQueryId, replySink);
+    readsByQueryId.put(lastQueryId, read);
+    startOrEnqueueRead(read);
+  }
+
+  /** Cancels the reads from {@code origin} whose proxy's query ID passes {@code queryIdFilter}. */
+  public void cancelReads(Object origin, LongPredicate queryIdFilter) {
+    readsByQueryId.values().stream()
+        .filter(read -> read.origin.equals(origin) && queryIdFilter.test(read.request.queryId()))
+        .toList()
+        .forEach(
+            read -> {
+              read.cancelQueries();
+              sendReply(read, PageRead.NOT_MERGED);
+            });
+  }
+
+  private void startOrEnqueueRead(SharedPageRead read) {
+    long nowNanos = loop.ticker().nanoTime();
+    if (read.checkLeases(nowNanos, this::isLeaseAwaited)) {
+      ShardRequest.ReadPage leased = read.createLeasedRequest(nowNanos);
+      LongSummaryStatistics versions = read.summarizeVersions(leased.group());
+      boolean isConsistent =
+          versions.getMin() == versions.getMax()
+              && versions.getMin() >= leased.catalogVersion()
+              && leased.group().getBuckets().equals(read.request.group().getBuckets());
+      if (!read.hasAllLeases() || !isConsistencyAwaited(isConsistent, nowNanos)) {
+        if (versions.getMax() > leased.catalogVersion()) {
+          sendReply(read, new ShardReply.NotExecuted(ShardReply.Reason.STALE_CATALOG));
+          return;
+        }
+        startRead(read, leased);
+        return;
+      }
+    }
+    waitingReads.add(read);
+    if (!isRetryScheduled) {
+      isRetryScheduled = true;
+      loop.schedule(
+          () -> {
+            isRetryScheduled = false;
+            retryWaitingReads();
+          },
+          RETRY_INTERVAL_MILLIS,
+          TimeUnit.MILLISECONDS);
+    }
+  }
+
+  private void retryWaitingReads() {
+    List<SharedPageRead> reads = waitingReads;
+    waitingReads = new ArrayList<>();
+    reads.forEach(this::startOrEnqueueRead);
+  }
+
+  private boolean isLeaseAwaited(int shardId) {
+    long nowNanos = loop.ticker().nanoTime();
+    HeldLease lease = subscriber.findLease(shardId);
+    long expiryNanos = lease == null ? 0 : lease.expiryNanos;
+    Lapse lapse = lapsesByShard.get(shardId);
+    if (lapse == null || lapse.expiryNanos() != expiryNanos) {
+      lapse = new Lapse(expiryNanos, nowNanos);
+      lapsesByShard.put(shardId, lapse);
+    }
+    return canWait(nowNanos - lapse.startNanos());
+  }
+
+  /** The shards' leases report a cutover or a schema change at slightly different times. */
+  private boolean isConsistencyAwaited(boolean isConsistent, long nowNanos) {
+    if (isConsistent) {
+      gapStartNanos = null;
+      return false;
+    }
+    if (gapStartNanos == null) {
+      gapStartNanos = nowNanos;
+    }
+    return canWait(nowNanos - gapStartNanos);
+  }
+
+  private boolean canWait(long elapsedNanos) {
+    return elapsedNanos < LEASE_WAIT_NANOS && waitingReads.size() < MAX_WAITING_COUNT;
+  }
+
+  private void startRead(SharedPageRead read, ShardRequest.ReadPage leased) {
+    if (leased.group().getAssignments().isEmpty()) {
+      sendReply(read, PageRead.NOT_MERGED);
+    } else {
+      pages.readPage(read, leased, reply -> finishRead(read, leased, reply));
+    }
+  }
+
+  private void sendReply(SharedPageRead read, ShardReply reply) {
+    if (readsByQueryId.remove(read.forwardedQueryId) != null) {
+      read.replySink.accept(reply);
+    }
+  }
+
+  private void finishRead(SharedPageRead read, ShardRequest.ReadPage leased, ShardReply reply) {
+    if (reply.isRedirect() && ++read.restartCount <= MAX_RESTART_COUNT) {
+      startOrEnqueueRead(read);
+      return;
+    }
+    if (!(reply instanceof ShardReply.Page page)) {
+      sendReply(read, reply);
+      return;
+    }
+    RowFormat format = Listing.createFormat(Listing.Key.of(leased), leased.catalogVersion());
+    if (format != null) {
+      subscriber.recordRead(format);
+    }
+    sendReply(
+        read,
+        new ShardReply.SharedPage(
+            page, read.request.group().getBuckets().subtract(leased.group().getBuckets())));
+  }
+}

@@ -1,0 +1,378 @@
+package io.kiloshard.agent.cache;
+
+import io.kiloshard.core.catalog.TableName;
+import io.kiloshard.core.catalog.TypeOids;
+import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.shard.Isolation;
+import io.kiloshard.core.shard.PageCall;
+import io.kiloshard.core.shard.PageQuery;
+import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.core.shard.RowBatch;
+import io.kiloshard.core.shard.SessionSettings;
+import io.kiloshard.core.shard.ShardCall;
+import io.kiloshard.core.shard.ShardReply;
+import io.kiloshard.core.shard.ShardRequest;
+import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.core.shard.ShardStatement.Access;
+import io.kiloshard.core.shard.SortKey;
+import io.kiloshard.core.shard.TransactionId;
+import io.kiloshard.core.shard.WriteScope;
+import io.kiloshard.pgwire.value.DataRows;
+import io.kiloshard.pgwire.value.PartitionHashes;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Runs an agent's cache over simulated shards whose commits and replies are delayed at random. A
+ * row is a key and a value. The remainder of the key by the partition count is its partition.
+ */
+class PageSimulation implements PageSource {
+  private static final TableName TABLE = new TableName("public", "t");
+  private static final WriteScope.PartitionColumn COLUMN =
+      new WriteScope.PartitionColumn(1, TypeOids.INT8);
+  private static final SessionSettings SETTINGS = new SessionSettings("user", Map.of());
+  private static final PageQuery QUERY =
+      new PageQuery(
+          ShardStatement.of(Access.READ, "page"),
+          List.of(new SortKey(1, TypeOids.INT8, false, false)),
+          new PageQuery.Prefix(
+              ShardStatement.of(Access.READ, "prefix"),
+              TABLE,
+              new PageQuery.Projection(List.of("value", "key"), List.of("key"), 0, true)));
+  static final int PARTITION_COUNT = 3;
+  static final long NO_CURSOR = -1;
+
+  final Random random;
+  final EmbeddedChannel channel = new EmbeddedChannel();
+  final List<ChangePublisher> publishers;
+  final List<ShardPublisher> shardPublishers = new ArrayList<>();
+
+  private final PageService service;
+  private final List<CommitObserver> observers = new ArrayList<>();
+  final List<Runnable> events = new ArrayList<>();
+  private final TreeMap<Long, Long> committedRows = new TreeMap<>();
+  final MoveSimulation moves;
+  final Map<Long, Integer> bucketByKey = new HashMap<>();
+
+  /** The buckets of each write whose commit its agent has not observed yet. */
+  final List<BucketSet> runningWrites = new ArrayList<>();
+
+  private final List<Long> keysInFlight = new ArrayList<>();
+  private final List<Long> writtenKeys = new ArrayList<>();
+  final List<String> violations = new ArrayList<>();
+  int pendingReadCount;
+  int refusedReadCount;
+
+  final Set<Integer> queriedShardIds = new HashSet<>();
+  int queryCount;
+  int maxQueryLimit;
+  long schemaVersion = 1;
+  boolean servesReads = true;
+
+  /** The buckets that readers ask for. */
+  BucketSet listedBuckets = BucketSet.ALL;
+
+  PageSimulation(Random random, int shardCount, int maxCacheBytes, int rowCount) {
+    this(random, 1, shardCount, maxCacheBytes, rowCount);
+  }
+
+  /** Shard {@code i} belongs to agent {@code i % agentCount}. */
+  PageSimulation(Random random, int agentCount, int shardCount, int maxCacheBytes, int rowCount) {
+    channel.freezeTime();
+    this.random = random;
+    moves = new MoveSimulation(this, shardCount);
+    service = new PageService(maxCacheBytes, new SimpleMeterRegistry(), "page");
+    publishers =
+        IntStream.range(0, agentCount)
+            .mapToObj(
+                index ->
+                    new ChangePublisher(
+                        channel.eventLoop(), index == 0 ? service.getCache() : new PageCache(0)))
+            .toList();
+    IntStream.range(0, shardCount).forEach(_ -> addShard());
+    boolean isSkewed = random.nextInt(4) == 0;
+    for (long key = 0; key < rowCount; key++) {
+      committedRows.put(key, 0L);
+      bucketByKey.put(key, isSkewed && key % 7 > 0 ? 0 : random.nextInt(moves.getBucketCount()));
+    }
+  }
+
+  final void addShard() {
+    int shardId = shardPublishers.size();
+    ChangePublisher publisher = publishers.get(shardId % publishers.size());
+    var shard = new ShardPublisher(publisher, shardId, 0, () -> 1, () -> true);
+    publisher.addShard(shard);
+    shardPublishers.add(shard);
+    observers.add(new CommitObserver(publisher.localCache, shard, () -> schemaVersion));
+    moves.publishOwnership(shardId);
+  }
+
+  void readPage(ShardRequest.ReadPage request, Consumer<ShardReply> replySink) {
+    service.readPage(this, request, replySink);
+  }
+
+  int countPendingWrites() {
+    return keysInFlight.size();
+  }
+
+  void runRandomStep(int keyCount) {
+    switch (random.nextInt(20)) {
+      case 0, 2 ->
+          startWrite(random.nextInt(keyCount), random.nextInt(4) == 0, random.nextInt(4) == 0);
+      case 1 ->
+          startRead(
+              random.nextInt(PARTITION_COUNT),
+              random.nextBoolean() ? NO_CURSOR : random.nextInt(1 << random.nextInt(12)),
+              1 + random.nextInt(20));
+      default -> runEvent();
+    }
+  }
+
+  void runEvent() {
+    if (!events.isEmpty()) {
+      events.remove(random.nextInt(events.size())).run();
+    }
+    channel.runPendingTasks();
+  }
+
+  void runAllEvents() {
+    channel.runPendingTasks();
+    while (!events.isEmpty()) {
+      runEvent();
+    }
+  }
+
+  int countQueriesOfRead(int partition, long cursor) {
+    queryCount = 0;
+    queriedShardIds.clear();
+    startRead(partition, cursor, 20);
+    runAllEvents();
+    return queryCount;
+  }
+
+  /** Writes of one key may overlap, and be acknowledged in another order than they commit. */
+  void startWrite(long key, boolean isDelete, boolean inTransaction) {
+    int bucket = bucketByKey.computeIfAbsent(key, _ -> random.nextInt(moves.getBucketCount()));
+    int shardId = moves.getOwner(bucket);
+    if (!moves.admitsRequest(shardId, BucketSet.of(bucket), true)) {
+      return;
+    }
+    keysInFlight.add(key);
+    writtenKeys.add(key);
+    long value = writtenKeys.size();
+    CommitObserver observer = observers.get(shardId);
+    BucketSet pair = BucketSet.of(bucket, random.nextInt(moves.getBucketCount()));
+    BucketSet buckets =
+        value % 7 == 6 && moves.admitsRequest(shardId, pair, true) ? pair : BucketSet.of(bucket);
+    runningWrites.add(buckets);
+    var transaction =
+        new ShardRequest.Participation(
+            new TransactionId(0, value), Isolation.READ_COMMITTED, true, false);
+    WriteScope scope =
+        switch ((int) value % 20) {
+          case 18 -> null;
+          case 19 -> new WriteScope(List.of(TABLE), List.of(), false, null);
+          default ->
+              new WriteScope(
+                  List.of(TABLE),
+                  List.of(COLUMN),
+                  false,
+                  isDelete ? null : new WriteScope.Target("t", List.of("value")));
+        };
+    var call =
+        new ShardCall(
+            new ShardStatement("write", null, new int[0], Access.WRITE, scope), Parameters.EMPTY);
+    var request =
+        new ShardRequest.Execute(
+            shardId, call, SETTINGS, null, buckets, 1, inTransaction ? transaction : null, 0, 0, 0);
+    Consumer<ShardReply> acknowledge = _ -> keysInFlight.remove(Long.valueOf(key));
+    Runnable endTransaction =
+        () -> {
+          observer.endTransaction(transaction.id());
+          observer
+              .delayEndReply(transaction.id(), acknowledge)
+              .accept(createReply(List.of(), false));
+        };
+    observer.observeStatement(
+        request,
+        inTransaction ? _ -> {} : acknowledge,
+        (observed, replySink) -> {
+          List<Long> row =
+              List.of(key % PARTITION_COUNT, value, key)
+                  .subList(0, observed.equals(request) ? 1 : 3);
+          Runnable reply = () -> replySink.accept(createReply(List.of(row), false));
+          if (inTransaction) {
+            reply.run();
+          }
+          scheduleCommit(
+              buckets, key, isDelete ? null : value, inTransaction ? endTransaction : reply);
+        });
+  }
+
+  /** Reports a write that may have changed any row of the shard. */
+  void commitUnknownWrite(int shardId) {
+    var id = new TransactionId(1, 0);
+    observers.get(shardId).inheritTransaction(id);
+    observers.get(shardId).endTransaction(id);
+  }
+
+  private void scheduleCommit(BucketSet buckets, Long key, Long value, Runnable observeCommit) {
+    events.add(
+        () -> {
+          committedRows.compute(key, (_, _) -> value);
+          events.add(
+              () -> {
+                runningWrites.remove(buckets);
+                observeCommit.run();
+              });
+        });
+  }
+
+  private Stream<List<Long>> selectRows(
+      NavigableMap<Long, Long> rows, BucketSet buckets, long partition, long cursor) {
+    return rows.tailMap(cursor, false).entrySet().stream()
+        .filter(
+            row ->
+                row.getKey() % PARTITION_COUNT == partition
+                    && buckets.contains(bucketByKey.get(row.getKey())))
+        .map(row -> List.of(row.getValue(), row.getKey()));
+  }
+
+  /** Apart from the keys that are written meanwhile, the page must equal the committed rows. */
+  void startRead(int partition, long cursor, int rowCount) {
+    long hash =
+        PartitionHashes.hashValue(COLUMN, TypeOids.INT8, true, encodeLong(partition)).orElseThrow();
+    var lookup =
+        new PageCall.Lookup(
+            createParameters(partition, NO_CURSOR),
+            hash,
+            encodeLong(partition),
+            cursor == NO_CURSOR ? new byte[0][] : new byte[][] {encodeLong(cursor)},
+            false);
+    var request =
+        new ShardRequest.ReadPage(
+            moves.createRoutedGroup(listedBuckets),
+            new PageCall(QUERY, createParameters(partition, cursor), lookup),
+            rowCount,
+            SETTINGS,
+            1,
+            0,
+            0,
+            new long[observers.size()]);
+    var unstableKeys = new HashSet<>(keysInFlight);
+    int firstWriteIndex = writtenKeys.size();
+    pendingReadCount++;
+    readPage(
+        request,
+        reply -> {
+          pendingReadCount--;
+          BucketSet buckets = request.group().getBuckets();
+          ShardReply pageReply = reply;
+          if (reply instanceof ShardReply.SharedPage shared) {
+            buckets = buckets.subtract(shared.omittedBuckets());
+            pageReply = shared.page();
+            refusedReadCount += shared.omittedBuckets().isEmpty() ? 0 : 1;
+          }
+          if (!(pageReply instanceof ShardReply.Page wholePage)) {
+            refusedReadCount++;
+            return;
+          }
+
+          unstableKeys.addAll(writtenKeys.subList(firstWriteIndex, writtenKeys.size()));
+          List<List<Long>> page =
+              wholePage.rows().decodeRows().stream()
+                  .map(row -> Stream.of(row).map(value -> DataRows.getLong(value, 0)).toList())
+                  .toList();
+          var expected = new TreeMap<>(committedRows);
+          expected.keySet().removeAll(unstableKeys);
+          page.stream()
+              .filter(row -> unstableKeys.contains(row.getLast()))
+              .forEach(row -> expected.put(row.getLast(), row.getFirst()));
+          List<List<Long>> expectedPage =
+              selectRows(expected, buckets, partition, cursor).limit(rowCount).toList();
+          if (!page.equals(expectedPage)) {
+            violations.add(page + " instead of " + expectedPage);
+          }
+        });
+  }
+
+  @Override
+  public boolean canServeReads(
+      int shardId, BucketSet buckets, long catalogVersion, long commitCounter) {
+    return servesReads && moves.admitsRequest(shardId, buckets, false);
+  }
+
+  @Override
+  public void expediteBatches(int shardId) {}
+
+  @Override
+  public void dispatchRequest(ShardRequest request, Consumer<ShardReply> replySink) {
+    queryCount++;
+    queriedShardIds.add(request.shardId());
+    ShardCall call = ((ShardRequest.Execute) request).call();
+    BucketSet buckets = ((ShardRequest.Execute) request).buckets();
+    if (!moves.admitsRequest(request.shardId(), buckets, false)) {
+      replySink.accept(new ShardReply.NotExecuted(ShardReply.Reason.NOT_OWNER));
+      return;
+    }
+    long partition = DataRows.getLong(call.parameters().values()[0], 0);
+    long cursor = DataRows.getLong(call.parameters().values()[1], 0);
+    int limit = Integer.parseInt(call.statement().sql().replaceAll("\\D", ""));
+    maxQueryLimit = Math.max(maxQueryLimit, limit);
+    Supplier<List<List<Long>>> query =
+        () -> selectRows(committedRows, buckets, partition, cursor).limit(limit).toList();
+    List<List<Long>> rowsAtAdmission = query.get();
+    events.add(
+        () -> {
+          // A source does not see the writes of its target.
+          List<List<Long>> rows =
+              moves.admitsRequest(request.shardId(), buckets, false)
+                  ? query.get()
+                  : rowsAtAdmission;
+          events.add(
+              () ->
+                  replySink.accept(createReply(rows, call.statement().sql().startsWith("prefix"))));
+        });
+  }
+
+  private byte[][] encodeRow(List<Long> row, boolean hasBucketColumn) {
+    var values = new ArrayList<>(row.stream().map(PageSimulation::encodeLong).toList());
+    if (hasBucketColumn) {
+      values.add(ByteBuffer.allocate(Integer.BYTES).putInt(bucketByKey.get(row.getLast())).array());
+    }
+    return values.toArray(byte[][]::new);
+  }
+
+  private ShardReply createReply(List<List<Long>> rows, boolean hasBucketColumn) {
+    return new ShardReply.Completed(
+        RowBatch.encodeRows(rows.stream().map(row -> encodeRow(row, hasBucketColumn)).toList()),
+        "",
+        0,
+        List.of(),
+        0);
+  }
+
+  private static Parameters createParameters(long partition, long cursor) {
+    return Parameters.EMPTY
+        .appendValue(Parameters.BINARY_FORMAT, encodeLong(partition))
+        .appendValue(Parameters.BINARY_FORMAT, encodeLong(cursor));
+  }
+
+  private static byte[] encodeLong(long value) {
+    return ByteBuffer.allocate(Long.BYTES).putLong(value).array();
+  }
+}

@@ -1,0 +1,301 @@
+package io.kiloshard.agent.cache;
+
+import static io.kiloshard.agent.cache.PageSimulation.NO_CURSOR;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.shard.MoveAttempt;
+import io.kiloshard.core.shard.ShardReply;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import net.jqwik.api.Example;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+
+class SharedPageServiceTest {
+  @Property(tries = 300, seed = "1")
+  void pagesReflectEveryAcknowledgedWriteThroughPartitions(@ForAll long seed) {
+    var random = new Random(seed);
+    var simulation =
+        new SharedPageSimulation(
+            random,
+            1 + random.nextInt(2),
+            1 + random.nextInt(8),
+            random.nextInt(4) == 0 ? 3_000 : 1 << 20,
+            random.nextInt(1 << random.nextInt(12)));
+    int keyCount = 2 << random.nextInt(11);
+    simulation.listedBuckets = BucketSet.ALL.subtract(BucketSet.of(1 + random.nextInt(4)));
+    for (int step = 0; step < 6_000; step++) {
+      switch (random.nextInt(1_000)) {
+        case 0 -> simulation.partitionConnection();
+        case 1, 2 -> simulation.closePartitionedConnections();
+        case 3, 4, 5, 6, 7, 8 -> simulation.advanceTime(random.nextInt(1 << random.nextInt(8, 12)));
+        default -> simulation.runRandomStep(keyCount);
+      }
+      // Each message is one more event than in a single agent.
+      simulation.runEvent();
+    }
+    assertRecovery(simulation);
+  }
+
+  @Property(tries = 1_000, seed = "1")
+  void pagesReflectEveryAcknowledgedWriteThroughMoves(@ForAll long seed) {
+    var random = new Random(seed);
+    int shardCount = 1 + random.nextInt(3);
+    var simulation =
+        new SharedPageSimulation(
+            random,
+            random.nextInt(4) == 0 ? 2 : 1,
+            1 + random.nextInt(shardCount + 2),
+            shardCount,
+            random.nextInt(3) == 0 ? 3_000 : 1 << 20,
+            random.nextInt(1 << random.nextInt(8)));
+    int keyCount = 2 << random.nextInt(5);
+    for (int step = 0; step < 3_000; step++) {
+      if (step == 100 || step == 1_000) {
+        simulation.addShard();
+      }
+      switch (random.nextInt(300)) {
+        case 0 -> simulation.partitionConnection();
+        case 1, 2, 3, 4 -> simulation.closePartitionedConnections();
+        case 5, 6, 7, 8, 9 -> simulation.advanceTime(random.nextInt(1 << random.nextInt(8, 12)));
+        case 10, 11, 12, 13 -> simulation.delayConnection();
+        case 14, 15, 16, 17 -> simulation.resumeConnections();
+        default -> simulation.runRandomStep(keyCount);
+      }
+      if (random.nextInt(12) == 0) {
+        simulation.moves.startRandomMove();
+      }
+      simulation.runEvent();
+      simulation.runEvent();
+    }
+    assertRecovery(simulation);
+  }
+
+  private static void assertRecovery(SharedPageSimulation simulation) {
+    simulation.resumeConnections();
+    simulation.closePartitionedConnections();
+    simulation.runAllEvents();
+    for (int second = 0; second < 3; second++) {
+      simulation.advanceTime(1_000);
+      simulation.countQueriesOfRead(0, NO_CURSOR);
+    }
+    int refusedReadCount = simulation.refusedReadCount;
+    simulation.countQueriesOfRead(0, NO_CURSOR);
+    assertThat(simulation.violations).isEmpty();
+    assertThat(simulation.refusedReadCount).isEqualTo(refusedReadCount);
+    assertThat(simulation.pendingReadCount).isZero();
+    assertThat(simulation.countPendingWrites()).isZero();
+  }
+
+  @Example
+  void queriesOnlyTheShardsWhoseWritesReturnedNoRow() {
+    SharedPageSimulation simulation = createWarmSimulation();
+    simulation.startWrite(0, false, false);
+    simulation.runAllEvents();
+    assertThat(simulation.countQueriesOfRead(0, NO_CURSOR)).isZero();
+
+    simulation.startWrite(0, true, false);
+    simulation.runAllEvents();
+    assertThat(simulation.countQueriesOfRead(0, NO_CURSOR)).isEqualTo(1);
+    assertThat(simulation.refusedReadCount).isZero();
+    assertThat(simulation.violations).isEmpty();
+  }
+
+  @Example
+  void onlyWatchedWritesWaitForAnUnreachableSubscriberUntilItsLeaseExpires() {
+    SharedPageSimulation simulation = createWarmSimulation();
+    simulation.partitionConnection();
+    simulation.startWrite(1, false, false);
+    simulation.runAllEvents();
+    assertThat(simulation.countPendingWrites()).isZero();
+
+    simulation.startWrite(0, false, false);
+    simulation.startWrite(3, false, true);
+    simulation.runAllEvents();
+    assertThat(simulation.countPendingWrites()).isEqualTo(2);
+
+    simulation.advanceTime(1_100);
+    simulation.startWrite(0, false, false);
+    simulation.runAllEvents();
+    assertThat(simulation.countPendingWrites()).isZero();
+  }
+
+  @Example
+  void moveNeitherDelaysPagesNorInvalidatesRows() {
+    SharedPageSimulation simulation = createWarmSimulation();
+    simulation.addShard();
+    simulation.moves.startMove(0, 2, false);
+    while (!simulation.events.isEmpty()) {
+      simulation.queryCount = 0;
+      simulation.startRead(0, NO_CURSOR, 20);
+      assertThat(simulation.pendingReadCount + simulation.queryCount).isZero();
+      simulation.runEvent();
+    }
+    assertThat(simulation.moves.getOwner(0)).isEqualTo(2);
+    simulation.bucketByKey.put(9_000L, 0);
+    simulation.startWrite(9_000, false, false);
+    simulation.runAllEvents();
+    assertThat(simulation.countQueriesOfRead(0, NO_CURSOR)).isZero();
+
+    simulation.startWrite(9_000, true, false);
+    simulation.runAllEvents();
+    simulation.countQueriesOfRead(0, NO_CURSOR);
+    assertThat(simulation.queriedShardIds).containsOnly(0, 2);
+    assertThat(simulation.refusedReadCount).isZero();
+    assertThat(simulation.violations).isEmpty();
+  }
+
+  @Example
+  void cascadeInvalidatesImportedBuckets() {
+    SharedPageSimulation simulation = createWarmSimulation();
+    simulation.addShard();
+    simulation.moves.startMove(0, 2, false);
+    simulation.commitUnknownWrite(2);
+    simulation.runAllEvents();
+    simulation.countQueriesOfRead(0, NO_CURSOR);
+
+    assertThat(simulation.queriedShardIds).containsOnly(0, 2);
+  }
+
+  @Example
+  void targetAcknowledgesNoWriteThatALateWatchHasMissed() {
+    var simulation = new SharedPageSimulation(new Random(1), 1, 2, 1, 1 << 20, 30);
+    simulation.addShard();
+    simulation.bucketByKey.put(0L, 0);
+    simulation.countQueriesOfRead(1, NO_CURSOR);
+    simulation.delayRequestsToLastAgent();
+    simulation.countQueriesOfRead(0, NO_CURSOR);
+    simulation.moves.startMove(0, 1, false);
+    simulation.runAllEvents();
+    simulation.startWrite(0, false, false);
+    simulation.runAllEvents();
+    assertThat(simulation.countPendingWrites()).isOne();
+
+    simulation.resumeConnections();
+    simulation.runAllEvents();
+    assertRecovery(simulation);
+  }
+
+  @Example
+  void readWaitsForATargetToConfirmItsImportAndThenLeavesTheBucketsToTheProxy() {
+    SharedPageSimulation simulation = createWarmSimulation();
+    ShardPublisher shard = simulation.shardPublishers.getFirst();
+    var attempt = new MoveAttempt(new UUID(0, 0), 0, 1, BucketSet.of(0));
+    CompletableFuture<Void> announcement = shard.beginExport(attempt);
+    assertThat(announcement).isNotDone();
+    simulation.runAllEvents();
+    assertThat(announcement).isDone();
+    assertThat(simulation.countQueriesOfRead(0, NO_CURSOR)).isZero();
+    assertThat(simulation.pendingReadCount).isEqualTo(1);
+
+    shard.endExport(attempt);
+    simulation.runAllEvents();
+    assertThat(simulation.pendingReadCount + simulation.refusedReadCount).isZero();
+
+    shard.beginExport(attempt);
+    simulation.runAllEvents();
+    simulation.startRead(0, NO_CURSOR, 20);
+    simulation.advanceTime(1_000);
+    simulation.runAllEvents();
+    assertThat(simulation.refusedReadCount).isEqualTo(1);
+    assertThat(simulation.violations).isEmpty();
+  }
+
+  @Example
+  void readThatMayRevealAWriteWaitsUntilTheSubscriberHasIt() {
+    SharedPageSimulation simulation = createWarmSimulation();
+    ShardPublisher shard = simulation.shardPublishers.getFirst();
+    var repliedBuckets = new ArrayList<Integer>();
+    ReplyFence.Commit commit = shard.beginCommit(BucketSet.of(1, 2));
+    for (int bucket : List.of(1, 2, 3)) {
+      shard.sendAfterDelivery(
+          BucketSet.of(bucket),
+          ShardReply.Completed.ofCommand("", 0),
+          _ -> repliedBuckets.add(bucket));
+    }
+    assertThat(repliedBuckets).containsExactly(3);
+
+    shard.invalidateBuckets(BucketSet.of(1));
+    shard.recordWrittenBuckets(BucketSet.of(1));
+    commit.finish();
+    assertThat(repliedBuckets).containsExactly(3, 2);
+
+    simulation.runAllEvents();
+    assertThat(repliedBuckets).containsExactly(3, 2, 1);
+  }
+
+  @Example
+  void cursorStaysCachedWhileInsertsPushItThousandsOfRowsDeep() {
+    var simulation = new SharedPageSimulation(new Random(1), 1, 8, 1 << 20, 0);
+    simulation.countQueriesOfRead(0, NO_CURSOR);
+    long key = 3_000L * PageSimulation.PARTITION_COUNT;
+
+    long cursor = key - 30L * PageSimulation.PARTITION_COUNT;
+    for (int insertCount = 0; insertCount < 2_500; insertCount++) {
+      key -= PageSimulation.PARTITION_COUNT;
+      simulation.startWrite(key, false, false);
+      simulation.countQueriesOfRead(0, cursor);
+    }
+    assertThat(simulation.countQueriesOfRead(0, cursor)).isZero();
+    assertThat(simulation.violations).isEmpty();
+  }
+
+  @Example
+  void deepCursorsDoNotEnlargeTheQueriesOfARefresh() {
+    var simulation = new SharedPageSimulation(new Random(1), 1, 16, 1 << 20, 3_000);
+    simulation.countQueriesOfRead(0, NO_CURSOR);
+    for (int readCount = 0; readCount < 10; readCount++) {
+      simulation.countQueriesOfRead(0, 2_900);
+    }
+    simulation.shardPublishers.forEach(
+        shard -> shard.invalidateBuckets(shard.findReachableBuckets()));
+    simulation.runAllEvents();
+
+    assertThat(simulation.countQueriesOfRead(0, NO_CURSOR)).isGreaterThanOrEqualTo(16);
+    assertThat(simulation.maxQueryLimit).isLessThanOrEqualTo(128);
+  }
+
+  @Example
+  void readsABucketWithTwoClaimsFromTheShardThatTheProxyNames() {
+    var simulation = new SharedPageSimulation(new Random(1), 1, 2, 1 << 20, 3_000);
+    simulation.moves.claimOnAllShards(BucketSet.of(1));
+    simulation.countQueriesOfRead(0, NO_CURSOR);
+    simulation.countQueriesOfRead(0, NO_CURSOR);
+    assertThat(simulation.queriedShardIds).containsOnly(0);
+
+    simulation.moves.claimOnAllShards(BucketSet.EMPTY);
+    simulation.runAllEvents();
+    assertThat(simulation.countQueriesOfRead(0, NO_CURSOR)).isPositive();
+    assertThat(simulation.countQueriesOfRead(0, NO_CURSOR)).isZero();
+
+    assertThat(simulation.refusedReadCount + simulation.pendingReadCount).isZero();
+    assertThat(simulation.violations).isEmpty();
+  }
+
+  @Example
+  void writesStopWaitingForAListingThatIsNoLongerRead() {
+    SharedPageSimulation simulation = createWarmSimulation();
+    for (int writeCount = 0; writeCount < 200; writeCount++) {
+      simulation.startWrite(0, false, false);
+      simulation.runAllEvents();
+    }
+    simulation.partitionConnection();
+    simulation.startWrite(0, false, false);
+    simulation.runAllEvents();
+    assertThat(simulation.countPendingWrites()).isZero();
+  }
+
+  /** Returns one agent with two shards, whose subscriber caches partition 0. */
+  private static SharedPageSimulation createWarmSimulation() {
+    var simulation = new SharedPageSimulation(new Random(1), 1, 2, 1 << 20, 3_000);
+    assertThat(simulation.countQueriesOfRead(0, NO_CURSOR)).isGreaterThanOrEqualTo(2);
+    // The poll after this renewal names the listing's format.
+    simulation.advanceTime(600);
+    simulation.runAllEvents();
+    return simulation;
+  }
+}
