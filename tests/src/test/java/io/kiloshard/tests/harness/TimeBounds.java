@@ -1,6 +1,7 @@
 package io.kiloshard.tests.harness;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kiloshard.core.concurrent.PeriodicTask;
 import java.io.IOException;
@@ -9,18 +10,22 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.BeforeEachCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
 
 /**
  * Enforces the time bounds of docs/guarantees.md. They assume that CPU and disk respond promptly,
- * so a bound is only printed if the host was overloaded during the test.
+ * so a test that misses a bound on an overloaded host runs its other checks and is then reported as
+ * skipped.
  */
 public final class TimeBounds implements BeforeEachCallback, AfterEachCallback {
   private static final Duration PROBE_INTERVAL = Duration.ofMillis(20);
   private static final Duration MAX_PROBE_GAP = Duration.ofMillis(100);
 
+  private final List<String> missedBounds = new CopyOnWriteArrayList<>();
   private Path file;
   private Thread prober;
   private volatile long lastProbeNanos;
@@ -38,18 +43,18 @@ public final class TimeBounds implements BeforeEachCallback, AfterEachCallback {
     prober.interrupt();
     prober.join();
     Files.delete(file);
+    assumeTrue(missedBounds.isEmpty(), "the host was overloaded, and missed " + missedBounds);
   }
 
   public void checkBound(String description, long elapsedNanos, Duration bound) {
     recordOverload();
     Duration elapsed = Duration.ofNanos(elapsedNanos);
-    System.out.printf(
-        "%s: %d ms of at most %d%s%n",
-        description,
-        elapsed.toMillis(),
-        bound.toMillis(),
-        hostOverloaded ? " (not enforced: the host is overloaded)" : "");
-    if (!hostOverloaded) {
+    String measurement =
+        "%s: %d ms of at most %d".formatted(description, elapsed.toMillis(), bound.toMillis());
+    System.out.println(measurement);
+    if (hostOverloaded && elapsed.compareTo(bound) > 0) {
+      missedBounds.add(measurement);
+    } else {
       assertThat(elapsed).as(description).isLessThanOrEqualTo(bound);
     }
   }

@@ -21,10 +21,49 @@ import java.util.stream.Stream;
 final class DifferentialFixture implements AutoCloseable {
   /** A connection to each of the two databases. */
   record ConnectionPair(Connection cluster, Connection oracle) implements AutoCloseable {
+    /** Like {@link #compareOutcomes}, but a write is rolled back. */
+    Outcome assertSameOutcome(String template, boolean bindsLiterals) throws SQLException {
+      setAutoCommit(!Outcome.isWrite(template));
+      try {
+        return compareOutcomes(template, bindsLiterals);
+      } finally {
+        if (!cluster.getAutoCommit()) {
+          cluster.rollback();
+          oracle.rollback();
+          setAutoCommit(true);
+        }
+      }
+    }
+
+    /**
+     * Commits a write to {@code table}, compares all of its rows, and inserts the deleted ones
+     * again so that later statements still find rows.
+     */
+    Outcome assertSameWrite(String template, boolean bindsLiterals, Relation table)
+        throws SQLException {
+      String selectRows = "SELECT t::text FROM " + table.sql() + " t";
+      var deletedRows = new ArrayList<>(Sql.queryRows(oracle, selectRows));
+      Outcome outcome = compareOutcomes(template, bindsLiterals);
+      List<List<String>> rows = Sql.queryRows(oracle, selectRows);
+      assertThat(Sql.queryRows(cluster, selectRows))
+          .as("the rows after %s", template)
+          .containsExactlyInAnyOrderElementsOf(rows);
+      if (rows.size() < deletedRows.size()) {
+        rows.forEach(deletedRows::remove);
+        for (Connection connection : List.of(cluster, oracle)) {
+          Sql.executeUpdate(
+              connection,
+              "INSERT INTO %1$s SELECT * FROM unnest(?::text[]::%1$s[])".formatted(table.sql()),
+              (Object) deletedRows.stream().map(List::getFirst).toArray(String[]::new));
+        }
+      }
+      return outcome;
+    }
+
     /**
      * Returns the cluster's outcome, which must be the oracle's unless it exceeds the size limit.
      */
-    Outcome assertSameOutcome(String template, boolean bindsLiterals) {
+    private Outcome compareOutcomes(String template, boolean bindsLiterals) {
       var messages = new ArrayList<String>();
       var outcomes = new ArrayList<Outcome>();
       for (Connection connection : List.of(cluster, oracle)) {
@@ -34,14 +73,19 @@ final class DifferentialFixture implements AutoCloseable {
           outcomes.add(Outcome.ofError(error));
           messages.add(error.getMessage());
         }
-      }
-      if (outcomes.getFirst().exceedsSizeLimit()) {
-        return outcomes.getFirst();
+        if (outcomes.getFirst().exceedsSizeLimit()) {
+          return outcomes.getFirst();
+        }
       }
       assertThat(outcomes.getFirst())
           .as("%s (bindsLiterals=%s) %s", template, bindsLiterals, messages)
           .isEqualTo(outcomes.getLast());
       return outcomes.getFirst();
+    }
+
+    private void setAutoCommit(boolean autoCommit) throws SQLException {
+      cluster.setAutoCommit(autoCommit);
+      oracle.setAutoCommit(autoCommit);
     }
 
     @Override

@@ -27,11 +27,9 @@ record Outcome(String status, List<String> columns, List<String> rows) {
   private static final Pattern MARKED_LITERAL = Pattern.compile("«(.*?)»");
   private static final Pattern WRITE = Pattern.compile("\\b(UPDATE \\w|DELETE FROM|INSERT INTO)");
 
-  /** Runs {@code template} with its marked literals bound or inlined. A write is rolled back. */
+  /** Runs {@code template} with its marked literals bound or inlined. */
   static Outcome executeStatement(Connection connection, String template, boolean bindsLiterals)
       throws SQLException {
-    boolean isWrite = isWrite(template);
-    connection.setAutoCommit(!isWrite);
     Matcher literals = MARKED_LITERAL.matcher(template);
     String sql = literals.replaceAll(bindsLiterals ? "?" : "$1");
     try (PreparedStatement statement = connection.prepareStatement(sql)) {
@@ -42,11 +40,6 @@ record Outcome(String status, List<String> columns, List<String> rows) {
       return statement.execute()
           ? readRows(statement.getResultSet(), hasOrderBy(sql))
           : new Outcome(statement.getUpdateCount() + " affected", List.of(), List.of());
-    } finally {
-      if (isWrite) {
-        connection.rollback();
-        connection.setAutoCommit(true);
-      }
     }
   }
 

@@ -24,6 +24,7 @@ final class QueryGenerator {
   private final List<Relation> commonTables = new ArrayList<>();
   private int aliasCount;
   private boolean hasExtremum;
+  private Relation writtenTable;
 
   /**
    * Creates a generator.
@@ -40,6 +41,7 @@ final class QueryGenerator {
 
   String generateStatement() {
     aliasCount = 0;
+    writtenTable = null;
     hasExtremum = false;
     commonTables.clear();
     var with = new StringJoiner(", ", "WITH ", " ").setEmptyValue("");
@@ -53,12 +55,19 @@ final class QueryGenerator {
         + (drawBoolean(6) ? generateModification() : generateQuery(0, List.of(), List.of()).sql());
   }
 
+  /** Returns the table that the last statement writes, or null for a query. */
+  Relation getWrittenTable() {
+    return writtenTable;
+  }
+
   private String generateModification() {
+    // A write to a reference table cannot read a sharded table.
     Relation table =
         chooseElement(
             Relation.TABLES.stream()
                 .filter(candidate -> !candidate.equals(Relation.PRODUCTS))
                 .toList());
+    writtenTable = table;
     List<Value> scope = table.qualifyColumns("target");
     Value column = table.columns().getLast();
     String head =

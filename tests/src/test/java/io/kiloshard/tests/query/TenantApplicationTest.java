@@ -48,7 +48,7 @@ class TenantApplicationTest {
 
   @ParameterizedTest
   @MethodSource("readStatements")
-  void statementMatchesPostgresWithLiteralsAndWithParameters(String template) {
+  void statementMatchesPostgresWithLiteralsAndWithParameters(String template) throws SQLException {
     var pair = new ConnectionPair(connection, schema.getOracleConnection());
     assertThat(pair.assertSameOutcome(template, false).status())
         .doesNotStartWith("42")

@@ -14,7 +14,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Replaces the primary of shard-0 in every way, under checked load. */
@@ -107,7 +106,6 @@ class FailoverTest {
   }
 
   @Test
-  @Tag("long")
   void electsStandbyWhenPrimaryReturnsWithOldDiskAfterWholeClusterRestart() throws Exception {
     startCluster(1);
     Path backup = cluster.getDirectory().resolve("backup");
@@ -127,7 +125,6 @@ class FailoverTest {
   }
 
   @Test
-  @Tag("long")
   void promotesRestartedStandbyOnlyWhenForced() throws Exception {
     startCluster(0);
     cluster.runCommand("shard", "add-standby", FIRST);
@@ -146,7 +143,6 @@ class FailoverTest {
   }
 
   @Test
-  @Tag("long")
   void finishesRebalanceWhilePrimariesAreKilled() throws Exception {
     startCluster(1);
     for (int round = 0; round < 6; round++) {
@@ -168,7 +164,6 @@ class FailoverTest {
   }
 
   @Test
-  @Tag("long")
   void recoversFromCrashesDuringTransactionWithManySubtransactions() throws Exception {
     startCluster(1);
     try (var connection = cluster.openConnection()) {
@@ -201,7 +196,6 @@ class FailoverTest {
   }
 
   @Test
-  @Tag("long")
   void failsOverWhenBothControllersAreKilledWithThePrimary() throws Exception {
     startCluster(1);
 
