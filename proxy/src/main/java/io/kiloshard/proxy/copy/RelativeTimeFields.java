@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.kiloshard.core.catalog.Column;
+import io.kiloshard.proxy.engine.QueryContext;
+import io.kiloshard.proxy.engine.RelativeTimeResolver;
 import io.kiloshard.proxy.gateway.Futures;
-import io.kiloshard.proxy.query.QueryContext;
-import io.kiloshard.proxy.query.RelativeTimeResolver;
 import io.kiloshard.sql.rewrite.RelativeWords;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;

@@ -2,7 +2,7 @@ package io.kiloshard.proxy.ddl;
 
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
-import io.kiloshard.proxy.query.QueryContext;
+import io.kiloshard.proxy.engine.QueryContext;
 import io.kiloshard.sql.ddl.DdlStatement;
 import io.kiloshard.sql.ddl.ObjectKind;
 import java.util.List;

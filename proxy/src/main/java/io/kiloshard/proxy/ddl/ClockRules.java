@@ -2,8 +2,8 @@ package io.kiloshard.proxy.ddl;
 
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.sql.ddl.CheckTime;
-import io.kiloshard.sql.lexer.Lexer;
-import io.kiloshard.sql.lexer.TokenKind;
+import io.kiloshard.sql.syntax.Lexer;
+import io.kiloshard.sql.syntax.TokenKind;
 import java.util.Optional;
 import java.util.regex.Pattern;
 

@@ -6,7 +6,7 @@ import io.kiloshard.core.catalog.Index;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.error.SqlException;
-import io.kiloshard.sql.paging.Invalidation;
+import io.kiloshard.sql.plan.Invalidation;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

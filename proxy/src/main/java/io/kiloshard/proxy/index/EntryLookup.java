@@ -6,7 +6,7 @@ import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.SortKey;
 import io.kiloshard.pgwire.value.ShardKeys;
-import io.kiloshard.sql.paging.CacheablePage;
+import io.kiloshard.sql.plan.CacheablePage;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;

@@ -16,7 +16,7 @@ import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.pgwire.value.DataRows;
 import io.kiloshard.proxy.ddl.CatalogReloader;
-import io.kiloshard.proxy.query.PreparedQuery;
+import io.kiloshard.proxy.engine.PreparedQuery;
 import io.kiloshard.sql.command.Command;
 import io.kiloshard.sql.rewrite.ParameterCasts;
 import java.util.ArrayList;

@@ -4,8 +4,8 @@ import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.proxy.engine.PreparedQuery;
 import io.kiloshard.proxy.gateway.ShardGateway;
-import io.kiloshard.proxy.query.PreparedQuery;
 import io.kiloshard.sql.command.Command;
 import java.util.concurrent.CompletableFuture;
 

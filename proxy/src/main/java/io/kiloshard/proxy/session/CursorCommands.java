@@ -8,11 +8,11 @@ import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
-import io.kiloshard.proxy.merge.Results;
-import io.kiloshard.proxy.query.PreparedQuery;
+import io.kiloshard.proxy.engine.PreparedQuery;
+import io.kiloshard.proxy.engine.merge.Results;
 import io.kiloshard.sql.analysis.Analysis;
 import io.kiloshard.sql.command.Command;
-import io.kiloshard.sql.parser.Parser;
+import io.kiloshard.sql.syntax.Parser;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 

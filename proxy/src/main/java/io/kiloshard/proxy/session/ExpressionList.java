@@ -3,7 +3,7 @@ package io.kiloshard.proxy.session;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.Parameters;
-import io.kiloshard.proxy.merge.Results;
+import io.kiloshard.proxy.engine.merge.Results;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 

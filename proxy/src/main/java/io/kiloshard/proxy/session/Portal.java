@@ -9,8 +9,8 @@ import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.RowBatch;
-import io.kiloshard.proxy.merge.Results;
-import io.kiloshard.proxy.query.QueryContext;
+import io.kiloshard.proxy.engine.QueryContext;
+import io.kiloshard.proxy.engine.merge.Results;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 

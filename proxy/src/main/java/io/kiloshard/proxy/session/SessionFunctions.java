@@ -12,7 +12,7 @@ import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.id.IdClient;
-import io.kiloshard.proxy.query.PreparedQuery;
+import io.kiloshard.proxy.engine.PreparedQuery;
 import io.kiloshard.sql.command.SessionCall;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

@@ -2,8 +2,8 @@ package io.kiloshard.proxy.session;
 
 import io.kiloshard.id.IdClient;
 import io.kiloshard.proxy.ddl.DdlEngine;
+import io.kiloshard.proxy.engine.QueryEngine;
 import io.kiloshard.proxy.gateway.ShardClient;
-import io.kiloshard.proxy.query.QueryEngine;
 import io.kiloshard.proxy.setting.SettingResolver;
 
 /** What the sessions of one event loop share. The clients belong to that loop. */

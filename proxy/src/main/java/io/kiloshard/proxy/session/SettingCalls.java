@@ -5,10 +5,10 @@ import static java.util.Objects.requireNonNull;
 
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.json.Json;
-import io.kiloshard.sql.lexer.Lexer;
-import io.kiloshard.sql.lexer.Token;
-import io.kiloshard.sql.lexer.TokenKind;
 import io.kiloshard.sql.rewrite.CallReplacer;
+import io.kiloshard.sql.syntax.Lexer;
+import io.kiloshard.sql.syntax.Token;
+import io.kiloshard.sql.syntax.TokenKind;
 import java.util.List;
 import java.util.Locale;
 import java.util.TreeMap;

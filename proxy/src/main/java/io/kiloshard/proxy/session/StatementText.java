@@ -7,9 +7,9 @@ import io.kiloshard.sql.command.Command;
 import io.kiloshard.sql.command.CommandParser;
 import io.kiloshard.sql.command.SessionCall;
 import io.kiloshard.sql.command.SessionCallParser;
-import io.kiloshard.sql.lexer.Lexer;
-import io.kiloshard.sql.lexer.StatementSplitter;
-import io.kiloshard.sql.lexer.Token;
+import io.kiloshard.sql.syntax.Lexer;
+import io.kiloshard.sql.syntax.StatementSplitter;
+import io.kiloshard.sql.syntax.Token;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

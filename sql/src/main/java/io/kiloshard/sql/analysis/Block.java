@@ -1,18 +1,18 @@
 package io.kiloshard.sql.analysis;
 
 import io.kiloshard.core.catalog.Table;
-import io.kiloshard.sql.model.CommonTable;
-import io.kiloshard.sql.model.Expression;
-import io.kiloshard.sql.model.Expression.FunctionCall;
-import io.kiloshard.sql.model.FromItem;
-import io.kiloshard.sql.model.Insert;
-import io.kiloshard.sql.model.Modification;
-import io.kiloshard.sql.model.Query;
-import io.kiloshard.sql.model.QueryBody;
-import io.kiloshard.sql.model.SelectItem;
-import io.kiloshard.sql.model.Span;
-import io.kiloshard.sql.model.Statement;
-import io.kiloshard.sql.model.Window;
+import io.kiloshard.sql.syntax.CommonTable;
+import io.kiloshard.sql.syntax.Expression;
+import io.kiloshard.sql.syntax.Expression.FunctionCall;
+import io.kiloshard.sql.syntax.FromItem;
+import io.kiloshard.sql.syntax.Insert;
+import io.kiloshard.sql.syntax.Modification;
+import io.kiloshard.sql.syntax.Query;
+import io.kiloshard.sql.syntax.QueryBody;
+import io.kiloshard.sql.syntax.SelectItem;
+import io.kiloshard.sql.syntax.Span;
+import io.kiloshard.sql.syntax.Statement;
+import io.kiloshard.sql.syntax.Window;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -245,7 +245,7 @@ public final class Block {
   }
 
   /** Tests whether no clause of this SELECT combines rows from two buckets of {@code table}. */
-  public boolean keepsBucketsApart(Source table) {
+  public boolean isPartitionedBy(Source table) {
     return statement instanceof Query query
         && !query.hasRowLimit()
         && !isEvaluatedOnce()

@@ -1,9 +1,9 @@
 package io.kiloshard.sql.analysis;
 
-import io.kiloshard.sql.model.Expression;
-import io.kiloshard.sql.model.Query;
-import io.kiloshard.sql.model.QueryBody;
-import io.kiloshard.sql.model.SelectItem;
+import io.kiloshard.sql.syntax.Expression;
+import io.kiloshard.sql.syntax.Query;
+import io.kiloshard.sql.syntax.QueryBody;
+import io.kiloshard.sql.syntax.SelectItem;
 import java.util.Objects;
 
 /** Names an output without an alias, as {@code FigureColname} in PostgreSQL's parser does. */

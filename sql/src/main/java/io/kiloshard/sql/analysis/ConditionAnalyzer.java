@@ -1,9 +1,9 @@
 package io.kiloshard.sql.analysis;
 
-import io.kiloshard.sql.model.Expression;
-import io.kiloshard.sql.model.Expression.Operation;
-import io.kiloshard.sql.model.Expression.Operator;
-import io.kiloshard.sql.model.Span;
+import io.kiloshard.sql.syntax.Expression;
+import io.kiloshard.sql.syntax.Expression.Operation;
+import io.kiloshard.sql.syntax.Expression.Operator;
+import io.kiloshard.sql.syntax.Span;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -91,7 +91,7 @@ final class ConditionAnalyzer {
       if (isRestricted(outer)) {
         addLeader(outer.key, innerKey);
       }
-      if (subquery.keepsBucketsApart(innerKey.table())) {
+      if (subquery.isPartitionedBy(innerKey.table())) {
         addLeader(innerKey, outer.key);
       }
     }

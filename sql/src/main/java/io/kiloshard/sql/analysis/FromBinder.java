@@ -8,14 +8,14 @@ import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.sql.analysis.Block.Trait;
 import io.kiloshard.sql.analysis.Namespace.Relation;
-import io.kiloshard.sql.model.CommonTable;
-import io.kiloshard.sql.model.Expression;
-import io.kiloshard.sql.model.FromItem;
-import io.kiloshard.sql.model.FromItem.Alias;
-import io.kiloshard.sql.model.FromItem.Join;
-import io.kiloshard.sql.model.FromItem.TableReference;
-import io.kiloshard.sql.model.Query;
-import io.kiloshard.sql.parser.Parser;
+import io.kiloshard.sql.syntax.CommonTable;
+import io.kiloshard.sql.syntax.Expression;
+import io.kiloshard.sql.syntax.FromItem;
+import io.kiloshard.sql.syntax.FromItem.Alias;
+import io.kiloshard.sql.syntax.FromItem.Join;
+import io.kiloshard.sql.syntax.FromItem.TableReference;
+import io.kiloshard.sql.syntax.Parser;
+import io.kiloshard.sql.syntax.Query;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -131,7 +131,7 @@ final class FromBinder {
       SourceColumn origin = subquery.outputs.get(index).term().column();
       SourceColumn.Key key = origin == null ? null : origin.key;
       if (key != null && subquery.subtreeSources.contains(key.table())) {
-        boolean isRestrictable = key.isRestrictable() && subquery.keepsBucketsApart(key.table());
+        boolean isRestrictable = key.isRestrictable() && subquery.isPartitionedBy(key.table());
         source.columns.get(index).key =
             new SourceColumn.Key(key.table(), key.kind(), isRestrictable);
       }

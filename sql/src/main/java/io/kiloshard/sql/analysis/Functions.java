@@ -1,8 +1,8 @@
 package io.kiloshard.sql.analysis;
 
 import io.kiloshard.core.error.SqlException;
-import io.kiloshard.sql.model.Expression;
-import io.kiloshard.sql.model.Expression.FunctionCall;
+import io.kiloshard.sql.syntax.Expression;
+import io.kiloshard.sql.syntax.Expression.FunctionCall;
 import java.util.regex.Pattern;
 
 /**

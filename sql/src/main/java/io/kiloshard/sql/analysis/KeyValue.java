@@ -1,6 +1,6 @@
 package io.kiloshard.sql.analysis;
 
-import io.kiloshard.sql.model.Expression;
+import io.kiloshard.sql.syntax.Expression;
 import org.jspecify.annotations.Nullable;
 
 /** A value that the proxy knows without evaluating an expression. */

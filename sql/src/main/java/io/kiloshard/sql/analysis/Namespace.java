@@ -1,6 +1,6 @@
 package io.kiloshard.sql.analysis;
 
-import io.kiloshard.sql.model.FromItem;
+import io.kiloshard.sql.syntax.FromItem;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

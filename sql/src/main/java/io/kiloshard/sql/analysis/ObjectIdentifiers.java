@@ -1,7 +1,7 @@
 package io.kiloshard.sql.analysis;
 
 import io.kiloshard.core.error.SqlException;
-import io.kiloshard.sql.model.Expression;
+import io.kiloshard.sql.syntax.Expression;
 import java.util.regex.Pattern;
 
 /** Keeps OIDs, which each shard assigns by itself, out of the expressions over sharded tables. */

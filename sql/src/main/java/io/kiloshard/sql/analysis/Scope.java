@@ -1,6 +1,6 @@
 package io.kiloshard.sql.analysis;
 
-import io.kiloshard.sql.model.CommonTable;
+import io.kiloshard.sql.syntax.CommonTable;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -7,8 +7,8 @@ import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.catalog.View;
-import io.kiloshard.sql.model.Expression;
-import io.kiloshard.sql.model.FromItem;
+import io.kiloshard.sql.syntax.Expression;
+import io.kiloshard.sql.syntax.FromItem;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -172,7 +172,7 @@ public final class Source {
   }
 
   /** Tests whether this table is {@code leader}, or is joined to it within buckets. */
-  public boolean followsTable(Source leader) {
+  public boolean isColocatedWith(Source leader) {
     return findTransitiveLeaders().contains(leader);
   }
 

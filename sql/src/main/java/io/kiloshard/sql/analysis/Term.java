@@ -1,6 +1,6 @@
 package io.kiloshard.sql.analysis;
 
-import io.kiloshard.sql.model.Expression;
+import io.kiloshard.sql.syntax.Expression;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 

@@ -1,10 +1,10 @@
 package io.kiloshard.sql.analysis;
 
-import io.kiloshard.sql.lexer.Lexer;
-import io.kiloshard.sql.lexer.Token;
-import io.kiloshard.sql.lexer.TokenKind;
-import io.kiloshard.sql.model.Expression;
-import io.kiloshard.sql.model.Splicer;
+import io.kiloshard.sql.syntax.Expression;
+import io.kiloshard.sql.syntax.Lexer;
+import io.kiloshard.sql.syntax.Splicer;
+import io.kiloshard.sql.syntax.Token;
+import io.kiloshard.sql.syntax.TokenKind;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -1,8 +1,8 @@
 package io.kiloshard.sql.command;
 
 import io.kiloshard.core.error.SqlException;
-import io.kiloshard.sql.lexer.TokenCursor;
-import io.kiloshard.sql.lexer.TokenKind;
+import io.kiloshard.sql.syntax.TokenCursor;
+import io.kiloshard.sql.syntax.TokenKind;
 
 /** Parses DECLARE, FETCH and MOVE after their first keyword. */
 final class CursorParser {

@@ -1,8 +1,8 @@
 package io.kiloshard.sql.command;
 
 import io.kiloshard.core.error.SqlException;
-import io.kiloshard.sql.lexer.Token;
-import io.kiloshard.sql.lexer.TokenCursor;
+import io.kiloshard.sql.syntax.Token;
+import io.kiloshard.sql.syntax.TokenCursor;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -1,9 +1,9 @@
 package io.kiloshard.sql.command;
 
 import io.kiloshard.core.error.SqlException;
-import io.kiloshard.sql.lexer.Token;
-import io.kiloshard.sql.lexer.TokenCursor;
-import io.kiloshard.sql.lexer.TokenKind;
+import io.kiloshard.sql.syntax.Token;
+import io.kiloshard.sql.syntax.TokenCursor;
+import io.kiloshard.sql.syntax.TokenKind;
 import java.util.Locale;
 import java.util.StringJoiner;
 import java.util.regex.Pattern;

@@ -1,6 +1,6 @@
 package io.kiloshard.sql.command;
 
-import io.kiloshard.sql.lexer.TokenCursor;
+import io.kiloshard.sql.syntax.TokenCursor;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,8 +1,8 @@
 package io.kiloshard.sql.copy;
 
 import io.kiloshard.core.error.SqlException;
-import io.kiloshard.sql.lexer.TokenCursor;
-import io.kiloshard.sql.lexer.TokenKind;
+import io.kiloshard.sql.syntax.TokenCursor;
+import io.kiloshard.sql.syntax.TokenKind;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -1,13 +1,13 @@
 package io.kiloshard.sql.ddl;
 
 import io.kiloshard.core.shard.StartTimes;
-import io.kiloshard.sql.lexer.Lexer;
-import io.kiloshard.sql.lexer.Token;
-import io.kiloshard.sql.lexer.TokenCursor;
-import io.kiloshard.sql.model.Span;
-import io.kiloshard.sql.model.Splicer;
 import io.kiloshard.sql.rewrite.CallReplacer;
 import io.kiloshard.sql.rewrite.TransactionTime;
+import io.kiloshard.sql.syntax.Lexer;
+import io.kiloshard.sql.syntax.Span;
+import io.kiloshard.sql.syntax.Splicer;
+import io.kiloshard.sql.syntax.Token;
+import io.kiloshard.sql.syntax.TokenCursor;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;

@@ -1,8 +1,8 @@
 package io.kiloshard.sql.ddl;
 
-import io.kiloshard.sql.lexer.TokenCursor;
-import io.kiloshard.sql.model.Span;
-import io.kiloshard.sql.model.Splicer;
+import io.kiloshard.sql.syntax.Span;
+import io.kiloshard.sql.syntax.Splicer;
+import io.kiloshard.sql.syntax.TokenCursor;
 
 /**
  * Adapts a change of a sequence's bounds to the shards without the home bucket. PostgreSQL checks

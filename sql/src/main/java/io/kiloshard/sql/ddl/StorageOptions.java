@@ -2,8 +2,8 @@ package io.kiloshard.sql.ddl;
 
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
-import io.kiloshard.sql.lexer.Token;
-import io.kiloshard.sql.lexer.TokenCursor;
+import io.kiloshard.sql.syntax.Token;
+import io.kiloshard.sql.syntax.TokenCursor;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

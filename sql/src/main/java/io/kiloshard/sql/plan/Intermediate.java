@@ -19,20 +19,20 @@ import org.jspecify.annotations.Nullable;
 public record Intermediate(
     Step step, List<ResultColumn> columns, int firstParameterIndex, @Nullable Step combiner) {
   /** Returns a reference to a column of {@link #formatRelation}. */
-  static String formatColumn(int index) {
+  public static String formatColumn(int index) {
     return "intermediate." + formatColumnName(index);
   }
 
-  List<String> getColumnNames() {
+  public List<String> getColumnNames() {
     return columns.stream().map(ResultColumn::name).toList();
   }
 
   /** Returns an entry for FROM that yields the rows in order, with their types and collations. */
-  String formatRelation() {
+  public String formatRelation() {
     return formatRelation(columns, firstParameterIndex);
   }
 
-  static String formatRelation(List<ResultColumn> columns, int firstParameterIndex) {
+  public static String formatRelation(List<ResultColumn> columns, int firstParameterIndex) {
     var values = new StringJoiner(", ");
     var arrays = new StringJoiner(", ");
     var names = new StringJoiner(", ");
@@ -47,11 +47,11 @@ public record Intermediate(
   }
 
   /** Returns a query over the relation that gives {@code values} the {@code names}. */
-  String formatQuery(List<String> names, IntFunction<String> values) {
+  public String formatQuery(List<String> names, IntFunction<String> values) {
     return "SELECT " + formatSelectList(names, values) + " FROM " + formatRelation();
   }
 
-  static String formatSelectList(List<String> names, IntFunction<String> values) {
+  public static String formatSelectList(List<String> names, IntFunction<String> values) {
     return IntStream.range(0, names.size())
         .mapToObj(index -> values.apply(index) + " AS " + quoteIdentifier(names.get(index)))
         .collect(joining(", "));

@@ -3,23 +3,24 @@ package io.kiloshard.sql.plan;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.sql.analysis.KeyKind;
 import io.kiloshard.sql.analysis.KeyValue;
-import io.kiloshard.sql.model.Expression;
-import io.kiloshard.sql.model.Query;
+import io.kiloshard.sql.syntax.Expression;
+import io.kiloshard.sql.syntax.Query;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The OFFSET and LIMIT of a query. NULL stands for an absent clause. */
 public record LimitClause(KeyValue offset, KeyValue limit, boolean withTies) {
   private static final KeyValue ABSENT = new KeyValue.Constant(null);
-  static final LimitClause ALL = new LimitClause(ABSENT, ABSENT, false);
-  static final LimitClause FIRST_ROW = new LimitClause(ABSENT, new KeyValue.Constant("1"), false);
+  public static final LimitClause ALL = new LimitClause(ABSENT, ABSENT, false);
+  public static final LimitClause FIRST_ROW =
+      new LimitClause(ABSENT, new KeyValue.Constant("1"), false);
 
-  boolean hasLimit() {
+  public boolean hasLimit() {
     return !limit.equals(ABSENT);
   }
 
   /** Returns null if only a shard can evaluate one of the counts. */
-  static @Nullable LimitClause extractRange(Query query, int[] parameterTypes) {
+  public static @Nullable LimitClause extractRange(Query query, int[] parameterTypes) {
     KeyValue offset = extractCount(query.offset(), parameterTypes);
     KeyValue limit = extractCount(query.limit(), parameterTypes);
     return offset == null || limit == null

@@ -41,7 +41,7 @@ public record ResultColumn(
     return isBinary() ? typeOid : TypeOids.TEXT;
   }
 
-  int getArrayType() {
+  public int getArrayType() {
     return BINARY_ARRAY_TYPES.getOrDefault(typeOid, TEXT_ARRAY);
   }
 }

@@ -37,7 +37,7 @@ public record Step(
     return new Parameters(formats, values, parameters.resultFormats());
   }
 
-  Step withMerge(Merge newMerge) {
+  public Step withMerge(Merge newMerge) {
     return new Step(statement, usedParameters, buckets, newMerge);
   }
 }

@@ -1,9 +1,9 @@
 package io.kiloshard.sql.rewrite;
 
-import io.kiloshard.sql.lexer.Token;
-import io.kiloshard.sql.lexer.TokenCursor;
-import io.kiloshard.sql.model.Span;
-import io.kiloshard.sql.model.Splicer;
+import io.kiloshard.sql.syntax.Span;
+import io.kiloshard.sql.syntax.Splicer;
+import io.kiloshard.sql.syntax.Token;
+import io.kiloshard.sql.syntax.TokenCursor;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,12 +1,12 @@
 package io.kiloshard.sql.rewrite;
 
 import io.kiloshard.core.catalog.TypeOids;
-import io.kiloshard.sql.lexer.Lexer;
-import io.kiloshard.sql.lexer.Token;
-import io.kiloshard.sql.lexer.TokenCursor;
-import io.kiloshard.sql.lexer.TokenKind;
-import io.kiloshard.sql.model.Span;
-import io.kiloshard.sql.model.Splicer;
+import io.kiloshard.sql.syntax.Lexer;
+import io.kiloshard.sql.syntax.Span;
+import io.kiloshard.sql.syntax.Splicer;
+import io.kiloshard.sql.syntax.Token;
+import io.kiloshard.sql.syntax.TokenCursor;
+import io.kiloshard.sql.syntax.TokenKind;
 import java.util.Map;
 
 /** Declares parameter types by name, because a user-defined type has another OID on each shard. */

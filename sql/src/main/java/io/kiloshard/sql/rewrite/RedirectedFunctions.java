@@ -1,7 +1,7 @@
 package io.kiloshard.sql.rewrite;
 
-import io.kiloshard.sql.lexer.Token;
-import io.kiloshard.sql.lexer.TokenCursor;
+import io.kiloshard.sql.syntax.Token;
+import io.kiloshard.sql.syntax.TokenCursor;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;

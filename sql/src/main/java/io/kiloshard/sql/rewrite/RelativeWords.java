@@ -3,10 +3,10 @@ package io.kiloshard.sql.rewrite;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.kiloshard.core.catalog.SqlText;
-import io.kiloshard.sql.lexer.Token;
-import io.kiloshard.sql.lexer.TokenKind;
-import io.kiloshard.sql.model.Span;
-import io.kiloshard.sql.model.Splicer;
+import io.kiloshard.sql.syntax.Span;
+import io.kiloshard.sql.syntax.Splicer;
+import io.kiloshard.sql.syntax.Token;
+import io.kiloshard.sql.syntax.TokenKind;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;

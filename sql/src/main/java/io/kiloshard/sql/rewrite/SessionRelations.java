@@ -3,9 +3,9 @@ package io.kiloshard.sql.rewrite;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.sql.analysis.Analysis;
 import io.kiloshard.sql.analysis.Source;
-import io.kiloshard.sql.model.QueryBody;
-import io.kiloshard.sql.model.Span;
-import io.kiloshard.sql.model.Splicer;
+import io.kiloshard.sql.syntax.QueryBody;
+import io.kiloshard.sql.syntax.Span;
+import io.kiloshard.sql.syntax.Splicer;
 import java.util.HashSet;
 import org.jspecify.annotations.Nullable;
 

@@ -3,8 +3,8 @@ package io.kiloshard.sql.analysis;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.core.testing.TestPostgres;
-import io.kiloshard.sql.model.Expression;
-import io.kiloshard.sql.model.Span;
+import io.kiloshard.sql.syntax.Expression;
+import io.kiloshard.sql.syntax.Span;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kiloshard.core.error.SqlException;
-import io.kiloshard.sql.lexer.Lexer;
-import io.kiloshard.sql.lexer.Token;
+import io.kiloshard.sql.syntax.Lexer;
+import io.kiloshard.sql.syntax.Token;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;

@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.core.catalog.TypeOids;
-import io.kiloshard.sql.lexer.Lexer;
-import io.kiloshard.sql.parser.Parser;
+import io.kiloshard.sql.syntax.Lexer;
+import io.kiloshard.sql.syntax.Parser;
 import org.junit.jupiter.api.Test;
 
 class RewriteTest {

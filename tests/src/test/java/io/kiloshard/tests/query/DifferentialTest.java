@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kiloshard.core.routing.Buckets;
-import io.kiloshard.sql.lexer.StatementSplitter;
+import io.kiloshard.sql.syntax.StatementSplitter;
 import io.kiloshard.tests.harness.TestCluster;
 import io.kiloshard.tests.query.DifferentialFixture.ConnectionPair;
 import java.io.IOException;

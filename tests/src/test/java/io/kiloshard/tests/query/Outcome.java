@@ -1,7 +1,7 @@
 package io.kiloshard.tests.query;
 
 import io.kiloshard.core.error.SqlState;
-import io.kiloshard.sql.lexer.TokenCursor;
+import io.kiloshard.sql.syntax.TokenCursor;
 import java.math.BigDecimal;
 import java.sql.Connection;
 import java.sql.PreparedStatement;

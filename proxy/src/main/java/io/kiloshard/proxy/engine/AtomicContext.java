@@ -1,0 +1,99 @@
+package io.kiloshard.proxy.engine;
+
+import io.kiloshard.core.shard.Result;
+import io.kiloshard.core.shard.SessionSettings;
+import io.kiloshard.core.shard.StartTimes;
+import io.kiloshard.proxy.gateway.ShardGateway;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The context in which the parts of a multi-step write run as one transaction. */
+public final class AtomicContext implements QueryContext {
+  private final QueryContext session;
+  private final ShardGateway gateway;
+
+  private AtomicContext(QueryContext session, ShardGateway gateway) {
+    this.session = session;
+    this.gateway = gateway;
+  }
+
+  /** As {@link ShardGateway#runAtomically}, for a body that runs other planned statements. */
+  public static CompletableFuture<Result> runAtomically(
+      QueryContext session, Function<QueryContext, CompletableFuture<Result>> body) {
+    return session
+        .getGateway()
+        .runAtomically(gateway -> body.apply(new AtomicContext(session, gateway)));
+  }
+
+  /** Returns the context of a query that runs before the rest of its statement. */
+  static QueryContext createSubstatementContext(QueryContext session) {
+    return new AtomicContext(session, session.getGateway());
+  }
+
+  @Override
+  public boolean isSubstatement() {
+    return true;
+  }
+
+  @Override
+  public ShardGateway getGateway() {
+    return gateway;
+  }
+
+  @Override
+  public SessionSettings getSettings() {
+    return session.getSettings();
+  }
+
+  @Override
+  public int getServerMajorVersion() {
+    return session.getServerMajorVersion();
+  }
+
+  @Override
+  public List<String> getSearchPath() {
+    return session.getSearchPath();
+  }
+
+  @Override
+  public StartTimes getStartTimes() {
+    return session.getStartTimes();
+  }
+
+  @Override
+  public byte[] describeSession() {
+    return session.describeSession();
+  }
+
+  @Override
+  public boolean isReadOnly() {
+    return session.isReadOnly();
+  }
+
+  @Override
+  public boolean isInTransactionBlock() {
+    return true;
+  }
+
+  @Override
+  public CompletableFuture<long[]> allocateIds(int count) {
+    return session.allocateIds(count);
+  }
+
+  @Override
+  public void startCopyIn(boolean isBinary, int columnCount) {
+    session.startCopyIn(isBinary, columnCount);
+  }
+
+  @Override
+  public CompletableFuture<byte @Nullable []> readCopyData() {
+    return session.readCopyData();
+  }
+
+  @Override
+  public void startCopyOut(boolean isBinary, int columnCount) {
+    session.startCopyOut(isBinary, columnCount);
+  }
+}

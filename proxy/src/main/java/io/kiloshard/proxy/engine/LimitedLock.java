@@ -1,0 +1,110 @@
+package io.kiloshard.proxy.engine;
+
+import io.kiloshard.core.shard.Result;
+import io.kiloshard.core.shard.RowBatch;
+import io.kiloshard.pgwire.value.RowBatchBuilder;
+import io.kiloshard.proxy.gateway.Futures;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.LongFunction;
+
+/**
+ * Locks the first rows of a scatter and no others. It reads candidates without locks, and then
+ * locks only as many as are missing, because SKIP LOCKED or a concurrent update can drop any of
+ * them.
+ */
+final class LimitedLock {
+  /** Enough that a queue with this many other workers seldom needs a second read. */
+  private static final int SPARE_CANDIDATE_COUNT = 32;
+
+  private static final int PREFIX_GROWTH_FACTOR = 4;
+
+  private final LongFunction<CompletableFuture<RowBatch>> candidateReader;
+  private final Function<RowBatch, CompletableFuture<List<Result>>> rowLocker;
+  private final Set<ByteBuffer> seenCandidates = new HashSet<>();
+  private final List<Result> lockedResults = new ArrayList<>();
+  private final CompletableFuture<List<Result>> completion = new CompletableFuture<>();
+  private RowBatch pendingCandidates = RowBatch.EMPTY;
+  private long missingCount;
+  private long prefixLength;
+  private boolean mayHaveMoreCandidates = true;
+
+  /**
+   * Prepares to lock {@code rowCount} rows.
+   *
+   * @param candidateReader returns at most the given number of leading candidates
+   * @param rowLocker returns the complete results for those candidates that it could lock
+   */
+  LimitedLock(
+      long rowCount,
+      LongFunction<CompletableFuture<RowBatch>> candidateReader,
+      Function<RowBatch, CompletableFuture<List<Result>>> rowLocker) {
+    this.candidateReader = candidateReader;
+    this.rowLocker = rowLocker;
+    missingCount = rowCount;
+    prefixLength = Math.min(rowCount, Integer.MAX_VALUE) + SPARE_CANDIDATE_COUNT;
+  }
+
+  CompletableFuture<List<Result>> lockRows() {
+    runNextRound();
+    return completion;
+  }
+
+  private void runNextRound() {
+    boolean needsRead = pendingCandidates.rowCount() == 0;
+    if (missingCount <= 0 || (needsRead && !mayHaveMoreCandidates)) {
+      completion.complete(lockedResults);
+      return;
+    }
+    Futures.callSafely(needsRead ? this::readCandidates : this::lockCandidates)
+        .whenComplete(
+            (_, failure) -> {
+              if (failure == null) {
+                runNextRound();
+              } else {
+                completion.completeExceptionally(failure);
+              }
+            });
+  }
+
+  private CompletableFuture<Void> readCandidates() {
+    return candidateReader
+        .apply(prefixLength)
+        .thenAccept(
+            rows -> {
+              var unseen = new RowBatchBuilder();
+              for (int index = 0, offset = rows.offset(); index < rows.rowCount(); index++) {
+                int end = rows.getRowEnd(offset);
+                if (seenCandidates.add(ByteBuffer.wrap(rows.data(), offset, end - offset))) {
+                  unseen.appendRow(rows.data(), offset);
+                }
+                offset = end;
+              }
+              pendingCandidates = unseen.build();
+              mayHaveMoreCandidates = rows.rowCount() == prefixLength;
+              prefixLength *= mayHaveMoreCandidates ? PREFIX_GROWTH_FACTOR : 1;
+            });
+  }
+
+  private CompletableFuture<Void> lockCandidates() {
+    int count = (int) Math.min(missingCount, pendingCandidates.rowCount());
+    RowBatch candidates = pendingCandidates.sliceRows(0, count);
+    pendingCandidates = pendingCandidates.sliceRows(count, pendingCandidates.rowCount());
+    return rowLocker
+        .apply(candidates)
+        .thenAccept(
+            results -> {
+              int lockedCount = results.stream().mapToInt(result -> result.rows().rowCount()).sum();
+              results.stream()
+                  .filter(result -> result.rows().rowCount() > 0)
+                  .forEach(lockedResults::add);
+              missingCount -= lockedCount;
+              mayHaveMoreCandidates |= lockedCount < count;
+            });
+  }
+}

@@ -1,0 +1,62 @@
+package io.kiloshard.proxy.engine;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.kiloshard.core.catalog.Catalog;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The planned statements of one proxy, by text, parameter types and schema. Thread-safe. */
+final class PlanCache {
+  /** A plan's memory grows with its text, so a long statement counts as several entries. */
+  private static final int CHARACTERS_PER_ENTRY = 64;
+
+  /** A longer statement is seldom repeated, and would evict many others. */
+  private static final int MAX_SQL_LENGTH = 32 << 10;
+
+  /** The catalog is compared by identity: uncommitted catalogs can share a version number. */
+  record Key(Catalog catalog, List<String> searchPath, String sql, int[] parameterTypes) {
+    @Override
+    @SuppressWarnings("ReferenceEquality")
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Key key
+          && catalog == key.catalog
+          && sql.equals(key.sql)
+          && Arrays.equals(parameterTypes, key.parameterTypes)
+          && searchPath.equals(key.searchPath);
+    }
+
+    @Override
+    public int hashCode() {
+      return sql.hashCode() * 31 + Long.hashCode(catalog.version());
+    }
+  }
+
+  private final Cache<Key, PreparedQuery> plans;
+
+  PlanCache(int maxEntryCount) {
+    plans =
+        Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumWeight(maxEntryCount)
+            .weigher((Key key, PreparedQuery _) -> 1 + key.sql().length() / CHARACTERS_PER_ENTRY)
+            .build();
+  }
+
+  static Key createKey(QueryContext context, String sql, int[] parameterTypes) {
+    return new Key(
+        context.getGateway().getPlanningCatalog(), context.getSearchPath(), sql, parameterTypes);
+  }
+
+  @Nullable PreparedQuery findPlan(Key key) {
+    return plans.getIfPresent(key);
+  }
+
+  PreparedQuery storePlan(Key key, PreparedQuery plan) {
+    if (key.sql().length() <= MAX_SQL_LENGTH) {
+      plans.put(key, plan);
+    }
+    return plan;
+  }
+}

@@ -1,0 +1,60 @@
+package io.kiloshard.proxy.engine;
+
+import io.kiloshard.core.shard.SessionSettings;
+import io.kiloshard.core.shard.StartTimes;
+import io.kiloshard.proxy.gateway.ShardGateway;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** What a statement needs from its session. All calls happen on the session's event loop. */
+public interface QueryContext {
+  long ALL_ROWS = Long.MAX_VALUE;
+
+  ShardGateway getGateway();
+
+  SessionSettings getSettings();
+
+  /** Returns the schema names in {@code search_path}, with {@code $user} replaced. */
+  List<String> getSearchPath();
+
+  StartTimes getStartTimes();
+
+  /** Whether the statement is part of an explicit or implicit multi-statement transaction. */
+  boolean isInTransactionBlock();
+
+  boolean isReadOnly();
+
+  /** Whether the executed query is one of several that make up the client's statement. */
+  default boolean isSubstatement() {
+    return false;
+  }
+
+  /** Returns the JSON document with the session's settings, cursors and advisory locks. */
+  byte[] describeSession();
+
+  /**
+   * Returns how many rows the client reads at first: 0 for DECLARE, or the row limit of Execute.
+   */
+  default long getFetchSize() {
+    return ALL_ROWS;
+  }
+
+  /** Returns the major version of the shards' PostgreSQL. */
+  int getServerMajorVersion();
+
+  /** Returns unique IDs whose bucket bits are zero. The caller adds each row's bucket. */
+  CompletableFuture<long[]> allocateIds(int count);
+
+  /** Sends CopyInResponse. From then on, a stale catalog fails the statement without a retry. */
+  void startCopyIn(boolean isBinary, int columnCount);
+
+  /**
+   * Reads the next CopyData payload, or null after CopyDone. CopyFail or a disconnect fails the
+   * future. It is often complete on return, so loop over complete futures instead of recursing.
+   */
+  CompletableFuture<byte @Nullable []> readCopyData();
+
+  /** Sends CopyOutResponse. The result's batches then hold CopyData instead of DataRow messages. */
+  void startCopyOut(boolean isBinary, int columnCount);
+}

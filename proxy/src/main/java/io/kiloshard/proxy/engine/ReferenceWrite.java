@@ -1,0 +1,130 @@
+package io.kiloshard.proxy.engine;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.kiloshard.core.catalog.Table;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.routing.Buckets;
+import io.kiloshard.core.shard.Description;
+import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.core.shard.Result;
+import io.kiloshard.core.shard.RowBatch;
+import io.kiloshard.core.shard.ShardCall;
+import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.pgwire.value.RowBatchBuilder;
+import io.kiloshard.proxy.engine.merge.Results;
+import io.kiloshard.proxy.gateway.ShardGateway;
+import io.kiloshard.proxy.gateway.ShardResult;
+import io.kiloshard.sql.analysis.Analysis;
+import io.kiloshard.sql.plan.ReferenceWritePlan;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Runs an INSERT, UPDATE or DELETE of a reference table once, on the home shard, and applies the
+ * resulting rows to the other copies. Running the statement on each copy would let volatile
+ * functions and sequences make them diverge. Thread-safe.
+ */
+public final class ReferenceWrite implements PreparedQuery {
+  private static final int VALUES_PER_STATEMENT = 30_000;
+  private static final short[] ALL_BINARY = {Parameters.BINARY_FORMAT};
+
+  private final Table table;
+  private final Description description;
+  private final ReferenceWritePlan plan;
+  private final ShardStatement homeStatement;
+  private final int visibleColumnCount;
+
+  private final int maxBytes;
+
+  public ReferenceWrite(Analysis analysis, Table table, Description description, int maxBytes) {
+    this.table = table;
+    this.description = description;
+    this.maxBytes = maxBytes;
+    plan = new ReferenceWritePlan(analysis, table);
+    homeStatement =
+        ShardStatement.ofTableWrite(table, plan.getHomeSql(), description.parameterTypes());
+    visibleColumnCount = description.fields() == null ? 0 : description.fields().size();
+  }
+
+  @Override
+  public Description getDescription() {
+    return description;
+  }
+
+  @Override
+  public CompletableFuture<Result> execute(QueryContext context, Parameters parameters) {
+    short[] resultFormats = new short[visibleColumnCount + plan.getColumnCount()];
+    for (int index = 0; index < visibleColumnCount; index++) {
+      resultFormats[index] = parameters.getResultFormat(index);
+    }
+    Arrays.fill(resultFormats, visibleColumnCount, resultFormats.length, Parameters.BINARY_FORMAT);
+    var call = new ShardCall(homeStatement, parameters.withResultFormats(resultFormats));
+    return context
+        .getGateway()
+        .runAtomically(
+            gateway ->
+                ReferenceCopies.lockCopies(gateway, table)
+                    .thenCompose(
+                        _ -> gateway.scatterCall(BucketSet.of(Buckets.HOME_BUCKET), _ -> call))
+                    .thenCompose(replies -> replicateResult(gateway, replies.getFirst())));
+  }
+
+  @Override
+  public CompletableFuture<List<String>> explain(QueryContext context, Parameters parameters) {
+    return completedFuture(
+        List.of(
+            "Reference Write (copies=" + context.getGateway().getCatalog().shardIds().size() + ")",
+            "  Home Query: " + plan.getHomeSql(),
+            "  Copy Query: " + plan.formatApplySql(1)));
+  }
+
+  private CompletableFuture<Result> replicateResult(ShardGateway gateway, ShardResult home) {
+    List<Integer> otherShardIds =
+        gateway.getCatalog().shardIds().stream()
+            .filter(shardId -> shardId != home.shardId())
+            .toList();
+    return Results.collectRows(home.result(), maxBytes)
+        .thenCompose(
+            result -> {
+              List<byte[][]> rows = result.rows().decodeRows();
+              RowBatch visibleRows =
+                  description.fields() == null
+                      ? RowBatch.EMPTY
+                      : RowBatchBuilder.keepColumns(result.rows(), visibleColumnCount);
+              return applyRows(gateway, otherShardIds, rows)
+                  .thenApply(_ -> new Result(visibleRows, result.commandTag(), null));
+            });
+  }
+
+  private CompletableFuture<Void> applyRows(
+      ShardGateway gateway, List<Integer> shardIds, List<byte[][]> rows) {
+    if (rows.isEmpty()) {
+      return CompletableFuture.allOf();
+    }
+    int rowCount = Math.min(rows.size(), VALUES_PER_STATEMENT / plan.getColumnCount());
+    byte[][] values =
+        rows.stream()
+            .limit(rowCount)
+            .flatMap(row -> Arrays.stream(row, visibleColumnCount, row.length))
+            .toArray(byte[][]::new);
+    var statement =
+        ShardStatement.ofTableWrite(table, plan.formatApplySql(rowCount), new int[values.length]);
+
+    var call = new ShardCall(statement, new Parameters(ALL_BINARY, values, ALL_BINARY));
+    return gateway
+        .executeOnShards(shardIds, call)
+        .thenCompose(
+            results -> {
+              if (results.stream().anyMatch(result -> result.getAffectedRowCount() != rowCount)) {
+                throw SqlException.unsupported(
+                    "the changed rows cannot be identified in every copy of reference table "
+                        + table.name(),
+                    "Change fewer rows at once.");
+              }
+              return applyRows(gateway, shardIds, rows.subList(rowCount, rows.size()));
+            });
+  }
+}

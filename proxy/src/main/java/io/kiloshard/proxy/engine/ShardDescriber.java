@@ -1,0 +1,116 @@
+package io.kiloshard.proxy.engine;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.kiloshard.core.catalog.TypeOids;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.shard.Description;
+import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.core.shard.ShardCall;
+import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.pgwire.value.RowComparator;
+import io.kiloshard.proxy.gateway.ShardGateway;
+import io.kiloshard.sql.plan.ResultColumn;
+import io.kiloshard.sql.planner.ColumnDescriber;
+import io.kiloshard.sql.rewrite.ParameterCasts;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.StringJoiner;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+
+/** Describes a plan's steps through a session's gateway, for a planner on another thread. */
+final class ShardDescriber implements ColumnDescriber {
+  private static final String DEFAULT_COLLATION = "\"default\"";
+  private static final Set<String> BYTEWISE_COLLATIONS =
+      Set.of(DEFAULT_COLLATION, "\"C\"", "\"POSIX\"");
+
+  private final ShardGateway gateway;
+  private final Executor eventLoop;
+
+  ShardDescriber(ShardGateway gateway) {
+    this.gateway = gateway;
+    this.eventLoop = gateway.getEventLoop();
+  }
+
+  @Override
+  public List<ResultColumn> describeColumns(ShardStatement query) {
+    try {
+      return completedFuture(query)
+          .thenComposeAsync(
+              _ ->
+                  gateway
+                      .describeStatement(query)
+                      .thenCompose(
+                          description -> probeColumns(query, requireNonNull(description.fields()))),
+              eventLoop)
+          .join();
+    } catch (CompletionException e) {
+      throw SqlException.from(e);
+    }
+  }
+
+  /**
+   * A RowDescription has neither type names nor collations. An outer join with none of the query's
+   * rows yields one row of NULLs that has both. COALESCE reduces a domain to its base type, whose
+   * values need not pass the constraints again.
+   */
+  private CompletableFuture<List<ResultColumn>> probeColumns(
+      ShardStatement query, List<Description.Field> fields) {
+    if (fields.isEmpty()) {
+      return completedFuture(List.of());
+    }
+    var items = new StringJoiner(", ");
+    var names = new StringJoiner(", ");
+    for (int index = 0; index < fields.size(); index++) {
+      Description.Field field = fields.get(index);
+      String name = "c" + index;
+      names.add(name);
+      items.add(
+          TypeOids.isUserDefined(field.typeOid())
+              ? "pg_typeof(coalesce(" + name + ", NULL))::text"
+              : "format_type(" + field.typeOid() + ", " + field.typeModifier() + ")");
+      items.add("pg_collation_for(" + name + "::text)");
+    }
+    int[] types = query.parameterTypes();
+    String sql =
+        "SELECT %s FROM (SELECT) one LEFT JOIN (SELECT * FROM (%s) q LIMIT 0) q(%s) ON false"
+            .formatted(items, ParameterCasts.replaceOperandsByNull(query.sql(), types), names);
+    var probe =
+        ShardStatement.of(
+            ShardStatement.Access.READ,
+            sql,
+            Arrays.stream(types)
+                .map(oid -> oid == TypeOids.UNSPECIFIED ? TypeOids.TEXT : oid)
+                .toArray());
+    return gateway
+        .executeOnAnyShard(
+            new ShardCall(probe, Parameters.ofText(new String[query.parameterTypes().length])))
+        .thenApply(result -> createColumns(fields, result.rows().decodeRows().getFirst()));
+  }
+
+  private static List<ResultColumn> createColumns(
+      List<Description.Field> fields, byte[][] probeRow) {
+    var columns = new ArrayList<ResultColumn>();
+    for (Description.Field field : fields) {
+      String typeName = new String(probeRow[2 * columns.size()], UTF_8);
+      byte[] collationName = probeRow[2 * columns.size() + 1];
+      String collation =
+          collationName == null ? DEFAULT_COLLATION : new String(collationName, UTF_8);
+      columns.add(
+          new ResultColumn(
+              field.name(),
+              field.typeOid(),
+              typeName,
+              collation.equals(DEFAULT_COLLATION) ? null : collation,
+              RowComparator.isComparable(field.typeOid())
+                  && BYTEWISE_COLLATIONS.contains(collation)));
+    }
+    return columns;
+  }
+}

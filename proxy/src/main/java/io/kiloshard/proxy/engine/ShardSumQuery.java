@@ -1,0 +1,79 @@
+package io.kiloshard.proxy.engine;
+
+import io.kiloshard.core.json.Json;
+import io.kiloshard.core.shard.Description;
+import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.core.shard.Result;
+import io.kiloshard.core.shard.ShardCall;
+import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.proxy.engine.merge.Results;
+import io.kiloshard.proxy.gateway.Futures;
+import io.kiloshard.proxy.gateway.ShardGateway;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Supplies the last parameter of {@code query}: the sizes or counters that {@code measureSql}
+ * returns, summed over all shards. A time, whose key starts with {@code last_}, is the latest
+ * instead.
+ */
+record ShardSumQuery(PreparedQuery query, String measureSql) implements PreparedQuery {
+  private static final int MAX_REPLY_BYTES = 16 << 20;
+
+  /** The JSON document of {@code measureSql}. */
+  record Measurements(Map<String, Long> sums) {}
+
+  static PreparedQuery bindSizes(PreparedQuery query) {
+    return new ShardSumQuery(query, "SELECT kiloshard.measure_sizes()");
+  }
+
+  static PreparedQuery bindStatistics(PreparedQuery query) {
+    return new ShardSumQuery(query, "SELECT kiloshard.measure_statistics()");
+  }
+
+  @Override
+  public Description getDescription() {
+    Description full = query.getDescription();
+    return new Description(
+        Arrays.copyOf(full.parameterTypes(), full.parameterTypes().length - 1), full.fields());
+  }
+
+  @Override
+  public CompletableFuture<Result> execute(QueryContext context, Parameters parameters) {
+    ShardGateway gateway = context.getGateway();
+    var total = new Measurements(new HashMap<>());
+    return Futures.mapConcurrently(
+            gateway.getCatalog().shardIds(),
+            shardId ->
+                measureShard(gateway, shardId)
+                    .thenApply(
+                        measurements -> {
+                          measurements.sums.forEach(
+                              (key, value) ->
+                                  total.sums.merge(
+                                      key, value, key.startsWith("last_") ? Long::max : Long::sum));
+                          return shardId;
+                        }))
+        .thenCompose(_ -> query.execute(context, appendSums(parameters, total)));
+  }
+
+  @Override
+  public CompletableFuture<List<String>> explain(QueryContext context, Parameters parameters) {
+    return query.explain(context, appendSums(parameters, new Measurements(Map.of())));
+  }
+
+  private CompletableFuture<Measurements> measureShard(ShardGateway gateway, int shardId) {
+    return gateway
+        .executeOnShard(shardId, ShardCall.ofText(ShardStatement.Access.READ, measureSql))
+        .thenCompose(result -> Results.collectRows(result, MAX_REPLY_BYTES))
+        .thenApply(
+            result -> Json.decode(result.rows().decodeRows().getFirst()[0], Measurements.class));
+  }
+
+  private static Parameters appendSums(Parameters parameters, Measurements measurements) {
+    return parameters.appendValue(Parameters.TEXT_FORMAT, Json.encode(measurements));
+  }
+}

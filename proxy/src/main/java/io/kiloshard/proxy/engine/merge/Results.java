@@ -1,0 +1,112 @@
+package io.kiloshard.proxy.engine.merge;
+
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.shard.Result;
+import io.kiloshard.core.shard.RowBatch;
+import io.kiloshard.pgwire.value.RowBatchBuilder;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** Combines and consumes results that arrive in batches. Each method takes over its arguments. */
+public final class Results {
+  private static final CompletableFuture<Void> DONE = CompletableFuture.allOf();
+
+  private Results() {}
+
+  /**
+   * Returns the rows of one or more results, one result after the other. The command tag carries
+   * the sum of their row counts.
+   */
+  public static Result concatenate(List<Result> results) {
+    return new Concatenation(results).readBatch();
+  }
+
+  /** Reads a result to its end, as one batch. Fails with 54000 beyond {@code maxBytes}. */
+  public static CompletableFuture<Result> collectRows(Result result, int maxBytes) {
+    if (result.continuation() == null && result.rows().length() <= maxBytes) {
+      return CompletableFuture.completedFuture(result);
+    }
+    var output = new RowBatchBuilder();
+    return consumeBatches(
+            result,
+            rows -> {
+              appendWithinLimit(output, rows, maxBytes);
+              return DONE;
+            })
+        .thenApply(commandTag -> new Result(output.build(), commandTag, null));
+  }
+
+  /**
+   * Passes each batch to {@code consumer}, and fetches the next when its future ends. Returns the
+   * command tag. If the consumer fails, the result is closed.
+   */
+  public static CompletableFuture<String> consumeBatches(
+      Result result, Function<RowBatch, CompletableFuture<Void>> consumer) {
+    var commandTag = new CompletableFuture<String>();
+    consumeNextBatch(result, consumer, commandTag);
+    return commandTag;
+  }
+
+  /** Appends {@code rows}, or throws 54000 if {@code output} would exceed {@code maxBytes}. */
+  public static void appendWithinLimit(RowBatchBuilder output, RowBatch rows, int maxBytes) {
+    if (rows.length() > maxBytes - output.getLength()) {
+      throw new SqlException(
+              SqlState.PROGRAM_LIMIT_EXCEEDED,
+              "an intermediate result exceeds the limit of " + maxBytes + " bytes")
+          .withHint("Restrict the statement to fewer rows, or to one shard key.");
+    }
+    output.appendBatch(rows);
+  }
+
+  /** Discards the remaining rows of every result. */
+  public static CompletableFuture<Void> closeAll(Collection<Result> results) {
+    var futures = new ArrayList<CompletableFuture<Void>>();
+    for (Result result : results) {
+      if (result.continuation() != null) {
+        futures.add(result.continuation().close());
+      }
+    }
+    return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** If {@code future} fails, runs {@code cleanup} and then reports the original failure. */
+  public static <T> CompletableFuture<T> cleanUpOnFailure(
+      CompletableFuture<T> future, Supplier<CompletableFuture<?>> cleanup) {
+    return future.exceptionallyCompose(
+        failure ->
+            cleanup
+                .get()
+                .handle(
+                    (_, _) -> {
+                      throw SqlException.from(failure);
+                    }));
+  }
+
+  // Completes one shared future, since a chain of composed futures would grow with the result.
+  private static void consumeNextBatch(
+      Result result,
+      Function<RowBatch, CompletableFuture<Void>> consumer,
+      CompletableFuture<String> commandTag) {
+    Result.Continuation continuation = result.continuation();
+    CompletableFuture<Void> consumed =
+        cleanUpOnFailure(
+            DONE.thenCompose(_ -> consumer.apply(result.rows())), () -> closeAll(List.of(result)));
+    CompletableFuture<Void> step =
+        continuation == null
+            ? consumed.thenRun(() -> commandTag.complete(result.commandTag()))
+            : consumed
+                .thenCompose(_ -> continuation.fetchNext())
+                .thenAccept(next -> consumeNextBatch(next, consumer, commandTag));
+    step.whenComplete(
+        (_, failure) -> {
+          if (failure != null) {
+            commandTag.completeExceptionally(failure);
+          }
+        });
+  }
+}

@@ -1,0 +1,169 @@
+package io.kiloshard.proxy.engine.paging;
+
+import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.shard.FetchSizes;
+import io.kiloshard.core.shard.PageCall;
+import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.core.shard.Result;
+import io.kiloshard.core.shard.RowBatch;
+import io.kiloshard.core.shard.ShardCall;
+import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.core.shard.SortKey;
+import io.kiloshard.proxy.engine.merge.MergeStream;
+import io.kiloshard.proxy.engine.merge.RowRange;
+import io.kiloshard.proxy.gateway.ScatterGateway;
+import io.kiloshard.proxy.gateway.ShardResult;
+import io.kiloshard.sql.plan.CacheablePage;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies ORDER BY, OFFSET and LIMIT to the union of a query's results on several shards.
+ * Thread-safe.
+ */
+public final class ScatterPlan {
+  public static final long NO_LIMIT = Long.MAX_VALUE;
+
+  /** A longer page is streamed, since a page search holds all its rows in memory. */
+  private static final int MAX_PAGE_ROWS = 10_000;
+
+  /** Keeps the rank arithmetic from overflowing. */
+  private static final long MAX_SEARCH_OFFSET = Long.MAX_VALUE >> 16;
+
+  private final PageStatements statements;
+  private final int visibleColumnCount;
+  private final int columnCount;
+  private final boolean isSorted;
+  private final boolean withTies;
+  private final boolean isRepeatable;
+
+  /**
+   * Creates a plan.
+   *
+   * @param query without ORDER BY, OFFSET, LIMIT and locking clauses. Its visible columns are
+   *     followed by the hidden columns that {@code sortKeys} refer to
+   * @param sortKeys empty to concatenate the results
+   */
+  public ScatterPlan(
+      ShardStatement query,
+      int visibleColumnCount,
+      List<SortKey> sortKeys,
+      boolean withTies,
+      String lockingClause,
+      @Nullable CacheablePage cacheable) {
+    String locking = lockingClause.strip();
+    this.statements = new PageStatements(query, sortKeys, withTies, locking, cacheable);
+    this.visibleColumnCount = visibleColumnCount;
+    this.withTies = withTies;
+    columnCount =
+        sortKeys.stream()
+            .mapToInt(key -> key.columnIndex() + 1)
+            .reduce(visibleColumnCount, Math::max);
+    isSorted = !sortKeys.isEmpty();
+    isRepeatable = locking.isEmpty() && query.access() == ShardStatement.Access.READ;
+  }
+
+  /** Returns the selected rows without the hidden columns. Neither count may be negative. */
+  public CompletableFuture<Result> execute(
+      ScatterGateway gateway, BucketSet buckets, Parameters parameters, long offset, long limit) {
+    var range = new RowRange(limit == 0 ? 0 : offset, limit, withTies);
+    Parameters arguments = parameters.withBinaryColumns(visibleColumnCount, columnCount);
+    if (!canSearchPage(range)) {
+      return streamRows(gateway, buckets, arguments, range);
+    }
+    return findPage(gateway, buckets, arguments, range)
+        .thenCompose(
+            page ->
+                page.isPresent()
+                    ? CompletableFuture.completedFuture(Result.ofRows(page.get()))
+                    : streamRows(gateway, buckets, arguments, range));
+  }
+
+  /** Returns all rows of each shard, sorted and with their hidden columns. */
+  public CompletableFuture<List<Result>> readShards(
+      ScatterGateway gateway, BucketSet buckets, Parameters parameters) {
+    return scatterQuery(
+        gateway, buckets, parameters.withBinaryColumns(visibleColumnCount, columnCount), NO_LIMIT);
+  }
+
+  /** Returns {@code range} of the results of {@link #readShards}. */
+  public CompletableFuture<Result> mergeResults(List<Result> results, RowRange range) {
+    return MergeStream.mergeResults(
+        results, statements.getRowComparator(), visibleColumnCount, range);
+  }
+
+  /** Returns the lines that EXPLAIN prints for an execution on {@code shardCount} shards. */
+  public List<String> explain(int shardCount, Parameters parameters, long offset, long limit) {
+    var range = new RowRange(offset, limit, withTies);
+    if (!canSearchPage(range)) {
+      return List.of(
+          "Merge: " + (isSorted ? "sorted stream" : "concatenation"),
+          "Shard Query: " + statements.getLimitedStatement(range.getEnd()).sql());
+    }
+    if (PageSearch.isShallow(range)) {
+      PageCall call = statements.createPageCall(parameters);
+      IndexedPageSearch.EntryQuery entries = statements.createEntryQuery(parameters);
+      String agentMethod = call.lookup() == null ? "merged in agents" : "cached in agents";
+      return List.of(
+          "Merge: sorted page, "
+              + (entries == null ? agentMethod : "using global index " + entries.indexName()),
+          "Shard Query: " + call.query().statement().sql());
+    }
+    if (offset > PageSearch.getSampleBudget(shardCount)) {
+      return List.of(
+          "Merge: rank search",
+          "Sample Query: " + statements.getSampleStatement().sql(),
+          "Shard Query: "
+              + statements.createRowCall(Parameters.EMPTY, offset, 0).statement().sql());
+    }
+    int fetchCount =
+        FetchSizes.estimateFetchCount((int) range.getEnd(), 1.0 / Math.max(shardCount, 1), 1);
+    return List.of(
+        "Merge: sorted page with refill",
+        "Shard Query: " + statements.getLimitedStatement(fetchCount).sql());
+  }
+
+  private CompletableFuture<Optional<RowBatch>> findPage(
+      ScatterGateway gateway, BucketSet buckets, Parameters parameters, RowRange range) {
+    var search = new PageSearch(gateway, statements, parameters, range, visibleColumnCount);
+    // Entries commit apart from their transaction, whose snapshot therefore lacks its own.
+    IndexedPageSearch.EntryQuery entries =
+        PageSearch.isShallow(range) && !gateway.hasSingleSnapshot()
+            ? statements.createEntryQuery(parameters)
+            : null;
+    return entries == null
+        ? search.findPage(buckets)
+        : new IndexedPageSearch(gateway, statements, parameters, range, visibleColumnCount)
+            .findPage(buckets, entries)
+            .thenCompose(
+                page ->
+                    page.isPresent()
+                        ? CompletableFuture.completedFuture(page)
+                        : search.findPage(buckets));
+  }
+
+  private boolean canSearchPage(RowRange range) {
+    return isSorted
+        && isRepeatable
+        && !withTies
+        && range.limit() > 0
+        && range.limit() <= MAX_PAGE_ROWS
+        && range.offset() <= MAX_SEARCH_OFFSET;
+  }
+
+  private CompletableFuture<Result> streamRows(
+      ScatterGateway gateway, BucketSet buckets, Parameters parameters, RowRange range) {
+    return scatterQuery(gateway, buckets, parameters, range.getEnd())
+        .thenCompose(results -> mergeResults(results, range));
+  }
+
+  private CompletableFuture<List<Result>> scatterQuery(
+      ScatterGateway gateway, BucketSet buckets, Parameters parameters, long rowCount) {
+    var call = new ShardCall(statements.getLimitedStatement(rowCount), parameters);
+    return gateway
+        .scatterCall(buckets, _ -> call)
+        .thenApply(replies -> replies.stream().map(ShardResult::result).toList());
+  }
+}

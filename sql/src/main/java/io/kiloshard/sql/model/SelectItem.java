@@ -1,6 +1,0 @@
-package io.kiloshard.sql.model;
-
-import org.jspecify.annotations.Nullable;
-
-/** An entry of a select list or of RETURNING. */
-public record SelectItem(Span span, Expression expression, @Nullable String alias) {}

@@ -1,0 +1,180 @@
+package io.kiloshard.sql.plan;
+
+import static java.util.stream.Collectors.joining;
+
+import io.kiloshard.core.catalog.Column;
+import io.kiloshard.core.catalog.SqlText;
+import io.kiloshard.core.catalog.Table;
+import io.kiloshard.core.catalog.TypeOids;
+import io.kiloshard.core.shard.Description;
+import io.kiloshard.core.shard.Effects;
+import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.core.shard.ShardCall;
+import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.core.shard.WriteScope;
+import io.kiloshard.core.shard.WriteScope.PartitionColumn;
+import io.kiloshard.sql.analysis.Analysis;
+import io.kiloshard.sql.analysis.Block;
+import io.kiloshard.sql.analysis.Comparison;
+import io.kiloshard.sql.analysis.EffectAnalyzer;
+import io.kiloshard.sql.rewrite.InsertDefaults;
+import io.kiloshard.sql.syntax.Expression;
+import io.kiloshard.sql.syntax.Insert;
+import io.kiloshard.sql.syntax.Modification;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells agents which cached pages a write invalidates.
+ *
+ * @param scope null if the statement may change any table
+ * @param returningSuffix the text that makes the statement return its rows' partition columns
+ */
+public record Invalidation(
+    @Nullable WriteScope scope, String returningSuffix, int visibleColumnCount, Effects effects) {
+
+  private static final Set<Integer> HASHABLE_TYPES =
+      Set.of(
+          TypeOids.INT2,
+          TypeOids.INT4,
+          TypeOids.INT8,
+          TypeOids.TEXT,
+          TypeOids.VARCHAR,
+          TypeOids.UUID);
+
+  private static final Set<String> EXACT_CAST_TYPES =
+      Set.of("int2", "int4", "int8", "numeric", "text", "varchar", "uuid");
+
+  /** Returns the scope that names only the written tables, or null if they are not all known. */
+  public static @Nullable WriteScope findTableScope(Analysis analysis) {
+    var tables = new ArrayList<Table>();
+    for (Block write : analysis.writes()) {
+      Table table = write.findWrittenTable();
+      if (table == null) {
+        return null;
+      }
+      tables.add(table);
+    }
+    return WriteScope.ofTables(tables);
+  }
+
+  public static Invalidation planInvalidation(Analysis analysis, Description description) {
+    WriteScope tableScope = findTableScope(analysis);
+    Table table =
+        analysis.writes().equals(List.of(analysis.root()))
+            ? analysis.root().findWrittenTable()
+            : null;
+    List<Column> columns = table == null ? List.of() : listPartitionColumns(table);
+    if (tableScope == null
+        || table == null
+        || columns.isEmpty()
+        || !canListPartitions(analysis.root(), table, columns, description.parameterTypes())) {
+      return new Invalidation(tableScope, "", 0, EffectAnalyzer.findEffects(analysis));
+    }
+    int visibleColumnCount = description.fields() == null ? 0 : description.fields().size();
+    String qualifier = analysis.root().getSources().getFirst().getQualifier();
+    return new Invalidation(
+        new WriteScope(
+            tableScope.tables(),
+            columns.stream().map(column -> describeColumn(table, column)).toList(),
+            visibleColumnCount > 0,
+            describeTarget(analysis.root(), qualifier)),
+        columns.stream()
+            .map(column -> qualifier + '.' + SqlText.quoteIdentifier(column.name()))
+            .collect(joining(", ", visibleColumnCount > 0 ? ", " : " RETURNING ", "")),
+        visibleColumnCount,
+        EffectAnalyzer.findEffects(analysis));
+  }
+
+  /** Creates the statement for {@code sql}, which must not end with a semicolon or a comment. */
+  public ShardStatement createStatement(
+      ShardStatement.Access access, String sql, int[] parameterTypes) {
+    return new ShardStatement(sql + returningSuffix, null, parameterTypes, access, scope, effects);
+  }
+
+  /** Creates a call of a statement from {@link #createStatement}. */
+  public ShardCall createCall(ShardStatement statement, Parameters parameters) {
+    return new ShardCall(
+        statement,
+        scope == null || returningSuffix.isEmpty()
+            ? parameters
+            : parameters.withBinaryColumns(
+                visibleColumnCount, visibleColumnCount + scope.partitionColumns().size()));
+  }
+
+  /** Returns the first columns of composite indexes, by which pages are selected across shards. */
+  public static List<Column> listPartitionColumns(Table table) {
+    return table.indexes().stream()
+        .filter(index -> table.isDistributed() && index.keys().size() > 1)
+        .map(index -> index.keys().getFirst().column())
+        .filter(name -> !name.equals(table.shardKey()) && !name.equals(table.routingId()))
+        .distinct()
+        .flatMap(name -> table.findColumn(name).stream())
+        .filter(
+            column ->
+                HASHABLE_TYPES.contains(column.typeOid())
+                    && column.collation() == null
+                    && column.generation() != Column.Generation.COMPUTED)
+        .toList();
+  }
+
+  public static PartitionColumn describeColumn(Table table, Column column) {
+    return new PartitionColumn((table.name() + "." + column.name()).hashCode(), column.typeOid());
+  }
+
+  private static WriteScope.@Nullable Target describeTarget(Block write, String qualifier) {
+    List<String> assignedColumns =
+        write.getStatement().getAssignments().stream()
+            .flatMap(assignment -> assignment.columns().stream())
+            .toList();
+    boolean isDelete = write.getStatement() instanceof Modification && assignedColumns.isEmpty();
+    return isDelete ? null : new WriteScope.Target(qualifier, assignedColumns);
+  }
+
+  /** Many integers can equal one floating-point value. */
+  private static boolean isComparedExactly(Expression value, int[] parameterTypes) {
+    return switch (value) {
+      case Expression.Cast cast -> EXACT_CAST_TYPES.contains(cast.typeName());
+      case Expression.Parameter parameter ->
+          HASHABLE_TYPES.contains(parameterTypes[parameter.number() - 1])
+              || parameterTypes[parameter.number() - 1] == TypeOids.NUMERIC;
+      default -> true;
+    };
+  }
+
+  /** RETURNING has only a row's new values, and must stay small. */
+  private static boolean canListPartitions(
+      Block write, Table table, List<Column> columns, int[] parameterTypes) {
+    if (write.getStatement().getAssignments().stream()
+        .anyMatch(
+            assignment ->
+                columns.stream()
+                    .anyMatch(column -> assignment.columns().contains(column.name())))) {
+      return false;
+    }
+    if (write.getStatement() instanceof Insert insert) {
+      var rows = InsertDefaults.findValuesRows(insert);
+      return rows != null && rows.size() <= WriteScope.MAX_LISTED_ROWS;
+    }
+    var modification = (Modification) write.getStatement();
+    if (modification.where() == null || !modification.from().isEmpty()) {
+      return false;
+    }
+    var fixedColumns = new HashSet<String>();
+    for (Expression conjunct :
+        Comparison.flattenOperands(modification.where(), Expression.Operator.AND)) {
+      Comparison comparison = Comparison.matchExpression(conjunct);
+      if (comparison != null
+          && comparison.direction() == 0
+          && comparison.values().stream()
+              .allMatch(value -> isComparedExactly(value, parameterTypes))) {
+        comparison.columns().forEach(column -> fixedColumns.add(column.names().getLast()));
+      }
+    }
+    return table.indexes().stream()
+        .anyMatch(index -> index.unique() && fixedColumns.containsAll(index.getColumnNames()));
+  }
+}

@@ -1,0 +1,133 @@
+package io.kiloshard.sql.plan;
+
+import static io.kiloshard.core.catalog.SqlText.quoteIdentifier;
+import static java.util.stream.Collectors.joining;
+
+import io.kiloshard.core.catalog.Table;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.sql.analysis.Analysis;
+import io.kiloshard.sql.analysis.Source;
+import io.kiloshard.sql.syntax.Insert;
+import io.kiloshard.sql.syntax.Modification;
+import io.kiloshard.sql.syntax.Statement;
+import java.util.List;
+import java.util.StringJoiner;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/**
+ * The statements of a write to a reference table: the client's, which also returns the changed
+ * rows, and the one that applies those rows to another copy.
+ */
+public final class ReferenceWritePlan {
+  private final Table table;
+  private final boolean isInsert;
+  private final List<String> keyNames;
+  private final List<String> assignedNames;
+
+  /** The columns that travel from the home copy to the others. */
+  private final List<String> shippedNames;
+
+  private final String homeSql;
+
+  public ReferenceWritePlan(Analysis analysis, Table table) {
+    this.table = table;
+    Statement statement = analysis.root().getStatement();
+    isInsert = statement instanceof Insert;
+    List<String> storedNames = table.listStoredColumnNames();
+    keyNames = table.findPrimaryKey().orElseThrow().getColumnNames();
+    assignedNames =
+        statement.getAssignments().stream()
+            .flatMap(assignment -> assignment.columns().stream())
+            .distinct()
+            .toList();
+    shippedNames =
+        isInsert
+            ? storedNames
+            : Stream.concat(keyNames.stream(), assignedNames.stream()).distinct().toList();
+    checkSupported(analysis);
+    boolean hasReturning =
+        !(statement instanceof Insert insert
+                ? insert.returning()
+                : ((Modification) statement).returning())
+            .isEmpty();
+    String qualifier = analysis.root().getSources().getFirst().getQualifier();
+    homeSql =
+        statement.span().getText(analysis.sql())
+            + (hasReturning ? ", " : " RETURNING ")
+            + formatList(shippedNames, name -> qualifier + '.' + name);
+  }
+
+  /** Returns the client's statement, with {@link #getColumnCount} more entries in RETURNING. */
+  public String getHomeSql() {
+    return homeSql;
+  }
+
+  public int getColumnCount() {
+    return shippedNames.size();
+  }
+
+  /** Returns the statement for another copy. Its parameters are the returned values, row by row. */
+  public String formatApplySql(int rowCount) {
+    String target = table.name().toSql();
+    String columns = formatList(shippedNames, name -> name);
+    if (isInsert) {
+      String insert =
+          "INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE %s"
+              .formatted(target, columns, formatValues(rowCount));
+      return assignedNames.isEmpty()
+          ? insert
+          : "%s ON CONFLICT (%s) DO UPDATE SET %s"
+              .formatted(insert, formatList(keyNames, name -> name), formatAssignments("excluded"));
+    }
+    String join =
+        "(%s) AS changed (%s) WHERE %s = %s"
+            .formatted(
+                formatValues(rowCount),
+                columns,
+                formatIdentity("target"),
+                formatIdentity("changed"));
+    return assignedNames.isEmpty()
+        ? "DELETE FROM %s AS target USING %s".formatted(target, join)
+        : "UPDATE %s AS target SET %s FROM %s"
+            .formatted(target, formatAssignments("changed"), join);
+  }
+
+  private void checkSupported(Analysis analysis) {
+    if (analysis.root().getSubtreeSources().stream().anyMatch(Source::isDistributed)) {
+      throw SqlException.unsupported(
+          "reading a sharded table is not supported in this write to reference table "
+              + table.name(),
+          "Query the sharded table in a separate statement, or use INSERT ... SELECT.");
+    }
+  }
+
+  private String formatAssignments(String source) {
+    return formatList(assignedNames, name -> name + " = " + source + '.' + name);
+  }
+
+  private String formatIdentity(String qualifier) {
+    return '(' + formatList(keyNames, name -> qualifier + '.' + name) + ')';
+  }
+
+  private String formatValues(int rowCount) {
+    List<String> typeNames =
+        shippedNames.stream().map(name -> table.findColumn(name).orElseThrow().typeName()).toList();
+    var rows = new StringJoiner(", ", "VALUES ", "");
+    int parameterNumber = 0;
+    for (int rowIndex = 0; rowIndex < rowCount; rowIndex++) {
+      var row = new StringJoiner(", ", "(", ")");
+      for (String typeName : typeNames) {
+        row.add("$" + ++parameterNumber + "::" + typeName);
+      }
+      rows.add(row.toString());
+    }
+    return rows.toString();
+  }
+
+  private static String formatList(List<String> names, UnaryOperator<String> formatter) {
+    return names.stream()
+        .map(name -> formatter.apply(quoteIdentifier(name)))
+        .collect(joining(", "));
+  }
+}

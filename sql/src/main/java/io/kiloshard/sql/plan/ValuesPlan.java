@@ -1,0 +1,37 @@
+package io.kiloshard.sql.plan;
+
+import io.kiloshard.sql.analysis.KeyValue;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An INSERT ... VALUES, taken apart so that any subset of its rows can go to a shard. The client's
+ * parameters are followed by one for each generated ID, then by one for each evaluated cell.
+ *
+ * @param evaluatedCells the expressions to evaluate before the rows can be routed
+ */
+public record ValuesPlan(
+    SqlTemplate prefix,
+    List<Row> rows,
+    SqlTemplate suffix,
+    int generatedIdCount,
+    List<SqlTemplate> evaluatedCells) {
+  /**
+   * One row.
+   *
+   * @param key null in an unsharded table
+   * @param explicitId the client's value for the table's routing ID
+   * @param idParameterIndexes the parameters of the generated IDs that must carry the row's bucket
+   * @param cellParameterIndexes for each cell the parameter that it consists of, or -1
+   */
+  public record Row(
+      SqlTemplate text,
+      @Nullable KeyValue key,
+      @Nullable KeyValue explicitId,
+      int[] idParameterIndexes,
+      int[] cellParameterIndexes) {}
+
+  public RenumberedSql renderInsert(List<Row> selectedRows) {
+    return SqlTemplate.renderList(prefix, selectedRows.stream().map(Row::text).toList(), suffix);
+  }
+}

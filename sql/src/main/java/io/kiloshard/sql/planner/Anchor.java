@@ -1,0 +1,125 @@
+package io.kiloshard.sql.planner;
+
+import io.kiloshard.sql.analysis.Block;
+import io.kiloshard.sql.analysis.Block.Trait;
+import io.kiloshard.sql.analysis.Functions;
+import io.kiloshard.sql.analysis.Source;
+import io.kiloshard.sql.syntax.FromItem;
+import io.kiloshard.sql.syntax.Query;
+import io.kiloshard.sql.syntax.QueryBody;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The table whose buckets divide a block's FROM and WHERE: each input row derives from exactly one
+ * of its rows. Tables that are joined to it within buckets are read in place, so only the anchor
+ * needs the bucket filter.
+ *
+ * @param tables one table, or one for each operand of a UNION ALL
+ */
+record Anchor(List<Source> tables) {
+  /** Stands for a step that runs on one shard, where no distributed table is complete. */
+  static final Anchor NONE = new Anchor(List.of());
+
+  /** Returns the anchor that leaves the least data to move, or null if the block has none. */
+  static @Nullable Anchor chooseAnchor(Block block) {
+    return block.getSubtreeSources().stream().anyMatch(Anchor::isVolatileFunction)
+        ? null
+        : chooseBest(block, findCandidates(block));
+  }
+
+  /** PostgreSQL calls a function in FROM once, whereas each shard would call it again. */
+  private static boolean isVolatileFunction(Source source) {
+    return source.getItem() instanceof FromItem.FunctionTable function
+        && function.calls().stream().anyMatch(call -> call.containsMatch(Functions::isVolatile));
+  }
+
+  /** Tests whether a step with this anchor finds all relevant rows of {@code source} in place. */
+  boolean coversSource(Source source) {
+    return source.isDistributed()
+        ? tables.stream().anyMatch(source::isColocatedWith)
+        : tables.isEmpty() || !source.isHome();
+  }
+
+  boolean groupsWithinBuckets(Block block) {
+    return block.getSelect() == null || block.groupsWithinBuckets(tables.getFirst());
+  }
+
+  private static @Nullable Anchor chooseBest(Block block, List<Anchor> candidates) {
+    Comparator<Anchor> byCoveredCount =
+        Comparator.comparingLong(
+            anchor -> block.getSubtreeSources().stream().filter(anchor::coversSource).count());
+    return candidates.stream()
+        .max(
+            byCoveredCount
+                .thenComparing(anchor -> !anchor.isLookupTarget())
+                .thenComparing(anchor -> anchor.groupsWithinBuckets(block)))
+        .orElse(null);
+  }
+
+  /** A table that another refers to by its key is usually the smaller, and so the one to move. */
+  private boolean isLookupTarget() {
+    for (Source.Lookup lookup : tables.getFirst().getLookups()) {
+      Source partner = lookup.partner().getSource();
+      if (lookup.column().getKey() != null && partner != null && !coversSource(partner)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static List<Anchor> findCandidates(Block block) {
+    if (block.getStatement() instanceof Query query
+        && query.body() instanceof QueryBody.SetOperation operation) {
+      return operation.isUnionAll() && !block.hasTrait(Trait.RECURSIVE)
+          ? findUnionCandidate(block, operation)
+          : List.of();
+    }
+    var candidates = new ArrayList<Anchor>();
+    for (Source source : block.getSources()) {
+      Block subquery = source.getSubquery();
+      if (source.isNullable()) {
+        continue;
+      }
+      if (source.isDistributed()) {
+        candidates.add(new Anchor(List.of(source)));
+      } else if (subquery != null
+          && (subquery.getSortTerms().isEmpty() || ignoresInputOrder(block))) {
+        candidates.addAll(findDividingCandidates(subquery));
+      }
+    }
+    return candidates;
+  }
+
+  /** PostgreSQL keeps a subquery's order, and queries such as json_agg over it rely on that. */
+  private static boolean ignoresInputOrder(Block block) {
+    return block.hasTrait(Trait.AGGREGATED)
+        ? block.getAggregates().stream().allMatch(SplitPlanner::isDecomposable)
+        : !block.getSortTerms().isEmpty() && !block.hasWindows();
+  }
+
+  /** Returns the candidates whose buckets also divide the block's result. */
+  private static List<Anchor> findDividingCandidates(Block block) {
+    if (((Query) block.getStatement()).hasRowLimit() || block.isEvaluatedOnce()) {
+      return List.of();
+    }
+    return findCandidates(block).stream()
+        .filter(
+            anchor -> block.getSelect() == null || block.isPartitionedBy(anchor.tables.getFirst()))
+        .toList();
+  }
+
+  private static List<Anchor> findUnionCandidate(Block block, QueryBody.SetOperation operation) {
+    var tables = new ArrayList<Source>();
+    for (Block.Nested operand : block.getNestedBlocks().subList(0, operation.operands().size())) {
+      Anchor anchor = chooseBest(operand.block(), findDividingCandidates(operand.block()));
+      if (anchor == null || !operand.block().getSortTerms().isEmpty()) {
+        return List.of();
+      }
+      tables.addAll(anchor.tables);
+    }
+    return List.of(new Anchor(tables));
+  }
+}

@@ -1,0 +1,242 @@
+package io.kiloshard.sql.planner;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kiloshard.core.catalog.TypeOids;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.shard.Description;
+import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.core.shard.ShardStatement.Access;
+import io.kiloshard.sql.analysis.Analysis;
+import io.kiloshard.sql.analysis.Analysis.Feature;
+import io.kiloshard.sql.analysis.Block;
+import io.kiloshard.sql.analysis.Block.Trait;
+import io.kiloshard.sql.analysis.BucketConstraint;
+import io.kiloshard.sql.analysis.EffectAnalyzer;
+import io.kiloshard.sql.analysis.Source;
+import io.kiloshard.sql.analysis.SourceColumn;
+import io.kiloshard.sql.plan.DistributedPlan;
+import io.kiloshard.sql.plan.Invalidation;
+import io.kiloshard.sql.plan.LimitClause;
+import io.kiloshard.sql.plan.ResultColumn;
+import io.kiloshard.sql.plan.Step;
+import io.kiloshard.sql.planner.TableFetcher.Selectivity;
+import io.kiloshard.sql.syntax.Query;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Plans a SELECT, UPDATE or DELETE that needs more than one bucket. */
+public final class DistributedPlanner {
+  private static final String SINGLE_KEY_HINT =
+      "Restrict every sharded table to one shard key value, or split the statement.";
+
+  private final Analysis analysis;
+  private final Block root;
+  private final Description description;
+  private final ColumnDescriber describer;
+
+  private DistributedPlanner(
+      Analysis analysis, Description description, ColumnDescriber describer) {
+    this.analysis = analysis;
+    this.root = analysis.root();
+    this.description = description;
+    var described = new HashMap<ShardStatement, List<ResultColumn>>();
+    this.describer = query -> described.computeIfAbsent(query, _ -> describeStep(describer, query));
+  }
+
+  /**
+   * Returns equivalent plans, the most promising first. There are no statistics on which side of a
+   * join is small, so the next plan is for when an intermediate result exceeds its size limit.
+   *
+   * @param description the statement's description by a shard, which also proves that it is valid
+   */
+  public static List<DistributedPlan> planStatement(
+      Analysis analysis, Description description, ColumnDescriber describer) {
+    var planner = new DistributedPlanner(analysis, description, describer);
+    planner.checkSupported();
+    return analysis.root().getStatement() instanceof Query
+        ? planner.planAlternatives()
+        : List.of(planner.planModification());
+  }
+
+  private void checkSupported() {
+    if (analysis.writes().stream().anyMatch(write -> write != root)) {
+      throw SqlException.unsupported(
+          "a write inside WITH is not supported across shards", SINGLE_KEY_HINT);
+    }
+    if (analysis.hasFeature(Feature.WRITES_HOME)) {
+      throw SqlException.unsupported(
+          "sequence, advisory lock and transaction ID functions are not supported together with sharded tables",
+          "Call the function in a separate statement.");
+    }
+    if (analysis.hasFeature(Feature.SHARD_LOCAL_VALUE)) {
+      throw SqlException.unsupported(
+          "ctid, tableoid and functions of one server are not supported across shards",
+          "Identify rows by their primary key.");
+    }
+    if (analysis.hasFeature(Feature.AMBIGUOUS_NAMES)) {
+      throw SqlException.unsupported(
+          "an unqualified column in a subquery over a function or system relation is not supported across shards",
+          "Qualify the subquery's columns with their table's name.");
+    }
+  }
+
+  private DistributedPlan planModification() {
+    QueryPlanner planner = createPlanner(true);
+    PlanBuilder builder = planner.getBuilder();
+    Source target = root.getSources().getFirst();
+    Step step =
+        target.isDistributed()
+            ? planner.createScatter(
+                new Anchor(List.of(target)), Access.WRITE, writer -> writer.renderBlock(root))
+            : builder.createStep(
+                new StepWriter(planner, Anchor.NONE, 0).renderBlock(root),
+                null,
+                BucketConstraint.HOME,
+                Access.WRITE);
+    planner.checkLocks();
+    return builder.buildPlan(step, false);
+  }
+
+  private List<DistributedPlan> planAlternatives() {
+    var plans = new ArrayList<DistributedPlan>();
+    QueryPlanner broadcasting = createPlanner(true);
+    plans.add(finishQuery(broadcasting, broadcasting.planQuery(root), false));
+    if (!broadcasting.getFetcher().hasFetchedTables()) {
+      return plans;
+    }
+    boolean prefersGathering =
+        root.getSubtreeSources().stream()
+            .filter(
+                source -> source.isDistributed() && !broadcasting.getFetcher().isFetched(source))
+            .anyMatch(DistributedPlanner::isSelective);
+    QueryPlanner gathering = createPlanner(false);
+    addAlternative(
+        plans,
+        prefersGathering ? 0 : 1,
+        () -> finishQuery(gathering, gathering.planQuery(root), false));
+    addAlternative(plans, 0, this::planPrefixLookup);
+    return plans;
+  }
+
+  private static boolean isSelective(Source source) {
+    return TableFetcher.estimateSelectivity(source).compareTo(Selectivity.EQUALITY) >= 0;
+  }
+
+  /** One valid plan exists, so an alternative that is refused is only left out. */
+  private static void addAlternative(
+      List<DistributedPlan> plans, int index, Supplier<@Nullable DistributedPlan> alternative) {
+    try {
+      DistributedPlan plan = alternative.get();
+      if (plan != null
+          && plans.stream()
+              .noneMatch(other -> other.intermediates().equals(plan.intermediates()))) {
+        plans.add(index, plan);
+      }
+    } catch (SqlException error) {
+      if (!error.hasSqlState(SqlState.FEATURE_NOT_SUPPORTED)) {
+        throw error;
+      }
+    }
+  }
+
+  /**
+   * Plans a page that one table orders. Joining a prefix of that table yields a prefix of the
+   * result, so the other tables are needed only for the keys in it.
+   */
+  private @Nullable DistributedPlan planPrefixLookup() {
+    var query = (Query) root.getStatement();
+    LimitClause range = LimitClause.extractRange(query, description.parameterTypes());
+    if (range == null
+        || query.limit() == null
+        || query.withTies()
+        || root.hasTrait(Trait.AGGREGATED)
+        || root.hasTrait(Trait.UNKNOWN_OUTPUTS)
+        || root.hasWindows()
+        || !root.getDistinctTerms().isEmpty()) {
+      return null;
+    }
+    Source driver =
+        root.getSources().stream()
+            .filter(
+                source -> source.isDistributed() && !source.isNullable() && determinesOrder(source))
+            .max(Comparator.comparing(TableFetcher::estimateSelectivity))
+            .orElse(null);
+    QueryPlanner planner = createPlanner(false);
+    return driver != null && planner.getFetcher().fetchPrefix(root, driver, range)
+        ? finishQuery(planner, planner.planOnOneShard(root), true)
+        : null;
+  }
+
+  /** Only plain columns qualify, because a set-returning expression would multiply the rows. */
+  private boolean determinesOrder(Source source) {
+    return root.getSortTerms().stream()
+        .allMatch(term -> term.column() != null && term.column().getSource() == source);
+  }
+
+  private DistributedPlan finishQuery(QueryPlanner planner, Step step, boolean readsPrefix) {
+    DistributedPlan plan = planner.getBuilder().buildPlan(step, readsPrefix);
+    planner.checkLocks();
+    checkDomainsUnused(plan);
+    List<Integer> actualTypes =
+        planner.getBuilder().describeColumns(step).stream().map(ResultColumn::typeOid).toList();
+    List<Integer> expectedTypes =
+        requireNonNull(description.fields()).stream().map(Description.Field::typeOid).toList();
+    if (!maskUserTypes(actualTypes).equals(maskUserTypes(expectedTypes))) {
+      throw SqlException.unsupported(
+          "the result columns of this query cannot be reproduced across shards",
+          "List the columns instead of a star, and qualify those of JOIN USING.");
+    }
+    return plan;
+  }
+
+  /** An intermediate result has the base type of each domain. */
+  private void checkDomainsUnused(DistributedPlan plan) {
+    if (analysis.hasFeature(Feature.INSPECTS_TYPES)
+        && !plan.intermediates().isEmpty()
+        && root.getSubtreeSources().stream()
+            .flatMap(source -> source.getReferencedColumns().stream())
+            .map(SourceColumn::findDefinition)
+            .anyMatch(column -> column != null && TypeOids.isUserDefined(column.typeOid()))) {
+      throw SqlException.unsupported(
+          "pg_typeof is not supported together with values of user-defined types that move between shards",
+          SINGLE_KEY_HINT);
+    }
+  }
+
+  private static List<Integer> maskUserTypes(List<Integer> typeOids) {
+    return typeOids.stream()
+        .map(oid -> TypeOids.isUserDefined(oid) ? TypeOids.UNSPECIFIED : oid)
+        .toList();
+  }
+
+  private QueryPlanner createPlanner(boolean broadcastsTables) {
+    return new QueryPlanner(
+        analysis,
+        new PlanBuilder(
+            description.parameterTypes(),
+            describer,
+            Invalidation.findTableScope(analysis),
+            EffectAnalyzer.findEffects(analysis)),
+        broadcastsTables);
+  }
+
+  /** The client's statement is valid, so a step that a shard rejects is a limit of the planner. */
+  private static List<ResultColumn> describeStep(ColumnDescriber describer, ShardStatement query) {
+    try {
+      return describer.describeColumns(query);
+    } catch (SqlException error) {
+      if (!error.getSqlState().startsWith("42")
+          || error.hasSqlState(SqlState.INSUFFICIENT_PRIVILEGE)) {
+        throw error;
+      }
+      throw SqlException.unsupported(
+          "this query cannot be divided between shards: " + error.getMessage(), SINGLE_KEY_HINT);
+    }
+  }
+}

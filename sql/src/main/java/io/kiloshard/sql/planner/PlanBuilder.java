@@ -1,0 +1,162 @@
+package io.kiloshard.sql.planner;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kiloshard.core.catalog.TypeOids;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.shard.Effects;
+import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.core.shard.ShardStatement.Access;
+import io.kiloshard.core.shard.WriteScope;
+import io.kiloshard.sql.analysis.BucketConstraint;
+import io.kiloshard.sql.analysis.ObjectIdentifiers;
+import io.kiloshard.sql.plan.DistributedPlan;
+import io.kiloshard.sql.plan.Intermediate;
+import io.kiloshard.sql.plan.LimitClause;
+import io.kiloshard.sql.plan.Merge;
+import io.kiloshard.sql.plan.ResultColumn;
+import io.kiloshard.sql.plan.Step;
+import io.kiloshard.sql.syntax.Lexer;
+import io.kiloshard.sql.syntax.SortItem;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Creates the steps of one plan and numbers the parameters that carry results between them. */
+final class PlanBuilder {
+  /** The protocol allows 65,535, of which the bucket filter and paging take a few. */
+  private static final int MAX_PARAMETER_COUNT = 65_500;
+
+  private final ColumnDescriber describer;
+  private final List<Intermediate> intermediates = new ArrayList<>();
+  private final @Nullable WriteScope writeScope;
+  private final Effects effects;
+  private int[] parameterTypes;
+
+  PlanBuilder(
+      int[] clientParameterTypes,
+      ColumnDescriber describer,
+      @Nullable WriteScope writeScope,
+      Effects effects) {
+    this.effects = effects;
+    this.writeScope = writeScope;
+    this.parameterTypes = clientParameterTypes;
+    this.describer = describer;
+  }
+
+  int[] getParameterTypes() {
+    return parameterTypes;
+  }
+
+  Step createStep(
+      String sql, @Nullable String filteredSql, BucketConstraint buckets, Access access) {
+    BitSet usedParameters = Lexer.findParameters(Lexer.tokenize(sql));
+    // A shard cannot infer the type of a parameter that the step does not use.
+    int[] types = new int[parameterTypes.length];
+    Arrays.setAll(
+        types, index -> usedParameters.get(index) ? parameterTypes[index] : TypeOids.TEXT);
+    return new Step(
+        new ShardStatement(sql, filteredSql, types, access, writeScope, effects),
+        usedParameters,
+        buckets,
+        null);
+  }
+
+  List<ResultColumn> describeColumns(Step step) {
+    List<ResultColumn> columns = describer.describeColumns(step.statement());
+    return step.merge() == null ? columns : columns.subList(0, step.merge().visibleColumnCount());
+  }
+
+  /**
+   * Returns {@code scatter} merged by its last columns, one for each entry of {@code orderBy}, or
+   * null if the proxy cannot compare them.
+   */
+  @Nullable Step mergeRows(
+      Step scatter,
+      List<SortItem> orderBy,
+      LimitClause range,
+      String locking,
+      @Nullable Intermediate lockCandidates) {
+    List<ResultColumn> columns = describeColumns(scatter);
+    int visibleCount = columns.size() - orderBy.size();
+    var sortColumns = new ArrayList<Merge.SortColumn>();
+    for (SortItem item : orderBy) {
+      ResultColumn column = columns.get(visibleCount + sortColumns.size());
+      if (item.usesOperator() || !column.isComparable()) {
+        return null;
+      }
+      sortColumns.add(new Merge.SortColumn(column.typeOid(), item.descending(), item.nullsFirst()));
+    }
+    return scatter.withMerge(new Merge(visibleCount, sortColumns, range, locking, lockCandidates));
+  }
+
+  Step concatenateRows(Step scatter) {
+    return requireNonNull(mergeRows(scatter, List.of(), LimitClause.ALL, "", null));
+  }
+
+  /** Appends {@code step} to the plan and makes its result available to later steps. */
+  Intermediate addIntermediate(Step step) {
+    Intermediate intermediate = allocateParameters(step);
+    intermediates.add(intermediate);
+    return intermediate;
+  }
+
+  /** Numbers the parameters that carry the result of {@code step}, without scheduling the step. */
+  Intermediate allocateParameters(Step step) {
+    List<ResultColumn> columns = describeColumns(step);
+    checkTransferable(columns);
+    if (parameterTypes.length + columns.size() > MAX_PARAMETER_COUNT) {
+      throw new SqlException(
+          SqlState.STATEMENT_TOO_COMPLEX,
+          "statement needs more than "
+              + MAX_PARAMETER_COUNT
+              + " parameters and intermediate columns");
+    }
+    var intermediate = new Intermediate(step, columns, parameterTypes.length, null);
+    parameterTypes =
+        IntStream.concat(
+                IntStream.of(parameterTypes), columns.stream().mapToInt(ResultColumn::getArrayType))
+            .toArray();
+    return intermediate;
+  }
+
+  static void checkTransferable(List<ResultColumn> columns) {
+    if (columns.stream().anyMatch(column -> column.typeName().matches("record(\\[])?"))) {
+      throw SqlException.unsupported(
+          "an anonymous row value cannot be passed between shards",
+          "Select, group and sort by the row's fields as separate columns.");
+    }
+  }
+
+  /** Refuses a scatter that reads OIDs from an earlier step, which ran on another shard. */
+  void checkNoOidInput(String scatterSql) {
+    for (Intermediate rows : intermediates) {
+      if (rows.columns().stream()
+              .anyMatch(column -> column.typeName().matches("oid(vector)?(\\[])?"))
+          && scatterSql.contains(rows.formatRelation())) {
+        throw ObjectIdentifiers.createError();
+      }
+    }
+  }
+
+  /** Sets the combiner of the intermediate result that was added last. */
+  void setCombiner(String sql) {
+    Intermediate last = intermediates.removeLast();
+    Step combiner = createStep(sql, null, BucketConstraint.NONE, Access.READ);
+    intermediates.add(
+        new Intermediate(last.step(), last.columns(), last.firstParameterIndex(), combiner));
+  }
+
+  /** Lets the intermediate result that was added last drop duplicates from different shards. */
+  void setDistinctCombiner() {
+    setCombiner("SELECT DISTINCT * FROM " + intermediates.getLast().formatRelation());
+  }
+
+  DistributedPlan buildPlan(Step lastStep, boolean readsPrefix) {
+    return new DistributedPlan(List.copyOf(intermediates), lastStep, parameterTypes, readsPrefix);
+  }
+}

@@ -1,0 +1,117 @@
+package io.kiloshard.sql.planner;
+
+import static java.util.stream.Collectors.joining;
+
+import io.kiloshard.sql.analysis.Analysis;
+import io.kiloshard.sql.analysis.Block;
+import io.kiloshard.sql.analysis.BucketConstraint;
+import io.kiloshard.sql.analysis.Source;
+import io.kiloshard.sql.analysis.SourceColumn;
+import io.kiloshard.sql.plan.Route;
+import io.kiloshard.sql.syntax.CommonTable;
+import io.kiloshard.sql.syntax.Query;
+import io.kiloshard.sql.syntax.Span;
+import io.kiloshard.sql.syntax.Splicer;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves the reads of a table that a WITH entry changes into entries before the first write. In
+ * PostgreSQL those reads see the table as it was before the statement, so {@link
+ * StagedWritePlanner} must run them first.
+ */
+public final class ReadHoister {
+  private ReadHoister() {}
+
+  /** Returns the equivalent statement, or null if no read needs to move or one of them cannot. */
+  public static @Nullable String hoistReads(Analysis analysis) {
+    List<Source> reads = StagedWritePlanner.findDependentSources(analysis);
+    if (reads.isEmpty()
+        || !StagedWritePlanner.canSplit(analysis)
+        || mayRunUnchanged(analysis)
+        || analysis.hasFeature(Analysis.Feature.AMBIGUOUS_NAMES)
+        || analysis.hasFeature(Analysis.Feature.SHARD_LOCAL_VALUE)
+        || !analysis.lockingBlocks().isEmpty()
+        || !reads.stream().allMatch(read -> canHoist(analysis, read))) {
+      return null;
+    }
+    String sql = analysis.sql();
+    var splicer = new Splicer(sql);
+    var entries = new StringBuilder();
+    // A WITH entry is bound once for each reference to it.
+    var hoistedSpans = new HashSet<Span>();
+    for (Source read : reads) {
+      if (hoistedSpans.add(read.getItem().span())) {
+        String name = "kiloshard_read_" + hoistedSpans.size();
+        entries.append(" %s AS (%s),".formatted(name, formatRead(analysis, read)));
+        splicer.replaceSpan(read.getItem().span(), name + " AS " + read.getQualifier());
+      }
+    }
+    int entryStart = findFirstWriteOffset(analysis);
+    splicer.insertText(
+        entryStart + (sql.startsWith(",", entryStart) ? "," : "WITH").length(), entries.toString());
+    return splicer.renderSpan(new Span(0, sql.length()));
+  }
+
+  /** With parameters of one bucket, such a statement has one snapshot and no size limit. */
+  private static boolean mayRunUnchanged(Analysis analysis) {
+    return !Route.planRoute(analysis).buckets().equals(BucketConstraint.ALL)
+        && !StagedWritePlanner.writesReferenceTable(analysis);
+  }
+
+  private static int findFirstWriteOffset(Analysis analysis) {
+    return analysis.root().getStatement().with().stream()
+        .filter(entry -> !(entry.body() instanceof Query))
+        .mapToInt(entry -> entry.span().start())
+        .min()
+        .orElse(0);
+  }
+
+  /** A read without a condition would pass the whole table through the proxy. */
+  private static boolean canHoist(Analysis analysis, Source read) {
+    Block block = read.getBlock();
+    return block.getSelect() != null
+        && !listConditions(analysis, read).isEmpty()
+        && !block.hasTrait(Block.Trait.INDIVISIBLE)
+        && !block.groupsByPrimaryKey(read);
+  }
+
+  private static String formatRead(Analysis analysis, Source read) {
+    List<SourceColumn> columns = read.getReferencedColumns();
+    return "SELECT %s FROM %s WHERE %s"
+        .formatted(
+            columns.isEmpty()
+                ? "1"
+                : columns.stream().map(SourceColumn::getSql).collect(joining(", ")),
+            read.getItem().span().getText(analysis.sql()),
+            String.join(" AND ", listConditions(analysis, read)));
+  }
+
+  /**
+   * Returns the conditions on {@code read} alone, and its joins to entries before the first write.
+   */
+  private static List<String> listConditions(Analysis analysis, Source read) {
+    var conditions = new ArrayList<String>();
+    read.getFilters()
+        .forEach(filter -> conditions.add('(' + filter.span().getText(analysis.sql()) + ')'));
+    for (Source.Lookup lookup : read.getLookups()) {
+      Source partner = lookup.partner().getSource();
+      if (partner != null && precedesWrites(analysis, partner)) {
+        conditions.add(
+            "%s IN (SELECT %s FROM %s)"
+                .formatted(
+                    lookup.column().getSql(),
+                    lookup.partner().getSql(),
+                    partner.getItem().span().getText(analysis.sql())));
+      }
+    }
+    return conditions;
+  }
+
+  private static boolean precedesWrites(Analysis analysis, Source source) {
+    CommonTable entry = source.getSubquery() == null ? null : source.getSubquery().getCommonTable();
+    return entry != null && entry.span().end() <= findFirstWriteOffset(analysis);
+  }
+}

@@ -1,0 +1,245 @@
+package io.kiloshard.sql.planner;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
+
+import io.kiloshard.core.shard.ShardStatement.Access;
+import io.kiloshard.sql.analysis.Block;
+import io.kiloshard.sql.analysis.Block.Trait;
+import io.kiloshard.sql.analysis.Functions;
+import io.kiloshard.sql.analysis.Source;
+import io.kiloshard.sql.analysis.SourceColumn;
+import io.kiloshard.sql.analysis.Term;
+import io.kiloshard.sql.plan.Intermediate;
+import io.kiloshard.sql.plan.LimitClause;
+import io.kiloshard.sql.plan.Step;
+import io.kiloshard.sql.syntax.Expression;
+import io.kiloshard.sql.syntax.FromItem;
+import io.kiloshard.sql.syntax.Query;
+import io.kiloshard.sql.syntax.QueryBody;
+import io.kiloshard.sql.syntax.SelectItem;
+import io.kiloshard.sql.syntax.Span;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Plans a block whose output rows the shards can compute. The proxy merges them as a stream where
+ * it can; otherwise a final query applies DISTINCT, ORDER BY and LIMIT.
+ */
+final class ScatterPlanner {
+  private final QueryPlanner planner;
+  private final PlanBuilder builder;
+  private final Block block;
+  private final Query query;
+  private final Anchor anchor;
+
+  ScatterPlanner(QueryPlanner planner, Block block, Anchor anchor) {
+    this.planner = planner;
+    this.builder = planner.getBuilder();
+    this.block = block;
+    this.query = (Query) block.getStatement();
+    this.anchor = anchor;
+  }
+
+  /**
+   * Returns null if the outputs cannot be sorted or deduplicated after the shards have computed
+   * them.
+   */
+  @Nullable Step planScatter() {
+    if (!block.hasTrait(Trait.UNKNOWN_OUTPUTS)) {
+      Step merged = planMerge();
+      return merged != null || expandsSetsAfterSorting() ? merged : planFinalQuery();
+    }
+    return block.getSelect() != null && query.orderBy().isEmpty() ? planMerge() : null;
+  }
+
+  /**
+   * PostgreSQL calls the set-returning functions of a sorted query after ORDER BY and DISTINCT ON.
+   */
+  private boolean expandsSetsAfterSorting() {
+    return !query.orderBy().isEmpty()
+        && block.getOutputTerms().stream()
+            .anyMatch(
+                term ->
+                    term.containsMatch(Functions::returnsSet)
+                        && !block.getSortTerms().contains(term)
+                        && !block.getDistinctTerms().contains(term));
+  }
+
+  private @Nullable Step planMerge() {
+    LimitClause range =
+        block.hasTrait(Trait.TESTED_FOR_EXISTENCE) && !query.hasRowLimit()
+            ? LimitClause.FIRST_ROW
+            : LimitClause.extractRange(query, builder.getParameterTypes());
+    if (range == null || needsFinalDistinct() || sortsByVolatileOutput()) {
+      return null;
+    }
+    String locking = query.locking() == null ? "" : query.locking().getText(planner.getSql());
+    Intermediate candidates =
+        locking.isEmpty() || !range.hasLimit() ? null : planLockCandidates(range);
+    String condition =
+        candidates == null
+            ? ""
+            : "(%s) IN (SELECT * FROM %s)"
+                .formatted(formatRowIdentity(), candidates.formatRelation());
+    Step scatter =
+        planner.createScatter(
+            anchor,
+            locking.isEmpty() ? Access.READ : Access.WRITE,
+            writer -> renderSelect(writer.withCondition(condition), block.getSortTerms()));
+    return builder.mergeRows(scatter, query.orderBy(), range, locking, candidates);
+  }
+
+  /** With the LIMIT on each shard, every shard would lock that many rows. */
+  private Intermediate planLockCandidates(LimitClause range) {
+    Step scatter =
+        planner.createScatter(
+            anchor,
+            writer ->
+                "SELECT %s FROM %s"
+                    .formatted(
+                        Stream.concat(
+                                Stream.of(formatRowIdentity()),
+                                block.getSortTerms().stream()
+                                    .map(term -> writer.renderTerm(block, term)))
+                            .collect(joining(", ")),
+                        renderInput(writer, requireNonNull(block.getSelect()))));
+    Step merged = builder.mergeRows(scatter, query.orderBy(), range, "", null);
+    if (merged == null || range.withTies()) {
+      throw QueryPlanner.createLockError();
+    }
+    return builder.allocateParameters(merged);
+  }
+
+  /** Returns the list of a row's bucket and the values that identify it within the bucket. */
+  private String formatRowIdentity() {
+    var columns = new ArrayList<String>();
+    for (Source source : block.getSources()) {
+      List<SourceColumn> key = source.getPrimaryKey();
+      // An update changes the ctid, so that the row is found again only after later ones.
+      boolean acceptsCtid = block.getSources().size() == 1 && query.orderBy().isEmpty();
+      FromItem.Alias alias = source.getItem().alias();
+      if (source.getTable() == null
+          || (key.isEmpty() && !acceptsCtid)
+          || (alias != null && !alias.columnNames().isEmpty())) {
+        throw QueryPlanner.createLockError();
+      }
+      columns.addAll(
+          key.isEmpty() ? List.of("ctid") : key.stream().map(SourceColumn::getSql).toList());
+    }
+    Source first = anchor.tables().getFirst();
+    return "(%s)::int4, %s"
+        .formatted(
+            requireNonNull(first.getTable()).formatBucketExpression(first.getQualifier()),
+            String.join(", ", columns));
+  }
+
+  private boolean needsFinalDistinct() {
+    QueryBody.Select select = block.getSelect();
+    return select != null
+        && select.isDistinct()
+        && (!select.distinctOn().isEmpty()
+            || block.getDistinctTerms().stream()
+                .noneMatch(term -> term.isKeyOf(anchor.tables().getFirst())));
+  }
+
+  /** A hidden copy of such an output would have another value than the visible one. */
+  private boolean sortsByVolatileOutput() {
+    List<Span> nondeterministicSubqueries =
+        block.getNestedBlocks().stream()
+            .filter(nested -> nested.block().hasTrait(Trait.NONDETERMINISTIC))
+            .map(Block.Nested::span)
+            .toList();
+    Predicate<Expression> isVolatile =
+        node -> Functions.isVolatile(node) || nondeterministicSubqueries.contains(node.span());
+    return block.getSortTerms().stream()
+        .anyMatch(term -> term.containsMatch(isVolatile) && block.getOutputTerms().contains(term));
+  }
+
+  private Step planFinalQuery() {
+    List<Term> outputs = block.getOutputTerms();
+    List<Term> hidden =
+        Stream.concat(block.getDistinctTerms().stream(), block.getSortTerms().stream())
+            .filter(term -> !outputs.contains(term))
+            .distinct()
+            .toList();
+    Step scatter = planner.createScatter(anchor, writer -> renderTopRows(writer, hidden));
+    Intermediate rows = builder.addIntermediate(builder.concatenateRows(scatter));
+    if (!block.getDistinctTerms().isEmpty()
+        && requireNonNull(block.getSelect()).distinctOn().isEmpty()) {
+      builder.setDistinctCombiner();
+    }
+    List<String> names = rows.getColumnNames().subList(0, outputs.size());
+    return planner.createFinalStep(
+        block,
+        writer -> {
+          var clauses =
+              new ResultClauses(
+                  block,
+                  writer,
+                  term -> Intermediate.formatColumn(outputs.size() + hidden.indexOf(term)));
+          return "SELECT "
+              + clauses.formatDistinct()
+              + Intermediate.formatSelectList(names, index -> writer.renderOutput(block, index))
+              + " FROM "
+              + rows.formatRelation()
+              + clauses.formatOrderBy()
+              + clauses.formatRowRange();
+        });
+  }
+
+  private String renderTopRows(StepWriter writer, List<Term> hidden) {
+    ResultClauses clauses = createShardClauses(writer, hidden);
+    String limit = clauses.formatShardLimit();
+    QueryBody.Select select = block.getSelect();
+    boolean needsOrder = !limit.isEmpty() || (select != null && !select.distinctOn().isEmpty());
+    return renderSelect(writer, hidden) + (needsOrder ? clauses.formatOrderBy() : "") + limit;
+  }
+
+  /** Renders the block without ORDER BY and LIMIT, with {@code hidden} after its outputs. */
+  private String renderSelect(StepWriter writer, List<Term> hidden) {
+    var items = new ArrayList<String>();
+    QueryBody.Select select = block.getSelect();
+    String input;
+    if (select == null) {
+      List<String> columns =
+          block.getOutputTerms().stream().map(term -> writer.renderTerm(block, term)).toList();
+      items.add(Intermediate.formatSelectList(block.getOutputNames(), columns::get));
+      input =
+          "(%s) u(%s)"
+              .formatted(writer.renderSpan(block, query.body().span()), String.join(", ", columns));
+    } else {
+      for (SelectItem item : select.items()) {
+        items.add(select.isTableCommand() ? "*" : writer.renderSpan(block, item.span()));
+      }
+      input = renderInput(writer, select);
+    }
+    if (items.isEmpty() && !planner.isRoot(block)) {
+      // An intermediate result needs a column to have a row count.
+      items.add("1");
+    }
+    for (int index = 0; index < hidden.size(); index++) {
+      items.add(writer.renderTerm(block, hidden.get(index)) + " AS kiloshard_sort_" + (index + 1));
+    }
+    String distinct = createShardClauses(writer, hidden).formatDistinct();
+    if (distinct.isEmpty() && block.hasTrait(Trait.IGNORES_DUPLICATES) && !query.hasRowLimit()) {
+      distinct = "DISTINCT ";
+    }
+    return "SELECT " + distinct + String.join(", ", items) + " FROM " + input;
+  }
+
+  private String renderInput(StepWriter writer, QueryBody.Select select) {
+    return writer.renderSpan(
+        block, new Span(select.from().getFirst().span().start(), select.span().end()));
+  }
+
+  private ResultClauses createShardClauses(StepWriter writer, List<Term> hidden) {
+    return new ResultClauses(
+        block,
+        writer,
+        term -> Integer.toString(block.getOutputs().size() + hidden.indexOf(term) + 1));
+  }
+}

@@ -1,0 +1,349 @@
+package io.kiloshard.sql.planner;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
+
+import io.kiloshard.sql.analysis.Block;
+import io.kiloshard.sql.analysis.Block.Trait;
+import io.kiloshard.sql.analysis.Functions;
+import io.kiloshard.sql.analysis.SourceColumn;
+import io.kiloshard.sql.analysis.Term;
+import io.kiloshard.sql.analysis.TermSignature;
+import io.kiloshard.sql.plan.Intermediate;
+import io.kiloshard.sql.plan.Step;
+import io.kiloshard.sql.syntax.Expression;
+import io.kiloshard.sql.syntax.Expression.FunctionCall;
+import io.kiloshard.sql.syntax.QueryBody;
+import io.kiloshard.sql.syntax.Span;
+import io.kiloshard.sql.syntax.Splicer;
+import io.kiloshard.sql.syntax.Window;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.StringJoiner;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Plans a SELECT whose groups or windows span buckets. The shards evaluate FROM and WHERE, and a
+ * final query evaluates the other clauses over their rows. If every aggregate is decomposable, the
+ * shards send one row of partial aggregates for each group instead.
+ */
+final class SplitPlanner {
+  /** The aggregates that combine their own partial results. */
+  private static final Set<String> SELF_COMBINING =
+      Set.of("sum", "min", "max", "bool_and", "bool_or", "every", "bit_and", "bit_or", "bit_xor");
+
+  /**
+   * A column that the shards send.
+   *
+   * @param combiner the aggregate that combines its partial values, or null for a plain value
+   */
+  private record ShardColumn(Function<StepWriter, String> renderer, @Nullable String combiner) {}
+
+  private final QueryPlanner planner;
+  private final Block block;
+  private final QueryBody.Select select;
+  private final Anchor anchor;
+  private final boolean aggregatesOnShards;
+  private final List<ShardColumn> columns = new ArrayList<>();
+  private final Map<TermSignature, Integer> valueIndexes = new HashMap<>();
+  private final Set<TermSignature> groupedTerms = new HashSet<>();
+  private final Set<Integer> dependentIndexes = new LinkedHashSet<>();
+  private final Map<Span, Function<Intermediate, String>> replacements = new HashMap<>();
+  private boolean hasUngroupedColumn;
+
+  private SplitPlanner(
+      QueryPlanner planner, Block block, Anchor anchor, boolean aggregatesOnShards) {
+    this.planner = planner;
+    this.block = block;
+    this.select = requireNonNull(block.getSelect());
+    this.anchor = anchor;
+    this.aggregatesOnShards = aggregatesOnShards;
+  }
+
+  /** Returns null if named columns cannot carry what the final query needs. */
+  static @Nullable Step planSplit(QueryPlanner planner, Block block, Anchor anchor) {
+    if (block.hasTrait(Trait.INDIVISIBLE) || block.hasTrait(Trait.UNKNOWN_OUTPUTS)) {
+      return null;
+    }
+    if (block.hasTrait(Trait.AGGREGATED)
+        && block.getAggregates().stream().allMatch(SplitPlanner::isDecomposable)) {
+      var partial = new SplitPlanner(planner, block, anchor, true);
+      partial.collectColumns();
+      if (!partial.hasUngroupedColumn && !partial.hasNestedGroupings()) {
+        return partial.createSteps();
+      }
+    }
+    var plain = new SplitPlanner(planner, block, anchor, false);
+    plain.collectColumns();
+    return plain.createSteps();
+  }
+
+  static boolean isDecomposable(FunctionCall aggregate) {
+    String name = aggregate.getName();
+    return aggregate.isDistinct()
+        || (aggregate.orderBy().isEmpty()
+            && (SELF_COMBINING.contains(name)
+                || List.of("count", "avg", "grouping").contains(name)));
+  }
+
+  private void collectColumns() {
+    for (Block.Grouping grouping : block.getGroupings()) {
+      Term term = grouping.term();
+      if (aggregatesOnShards || term.column() != null) {
+        addValue(term);
+        // A constant stays in the final query, since grouping sets treat it differently from a
+        // column.
+        if (term.column() != null || term.containsMatch(SplitPlanner::variesByRow)) {
+          groupedTerms.add(createSignature(term));
+        }
+      }
+    }
+    block.getGroupings().forEach(grouping -> collectTerm(grouping.term()));
+    block.getOutputTerms().forEach(this::collectTerm);
+    block.getDistinctTerms().forEach(this::collectTerm);
+    block.getSortTerms().forEach(this::collectTerm);
+    for (Window window : select.windows().values()) {
+      window.getExpressions().forEach(expression -> collectExpression(expression, false));
+    }
+    if (select.having() != null) {
+      collectExpression(select.having(), false);
+    }
+    if (columns.isEmpty()) {
+      columns.add(
+          aggregatesOnShards
+              ? new ShardColumn(_ -> "count(*)", "sum")
+              : new ShardColumn(_ -> "1", null));
+    }
+  }
+
+  /**
+   * In ROLLUP (n * 2, n), an output spelled {@code (n) * 2} would be computed from n, which is NULL
+   * in other sets. Only a shard can match such spellings.
+   */
+  private boolean hasNestedGroupings() {
+    return select.hasGroupingSets()
+        && groupedTerms.stream()
+            .anyMatch(outer -> groupedTerms.stream().anyMatch(outer::mayContain));
+  }
+
+  private static boolean variesByRow(Expression node) {
+    return node instanceof Expression.ColumnReference
+        || node instanceof Expression.Subquery
+        || node instanceof FunctionCall;
+  }
+
+  private void collectTerm(Term term) {
+    if (term.expression() != null) {
+      collectExpression(term.expression(), false);
+    } else {
+      collectColumn(requireNonNull(term.column()), false);
+    }
+  }
+
+  private void collectExpression(Expression expression, boolean isInAggregate) {
+    Span span = expression.span();
+    Term term = block.createTerm(expression);
+    if (replacements.containsKey(span)) {
+      return;
+    }
+    if (term.column() != null) {
+      replaceByColumn(span, collectColumn(term.column(), isInAggregate));
+    } else if (!groupedTerms.isEmpty() && groupedTerms.contains(createSignature(term))) {
+      replaceByColumn(span, addValue(term));
+    } else if (expression instanceof Expression.Subquery) {
+      for (Map.Entry<Span, SourceColumn> reference : block.getReferences().entrySet()) {
+        if (span.contains(reference.getKey())) {
+          replaceByColumn(reference.getKey(), collectColumn(reference.getValue(), isInAggregate));
+        }
+      }
+    } else if (expression instanceof FunctionCall call && Functions.isAggregate(call)) {
+      collectAggregate(call);
+    } else {
+      expression.getChildren().forEach(child -> collectExpression(child, isInAggregate));
+    }
+  }
+
+  /** A column of a table that is grouped by its primary key may be grouped as well. */
+  private int collectColumn(SourceColumn column, boolean isInAggregate) {
+    int index = addValue(new Term(null, column));
+    if (block.hasTrait(Trait.AGGREGATED) && !isInAggregate && !isGrouped(column)) {
+      if (block.groupsByPrimaryKey(column.getSource())) {
+        dependentIndexes.add(index);
+      } else {
+        hasUngroupedColumn = true;
+      }
+    }
+    return index;
+  }
+
+  private void collectAggregate(FunctionCall call) {
+    String name = call.getName();
+    if (!aggregatesOnShards || name.equals("grouping")) {
+      call.getChildren().forEach(child -> collectExpression(child, !aggregatesOnShards));
+    } else if (call.isDistinct() && !canSumDistinctCounts()) {
+      call.getChildren()
+          .forEach(call.filter() == null ? this::collectDistinctInput : this::collectFilteredInput);
+    } else if (name.equals("avg")) {
+      // Multiplying by 1 turns real into double precision, in which avg accumulates.
+      int sumIndex = addPartial(writer -> renderOverArgument(writer, "sum((%s) * 1)", call), "sum");
+      int countIndex = addPartial(writer -> renderOverArgument(writer, "count(%s)", call), "sum");
+      replacements.put(
+          call.span(),
+          rows ->
+              "(%s / %s::numeric)"
+                  .formatted(formatCombined(rows, sumIndex), formatCombined(rows, countIndex)));
+    } else {
+      boolean isCount = name.equals("count");
+      int index =
+          addPartial(writer -> writer.renderSpan(block, call.span()), isCount ? "sum" : name);
+      String template = isCount ? "coalesce(%s, 0)" : "(%s)";
+      replacements.put(call.span(), rows -> template.formatted(formatCombined(rows, index)));
+    }
+  }
+
+  /** One key lies in one bucket, so counts of distinct keys add up if no shard divides a group. */
+  private boolean canSumDistinctCounts() {
+    return !select.hasGroupingSets()
+        && block.getAggregates().stream()
+            .filter(FunctionCall::isDistinct)
+            .allMatch(this::countsDistinctKeys);
+  }
+
+  private boolean countsDistinctKeys(FunctionCall call) {
+    return call.getName().equals("count")
+        && block.createTerm(call.arguments().getFirst()).isKeyOf(anchor.tables().getFirst());
+  }
+
+  /** The shards also group by the inputs of a DISTINCT aggregate, which keeps every value. */
+  private void collectDistinctInput(Expression input) {
+    if (input instanceof Expression.Operation row && row.operator() == Expression.Operator.ROW) {
+      row.operands().forEach(this::collectDistinctInput);
+    } else if (!(input instanceof Expression.Literal)) {
+      replaceByColumn(input.span(), addValue(block.createTerm(input)));
+    } else if (valueIndexes.isEmpty()) {
+      // Without GROUP BY, a shard that has no input row would still send one.
+      addValue(block.createTerm(input));
+    }
+  }
+
+  /** An argument may fail on the rows that FILTER excludes, so the shards send only its columns. */
+  private void collectFilteredInput(Expression input) {
+    if (input.containsMatch(node -> block.findColumn(node) != null)
+        && !input.containsMatch(
+            node -> Functions.isVolatile(node) || node instanceof Expression.Subquery)) {
+      collectExpression(input, true);
+    } else {
+      collectDistinctInput(input);
+    }
+  }
+
+  private String renderOverArgument(StepWriter writer, String template, FunctionCall call) {
+    String text = template.formatted(writer.renderSpan(block, call.arguments().getFirst().span()));
+    Expression filter = call.filter();
+    return filter == null
+        ? text
+        : text + " FILTER (WHERE " + writer.renderSpan(block, filter.span()) + ')';
+  }
+
+  private int addValue(Term term) {
+    return valueIndexes.computeIfAbsent(
+        createSignature(term), _ -> addPartial(writer -> writer.renderTerm(block, term), null));
+  }
+
+  private int addPartial(Function<StepWriter, String> renderer, @Nullable String combiner) {
+    columns.add(new ShardColumn(renderer, combiner));
+    return columns.size() - 1;
+  }
+
+  private void replaceByColumn(Span span, int index) {
+    replacements.put(span, _ -> Intermediate.formatColumn(index));
+  }
+
+  private boolean isGrouped(SourceColumn column) {
+    return groupedTerms.contains(createSignature(new Term(null, column)));
+  }
+
+  private TermSignature createSignature(Term term) {
+    return TermSignature.of(planner.getSql(), block, term);
+  }
+
+  private Step createSteps() {
+    PlanBuilder builder = planner.getBuilder();
+    Step scatter = planner.createScatter(anchor, this::renderShardQuery);
+    Intermediate rows = builder.addIntermediate(builder.concatenateRows(scatter));
+    if (aggregatesOnShards && !valueIndexes.isEmpty()) {
+      builder.setCombiner(
+          formatPartialQuery(index -> formatCombined(rows, index), rows.formatRelation()));
+    }
+    return planner.createFinalStep(block, writer -> renderFinalQuery(writer, rows));
+  }
+
+  private String renderShardQuery(StepWriter writer) {
+    var input = new Span(select.from().getFirst().span().start(), select.whereEnd());
+    return formatPartialQuery(
+        index -> columns.get(index).renderer().apply(writer), writer.renderSpan(block, input));
+  }
+
+  private String formatPartialQuery(IntFunction<String> columnFormatter, String input) {
+    var groupBy = new StringJoiner(", ", " GROUP BY ", "").setEmptyValue("");
+    if (aggregatesOnShards) {
+      valueIndexes.values().stream()
+          .sorted()
+          .forEach(index -> groupBy.add(Integer.toString(index + 1)));
+    }
+    String items =
+        IntStream.range(0, columns.size()).mapToObj(columnFormatter).collect(joining(", "));
+    return "SELECT " + items + " FROM " + input + groupBy;
+  }
+
+  /** The cast undoes the widening of a second sum, from bigint to numeric. */
+  private String formatCombined(Intermediate rows, int index) {
+    String combiner = columns.get(index).combiner();
+    String column = Intermediate.formatColumn(index);
+    return combiner == null
+        ? column
+        : "%s(%s)::%s".formatted(combiner, column, rows.columns().get(index).typeName());
+  }
+
+  private String renderFinalQuery(StepWriter writer, Intermediate rows) {
+    var texts = new HashMap<Span, String>();
+    replacements.forEach((span, formatter) -> texts.put(span, formatter.apply(rows)));
+    Function<Term, String> termFormatter =
+        term ->
+            term.expression() == null
+                ? Intermediate.formatColumn(addValue(term))
+                : writer.renderSpan(block, term.expression().span(), texts);
+    var clauses = new ResultClauses(block, writer, termFormatter);
+    List<String> values = block.getOutputTerms().stream().map(termFormatter).toList();
+    var sql = new StringBuilder("SELECT ").append(clauses.formatDistinct());
+    sql.append(Intermediate.formatSelectList(block.getOutputNames(), values::get));
+    sql.append(" FROM ").append(rows.formatRelation());
+    if (select.groupBySpan() != null) {
+      var splicer = new Splicer(planner.getSql());
+      for (Block.Grouping grouping : block.getGroupings()) {
+        splicer.replaceSpan(
+            grouping.span(),
+            grouping.outputIndex() < 0
+                ? termFormatter.apply(grouping.term())
+                : Integer.toString(grouping.outputIndex() + 1));
+      }
+      sql.append(" GROUP BY ").append(splicer.renderSpan(select.groupBySpan()));
+      dependentIndexes.forEach(index -> sql.append(", ").append(Intermediate.formatColumn(index)));
+    }
+    if (select.having() != null) {
+      sql.append(" HAVING ").append(writer.renderSpan(block, select.having().span(), texts));
+    }
+    if (select.windowsSpan() != null) {
+      sql.append(" WINDOW ").append(writer.renderSpan(block, select.windowsSpan(), texts));
+    }
+    return sql + clauses.formatOrderBy() + clauses.formatRowRange();
+  }
+}

@@ -1,0 +1,197 @@
+package io.kiloshard.sql.planner;
+
+import static io.kiloshard.core.catalog.SqlText.formatColumnList;
+import static io.kiloshard.core.catalog.SqlText.quoteIdentifier;
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
+
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.sql.analysis.Block;
+import io.kiloshard.sql.analysis.Block.Trait;
+import io.kiloshard.sql.analysis.Source;
+import io.kiloshard.sql.analysis.SourceColumn;
+import io.kiloshard.sql.analysis.Term;
+import io.kiloshard.sql.plan.Intermediate;
+import io.kiloshard.sql.plan.Step;
+import io.kiloshard.sql.syntax.CommonTable;
+import io.kiloshard.sql.syntax.Expression;
+import io.kiloshard.sql.syntax.FromItem;
+import io.kiloshard.sql.syntax.Modification;
+import io.kiloshard.sql.syntax.QueryBody;
+import io.kiloshard.sql.syntax.Span;
+import io.kiloshard.sql.syntax.Splicer;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Renders parts of the client's text for one step. A table or subquery that the step cannot read in
+ * place is replaced by the result of earlier steps, and WITH entries are inlined.
+ *
+ * @param filterParameter the number of the bucket bitmap parameter, or 0 for no bucket filter
+ * @param condition one more predicate for the WHERE clause of the anchor's block, or an empty
+ *     string
+ */
+record StepWriter(QueryPlanner planner, Anchor anchor, int filterParameter, String condition) {
+  StepWriter(QueryPlanner planner, Anchor anchor, int filterParameter) {
+    this(planner, anchor, filterParameter, "");
+  }
+
+  StepWriter withCondition(String newCondition) {
+    return new StepWriter(planner, anchor, filterParameter, newCondition);
+  }
+
+  String renderSpan(Block block, Span span) {
+    return renderSpan(block, span, Map.of());
+  }
+
+  String renderSpan(Block block, Span span, Map<Span, String> replacements) {
+    var splicer = new Splicer(planner.getSql());
+    replacements.forEach(splicer::replaceSpan);
+    addEdits(
+        splicer,
+        block,
+        part ->
+            span.contains(part)
+                && replacements.keySet().stream().noneMatch(replaced -> replaced.contains(part)));
+    return splicer.renderSpan(span);
+  }
+
+  String renderTerm(Block block, Term term) {
+    return term.expression() != null
+        ? renderSpan(block, term.expression().span())
+        : requireNonNull(term.column()).getSql();
+  }
+
+  String renderBlock(Block block) {
+    String text = renderSpan(block, block.getStatement().span());
+    if (!block.hasTrait(Trait.RECURSIVE)) {
+      return text;
+    }
+    CommonTable entry = requireNonNull(block.getCommonTable());
+    String name = quoteIdentifier(entry.name());
+    return "WITH RECURSIVE %s%s AS (%s) TABLE %s"
+        .formatted(name, formatColumnList(entry.columnNames().stream()), text, name);
+  }
+
+  private boolean isScatter() {
+    return !anchor.tables().isEmpty();
+  }
+
+  private void addEdits(Splicer splicer, Block block, Predicate<Span> isRendered) {
+    block.getStatement().with().forEach(entry -> splicer.replaceSpan(entry.span(), ""));
+    QueryBody.Select select = block.getSelect();
+    if (select != null) {
+      select.expandTableCommand(splicer);
+    }
+    for (Source source : block.getSources()) {
+      if (isRendered.test(source.getItem().span())) {
+        addSourceEdits(splicer, block, source);
+      }
+    }
+    for (Block.Nested nested : block.getNestedBlocks()) {
+      if (isRendered.test(nested.span())) {
+        addSubqueryEdits(splicer, nested.block(), nested.span());
+      }
+    }
+  }
+
+  private void addSourceEdits(Splicer splicer, Block block, Source source) {
+    Block subquery = source.getSubquery();
+    Span span = source.getItem().span();
+    if (subquery != null && source.getItem() instanceof FromItem.DerivedTable derived) {
+      addSubqueryEdits(splicer, subquery, derived.querySpan());
+    } else if (subquery != null) {
+      splicer.replaceSpan(span, renderCommonTable(source, subquery));
+    } else if (!anchor.coversSource(source)) {
+      splicer.replaceSpan(span, planner.getFetcher().renderFetchedTable(source, anchor));
+      if (block.groupsByPrimaryKey(source)) {
+        // An intermediate result has no primary key, so the dependent columns must be grouped too.
+        int groupByEnd = requireNonNull(requireNonNull(block.getSelect()).groupBySpan()).end();
+        source
+            .getGroupableColumns()
+            .forEach(column -> splicer.insertText(groupByEnd, ", " + column.getSql()));
+      }
+    } else if (anchor.tables().contains(source)) {
+      addAnchorFilters(splicer, block, source);
+    }
+  }
+
+  private void addSubqueryEdits(Splicer splicer, Block subquery, Span span) {
+    if (needsOwnPlan(subquery)) {
+      splicer.replaceSpan(span, '(' + renderPlanned(subquery) + ')');
+    } else {
+      addEdits(splicer, subquery, part -> true);
+    }
+  }
+
+  private String renderCommonTable(Source reference, Block body) {
+    if (body.hasTrait(Trait.CORRELATED)) {
+      throw SqlException.unsupported(
+          "a WITH query that refers to an outer query is not supported across shards",
+          "Write it as a subquery in FROM.");
+    }
+    return "(%s) AS %s%s"
+        .formatted(
+            needsOwnPlan(body) ? renderPlanned(body) : renderBlock(body),
+            reference.getQualifier(),
+            formatColumnList(reference.getColumns().stream().map(SourceColumn::getName)));
+  }
+
+  /** Shards must not each evaluate a subquery that could give them different results. */
+  private boolean needsOwnPlan(Block subquery) {
+    List<Source> sources = subquery.getSubtreeSources();
+    if (subquery.hasTrait(Trait.CORRELATED)
+        || sources.stream()
+            .anyMatch(source -> source.isDistributed() && anchor.coversSource(source))) {
+      return false;
+    }
+    return !sources.stream().allMatch(anchor::coversSource)
+        || planner.isMaterialized(subquery)
+        || (isScatter() && subquery.hasTrait(Trait.NONDETERMINISTIC));
+  }
+
+  private String renderPlanned(Block subquery) {
+    if (!isScatter() && !planner.isMaterialized(subquery)) {
+      Step step = planner.planQuery(subquery);
+      if (!step.isScatter()) {
+        return step.statement().sql();
+      }
+    }
+    Intermediate rows = planner.materializeQuery(subquery);
+    return rows.formatQuery(rows.getColumnNames(), index -> renderOutput(subquery, index));
+  }
+
+  /** Refers to an output in an intermediate result. An untyped literal must stay so in a UNION. */
+  String renderOutput(Block block, int index) {
+    if (!block.hasTrait(Trait.UNKNOWN_OUTPUTS)
+        && index < block.getOutputs().size()
+        && block.getOutputs().get(index).term().expression()
+            instanceof Expression.Literal literal) {
+      return literal.span().getText(planner.getSql());
+    }
+    return Intermediate.formatColumn(index);
+  }
+
+  private void addAnchorFilters(Splicer splicer, Block block, Source source) {
+    String filter =
+        Stream.of(filterParameter > 0 ? source.formatBucketFilter(filterParameter) : "", condition)
+            .filter(predicate -> !predicate.isEmpty())
+            .collect(joining(" AND "));
+    if (filter.isEmpty()) {
+      return;
+    }
+    QueryBody.Select select = block.getSelect();
+    Expression where =
+        select != null ? select.where() : ((Modification) block.getStatement()).where();
+    if (where != null) {
+      splicer.insertText(where.span().start(), "(");
+      splicer.insertText(where.span().end(), ") AND " + filter);
+    } else {
+      int offset =
+          select != null ? select.whereEnd() : ((Modification) block.getStatement()).whereEnd();
+      splicer.insertText(offset, " WHERE " + filter);
+    }
+  }
+}

@@ -1,0 +1,217 @@
+package io.kiloshard.sql.planner;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kiloshard.core.catalog.TypeOids;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.shard.ShardStatement.Access;
+import io.kiloshard.sql.analysis.Block;
+import io.kiloshard.sql.analysis.Block.Trait;
+import io.kiloshard.sql.analysis.BucketConstraint;
+import io.kiloshard.sql.analysis.KeyValue;
+import io.kiloshard.sql.analysis.Source;
+import io.kiloshard.sql.analysis.SourceColumn;
+import io.kiloshard.sql.plan.Intermediate;
+import io.kiloshard.sql.plan.LimitClause;
+import io.kiloshard.sql.plan.ResultColumn;
+import io.kiloshard.sql.plan.Step;
+import io.kiloshard.sql.syntax.Expression;
+import io.kiloshard.sql.syntax.Expression.Operator;
+import io.kiloshard.sql.syntax.Query;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a table that a step cannot read in place into an intermediate result. It reads only the
+ * referenced columns, of the rows that pass the table's own conditions and match its join partners.
+ */
+final class TableFetcher {
+  /** How strongly a source's own conditions reduce it, in ascending order. */
+  enum Selectivity {
+    UNFILTERED,
+    FILTERED,
+    EQUALITY,
+    KEY_OR_LIMIT
+  }
+
+  private record FetchedColumn(Intermediate rows, int index) {}
+
+  private final QueryPlanner planner;
+  private final Map<Source, Intermediate> fetchedTables = new HashMap<>();
+  private final Set<Source> visitedTables = new HashSet<>();
+
+  TableFetcher(QueryPlanner planner) {
+    this.planner = planner;
+  }
+
+  static Selectivity estimateSelectivity(Source source) {
+    Block subquery = source.getSubquery();
+    if (subquery != null
+        ? ((Query) subquery.getStatement()).limit() != null
+        : !source.getConstraint().equals(BucketConstraint.ALL)) {
+      return Selectivity.KEY_OR_LIMIT;
+    }
+    for (Expression filter : source.getFilters()) {
+      if (filter instanceof Expression.Operation operation
+          && List.of(Operator.EQUAL, Operator.IN_LIST, Operator.IN_ARRAY)
+              .contains(operation.operator())) {
+        return Selectivity.EQUALITY;
+      }
+    }
+    return source.getFilters().isEmpty() ? Selectivity.UNFILTERED : Selectivity.FILTERED;
+  }
+
+  boolean isFetched(Source table) {
+    return fetchedTables.containsKey(table);
+  }
+
+  boolean hasFetchedTables() {
+    return !fetchedTables.isEmpty();
+  }
+
+  /** Returns the FROM entry that replaces {@code table} in a step with {@code anchor}. */
+  String renderFetchedTable(Source table, Anchor anchor) {
+    fetchTable(table, anchor);
+    List<String> names = table.getReferencedColumns().stream().map(SourceColumn::getName).toList();
+    String query =
+        requireNonNull(fetchedTables.get(table)).formatQuery(names, Intermediate::formatColumn);
+    return '(' + query + ") AS " + table.getQualifier();
+  }
+
+  /**
+   * Reads {@code table} in the order of its block. Returns false if the proxy cannot merge that.
+   */
+  boolean fetchPrefix(Block block, Source table, LimitClause range) {
+    Step scatter =
+        planner.createScatter(
+            new Anchor(List.of(table)),
+            writer ->
+                formatFetch(
+                    table,
+                    block.getSortTerms().stream()
+                        .map(term -> writer.renderTerm(block, term))
+                        .toList(),
+                    writer.filterParameter()));
+    Step merged =
+        planner
+            .getBuilder()
+            .mergeRows(scatter, ((Query) block.getStatement()).orderBy(), range, "", null);
+    if (merged != null) {
+      visitedTables.add(table);
+      fetchedTables.put(table, planner.getBuilder().addIntermediate(merged));
+    }
+    return merged != null;
+  }
+
+  /** Returns the table's buckets, narrowed to the keys of the partners that are already read. */
+  BucketConstraint findBuckets(Source table) {
+    var parts = new ArrayList<>(List.of(table.getConstraint()));
+    for (Source.Lookup lookup : table.getLookups()) {
+      FetchedColumn partner = findFetchedColumn(lookup.partner());
+      SourceColumn.Key key = lookup.column().getKey();
+      if (partner != null && key != null && holdsExactValues(partner)) {
+        var array = new KeyValue.Parameter(partner.rows().firstParameterIndex() + partner.index());
+        parts.add(new BucketConstraint.KeyArray(key.kind(), array));
+      }
+    }
+    return BucketConstraint.createIntersection(parts);
+  }
+
+  /** The text of another type, such as a padded char(n), can equal a key without spelling it. */
+  private static boolean holdsExactValues(FetchedColumn fetched) {
+    ResultColumn column = fetched.rows().columns().get(fetched.index());
+    return column.getElementType() == column.typeOid() || column.typeOid() == TypeOids.VARCHAR;
+  }
+
+  private void fetchTable(Source table, Anchor anchor) {
+    if (!visitedTables.add(table)) {
+      return;
+    }
+    if (table.getTable() == null) {
+      throw SqlException.unsupported(
+          "relation " + table.getQualifier() + " cannot be sent to other shards",
+          "Read it in a subquery that names its columns.");
+    }
+    planner.getAnalysis().checkRowTypeUnused(table);
+    table.getLookups().forEach(lookup -> fetchPartner(lookup.partner().getSource(), table, anchor));
+    PlanBuilder builder = planner.getBuilder();
+    Step step =
+        table.isHome()
+            ? builder.createStep(
+                formatFetch(table, List.of(), 0), null, BucketConstraint.HOME, Access.READ)
+            : builder.concatenateRows(
+                planner.createScatter(
+                    new Anchor(List.of(table)),
+                    writer -> formatFetch(table, List.of(), writer.filterParameter())));
+    fetchedTables.put(table, builder.addIntermediate(step));
+    if (table.ignoresDuplicates()) {
+      builder.setDistinctCombiner();
+    }
+  }
+
+  /** Reads a partner first if the step needs it as an intermediate result anyway. */
+  private void fetchPartner(@Nullable Source partner, Source table, Anchor anchor) {
+    if (partner == null || estimateSelectivity(partner).compareTo(estimateSelectivity(table)) < 0) {
+      return;
+    }
+    Block subquery = partner.getSubquery();
+    if (!anchor.coversSource(partner)) {
+      fetchTable(partner, anchor);
+    } else if (subquery != null
+        && !subquery.hasTrait(Trait.CORRELATED)
+        && estimateSelectivity(partner) == Selectivity.KEY_OR_LIMIT) {
+      planner.materializeQuery(subquery);
+    }
+  }
+
+  /** Returns the intermediate result that already holds {@code column}, or null. */
+  private @Nullable FetchedColumn findFetchedColumn(SourceColumn column) {
+    Source source = column.getSource();
+    if (source == null) {
+      return null;
+    }
+    Block subquery = source.getSubquery();
+    Intermediate rows =
+        subquery == null ? fetchedTables.get(source) : planner.findMaterialized(subquery);
+    List<SourceColumn> columns =
+        subquery == null ? source.getReferencedColumns() : source.getColumns();
+    return rows == null ? null : new FetchedColumn(rows, columns.indexOf(column));
+  }
+
+  private String formatFetch(Source table, List<String> sortExpressions, int filterParameter) {
+    String sql = planner.getSql();
+    var items = new StringJoiner(", ");
+    table.getReferencedColumns().forEach(column -> items.add(column.getSql()));
+    if (items.length() == 0) {
+      items.add("1");
+    }
+    sortExpressions.forEach(items::add);
+    var where = new StringJoiner(" AND ", " WHERE ", "").setEmptyValue("");
+    table.getFilters().forEach(filter -> where.add('(' + filter.span().getText(sql) + ')'));
+    for (Source.Lookup lookup : table.getLookups()) {
+      FetchedColumn partner = findFetchedColumn(lookup.partner());
+      if (partner != null) {
+        where.add(
+            "%s IN (SELECT %s FROM %s)"
+                .formatted(
+                    lookup.column().getSql(),
+                    Intermediate.formatColumn(partner.index()),
+                    partner.rows().formatRelation()));
+      }
+    }
+    if (filterParameter > 0) {
+      where.add(table.formatBucketFilter(filterParameter));
+    }
+    return (table.ignoresDuplicates() ? "SELECT DISTINCT " : "SELECT ")
+        + items
+        + " FROM "
+        + table.getItem().span().getText(sql)
+        + where;
+  }
+}

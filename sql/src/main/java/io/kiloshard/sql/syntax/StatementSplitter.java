@@ -1,0 +1,42 @@
+package io.kiloshard.sql.syntax;
+
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** Finds the statements of a query string. */
+public final class StatementSplitter {
+  private StatementSplitter() {}
+
+  /**
+   * Splits a simple-protocol query at the semicolons outside parentheses. Each statement runs from
+   * its first token to its last. Empty statements are dropped.
+   */
+  public static List<String> splitStatements(String sql) {
+    return List.copyOf(findStatements(sql).values());
+  }
+
+  /** Returns the statements of {@link #splitStatements} by their start offsets. */
+  public static SortedMap<Integer, String> findStatements(String sql) {
+    var statements = new TreeMap<Integer, String>();
+    int start = -1;
+    int end = 0;
+    int depth = 0;
+    for (Token token : Lexer.tokenize(sql)) {
+      if (depth <= 0 && token.is(";")) {
+        if (start >= 0) {
+          statements.put(start, sql.substring(start, end));
+        }
+        start = -1;
+        continue;
+      }
+      depth += token.is("(") ? 1 : token.is(")") ? -1 : 0;
+      start = start < 0 ? token.start() : start;
+      end = token.end();
+    }
+    if (start >= 0) {
+      statements.put(start, sql.substring(start, end));
+    }
+    return statements;
+  }
+}
