@@ -77,10 +77,7 @@ final class PinnedBackend {
       return sendStatement(lease, statement, command, commands);
     }
     Participation participation = statement.request.transaction();
-    purpose =
-        participation != null && participation.usesOtherShards()
-            ? Purpose.JOINING
-            : Purpose.EXCLUSIVE;
+    purpose = selectPurpose(statement, participation);
     if (shard.pool().isOverloaded(purpose, statement.receivedNanos)) {
       return createFailure(
           shard.createOverloadError("has too many transactions waiting for a backend"));
@@ -173,6 +170,17 @@ final class PinnedBackend {
       idle = idle.thenCompose(_ -> backend.resetSession());
     }
     return idle.thenRun(() -> shard.pool().releaseBackend(purpose, backend));
+  }
+
+  private static Purpose selectPurpose(
+      PendingStatement statement, @Nullable Participation participation) {
+    if (participation == null) {
+      return Purpose.EXCLUSIVE;
+    }
+    if (!statement.mayWrite()) {
+      return Purpose.READING;
+    }
+    return participation.usesOtherShards() ? Purpose.JOINING : Purpose.EXCLUSIVE;
   }
 
   private ShardReply createCommitReply(String commandTag, Command mark) {
