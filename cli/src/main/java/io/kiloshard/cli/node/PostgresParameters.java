@@ -1,5 +1,6 @@
 package io.kiloshard.cli.node;
 
+import io.kiloshard.core.config.SessionParameters;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Setting;
@@ -26,14 +27,17 @@ final class PostgresParameters {
           Map.entry("default_transaction_isolation", "read committed"),
           Map.entry("default_transaction_read_only", "off"),
           Map.entry("extra_float_digits", "1"),
-          Map.entry("intervalstyle", "postgres"),
+          Map.entry("idle_in_transaction_session_timeout", "0"),
+Map.entry("idle_session_timeout", "0"),
+Map.entry("intervalstyle", "postgres"),
           Map.entry("lc_messages", "C"),
           Map.entry("lc_monetary", "C"),
           Map.entry("lc_numeric", "C"),
           Map.entry("lc_time", "C"),
           Map.entry("quote_all_identifiers", "off"),
           Map.entry("standard_conforming_strings", "on"),
-          Map.entry("timezone", "UTC"),
+          Map.entry("statement_timeout", "0"),
+Map.entry("timezone", "UTC"),
           Map.entry("timezone_abbreviations", "Default"),
           Map.entry("transform_null_equals", "off"),
           Map.entry("xmlbinary", "base64"),
@@ -44,9 +48,7 @@ final class PostgresParameters {
   /** Returns the session defaults of every shard, with the configuration's overrides. */
   static Map<String, String> getSessionDefaults(ClusterConfig config) {
     var defaults = new TreeMap<>(SESSION_DEFAULTS);
-    config
-        .postgresql()
-        .forEach((name, value) -> defaults.replace(name.toLowerCase(Locale.ROOT), value));
+    SessionParameters.selectForShards(config).forEach(defaults::replace);
     return defaults;
   }
 
@@ -101,7 +103,7 @@ final class PostgresParameters {
 
     return HEADER
         + formatParameters(parameters)
-        + formatParameters(new TreeMap<>(config.postgresql()));
+        + formatParameters(SessionParameters.selectForShards(config));
   }
 
   static String formatAuthenticationRules(ClusterConfig config) {

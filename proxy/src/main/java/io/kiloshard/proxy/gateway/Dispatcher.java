@@ -76,7 +76,7 @@ final class Dispatcher {
                 notExecuted
                     ? implicit.rollback().thenCompose(_ -> attempt)
                     : implicit
-                        .endAfter(attempt.thenApply(Optional::orElseThrow))
+                        .endAfter(attempt.thenApply(Optional::orElseThrow), statement)
                         .thenApply(Optional::of));
   }
 

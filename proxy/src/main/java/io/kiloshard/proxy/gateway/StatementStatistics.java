@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.gateway;
 
+import java.util.stream.IntStream;
 import io.kiloshard.core.shard.ShardGroup;
 import java.util.BitSet;
 
@@ -30,6 +31,10 @@ public final class StatementStatistics {
 
   public int getShardCount() {
     return shardIds.cardinality();
+  }
+
+  public IntStream streamShardIds() {
+    return shardIds.stream();
   }
 
   public long getRowCount() {

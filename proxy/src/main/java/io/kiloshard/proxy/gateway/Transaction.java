@@ -301,20 +301,30 @@ final class Transaction {
             participant.shardId, ShardRequest.Step.ROLLBACK, id, participant.shardId));
   }
 
-  /** Commits when the result has ended or is closed, and rolls back when it fails. */
-  CompletableFuture<Result> endAfter(CompletableFuture<Result> batch) {
+  /**
+   * Commits when the result has ended or is closed. Rolls back when it fails, or when {@code
+   * statement} has been cancelled, as by a disconnect.
+   */
+  CompletableFuture<Result> endAfter(CompletableFuture<Result> batch, StatementState statement) {
     return rollbackOnFailure(batch)
         .thenCompose(
             result -> {
               Result.Continuation continuation = result.continuation();
               return continuation == null
-                  ? commit().thenApply(_ -> result)
+                  ? commitUnlessCancelled(statement).thenApply(_ -> result)
                   : CompletableFuture.completedFuture(
                       new Result(
                           result.rows(),
                           result.commandTag(),
-                          new CommittingContinuation(continuation)));
+                          new CommittingContinuation(continuation, statement)));
             });
+  }
+
+  private CompletableFuture<Void> commitUnlessCancelled(StatementState statement) {
+    SqlException cancellation = statement.cancellation;
+    return cancellation != null && hasWritten()
+        ? rollbackOnFailure(CompletableFuture.failedFuture(cancellation))
+        : commit();
   }
 
   private <T> CompletableFuture<T> rollbackOnFailure(CompletableFuture<T> future) {
@@ -325,23 +335,26 @@ final class Transaction {
   private final class CommittingContinuation implements Result.Continuation {
     private final Result.Continuation source;
 
-    CommittingContinuation(Result.Continuation source) {
+    private final StatementState statement;
+
+    CommittingContinuation(Result.Continuation source, StatementState statement) {
       this.source = source;
+      this.statement = statement;
     }
 
     @Override
     public CompletableFuture<Result> fetchNext() {
-      return endAfter(Futures.callSafely(source::fetchNext));
+      return endAfter(Futures.callSafely(source::fetchNext), statement);
     }
 
     @Override
     public CompletableFuture<Result> fetchNext(long maxRowCount) {
-      return endAfter(Futures.callSafely(() -> source.fetchNext(maxRowCount)));
+      return endAfter(Futures.callSafely(() -> source.fetchNext(maxRowCount)), statement);
     }
 
     @Override
     public CompletableFuture<Void> close() {
-      return rollbackOnFailure(source.close()).thenCompose(_ -> commit());
+      return rollbackOnFailure(source.close()).thenCompose(_ -> commitUnlessCancelled(statement));
     }
   }
 }

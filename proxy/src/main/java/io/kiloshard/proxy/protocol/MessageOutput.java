@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.protocol;
 
+import io.kiloshard.proxy.setting.SettingValues;
 import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.proxy.session.SessionClient;
 import io.netty.buffer.ByteBuf;
@@ -14,18 +15,21 @@ final class MessageOutput {
   private static final int FLUSH_THRESHOLD_BYTES = 32 * 1024;
 
   private final Channel channel;
-  private @Nullable ByteBuf buffer;
+  private final SocketOptions socketOptions;
+ private @Nullable ByteBuf buffer;
   private @Nullable CompletableFuture<Void> drained;
 
   MessageOutput(Channel channel) {
     this.channel = channel;
-  }
+ socketOptions = new SocketOptions(channel); }
+
+ void configureSocket(SettingValues settings) {
+ socketOptions.applySettings(settings);
+}
 
   /** Returns the buffer to append one whole message to. */
   ByteBuf getBuffer() {
-    if (buffer != null && buffer.writerIndex() >= FLUSH_THRESHOLD_BYTES) {
-      flush();
-    }
+    flushIfLarge();
     if (buffer == null) {
       buffer =
           channel.isActive() ? channel.alloc().ioBuffer(INITIAL_CAPACITY_BYTES) : Unpooled.buffer();
@@ -58,6 +62,12 @@ final class MessageOutput {
     return future;
   }
 
+  /** Sends a large buffer, and completes when the socket has room again. */
+  CompletableFuture<Void> awaitDrained() {
+    flushIfLarge();
+    return channel.isWritable() ? CompletableFuture.allOf() : awaitWritable();
+  }
+
   void checkWritable() {
     CompletableFuture<Void> future = drained;
     if (future != null && !channel.isActive()) {
@@ -66,6 +76,12 @@ final class MessageOutput {
     } else if (future != null && channel.isWritable()) {
       drained = null;
       future.complete(null);
+    }
+  }
+
+private void flushIfLarge() {
+    if (buffer != null && buffer.writerIndex() >= FLUSH_THRESHOLD_BYTES) {
+      flush();
     }
   }
 }

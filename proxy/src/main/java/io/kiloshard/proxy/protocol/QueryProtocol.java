@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.protocol;
 
+import io.kiloshard.proxy.session.StatementPosition;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.kiloshard.core.error.SqlException;
@@ -84,7 +85,7 @@ final class QueryProtocol {
     return switch (message) {
       case ClientMessage.Bind bind -> bindPortal(bind);
       case ClientMessage.Execute execute ->
-          executePortal(execute, input.peekMessage() == ClientMessage.Signal.SYNC);
+          executePortal(execute, input.peekMessage() == ClientMessage.Signal.SYNC ? StatementPosition.LAST : StatementPosition.IN_PIPELINE);
       case ClientMessage.Signal.SYNC -> {
         isSkippingUntilSync = false;
         yield session.getTransaction().commitImplicit().thenRun(this::writeReadyForQuery);
@@ -148,7 +149,8 @@ final class QueryProtocol {
         BackendMessages.writeParameterStatus(output.getBuffer(), name, settings.getValue(key));
       }
     }
-    reportedSettings = settings;
+    output.configureSocket(settings);
+ reportedSettings = settings;
   }
 
   /** A client keeps sending COPY data until it has read the error that ended the COPY. */
@@ -161,13 +163,11 @@ final class QueryProtocol {
   private CompletableFuture<Void> executeQuery(String sql) {
     session.getStatements().removeStatement("");
     return PlanningTasks.runOffLoopIfLong(session, sql, () -> StatementText.parseQuery(sql))
-        .thenCompose(statements -> executeStatements(sql, statements));
+        .thenCompose(statements -> statements.size() == 1 ? executeSimpleStatement(statements.getFirst(), true) : QuerySyntax.checkQuery(session, sql, statements).thenCompose(_ -> executeStatements(sql, statements)));
   }
 
   private CompletableFuture<Void> executeStatements(String sql, List<StatementText> statements) {
-    if (statements.size() == 1) {
-      return executeSimpleStatement(statements.getFirst(), true);
-    }
+    
     return Futures.runSequentially(
         IntStream.range(0, statements.size()).boxed().toList(),
         index ->
@@ -204,7 +204,7 @@ final class QueryProtocol {
               }
               Portal portal = session.bindPortal("", statement, selectSimpleFormat(text));
               return portal
-                  .execute(Long.MAX_VALUE, isLast)
+                  .execute(Long.MAX_VALUE, isLast ? StatementPosition.LAST : StatementPosition.IN_QUERY)
                   .thenCompose(
                       result -> {
                         if (statement.returnsRows()) {
@@ -273,11 +273,11 @@ final class QueryProtocol {
   }
 
   private CompletableFuture<Void> executePortal(
-      ClientMessage.Execute execute, boolean precedesSync) {
+      ClientMessage.Execute execute, StatementPosition position) {
     Portal portal = session.getPortals().getPortal(execute.portalName());
     activity.startStatement(portal.getStatement().getText().sql());
     return portal
-        .execute(execute.rowLimit(), precedesSync)
+        .execute(execute.rowLimit(), position)
         .thenCompose(
             result -> {
               portal.getStatement().pinDescription();
@@ -311,7 +311,10 @@ final class QueryProtocol {
   private CompletableFuture<String> writeRows(Result result) {
     if (result.continuation() == null) {
       output.writeRows(result.rows());
-      return completedFuture(result.commandTag());
+      // A commit must not overtake rows that a disconnecting client never receives.
+      return session.isInTransactionBlock() && result.rows().rowCount() > 0
+          ? output.awaitDrained().thenApply(_ -> result.commandTag())
+          : completedFuture(result.commandTag());
     }
     return Results.consumeBatches(
         result,

@@ -198,7 +198,8 @@ public final class ClientStatement {
         ? completedFuture(services.ddlEngine().prepare(text.sql()))
         : loadUnusedTypeNames(session)
             .thenCompose(_ -> planQuery(session, parameterTypes))
-            .thenCompose(query -> restoreDeclaredTypes(session, query));
+            .thenCompose(query -> restoreDeclaredTypes(session, query))
+.thenApply(query -> BinaryOidQuery.wrapIfNeeded(query, session.getUserTypes()));
   }
 
   /** Only the first plan resolves the OIDs, which change when the home bucket moves. */

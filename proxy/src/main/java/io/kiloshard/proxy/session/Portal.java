@@ -1,5 +1,7 @@
 package io.kiloshard.proxy.session;
 
+import io.kiloshard.proxy.gateway.Futures;
+import io.kiloshard.sql.command.Command;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -58,14 +60,35 @@ public final class Portal {
     return parameters;
   }
 
-  /**
-   * Starts or continues the statement, for at most {@code rowLimit} rows.
-   *
-   * @param isLastStatement whether an implicit transaction would end right after this statement
-   */
-  public CompletableFuture<Result> execute(long rowLimit, boolean isLastStatement) {
-    session.getTransaction().admitStatement(statement.getText(), isLastStatement);
+  /** Starts or continues the statement, for at most {@code rowLimit} rows. */
+  public CompletableFuture<Result> execute(long rowLimit, StatementPosition position) {
+    TransactionBlock transaction = session.getTransaction();
+    StatementText text = statement.getText();
+    boolean startsPipeline = position == StatementPosition.IN_PIPELINE && !transaction.isOpen();
+    // COPY (DELETE ...) must commit after its output, so that an interrupted export deletes nothing.
+    transaction.admitStatement(text, position == StatementPosition.LAST && !text.isCopyOfQuery());
+    if (startsPipeline && state == State.NEW && (text.isDdl() || text.command() instanceof Command.DiscardAll)) {
+      state = State.LOADING;
+      return new RowReader(rowLimit, null).awaitBatch(executeOutsideBlockIfRequired());
+    }
     return readRows(rowLimit, null);
+  }
+
+  /**
+   * PostgreSQL lets a statement such as VACUUM start a pipeline, and commits it at once. Such a
+   * statement refuses a transaction block before it has any effect.
+   */
+  private CompletableFuture<Result> executeOutsideBlockIfRequired() {
+    return Futures.callSafely(() -> statement.execute(session, parameters))
+        .exceptionallyCompose(
+            failure ->
+                SqlException.from(failure).hasSqlState(SqlState.ACTIVE_TRANSACTION)
+                    ? session
+                        .getTransaction()
+                        .abortStatement()
+                        .thenCompose(_ -> statement.execute(session, parameters))
+                        .thenCompose(result -> session.getTransaction().commitImplicit().thenApply(_ -> result))
+                    : failedFuture(failure));
   }
 
   /** With a {@code commandName}, the command tag is that name and the row count. */

@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.session;
 
+import io.kiloshard.proxy.setting.SettingPolicy;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.kiloshard.core.error.SqlException;
@@ -35,6 +36,7 @@ public final class Session implements QueryContext {
   private final StatementRegistry statements = new StatementRegistry();
   private final PortalRegistry portals = new PortalRegistry();
   private final SearchPath searchPath = new SearchPath();
+  private final UserTypes userTypes = new UserTypes();
   private final TransactionBlock transaction;
   private final AdvisoryLocks advisoryLocks;
   private @Nullable SqlException cancellation;
@@ -75,7 +77,7 @@ public final class Session implements QueryContext {
                   defaults -> {
                     var settings = new TransactionalSettings(resolver, gateway, defaults);
                     return Futures.runSequentially(
-                            parameters.entrySet(),
+                            resolver.addConfiguredDefaults(parameters).entrySet(),
                             entry -> settings.setValue(entry.getKey(), entry.getValue(), false))
                         .thenApply(
                             _ -> {
@@ -163,7 +165,10 @@ public final class Session implements QueryContext {
 
   @Override
   public SessionSettings getSettings() {
-    return settings.getCurrentValues().getShardSettings(transaction.isReadOnly());
+    SessionSettings shardSettings = settings.getCurrentValues().getShardSettings(transaction.isReadOnly());
+    return transaction.awaitsSafeSnapshot()
+        ? shardSettings.withValues(Map.of(SettingPolicy.DEFAULT_DEFERRABLE, "on"))
+        : shardSettings;
   }
 
   @Override
@@ -275,7 +280,11 @@ public final class Session implements QueryContext {
     return settings;
   }
 
-  AdvisoryLocks getAdvisoryLocks() {
+  UserTypes getUserTypes() {
+ return userTypes;
+}
+
+AdvisoryLocks getAdvisoryLocks() {
     return advisoryLocks;
   }
 

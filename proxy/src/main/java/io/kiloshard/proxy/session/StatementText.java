@@ -24,7 +24,8 @@ public record StatementText(
     @Nullable Command command,
     List<SessionCall> sessionCalls,
     boolean mayReadProxySetting,
-    boolean isDdl) {
+    boolean isDdl,
+ boolean isCopyOfQuery) {
   private static final List<StatementText> EMPTY_QUERY = List.of(classifyStatement("", List.of()));
 
   /** Splits a query into statements. An empty query yields one statement that does nothing. */
@@ -62,12 +63,13 @@ public record StatementText(
   private static StatementText classifyStatement(String sql, List<Token> tokens) {
     Command command = CommandParser.parseSessionCommand(sql, tokens);
     return command != null
-        ? new StatementText(sql, command, List.of(), false, false)
+        ? new StatementText(sql, command, List.of(), false, false, false)
         : new StatementText(
             sql,
             null,
             SessionCallParser.parseSessionCalls(sql, tokens),
             SettingCalls.mayReadProxySetting(tokens),
-            DdlEngine.isDdl(tokens));
+            DdlEngine.isDdl(tokens),
+ tokens.size() > 1 && tokens.get(0).is("copy") && tokens.get(1).is("("));
   }
 }

@@ -43,7 +43,8 @@ public final class TransactionBlock {
   private State state = State.AUTOCOMMIT;
   private String isolationLevel = "";
   private boolean isReadOnly;
-  private boolean hasRunQuery;
+  private boolean isDeferrable;
+ private boolean hasRunQuery;
   private boolean isAdmitted;
 
   /** Zero until the transaction starts or an autocommit statement asks for it. */
@@ -157,6 +158,15 @@ public final class TransactionBlock {
     return isolationLevel;
   }
 
+  boolean isDeferrable() {
+    return isDeferrable;
+  }
+
+  /** Whether DEFERRABLE has an effect. */
+  boolean awaitsSafeSnapshot() {
+    return isDeferrable && isReadOnly && getIsolation() == Isolation.SERIALIZABLE;
+  }
+
   boolean isReadOnly() {
     return isReadOnly;
   }
@@ -205,6 +215,13 @@ public final class TransactionBlock {
       isolationLevel = level;
       gateway.setIsolation(getIsolation());
     }
+    Boolean requestsDeferrable = modes.isDeferrable();
+    if (requestsDeferrable != null) {
+      if (hasStarted) {
+        throw new SqlException(SqlState.ACTIVE_TRANSACTION, "SET TRANSACTION [NOT] DEFERRABLE must be called before any query");
+      }
+      isDeferrable = requestsDeferrable;
+    }
     Boolean requestsReadOnly = modes.isReadOnly();
     if (requestsReadOnly != null) {
       if (hasStarted && isReadOnly && !requestsReadOnly) {
@@ -223,7 +240,7 @@ public final class TransactionBlock {
     } else if (!isExplicit()) {
       client.sendWarning(SqlState.NO_ACTIVE_TRANSACTION, "there is no transaction in progress");
     }
-    var modes = new TransactionModes(isolationLevel, isReadOnly);
+    var modes = new TransactionModes(isolationLevel, isReadOnly, isDeferrable);
     return (commits ? commit() : rollback())
         .thenApply(
             _ -> {
@@ -266,7 +283,8 @@ public final class TransactionBlock {
     savepoints.clear();
     isolationLevel = settings.getCurrentValues().getDefaultIsolationLevel();
     isReadOnly = settings.getCurrentValues().isReadOnlyByDefault();
-    hasRunQuery = false;
+    isDeferrable = settings.getCurrentValues().isDeferrableByDefault();
+ hasRunQuery = false;
     isAdmitted = false;
     startMicros = 0;
   }

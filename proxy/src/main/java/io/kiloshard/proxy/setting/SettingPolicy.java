@@ -1,5 +1,7 @@
 package io.kiloshard.proxy.setting;
 
+import static io.kiloshard.core.config.SessionParameters.FIXED_VALUES;
+import static io.kiloshard.core.config.SessionParameters.PROXY_DEFAULTS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.kiloshard.core.error.SqlException;
@@ -15,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class SettingPolicy {
   public static final String DEFAULT_ISOLATION = "default_transaction_isolation";
   public static final String DEFAULT_READ_ONLY = "default_transaction_read_only";
+  public static final String DEFAULT_DEFERRABLE = "default_transaction_deferrable";
   public static final String MESSAGE_LEVEL = "client_min_messages";
   static final String STATEMENT_TIMEOUT = "statement_timeout";
   static final String IDLE_TRANSACTION_TIMEOUT = "idle_in_transaction_session_timeout";
@@ -22,35 +25,9 @@ public final class SettingPolicy {
 
   private static final int MAX_APPLICATION_NAME_LENGTH = 63;
 
-  /**
-   * Parameters that describe the client's connection. On a shared backend they would hit others.
-   */
-  public static final Map<String, String> PROXY_DEFAULTS =
-      Map.ofEntries(
-          Map.entry("application_name", ""),
-          Map.entry("client_encoding", "UTF8"),
-          Map.entry(DEFAULT_ISOLATION, "read committed"),
-          Map.entry(DEFAULT_READ_ONLY, "off"),
-          Map.entry("default_transaction_deferrable", "off"),
-          Map.entry(STATEMENT_TIMEOUT, "0"),
-          Map.entry(IDLE_TRANSACTION_TIMEOUT, "0"),
-          Map.entry(IDLE_SESSION_TIMEOUT, "0"),
-          Map.entry("client_connection_check_interval", "0"),
-          Map.entry("tcp_keepalives_count", "0"),
-          Map.entry("tcp_keepalives_idle", "0"),
-          Map.entry("tcp_keepalives_interval", "0"),
-          Map.entry("tcp_user_timeout", "0"));
-
-  /** Any other value would weaken durability, change how SQL is read, or end a shared backend. */
-  static final Map<String, String> FIXED_VALUES =
-      Map.of(
-          "synchronous_commit", "on",
-          "standard_conforming_strings", "on",
-          "array_nulls", "on",
-          "transform_null_equals", "off",
-          "transaction_deferrable", "off",
-          "transaction_timeout", "0",
-          "exit_on_error", "off");
+  // The limits of Linux.
+  private static final int MAX_KEEPALIVE_SECONDS = 32_767;
+  private static final int MAX_KEEPALIVE_COUNT = 127;
 
   private static final Set<String> ISOLATION_LEVELS =
       Set.of("read uncommitted", "read committed", "repeatable read", "serializable");
@@ -65,9 +42,9 @@ public final class SettingPolicy {
   }
 
   /** Returns the value as SHOW prints it, or null if only a shard can validate it. */
-  static @Nullable String normalizeValue(String name, String value, SettingValues current) {
+  static @Nullable String normalizeValue(String name, String value, String user, int serverMajorVersion) {
     String fixedValue =
-        name.equals("session_authorization") ? current.getUser() : FIXED_VALUES.get(name);
+        name.equals("session_authorization") ? user : FIXED_VALUES.get(name);
     if (fixedValue != null) {
       if (!fixedValue.equals(value) && !fixedValue.equals(SettingSyntax.normalizeBoolean(value))) {
         throw SqlException.unsupported(
@@ -81,14 +58,20 @@ public final class SettingPolicy {
           SqlState.INSUFFICIENT_PRIVILEGE, "permission denied to set parameter \"" + name + '"');
     }
     return switch (name) {
-      case "application_name" -> normalizeApplicationName(value, current.getServerMajorVersion());
+      case "application_name" -> normalizeApplicationName(value, serverMajorVersion);
       case "client_encoding" -> normalizeEncoding(value);
       case DEFAULT_ISOLATION -> normalizeIsolationLevel(name, value);
-      case DEFAULT_READ_ONLY, "default_transaction_deferrable" ->
+      case DEFAULT_READ_ONLY, DEFAULT_DEFERRABLE ->
           SettingSyntax.formatBoolean(SettingSyntax.parseBoolean(name, value));
-      case STATEMENT_TIMEOUT, IDLE_TRANSACTION_TIMEOUT, IDLE_SESSION_TIMEOUT ->
+      case STATEMENT_TIMEOUT, IDLE_TRANSACTION_TIMEOUT, IDLE_SESSION_TIMEOUT, "client_connection_check_interval" ->
           SettingSyntax.formatMillis(SettingSyntax.parseMillis(name, value));
-      default -> isHeldByProxy(name) ? value : null;
+      case "tcp_user_timeout" -> Long.toString(SettingSyntax.parseMillis(name, value));
+      case "tcp_keepalives_idle", "tcp_keepalives_interval" -> Long.toString(SettingSyntax.parseDuration(name, value, "s", MAX_KEEPALIVE_SECONDS));
+      case "tcp_keepalives_count" -> Integer.toString(SettingSyntax.parseInteger(name, value, MAX_KEEPALIVE_COUNT));
+      // SET handles these itself, so they arrive here only from a login.
+      case "transaction_isolation", "transaction_read_only", "transaction_deferrable" ->
+          throw SqlException.unsupported("parameter \"" + name + "\" cannot be set at login", "Set default_" + name + ".");
+      default -> null;
     };
   }
 

@@ -1,5 +1,8 @@
 package io.kiloshard.proxy.setting;
 
+import java.util.LinkedHashMap;
+import io.kiloshard.core.postgres.PostgresInstallation;
+import io.kiloshard.core.config.SessionParameters;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -67,11 +70,15 @@ public final class SettingResolver {
           .<Assignment, String>weigher(
               (key, value) -> key.name().length() + key.value().length() + value.length())
           .build();
-  private final Map<String, String> proxyDefaults = new HashMap<>(SettingPolicy.PROXY_DEFAULTS);
-  private final Map<String, SettingValues> defaultsByUser = new ConcurrentHashMap<>();
+  private final Map<String, String> proxyDefaults = new HashMap<>(SessionParameters.PROXY_DEFAULTS);
+  private final Map<String, String> configuredDefaults;
+ private final Map<String, SettingValues> defaultsByUser = new ConcurrentHashMap<>();
 
   public SettingResolver(ClusterConfig config) {
-    proxyDefaults.putAll(SettingPolicy.FIXED_VALUES);
+    configuredDefaults = SessionParameters.selectForProxies(config);
+    // An invalid value stops the proxy's start instead of failing every login.
+    configuredDefaults.forEach((name, value) -> SettingPolicy.normalizeValue(name, value, "", PostgresInstallation.MIN_MAJOR_VERSION));
+    proxyDefaults.putAll(SessionParameters.FIXED_VALUES);
     proxyDefaults.put(
         SettingPolicy.STATEMENT_TIMEOUT,
         SettingSyntax.formatMillis(config.getLong(Setting.STATEMENT_TIMEOUT_MILLIS)));
@@ -107,6 +114,13 @@ public final class SettingResolver {
             });
   }
 
+  /** Returns a login's {@code parameters}, after the server defaults that no shard applies. */
+  public Map<String, String> addConfiguredDefaults(Map<String, String> parameters) {
+    var merged = new LinkedHashMap<>(configuredDefaults);
+    merged.putAll(parameters);
+    return merged;
+  }
+
   /** Reads a parameter from a shard, under the gateway's settings. */
   public static CompletableFuture<String> readValue(ShardGateway gateway, String name) {
     return gateway
@@ -122,7 +136,7 @@ public final class SettingResolver {
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a parameter and its value exceed " + MAX_VALUE_LENGTH + " characters");
     }
-    String normalized = SettingPolicy.normalizeValue(name, value, current);
+    String normalized = SettingPolicy.normalizeValue(name, value, current.getUser(), current.getServerMajorVersion());
     if (normalized != null) {
       return completedFuture(normalized);
     }

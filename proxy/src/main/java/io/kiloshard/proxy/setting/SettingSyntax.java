@@ -2,6 +2,7 @@ package io.kiloshard.proxy.setting;
 
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import com.google.common.primitives.Ints;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
@@ -43,14 +44,24 @@ public final class SettingSyntax {
     };
   }
 
+  static int parseInteger(String name, String value, int maximum) {
+    Integer number = Ints.tryParse(value.strip());
+    if (number == null || number < 0 || number > maximum) {
+      throw createInvalidValueError(name, value);
+    }
+    return number;
+  }
+
   static long parseMillis(String name, String value) {
+    return parseDuration(name, value, "ms", Integer.MAX_VALUE);
+  }
+
+  /** Returns a count of {@code baseUnit}, which is also the unit of a plain number. */
+  static long parseDuration(String name, String value, String baseUnit, int maximum) {
     Matcher matcher = DURATION.matcher(value);
     if (matcher.matches()) {
-      String unit = matcher.group(2) == null ? "ms" : matcher.group(2);
-      double millis =
-          Math.rint(Double.parseDouble(matcher.group(1)) * UNIT_MILLIS[UNITS.indexOf(unit)]);
-      if (millis <= Integer.MAX_VALUE) {
-        return (long) millis;
+      String unit = matcher.group(2) == null ? baseUnit : matcher.group(2);
+      double count = Math.rint(Double.parseDouble(matcher.group(1)) * UNIT_MILLIS[UNITS.indexOf(unit)] / UNIT_MILLIS[UNITS.indexOf(baseUnit)]); if (count <= maximum) { return (long) count;
       }
     }
     throw createInvalidValueError(name, value);

@@ -25,7 +25,8 @@ public final class SettingValues {
   private final List<String> searchPathInputs;
   private final String defaultIsolationLevel;
   private final boolean isReadOnlyByDefault;
-  private final long statementTimeoutMillis;
+  private final boolean isDeferrableByDefault;
+ private final long statementTimeoutMillis;
   private final long idleTransactionTimeoutMillis;
   private final long idleSessionTimeoutMillis;
 
@@ -46,7 +47,8 @@ public final class SettingValues {
     searchPathInputs = List.of(getValue("search_path"), getValue("role"));
     defaultIsolationLevel = getValue(SettingPolicy.DEFAULT_ISOLATION);
     isReadOnlyByDefault = getValue(SettingPolicy.DEFAULT_READ_ONLY).equals("on");
-    statementTimeoutMillis = getMillis(SettingPolicy.STATEMENT_TIMEOUT);
+    isDeferrableByDefault = getValue(SettingPolicy.DEFAULT_DEFERRABLE).equals("on");
+ statementTimeoutMillis = getMillis(SettingPolicy.STATEMENT_TIMEOUT);
     idleTransactionTimeoutMillis = getMillis(SettingPolicy.IDLE_TRANSACTION_TIMEOUT);
     idleSessionTimeoutMillis = getMillis(SettingPolicy.IDLE_SESSION_TIMEOUT);
   }
@@ -126,7 +128,11 @@ public final class SettingValues {
     return isReadOnlyByDefault;
   }
 
-  public long getStatementTimeoutMillis() {
+  public boolean isDeferrableByDefault() {
+ return isDeferrableByDefault;
+}
+
+public long getStatementTimeoutMillis() {
     return statementTimeoutMillis;
   }
 

@@ -7,10 +7,11 @@ import org.jspecify.annotations.Nullable;
  * The modes of BEGIN or SET TRANSACTION; null if the statement omits one. The isolation level is
  * spelled as SHOW prints it.
  */
-public record TransactionModes(@Nullable String isolationLevel, @Nullable Boolean isReadOnly) {
+public record TransactionModes(@Nullable String isolationLevel, @Nullable Boolean isReadOnly, @Nullable Boolean isDeferrable) {
   static TransactionModes parse(TokenCursor cursor) {
     String isolationLevel = null;
     Boolean isReadOnly = null;
+Boolean isDeferrable = null;
     while (!cursor.isAtEnd() && !cursor.isAt(";")) {
       if (cursor.acceptTokens("isolation", "level")) {
         isolationLevel = parseIsolationLevel(cursor);
@@ -19,13 +20,12 @@ public record TransactionModes(@Nullable String isolationLevel, @Nullable Boolea
       } else if (cursor.acceptTokens("read", "write")) {
         isReadOnly = false;
       } else {
-        // DEFERRABLE only trades a serialization failure for a wait, so it is accepted unused.
-        cursor.acceptTokens("not");
+        isDeferrable = !cursor.acceptTokens("not");
         cursor.expectTokens("deferrable");
       }
       cursor.acceptTokens(",");
     }
-    return new TransactionModes(isolationLevel, isReadOnly);
+    return new TransactionModes(isolationLevel, isReadOnly, isDeferrable);
   }
 
   private static String parseIsolationLevel(TokenCursor cursor) {

@@ -1,0 +1,58 @@
+package io.kiloshard.core.config;
+
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+/** The PostgreSQL parameters that a backend shared by many clients cannot take from one of them. */
+public final class SessionParameters {
+  /** Parameters that describe a client's connection, with their defaults. The proxy applies them. */
+  public static final Map<String, String> PROXY_DEFAULTS =
+      Map.ofEntries(
+          Map.entry("application_name", ""),
+          Map.entry("client_encoding", "UTF8"),
+          Map.entry("default_transaction_isolation", "read committed"),
+          Map.entry("default_transaction_read_only", "off"),
+          Map.entry("default_transaction_deferrable", "off"),
+          Map.entry("statement_timeout", "0"),
+          Map.entry("idle_in_transaction_session_timeout", "0"),
+          Map.entry("idle_session_timeout", "0"),
+          Map.entry("client_connection_check_interval", "0"),
+          Map.entry("tcp_keepalives_count", "0"),
+          Map.entry("tcp_keepalives_idle", "0"),
+          Map.entry("tcp_keepalives_interval", "0"),
+          Map.entry("tcp_user_timeout", "0"));
+
+  /** Any other value would weaken durability, change how SQL is read, or end a shared backend. */
+  public static final Map<String, String> FIXED_VALUES =
+      Map.of(
+          "synchronous_commit", "on",
+          "standard_conforming_strings", "on",
+          "array_nulls", "on",
+          "transform_null_equals", "off",
+          "transaction_timeout", "0",
+          "exit_on_error", "off");
+
+  private SessionParameters() {}
+
+  /** Returns the entries of section {@code postgresql} that a proxy applies at each login. */
+  public static Map<String, String> selectForProxies(ClusterConfig config) {
+    return selectParameters(config, true);
+  }
+
+  /** Returns the other entries, which belong in each shard's configuration. */
+  public static Map<String, String> selectForShards(ClusterConfig config) {
+    return selectParameters(config, false);
+  }
+
+  private static Map<String, String> selectParameters(ClusterConfig config, boolean forProxies) {
+    var selected = new TreeMap<String, String>();
+    config.postgresql().forEach((name, value) -> selected.put(name.toLowerCase(Locale.ROOT), value));
+    selected.keySet().removeIf(name -> isAppliedAtLogin(name) != forProxies);
+    return selected;
+  }
+
+  /** An agent depends on its backends' warnings, so no shard may suppress them by default. */
+  private static boolean isAppliedAtLogin(String name) {
+    return PROXY_DEFAULTS.containsKey(name) || FIXED_VALUES.containsKey(name) || name.equals("client_min_messages");
+  }
+}

@@ -1,0 +1,137 @@
+package io.kiloshard.proxy.session;
+
+import io.kiloshard.proxy.query.QueryContext;
+import io.kiloshard.proxy.query.PreparedQuery;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import io.kiloshard.core.shard.RowBatch;
+import java.util.Arrays;
+import io.kiloshard.proxy.merge.Results;
+import java.util.List;
+import io.kiloshard.core.shard.Description;
+import io.kiloshard.core.shard.Result;
+import io.kiloshard.core.error.SqlState;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import io.kiloshard.proxy.gateway.ShardGateway;
+import io.kiloshard.core.catalog.TypeOids;
+import static java.util.Objects.requireNonNullElse;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.shard.Parameters;
+/**
+ * A query whose binary results may contain OIDs of user-defined types. Each shard has its own, and
+ * clients know only the home shard's. Parameters need no translation: PostgreSQL ignores such OIDs.
+ */
+record BinaryOidQuery(PreparedQuery source, List<Description.Field> fields, UserTypes types) implements PreparedQuery {
+  /** Returns {@code query} itself if all its columns have built-in types. */
+  static PreparedQuery wrapIfNeeded(PreparedQuery query, UserTypes types) {
+    List<Description.Field> fields = requireNonNullElse(query.getDescription().fields(), List.of());
+    return fields.stream().anyMatch(field -> BinaryOidRewriter.mayContainUserOid(field.typeOid()))
+        ? new BinaryOidQuery(query, fields, types)
+        : query;
+  }
+
+  @Override
+  public Description getDescription() {
+    return source.getDescription();
+  }
+
+  @Override
+  public CompletableFuture<Result> execute(QueryContext context, Parameters parameters) {
+    int[] columnTypes = new int[fields.size()];
+    Arrays.setAll(
+        columnTypes,
+        index -> parameters.getResultFormat(index) == Parameters.BINARY_FORMAT ? fields.get(index).typeOid() : TypeOids.UNSPECIFIED);
+    if (Arrays.stream(columnTypes).noneMatch(BinaryOidRewriter::mayContainUserOid)) {
+      return source.execute(context, parameters);
+    }
+    ShardGateway gateway = context.getGateway();
+    return types
+        .loadLayouts(gateway, Arrays.stream(columnTypes))
+        .thenCompose(
+            _ -> {
+              gateway.getStatistics().resetCounters();
+              return source.execute(context, parameters);
+            })
+        .thenCompose(new Translation(gateway, types, columnTypes)::translateResult);
+  }
+
+  /** The state of one execution. */
+  private static final class Translation {
+    private final ShardGateway gateway;
+    private final UserTypes types;
+    private final int[] columnTypes;
+    private final BinaryOidRewriter rewriter;
+    private final Set<Integer> sourceShardIds = new HashSet<>();
+    private final Set<Integer> usedOids = new HashSet<>();
+
+    Translation(ShardGateway gateway, UserTypes types, int[] columnTypes) {
+      this.gateway = gateway;
+      this.types = types;
+      this.columnTypes = columnTypes;
+      rewriter = new BinaryOidRewriter(types);
+      Arrays.stream(columnTypes).forEach(usedOids::add);
+    }
+
+    CompletableFuture<Result> translateResult(Result result) {
+      gateway.getStatistics().streamShardIds().forEach(sourceShardIds::add);
+      return Results.cleanUpOnFailure(rewriteResult(result), () -> Results.closeAll(List.of(result)));
+    }
+
+    private CompletableFuture<Result> rewriteResult(Result result) {
+      // A cursor can outlive the catalog for which the layouts were loaded.
+      return types
+          .loadLayouts(gateway, usedOids.stream().mapToInt(Integer::intValue))
+          .thenCompose(
+              _ -> {
+                RowBatch rows = result.rows();
+                byte[] data = Arrays.copyOfRange(rows.data(), rows.offset(), rows.offset() + rows.length());
+                OptionalInt unmappedOid = rewriter.rewriteRows(data, columnTypes);
+                if (unmappedOid.isPresent()) {
+                  return loadMapping(unmappedOid.getAsInt(), result.commandTag()).thenCompose(_ -> rewriteResult(result));
+                }
+                Result.Continuation rest = result.continuation();
+                return completedFuture(
+                    new Result(new RowBatch(data, 0, data.length, rows.rowCount()), result.commandTag(), rest == null ? null : translateRest(rest)));
+              });
+    }
+
+    private CompletableFuture<Void> loadMapping(int shardOid, String commandTag) {
+      return types
+          .findHomeOid(gateway, List.copyOf(sourceShardIds), shardOid)
+          .thenAccept(
+              found -> {
+                int homeOid = found.orElseThrow(() -> createAmbiguityError(commandTag));
+                rewriter.addMapping(shardOid, homeOid);
+                usedOids.add(homeOid);
+              });
+    }
+
+    private SqlException createAmbiguityError(String commandTag) {
+      // An autocommit write may already have committed.
+      return new SqlException(
+              commandTag.startsWith("SELECT") || gateway.hasWritten() ? SqlState.FEATURE_NOT_SUPPORTED : SqlState.OUTCOME_UNKNOWN,
+              "an anonymous record with a user-defined type is not supported in binary format across shards")
+          .withHint("Cast the row to a named composite type, or its fields to text.");
+    }
+
+    private Result.Continuation translateRest(Result.Continuation rest) {
+      return new Result.Continuation() {
+        @Override
+        public CompletableFuture<Result> fetchNext() {
+          return rest.fetchNext().thenCompose(Translation.this::translateResult);
+        }
+
+        @Override
+        public CompletableFuture<Result> fetchNext(long maxRowCount) {
+          return rest.fetchNext(maxRowCount).thenCompose(Translation.this::translateResult);
+        }
+
+        @Override
+        public CompletableFuture<Void> close() {
+          return rest.close();
+        }
+      };
+    }
+  }
+}
