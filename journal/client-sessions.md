@@ -35,6 +35,17 @@ and Node.js tests passed with all but the first still present.
 - `UPDATE pg_settings` was accepted for `synchronous_commit`. The shards now revoke that, and the functions
   that run SQL text.
 
+## Differences found by use
+
+| Fault | Root | Fix, and what was rejected |
+|---|---|---|
+| A client that died during `COPY (DELETE …) TO STDOUT` had its delete committed | Closing a result commits its own transaction, because drivers read one row of `INSERT … RETURNING` and then send Sync. A disconnect closed it the same way, also for a plain `DELETE … RETURNING` | A cancelled statement's transaction rolls back. COPY of a query runs in a block that commits once the socket has taken the rows. An `abort` method on every result wrapper would have touched a dozen classes |
+| `INSERT …; COMMIT; SELEC 1` committed | Statements were parsed one at a time | Our parser is more lenient than PostgreSQL's and skips most DDL, so it cannot decide. A Parse message with several statements fails only after all are parsed, which gives the exact grammar in one round trip. It is skipped when our parser accepts all and no COMMIT precedes a statement |
+| VACUUM failed before Close or Flush | Any message but Sync opened a block | PostgreSQL lets such a statement start a pipeline and commits it at once. The first DDL statement runs again outside the block if it refuses one. A list of such statements would have repeated the DDL engine's knowledge |
+| Binary arrays and composites had each shard's type OIDs | OIDs differ as soon as one shard stores a TOAST value | The proxy overwrites them from the home shard's type layouts, which needs no knowledge of a row's shard. Equal OIDs on all shards would need binary upgrade mode. Parameters need nothing: PostgreSQL ignores user OIDs in them |
+| `default_transaction_isolation` in the configuration reached the shards, not the sessions | The proxy had fixed defaults | Parameters that the proxy holds are applied like login options and kept out of `postgresql.conf`, where `statement_timeout` would also have cancelled moves |
+| DEFERRABLE and `tcp_*` were accepted and ignored | | Passed to the shard, and set on the socket |
+
 ## Not done
 
 Statements of one pipeline run one after another. Running them concurrently would need their errors and

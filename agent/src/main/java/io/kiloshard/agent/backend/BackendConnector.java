@@ -70,9 +70,11 @@ public final class BackendConnector {
             ClusterConfig.DATABASE_NAME,
             "application_name",
             ShardDatabase.APPLICATION_NAME,
-            "client_encoding", "UTF8",
+            "client_encoding",
+            "UTF8",
             // The proxies apply the configured default; an attached server may have it too.
-            "default_transaction_isolation", "read committed");
+            "default_transaction_isolation",
+            "read committed");
     return new ClientConnector(
         address, tls, parameters, runtime.getAgent().getConfig().deriveShardPassword(user));
   }

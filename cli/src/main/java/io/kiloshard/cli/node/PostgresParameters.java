@@ -1,10 +1,9 @@
 package io.kiloshard.cli.node;
 
-import io.kiloshard.core.config.SessionParameters;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
+import io.kiloshard.core.config.SessionParameters;
 import io.kiloshard.core.config.Setting;
-import java.util.Locale;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -28,8 +27,8 @@ final class PostgresParameters {
           Map.entry("default_transaction_read_only", "off"),
           Map.entry("extra_float_digits", "1"),
           Map.entry("idle_in_transaction_session_timeout", "0"),
-Map.entry("idle_session_timeout", "0"),
-Map.entry("intervalstyle", "postgres"),
+          Map.entry("idle_session_timeout", "0"),
+          Map.entry("intervalstyle", "postgres"),
           Map.entry("lc_messages", "C"),
           Map.entry("lc_monetary", "C"),
           Map.entry("lc_numeric", "C"),
@@ -37,7 +36,7 @@ Map.entry("intervalstyle", "postgres"),
           Map.entry("quote_all_identifiers", "off"),
           Map.entry("standard_conforming_strings", "on"),
           Map.entry("statement_timeout", "0"),
-Map.entry("timezone", "UTC"),
+          Map.entry("timezone", "UTC"),
           Map.entry("timezone_abbreviations", "Default"),
           Map.entry("transform_null_equals", "off"),
           Map.entry("xmlbinary", "base64"),

@@ -3,9 +3,12 @@ package io.kiloshard.core.config;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+
 /** The PostgreSQL parameters that a backend shared by many clients cannot take from one of them. */
 public final class SessionParameters {
-  /** Parameters that describe a client's connection, with their defaults. The proxy applies them. */
+  /**
+   * Parameters that describe a client's connection, with their defaults. The proxy applies them.
+   */
   public static final Map<String, String> PROXY_DEFAULTS =
       Map.ofEntries(
           Map.entry("application_name", ""),
@@ -46,13 +49,17 @@ public final class SessionParameters {
 
   private static Map<String, String> selectParameters(ClusterConfig config, boolean forProxies) {
     var selected = new TreeMap<String, String>();
-    config.postgresql().forEach((name, value) -> selected.put(name.toLowerCase(Locale.ROOT), value));
+    config
+        .postgresql()
+        .forEach((name, value) -> selected.put(name.toLowerCase(Locale.ROOT), value));
     selected.keySet().removeIf(name -> isAppliedAtLogin(name) != forProxies);
     return selected;
   }
 
   /** An agent depends on its backends' warnings, so no shard may suppress them by default. */
   private static boolean isAppliedAtLogin(String name) {
-    return PROXY_DEFAULTS.containsKey(name) || FIXED_VALUES.containsKey(name) || name.equals("client_min_messages");
+    return PROXY_DEFAULTS.containsKey(name)
+        || FIXED_VALUES.containsKey(name)
+        || name.equals("client_min_messages");
   }
 }

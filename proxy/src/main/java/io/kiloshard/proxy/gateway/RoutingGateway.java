@@ -225,7 +225,8 @@ abstract class RoutingGateway implements ShardGateway {
     if (getTransaction() == null) {
       var implicit = new Transaction(getClient(), getSettings(), Isolation.READ_COMMITTED);
       var scope = new ScopedGateway(getSession(), implicit, getSettings());
-      return implicit.endAfter(Futures.callSafely(() -> body.apply(scope)), getSession().getStatement());
+      return implicit.endAfter(
+          Futures.callSafely(() -> body.apply(scope)), getSession().getStatement());
     }
     StatementState statement = getSession().getStatement();
     // The fixed scope keeps a late call out of autocommit after the session's transaction has

@@ -1,8 +1,8 @@
 package io.kiloshard.proxy.gateway;
 
-import java.util.stream.IntStream;
 import io.kiloshard.core.shard.ShardGroup;
 import java.util.BitSet;
+import java.util.stream.IntStream;
 
 /** Counts the shard work of one client statement, for EXPLAIN ANALYZE and the slow-query log. */
 public final class StatementStatistics {

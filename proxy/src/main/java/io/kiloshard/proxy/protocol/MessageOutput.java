@@ -1,8 +1,8 @@
 package io.kiloshard.proxy.protocol;
 
-import io.kiloshard.proxy.setting.SettingValues;
 import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.proxy.session.SessionClient;
+import io.kiloshard.proxy.setting.SettingValues;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -16,16 +16,17 @@ final class MessageOutput {
 
   private final Channel channel;
   private final SocketOptions socketOptions;
- private @Nullable ByteBuf buffer;
+  private @Nullable ByteBuf buffer;
   private @Nullable CompletableFuture<Void> drained;
 
   MessageOutput(Channel channel) {
     this.channel = channel;
- socketOptions = new SocketOptions(channel); }
+    socketOptions = new SocketOptions(channel);
+  }
 
- void configureSocket(SettingValues settings) {
- socketOptions.applySettings(settings);
-}
+  void configureSocket(SettingValues settings) {
+    socketOptions.applySettings(settings);
+  }
 
   /** Returns the buffer to append one whole message to. */
   ByteBuf getBuffer() {
@@ -79,7 +80,7 @@ final class MessageOutput {
     }
   }
 
-private void flushIfLarge() {
+  private void flushIfLarge() {
     if (buffer != null && buffer.writerIndex() >= FLUSH_THRESHOLD_BYTES) {
       flush();
     }

@@ -1,6 +1,5 @@
 package io.kiloshard.proxy.protocol;
 
-import io.kiloshard.proxy.session.StatementPosition;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.kiloshard.core.error.SqlException;
@@ -14,7 +13,9 @@ import io.kiloshard.proxy.engine.merge.Results;
 import io.kiloshard.proxy.gateway.Futures;
 import io.kiloshard.proxy.session.ClientStatement;
 import io.kiloshard.proxy.session.Portal;
+import io.kiloshard.proxy.session.QuerySyntax;
 import io.kiloshard.proxy.session.Session;
+import io.kiloshard.proxy.session.StatementPosition;
 import io.kiloshard.proxy.session.StatementText;
 import io.kiloshard.proxy.session.TransactionBlock;
 import io.kiloshard.proxy.setting.SettingResolver;
@@ -85,7 +86,11 @@ final class QueryProtocol {
     return switch (message) {
       case ClientMessage.Bind bind -> bindPortal(bind);
       case ClientMessage.Execute execute ->
-          executePortal(execute, input.peekMessage() == ClientMessage.Signal.SYNC ? StatementPosition.LAST : StatementPosition.IN_PIPELINE);
+          executePortal(
+              execute,
+              input.peekMessage() == ClientMessage.Signal.SYNC
+                  ? StatementPosition.LAST
+                  : StatementPosition.IN_PIPELINE);
       case ClientMessage.Signal.SYNC -> {
         isSkippingUntilSync = false;
         yield session.getTransaction().commitImplicit().thenRun(this::writeReadyForQuery);
@@ -150,7 +155,7 @@ final class QueryProtocol {
       }
     }
     output.configureSocket(settings);
- reportedSettings = settings;
+    reportedSettings = settings;
   }
 
   /** A client keeps sending COPY data until it has read the error that ended the COPY. */
@@ -163,11 +168,16 @@ final class QueryProtocol {
   private CompletableFuture<Void> executeQuery(String sql) {
     session.getStatements().removeStatement("");
     return PlanningTasks.runOffLoopIfLong(session, sql, () -> StatementText.parseQuery(sql))
-        .thenCompose(statements -> statements.size() == 1 ? executeSimpleStatement(statements.getFirst(), true) : QuerySyntax.checkQuery(session, sql, statements).thenCompose(_ -> executeStatements(sql, statements)));
+        .thenCompose(
+            statements ->
+                statements.size() == 1
+                    ? executeSimpleStatement(statements.getFirst(), true)
+                    : QuerySyntax.checkQuery(session, sql, statements)
+                        .thenCompose(_ -> executeStatements(sql, statements)));
   }
 
   private CompletableFuture<Void> executeStatements(String sql, List<StatementText> statements) {
-    
+
     return Futures.runSequentially(
         IntStream.range(0, statements.size()).boxed().toList(),
         index ->
@@ -204,7 +214,8 @@ final class QueryProtocol {
               }
               Portal portal = session.bindPortal("", statement, selectSimpleFormat(text));
               return portal
-                  .execute(Long.MAX_VALUE, isLast ? StatementPosition.LAST : StatementPosition.IN_QUERY)
+                  .execute(
+                      Long.MAX_VALUE, isLast ? StatementPosition.LAST : StatementPosition.IN_QUERY)
                   .thenCompose(
                       result -> {
                         if (statement.returnsRows()) {

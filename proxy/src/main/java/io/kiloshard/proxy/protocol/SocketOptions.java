@@ -1,11 +1,11 @@
 package io.kiloshard.proxy.protocol;
 
-import java.util.Map;
-import io.netty.channel.Channel;
 import io.kiloshard.proxy.setting.SettingValues;
-import java.util.HashMap;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.epoll.EpollChannelOption;
+import java.util.HashMap;
+import java.util.Map;
 
 /** Applies a session's TCP parameters to its socket, as PostgreSQL does on Linux. */
 final class SocketOptions {
@@ -27,7 +27,8 @@ final class SocketOptions {
 
   void applySettings(SettingValues settings) {
     if (channel.isActive()) {
-      OPTIONS.forEach((name, option) -> applyValue(name, option, Integer.parseInt(settings.getValue(name))));
+      OPTIONS.forEach(
+          (name, option) -> applyValue(name, option, Integer.parseInt(settings.getValue(name))));
     }
   }
 

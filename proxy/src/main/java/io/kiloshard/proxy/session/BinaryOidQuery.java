@@ -1,28 +1,32 @@
 package io.kiloshard.proxy.session;
 
-import io.kiloshard.proxy.query.QueryContext;
+import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.kiloshard.core.catalog.TypeOids;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.shard.Description;
+import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.core.shard.Result;
+import io.kiloshard.core.shard.RowBatch;
+import io.kiloshard.proxy.gateway.ShardGateway;
+import io.kiloshard.proxy.merge.Results;
 import io.kiloshard.proxy.query.PreparedQuery;
+import io.kiloshard.proxy.query.QueryContext;
+import java.util.Arrays;
 import java.util.HashSet;
+import java.util.List;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import io.kiloshard.core.shard.RowBatch;
-import java.util.Arrays;
-import io.kiloshard.proxy.merge.Results;
-import java.util.List;
-import io.kiloshard.core.shard.Description;
-import io.kiloshard.core.shard.Result;
-import io.kiloshard.core.error.SqlState;
-import static java.util.concurrent.CompletableFuture.completedFuture;
-import io.kiloshard.proxy.gateway.ShardGateway;
-import io.kiloshard.core.catalog.TypeOids;
-import static java.util.Objects.requireNonNullElse;
-import io.kiloshard.core.error.SqlException;
-import io.kiloshard.core.shard.Parameters;
+
 /**
  * A query whose binary results may contain OIDs of user-defined types. Each shard has its own, and
  * clients know only the home shard's. Parameters need no translation: PostgreSQL ignores such OIDs.
  */
-record BinaryOidQuery(PreparedQuery source, List<Description.Field> fields, UserTypes types) implements PreparedQuery {
+record BinaryOidQuery(PreparedQuery source, List<Description.Field> fields, UserTypes types)
+    implements PreparedQuery {
   /** Returns {@code query} itself if all its columns have built-in types. */
   static PreparedQuery wrapIfNeeded(PreparedQuery query, UserTypes types) {
     List<Description.Field> fields = requireNonNullElse(query.getDescription().fields(), List.of());
@@ -41,7 +45,10 @@ record BinaryOidQuery(PreparedQuery source, List<Description.Field> fields, User
     int[] columnTypes = new int[fields.size()];
     Arrays.setAll(
         columnTypes,
-        index -> parameters.getResultFormat(index) == Parameters.BINARY_FORMAT ? fields.get(index).typeOid() : TypeOids.UNSPECIFIED);
+        index ->
+            parameters.getResultFormat(index) == Parameters.BINARY_FORMAT
+                ? fields.get(index).typeOid()
+                : TypeOids.UNSPECIFIED);
     if (Arrays.stream(columnTypes).noneMatch(BinaryOidRewriter::mayContainUserOid)) {
       return source.execute(context, parameters);
     }
@@ -75,7 +82,8 @@ record BinaryOidQuery(PreparedQuery source, List<Description.Field> fields, User
 
     CompletableFuture<Result> translateResult(Result result) {
       gateway.getStatistics().streamShardIds().forEach(sourceShardIds::add);
-      return Results.cleanUpOnFailure(rewriteResult(result), () -> Results.closeAll(List.of(result)));
+      return Results.cleanUpOnFailure(
+          rewriteResult(result), () -> Results.closeAll(List.of(result)));
     }
 
     private CompletableFuture<Result> rewriteResult(Result result) {
@@ -85,14 +93,19 @@ record BinaryOidQuery(PreparedQuery source, List<Description.Field> fields, User
           .thenCompose(
               _ -> {
                 RowBatch rows = result.rows();
-                byte[] data = Arrays.copyOfRange(rows.data(), rows.offset(), rows.offset() + rows.length());
+                byte[] data =
+                    Arrays.copyOfRange(rows.data(), rows.offset(), rows.offset() + rows.length());
                 OptionalInt unmappedOid = rewriter.rewriteRows(data, columnTypes);
                 if (unmappedOid.isPresent()) {
-                  return loadMapping(unmappedOid.getAsInt(), result.commandTag()).thenCompose(_ -> rewriteResult(result));
+                  return loadMapping(unmappedOid.getAsInt(), result.commandTag())
+                      .thenCompose(_ -> rewriteResult(result));
                 }
                 Result.Continuation rest = result.continuation();
                 return completedFuture(
-                    new Result(new RowBatch(data, 0, data.length, rows.rowCount()), result.commandTag(), rest == null ? null : translateRest(rest)));
+                    new Result(
+                        new RowBatch(data, 0, data.length, rows.rowCount()),
+                        result.commandTag(),
+                        rest == null ? null : translateRest(rest)));
               });
     }
 
@@ -110,7 +123,9 @@ record BinaryOidQuery(PreparedQuery source, List<Description.Field> fields, User
     private SqlException createAmbiguityError(String commandTag) {
       // An autocommit write may already have committed.
       return new SqlException(
-              commandTag.startsWith("SELECT") || gateway.hasWritten() ? SqlState.FEATURE_NOT_SUPPORTED : SqlState.OUTCOME_UNKNOWN,
+              commandTag.startsWith("SELECT") || gateway.hasWritten()
+                  ? SqlState.FEATURE_NOT_SUPPORTED
+                  : SqlState.OUTCOME_UNKNOWN,
               "an anonymous record with a user-defined type is not supported in binary format across shards")
           .withHint("Cast the row to a named composite type, or its fields to text.");
     }

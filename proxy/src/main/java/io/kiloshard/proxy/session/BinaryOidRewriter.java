@@ -1,10 +1,12 @@
 package io.kiloshard.proxy.session;
 
-import java.util.Map;
-import java.util.HashMap;
-import java.nio.ByteBuffer;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.pgwire.value.DataRows;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.OptionalInt;
+
 /**
  * Replaces the type OIDs inside binary arrays and composites by the home shard's, in place. A named
  * type's layout gives the OIDs of its parts. An anonymous record needs a mapping for each field.
@@ -68,7 +70,8 @@ final class BinaryOidRewriter {
       }
       return;
     }
-    UserTypes.Layout layout = typeOid == RECORD_ARRAY ? RECORD_ARRAY_LAYOUT : types.getLayout(typeOid);
+    UserTypes.Layout layout =
+        typeOid == RECORD_ARRAY ? RECORD_ARRAY_LAYOUT : types.getLayout(typeOid);
     int[] partOids = layout.partOids();
     switch (layout.kind()) {
       case SCALAR -> {}
@@ -101,7 +104,8 @@ final class BinaryOidRewriter {
   }
 
   private int mapFieldOid(int shardOid) {
-    Integer homeOid = TypeOids.isUserDefined(shardOid) ? homeOids.get(shardOid) : (Integer) shardOid;
+    Integer homeOid =
+        TypeOids.isUserDefined(shardOid) ? homeOids.get(shardOid) : (Integer) shardOid;
     if (homeOid == null) {
       unmappedOid = OptionalInt.of(shardOid);
       return TypeOids.UNSPECIFIED;

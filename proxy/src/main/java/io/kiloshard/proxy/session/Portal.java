@@ -1,7 +1,5 @@
 package io.kiloshard.proxy.session;
 
-import io.kiloshard.proxy.gateway.Futures;
-import io.kiloshard.sql.command.Command;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -13,6 +11,10 @@ import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.proxy.engine.QueryContext;
 import io.kiloshard.proxy.engine.merge.Results;
+import io.kiloshard.proxy.gateway.Futures;
+import io.kiloshard.proxy.merge.Results;
+import io.kiloshard.proxy.query.QueryContext;
+import io.kiloshard.sql.command.Command;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -65,9 +67,12 @@ public final class Portal {
     TransactionBlock transaction = session.getTransaction();
     StatementText text = statement.getText();
     boolean startsPipeline = position == StatementPosition.IN_PIPELINE && !transaction.isOpen();
-    // COPY (DELETE ...) must commit after its output, so that an interrupted export deletes nothing.
+    // COPY (DELETE ...) must commit after its output, so that an interrupted export deletes
+    // nothing.
     transaction.admitStatement(text, position == StatementPosition.LAST && !text.isCopyOfQuery());
-    if (startsPipeline && state == State.NEW && (text.isDdl() || text.command() instanceof Command.DiscardAll)) {
+    if (startsPipeline
+        && state == State.NEW
+        && (text.isDdl() || text.command() instanceof Command.DiscardAll)) {
       state = State.LOADING;
       return new RowReader(rowLimit, null).awaitBatch(executeOutsideBlockIfRequired());
     }
@@ -87,7 +92,9 @@ public final class Portal {
                         .getTransaction()
                         .abortStatement()
                         .thenCompose(_ -> statement.execute(session, parameters))
-                        .thenCompose(result -> session.getTransaction().commitImplicit().thenApply(_ -> result))
+                        .thenCompose(
+                            result ->
+                                session.getTransaction().commitImplicit().thenApply(_ -> result))
                     : failedFuture(failure));
   }
 

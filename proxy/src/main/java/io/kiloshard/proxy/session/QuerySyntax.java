@@ -1,12 +1,13 @@
 package io.kiloshard.proxy.session;
 
-import java.util.List;
-import io.kiloshard.sql.parser.Parser;
+import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.shard.ShardStatement;
-import java.util.concurrent.CompletableFuture;
 import io.kiloshard.proxy.query.PlanningTasks;
 import io.kiloshard.sql.command.Command;
-import io.kiloshard.core.error.SqlException;
+import io.kiloshard.sql.parser.Parser;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
 /** Rejects a query of several statements before any of them runs if one has a syntax error. */
 public final class QuerySyntax {
   /** The routine that refuses several statements in a Parse message, after it has parsed them. */
@@ -15,13 +16,14 @@ public final class QuerySyntax {
   private QuerySyntax() {}
 
   /**
-   * A shard has the exact grammar, at the cost of a round trip. That is skipped if the proxy's parser
-   * accepts every statement and a later error would still roll all of them back.
+   * A shard has the exact grammar, at the cost of a round trip. That is skipped if the proxy's
+   * parser accepts every statement and a later error would still roll all of them back.
    */
   public static CompletableFuture<Void> checkQuery(
       Session session, String sql, List<StatementText> statements) {
     return PlanningTasks.runOffLoopIfLong(session, sql, () -> needsShardParser(statements))
-        .thenCompose(needsShard -> needsShard ? parseOnShard(session, sql) : CompletableFuture.allOf());
+        .thenCompose(
+            needsShard -> needsShard ? parseOnShard(session, sql) : CompletableFuture.allOf());
   }
 
   private static boolean needsShardParser(List<StatementText> statements) {

@@ -1,6 +1,5 @@
 package io.kiloshard.proxy.session;
 
-import io.kiloshard.proxy.setting.SettingPolicy;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.kiloshard.core.error.SqlException;
@@ -13,6 +12,8 @@ import io.kiloshard.core.shard.StartTimes;
 import io.kiloshard.proxy.engine.QueryContext;
 import io.kiloshard.proxy.gateway.Futures;
 import io.kiloshard.proxy.gateway.SessionGateway;
+import io.kiloshard.proxy.query.QueryContext;
+import io.kiloshard.proxy.setting.SettingPolicy;
 import io.kiloshard.proxy.setting.SettingResolver;
 import io.kiloshard.proxy.setting.SettingValues;
 import io.kiloshard.proxy.setting.TransactionalSettings;
@@ -165,7 +166,8 @@ public final class Session implements QueryContext {
 
   @Override
   public SessionSettings getSettings() {
-    SessionSettings shardSettings = settings.getCurrentValues().getShardSettings(transaction.isReadOnly());
+    SessionSettings shardSettings =
+        settings.getCurrentValues().getShardSettings(transaction.isReadOnly());
     return transaction.awaitsSafeSnapshot()
         ? shardSettings.withValues(Map.of(SettingPolicy.DEFAULT_DEFERRABLE, "on"))
         : shardSettings;
@@ -281,10 +283,10 @@ public final class Session implements QueryContext {
   }
 
   UserTypes getUserTypes() {
- return userTypes;
-}
+    return userTypes;
+  }
 
-AdvisoryLocks getAdvisoryLocks() {
+  AdvisoryLocks getAdvisoryLocks() {
     return advisoryLocks;
   }
 

@@ -11,6 +11,8 @@ import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.RowBatch;
+import io.kiloshard.core.shard.ShardCall;
+import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.id.IdClient;
 import io.kiloshard.proxy.engine.PreparedQuery;
 import io.kiloshard.sql.command.SessionCall;
@@ -102,6 +104,27 @@ final class SessionFunctions {
   }
 
   private CompletableFuture<Result> evaluateCalls(byte[][] argumentValues, Parameters parameters) {
+    String settingName = calls.getFirst().requiredSetting();
+    if (settingName == null) {
+      return evaluateRow(argumentValues, parameters);
+    }
+    var findSetting =
+        ShardCall.ofText(
+            ShardStatement.Access.READ,
+            "SELECT FROM pg_catalog.pg_settings WHERE name = $1",
+            settingName);
+    return session
+        .getGateway()
+        .withoutTransaction()
+        .executeOnAnyShard(findSetting)
+        .thenCompose(
+            found ->
+                found.rows().rowCount() == 0
+                    ? completedFuture(found)
+                    : evaluateRow(argumentValues, parameters));
+  }
+
+  private CompletableFuture<Result> evaluateRow(byte[][] argumentValues, Parameters parameters) {
     if (calls.getFirst().kind() == SessionCall.Kind.NEXT_IDS) {
       int count =
           argumentValues[0] == null ? 0 : Integer.parseInt(new String(argumentValues[0], UTF_8));

@@ -1,12 +1,11 @@
 package io.kiloshard.proxy.session;
 
-import io.kiloshard.proxy.setting.TransactionalSettings;
-import io.kiloshard.core.config.SessionParameters;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.kiloshard.core.catalog.TypeOids;
+import io.kiloshard.core.config.SessionParameters;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.Result;
@@ -19,6 +18,7 @@ import io.kiloshard.proxy.gateway.Futures;
 import io.kiloshard.proxy.setting.SettingPolicy;
 import io.kiloshard.proxy.setting.SettingResolver;
 import io.kiloshard.proxy.setting.SettingSyntax;
+import io.kiloshard.proxy.setting.TransactionalSettings;
 import io.kiloshard.sql.command.Command;
 import io.kiloshard.sql.command.TransactionModes;
 import java.util.HashMap;
@@ -35,11 +35,16 @@ import org.jspecify.annotations.Nullable;
 final class SettingCommands {
   private static final String TRANSACTION_ISOLATION = "transaction_isolation";
   private static final String TRANSACTION_READ_ONLY = "transaction_read_only";
- private static final String TRANSACTION_DEFERRABLE = "transaction_deferrable";
+  private static final String TRANSACTION_DEFERRABLE = "transaction_deferrable";
   static final Set<String> NAMES_UNKNOWN_TO_SHARDS =
       Stream.concat(
               SessionParameters.PROXY_DEFAULTS.keySet().stream(),
-              Stream.of(TRANSACTION_ISOLATION, TRANSACTION_READ_ONLY, TRANSACTION_DEFERRABLE, SettingPolicy.MESSAGE_LEVEL))
+              Stream.of(
+                  TRANSACTION_ISOLATION,
+                  TRANSACTION_READ_ONLY,
+                  TRANSACTION_DEFERRABLE,
+                  SettingPolicy.MESSAGE_LEVEL,
+                  "search_path"))
           .collect(Collectors.toUnmodifiableSet());
   private static final ShardCall LIST_SETTINGS =
       ShardCall.ofText(
@@ -90,15 +95,23 @@ final class SettingCommands {
           case TRANSACTION_ISOLATION ->
               new TransactionModes(
                   SettingPolicy.normalizeIsolationLevel(
-                      name, requireNonNullElse(value, "read committed")), null, null);
+                      name, requireNonNullElse(value, "read committed")),
+                  null,
+                  null);
           case TRANSACTION_READ_ONLY ->
-              new TransactionModes(null, value != null && SettingSyntax.parseBoolean(name, value), null);
-          case TRANSACTION_DEFERRABLE -> new TransactionModes(null, null, value != null && SettingSyntax.parseBoolean(name, value));
-          default -> null; };
+              new TransactionModes(
+                  null, value != null && SettingSyntax.parseBoolean(name, value), null);
+          case TRANSACTION_DEFERRABLE ->
+              new TransactionModes(
+                  null, null, value != null && SettingSyntax.parseBoolean(name, value));
+          default -> null;
+        };
     if (name.equals("session_authorization")) {
       // Only the login's user is accepted, but selecting it also resets the role.
       TransactionalSettings settings = session.getTransactionalSettings();
-      return settings.setValue(name, value, isLocal).thenCompose(_ -> settings.setValue("role", null, isLocal));
+      return settings
+          .setValue(name, value, isLocal)
+          .thenCompose(_ -> settings.setValue("role", null, isLocal));
     }
     return modes == null
         ? session.getTransactionalSettings().setValue(name, value, isLocal)
@@ -117,8 +130,9 @@ final class SettingCommands {
       case TRANSACTION_ISOLATION -> session.getTransaction().getIsolationLevel();
       case TRANSACTION_READ_ONLY ->
           SettingSyntax.formatBoolean(session.getTransaction().isReadOnly());
-      case TRANSACTION_DEFERRABLE -> SettingSyntax.formatBoolean(session.getTransaction().isDeferrable());
- default -> session.getSettingValues().findValue(name);
+      case TRANSACTION_DEFERRABLE ->
+          SettingSyntax.formatBoolean(session.getTransaction().isDeferrable());
+      default -> session.getSettingValues().findValue(name);
     };
   }
 
@@ -131,7 +145,8 @@ final class SettingCommands {
       values.put(SettingPolicy.DEFAULT_READ_ONLY, SettingSyntax.formatBoolean(modes.isReadOnly()));
     }
     if (modes.isDeferrable() != null) {
-      values.put(SettingPolicy.DEFAULT_DEFERRABLE, SettingSyntax.formatBoolean(modes.isDeferrable()));
+      values.put(
+          SettingPolicy.DEFAULT_DEFERRABLE, SettingSyntax.formatBoolean(modes.isDeferrable()));
     }
     return Futures.runSequentially(
         values.keySet(), name -> setValue(session, name, values.get(name), false));

@@ -25,7 +25,7 @@ public record StatementText(
     List<SessionCall> sessionCalls,
     boolean mayReadProxySetting,
     boolean isDdl,
- boolean isCopyOfQuery) {
+    boolean isCopyOfQuery) {
   private static final List<StatementText> EMPTY_QUERY = List.of(classifyStatement("", List.of()));
 
   /** Splits a query into statements. An empty query yields one statement that does nothing. */
@@ -70,6 +70,6 @@ public record StatementText(
             SessionCallParser.parseSessionCalls(sql, tokens),
             SettingCalls.mayReadProxySetting(tokens),
             DdlEngine.isDdl(tokens),
- tokens.size() > 1 && tokens.get(0).is("copy") && tokens.get(1).is("("));
+            tokens.size() > 1 && tokens.get(0).is("copy") && tokens.get(1).is("("));
   }
 }

@@ -44,7 +44,7 @@ public final class TransactionBlock {
   private String isolationLevel = "";
   private boolean isReadOnly;
   private boolean isDeferrable;
- private boolean hasRunQuery;
+  private boolean hasRunQuery;
   private boolean isAdmitted;
 
   /** Zero until the transaction starts or an autocommit statement asks for it. */
@@ -218,7 +218,9 @@ public final class TransactionBlock {
     Boolean requestsDeferrable = modes.isDeferrable();
     if (requestsDeferrable != null) {
       if (hasStarted) {
-        throw new SqlException(SqlState.ACTIVE_TRANSACTION, "SET TRANSACTION [NOT] DEFERRABLE must be called before any query");
+        throw new SqlException(
+            SqlState.ACTIVE_TRANSACTION,
+            "SET TRANSACTION [NOT] DEFERRABLE must be called before any query");
       }
       isDeferrable = requestsDeferrable;
     }
@@ -284,7 +286,7 @@ public final class TransactionBlock {
     isolationLevel = settings.getCurrentValues().getDefaultIsolationLevel();
     isReadOnly = settings.getCurrentValues().isReadOnlyByDefault();
     isDeferrable = settings.getCurrentValues().isDeferrableByDefault();
- hasRunQuery = false;
+    hasRunQuery = false;
     isAdmitted = false;
     startMicros = 0;
   }

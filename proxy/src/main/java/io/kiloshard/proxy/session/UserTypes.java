@@ -1,26 +1,31 @@
 package io.kiloshard.proxy.session;
 
-import java.util.Map;
-import io.kiloshard.core.shard.ShardStatement;
-import java.util.HashMap;
-import java.util.concurrent.CompletableFuture;
-import io.kiloshard.core.routing.Buckets;
-import static java.util.stream.Collectors.joining;
-import io.kiloshard.proxy.gateway.Futures;
-import java.util.Arrays;
-import io.kiloshard.proxy.merge.Results;
-import java.util.List;
-import io.kiloshard.core.shard.Result;
-import static java.util.concurrent.CompletableFuture.completedFuture;
-import io.kiloshard.proxy.gateway.ShardGateway;
-import java.util.stream.IntStream;
-import io.kiloshard.core.catalog.Catalog;
-import io.kiloshard.core.shard.ShardCall;
-import io.kiloshard.core.catalog.TypeOids;
-import org.jspecify.annotations.Nullable;
-import static java.util.stream.Collectors.toMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
-/** The structure of the user-defined types that one session has read, under the home shard's OIDs. */
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toMap;
+
+import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.catalog.TypeOids;
+import io.kiloshard.core.routing.Buckets;
+import io.kiloshard.core.shard.Result;
+import io.kiloshard.core.shard.ShardCall;
+import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.proxy.gateway.Futures;
+import io.kiloshard.proxy.gateway.ShardGateway;
+import io.kiloshard.proxy.merge.Results;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The structure of the user-defined types that one session has read, under the home shard's OIDs.
+ */
 final class UserTypes {
   /** The binary layout of a type. The parts are the element, base, attribute or bound types. */
   record Layout(Kind kind, int[] partOids) {}
@@ -84,20 +89,31 @@ final class UserTypes {
       return CompletableFuture.allOf();
     }
     String array =
-        Arrays.stream(missingOids).mapToObj(Integer::toUnsignedString).collect(joining(",", "{", "}"));
-    return readRows(selectGateway(gateway).execute(Buckets.HOME_BUCKET, createCall(LIST_LAYOUTS, array)))
+        Arrays.stream(missingOids)
+            .mapToObj(Integer::toUnsignedString)
+            .collect(joining(",", "{", "}"));
+    return readRows(
+            selectGateway(gateway).execute(Buckets.HOME_BUCKET, createCall(LIST_LAYOUTS, array)))
         .thenCompose(
             rows -> {
               Map<Integer, Layout> loaded =
-                  rows.stream().collect(toMap(row -> Integer.parseUnsignedInt(row.getFirst()), UserTypes::parseLayout));
+                  rows.stream()
+                      .collect(
+                          toMap(
+                              row -> Integer.parseUnsignedInt(row.getFirst()),
+                              UserTypes::parseLayout));
               layouts.putAll(loaded);
-              return loadLayouts(gateway, loaded.values().stream().flatMapToInt(layout -> Arrays.stream(layout.partOids())))
+              return loadLayouts(
+                      gateway,
+                      loaded.values().stream()
+                          .flatMapToInt(layout -> Arrays.stream(layout.partOids())))
                   // A layout without its parts must not stay cached.
-                  .whenComplete((_, failure) -> {
-                    if (failure != null) {
-                      layouts.clear();
-                    }
-                  });
+                  .whenComplete(
+                      (_, failure) -> {
+                        if (failure != null) {
+                          layouts.clear();
+                        }
+                      });
             });
   }
 
@@ -118,7 +134,11 @@ final class UserTypes {
               }
               ShardCall findOid = createCall(FIND_OID, names.getFirst().toArray(String[]::new));
               return readRows(selectGateway(gateway).execute(Buckets.HOME_BUCKET, findOid))
-                  .thenApply(rows -> rows.stream().mapToInt(row -> Integer.parseUnsignedInt(row.getFirst())).findAny());
+                  .thenApply(
+                      rows ->
+                          rows.stream()
+                              .mapToInt(row -> Integer.parseUnsignedInt(row.getFirst()))
+                              .findAny());
             });
   }
 

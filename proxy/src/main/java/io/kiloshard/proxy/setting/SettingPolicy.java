@@ -9,7 +9,6 @@ import io.kiloshard.core.error.SqlState;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -42,9 +41,9 @@ public final class SettingPolicy {
   }
 
   /** Returns the value as SHOW prints it, or null if only a shard can validate it. */
-  static @Nullable String normalizeValue(String name, String value, String user, int serverMajorVersion) {
-    String fixedValue =
-        name.equals("session_authorization") ? user : FIXED_VALUES.get(name);
+  static @Nullable String normalizeValue(
+      String name, String value, String user, int serverMajorVersion) {
+    String fixedValue = name.equals("session_authorization") ? user : FIXED_VALUES.get(name);
     if (fixedValue != null) {
       if (!fixedValue.equals(value) && !fixedValue.equals(SettingSyntax.normalizeBoolean(value))) {
         throw SqlException.unsupported(
@@ -63,14 +62,20 @@ public final class SettingPolicy {
       case DEFAULT_ISOLATION -> normalizeIsolationLevel(name, value);
       case DEFAULT_READ_ONLY, DEFAULT_DEFERRABLE ->
           SettingSyntax.formatBoolean(SettingSyntax.parseBoolean(name, value));
-      case STATEMENT_TIMEOUT, IDLE_TRANSACTION_TIMEOUT, IDLE_SESSION_TIMEOUT, "client_connection_check_interval" ->
+      case STATEMENT_TIMEOUT,
+          IDLE_TRANSACTION_TIMEOUT,
+          IDLE_SESSION_TIMEOUT,
+          "client_connection_check_interval" ->
           SettingSyntax.formatMillis(SettingSyntax.parseMillis(name, value));
       case "tcp_user_timeout" -> Long.toString(SettingSyntax.parseMillis(name, value));
-      case "tcp_keepalives_idle", "tcp_keepalives_interval" -> Long.toString(SettingSyntax.parseDuration(name, value, "s", MAX_KEEPALIVE_SECONDS));
-      case "tcp_keepalives_count" -> Integer.toString(SettingSyntax.parseInteger(name, value, MAX_KEEPALIVE_COUNT));
+      case "tcp_keepalives_idle", "tcp_keepalives_interval" ->
+          Long.toString(SettingSyntax.parseDuration(name, value, "s", MAX_KEEPALIVE_SECONDS));
+      case "tcp_keepalives_count" ->
+          Integer.toString(SettingSyntax.parseInteger(name, value, MAX_KEEPALIVE_COUNT));
       // SET handles these itself, so they arrive here only from a login.
       case "transaction_isolation", "transaction_read_only", "transaction_deferrable" ->
-          throw SqlException.unsupported("parameter \"" + name + "\" cannot be set at login", "Set default_" + name + ".");
+          throw SqlException.unsupported(
+              "parameter \"" + name + "\" cannot be set at login", "Set default_" + name + ".");
       default -> null;
     };
   }

@@ -1,8 +1,5 @@
 package io.kiloshard.proxy.setting;
 
-import java.util.LinkedHashMap;
-import io.kiloshard.core.postgres.PostgresInstallation;
-import io.kiloshard.core.config.SessionParameters;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -10,14 +7,17 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.config.SessionParameters;
 import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.postgres.PostgresInstallation;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.proxy.gateway.ShardGateway;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -72,12 +72,14 @@ public final class SettingResolver {
           .build();
   private final Map<String, String> proxyDefaults = new HashMap<>(SessionParameters.PROXY_DEFAULTS);
   private final Map<String, String> configuredDefaults;
- private final Map<String, SettingValues> defaultsByUser = new ConcurrentHashMap<>();
+  private final Map<String, SettingValues> defaultsByUser = new ConcurrentHashMap<>();
 
   public SettingResolver(ClusterConfig config) {
     configuredDefaults = SessionParameters.selectForProxies(config);
     // An invalid value stops the proxy's start instead of failing every login.
-    configuredDefaults.forEach((name, value) -> SettingPolicy.normalizeValue(name, value, "", PostgresInstallation.MIN_MAJOR_VERSION));
+    configuredDefaults.forEach(
+        (name, value) ->
+            SettingPolicy.normalizeValue(name, value, "", PostgresInstallation.MIN_MAJOR_VERSION));
     proxyDefaults.putAll(SessionParameters.FIXED_VALUES);
     proxyDefaults.put(
         SettingPolicy.STATEMENT_TIMEOUT,
@@ -136,7 +138,9 @@ public final class SettingResolver {
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a parameter and its value exceed " + MAX_VALUE_LENGTH + " characters");
     }
-    String normalized = SettingPolicy.normalizeValue(name, value, current.getUser(), current.getServerMajorVersion());
+    String normalized =
+        SettingPolicy.normalizeValue(
+            name, value, current.getUser(), current.getServerMajorVersion());
     if (normalized != null) {
       return completedFuture(normalized);
     }

@@ -1,12 +1,14 @@
 package io.kiloshard.proxy.setting;
 
+import com.google.common.primitives.Ints;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
-import com.google.common.primitives.Ints;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Parses and prints parameter values by PostgreSQL's rules. */
@@ -20,7 +22,19 @@ public final class SettingSyntax {
   private static final Pattern DATE_ORDER =
       Pattern.compile("(?i)ymd|dmy|mdy|euro|us|german|default");
 
+  private static final Pattern LIST_ELEMENT = Pattern.compile("(?:\"[^\"]*+\")++|[^,\\s]++");
+
   private SettingSyntax() {}
+
+  /** Returns a valid {@code searchPath} without its {@code $user} elements. */
+  static String removeUserSchema(String searchPath) {
+    return LIST_ELEMENT
+        .matcher(searchPath)
+        .results()
+        .map(MatchResult::group)
+        .filter(element -> !element.equals("\"$user\"") && !element.equalsIgnoreCase("$user"))
+        .collect(Collectors.joining(", "));
+  }
 
   public static boolean parseBoolean(String name, String value) {
     String normalized = normalizeBoolean(value);
@@ -61,7 +75,13 @@ public final class SettingSyntax {
     Matcher matcher = DURATION.matcher(value);
     if (matcher.matches()) {
       String unit = matcher.group(2) == null ? baseUnit : matcher.group(2);
-      double count = Math.rint(Double.parseDouble(matcher.group(1)) * UNIT_MILLIS[UNITS.indexOf(unit)] / UNIT_MILLIS[UNITS.indexOf(baseUnit)]); if (count <= maximum) { return (long) count;
+      double count =
+          Math.rint(
+              Double.parseDouble(matcher.group(1))
+                  * UNIT_MILLIS[UNITS.indexOf(unit)]
+                  / UNIT_MILLIS[UNITS.indexOf(baseUnit)]);
+      if (count <= maximum) {
+        return (long) count;
       }
     }
     throw createInvalidValueError(name, value);

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** An immutable assignment of a session's parameters, with what each statement derives from it. */
 public final class SettingValues {
   private static final int MAX_OVERRIDE_COUNT = 256;
+  private static final String INTERNAL_SCHEMA = "kiloshard";
 
   /** Sessions with equal settings share one instance, so that comparing them is a pointer test. */
   private static final Interner<SessionSettings> SHARD_SETTINGS = Interner.newWeakInterner();
@@ -26,7 +27,7 @@ public final class SettingValues {
   private final String defaultIsolationLevel;
   private final boolean isReadOnlyByDefault;
   private final boolean isDeferrableByDefault;
- private final long statementTimeoutMillis;
+  private final long statementTimeoutMillis;
   private final long idleTransactionTimeoutMillis;
   private final long idleSessionTimeoutMillis;
 
@@ -40,6 +41,12 @@ public final class SettingValues {
       // Only a warning tells the agent that a commit stopped waiting for its standbys.
       shardValues.put(SettingPolicy.MESSAGE_LEVEL, "warning");
     }
+    String role = getValue("role");
+    if (INTERNAL_SCHEMA.equals(role.equals("none") ? user : role)) {
+      // "$user" would resolve to the internal schema, which has the name of this role.
+      shardValues.computeIfPresent(
+          "search_path", (_, path) -> SettingSyntax.removeUserSchema(path));
+    }
     readWriteSettings = SHARD_SETTINGS.intern(new SessionSettings(user, shardValues));
     readOnlySettings =
         SHARD_SETTINGS.intern(
@@ -48,7 +55,7 @@ public final class SettingValues {
     defaultIsolationLevel = getValue(SettingPolicy.DEFAULT_ISOLATION);
     isReadOnlyByDefault = getValue(SettingPolicy.DEFAULT_READ_ONLY).equals("on");
     isDeferrableByDefault = getValue(SettingPolicy.DEFAULT_DEFERRABLE).equals("on");
- statementTimeoutMillis = getMillis(SettingPolicy.STATEMENT_TIMEOUT);
+    statementTimeoutMillis = getMillis(SettingPolicy.STATEMENT_TIMEOUT);
     idleTransactionTimeoutMillis = getMillis(SettingPolicy.IDLE_TRANSACTION_TIMEOUT);
     idleSessionTimeoutMillis = getMillis(SettingPolicy.IDLE_SESSION_TIMEOUT);
   }
@@ -129,10 +136,10 @@ public final class SettingValues {
   }
 
   public boolean isDeferrableByDefault() {
- return isDeferrableByDefault;
-}
+    return isDeferrableByDefault;
+  }
 
-public long getStatementTimeoutMillis() {
+  public long getStatementTimeoutMillis() {
     return statementTimeoutMillis;
   }
 

@@ -1,17 +1,22 @@
 package io.kiloshard.sql.command;
 
+import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A call of a function that reads or changes session state. On a shared backend it would act on
  * other clients, so the proxy evaluates it.
  *
  * @param arguments the text of each argument expression
+ * @param requiredSetting if not null, the statement has a row only if {@code pg_settings} lists
+ *     this name
  */
-public record SessionCall(Kind kind, List<String> arguments, String columnName) {
+public record SessionCall(
+    Kind kind, List<String> arguments, String columnName, @Nullable String requiredSetting) {
   /** Each constant is named after its function. */
   public enum Kind {
     NEXT_ID(0, 1),
@@ -42,6 +47,17 @@ public record SessionCall(Kind kind, List<String> arguments, String columnName) 
     String getSchemaName() {
       return this == NEXT_ID || this == NEXT_IDS ? "kiloshard" : "pg_catalog";
     }
+  }
+
+  /** Returns this call as evaluated on the row of {@code pg_settings} with {@code settingName}. */
+  SessionCall bindToSetting(String settingName) {
+    return new SessionCall(
+        kind,
+        arguments.stream()
+            .map(text -> text.equalsIgnoreCase("name") ? SqlText.quoteLiteral(settingName) : text)
+            .toList(),
+        columnName,
+        settingName);
   }
 
   public SessionCall {

@@ -3,11 +3,15 @@ package io.kiloshard.sql.command;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.sql.syntax.Token;
 import io.kiloshard.sql.syntax.TokenCursor;
+import io.kiloshard.sql.lexer.Token;
+import io.kiloshard.sql.lexer.TokenCursor;
+import io.kiloshard.sql.lexer.TokenKind;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Recognizes a SELECT that consists of {@link SessionCall}s, and refuses such calls elsewhere. */
 public final class SessionCallParser {
@@ -95,11 +99,32 @@ public final class SessionCallParser {
               || cursor.peek().isIdentifier() && !cursor.isAtAny("isnull", "notnull");
       calls.add(
           new SessionCall(
-              kind, arguments, hasAlias ? cursor.expectIdentifier() : kind.getFunctionName()));
+              kind,
+              arguments,
+              hasAlias ? cursor.expectIdentifier() : kind.getFunctionName(),
+              null));
     } while (calls.size() < MAX_CALL_COUNT && cursor.acceptTokens(","));
+    if (cursor.acceptTokens("from")) {
+      String settingName = parseSettingFilter(cursor);
+      if (settingName == null) {
+        return List.of();
+      }
+      calls.replaceAll(call -> call.bindToSetting(settingName));
+    }
     boolean mixesRowCounts =
         calls.size() > 1
             && calls.stream().anyMatch(call -> call.kind() == SessionCall.Kind.NEXT_IDS);
     return cursor.isAtEnd() && !mixesRowCounts ? calls : List.of();
+  }
+
+  /** Parses the FROM clause with which pg_dump and pgAdmin set a parameter only if it exists. */
+  private static @Nullable String parseSettingFilter(TokenCursor cursor) {
+    cursor.acceptTokens("pg_catalog", ".");
+    return (cursor.acceptTokens("pg_settings")
+                || cursor.acceptTokens("pg_show_all_settings", "(", ")"))
+            && cursor.acceptTokens("where", "name", "=")
+            && cursor.peek().kind() == TokenKind.STRING
+        ? cursor.next().value()
+        : null;
   }
 }

@@ -7,11 +7,12 @@ import org.jspecify.annotations.Nullable;
  * The modes of BEGIN or SET TRANSACTION; null if the statement omits one. The isolation level is
  * spelled as SHOW prints it.
  */
-public record TransactionModes(@Nullable String isolationLevel, @Nullable Boolean isReadOnly, @Nullable Boolean isDeferrable) {
+public record TransactionModes(
+    @Nullable String isolationLevel, @Nullable Boolean isReadOnly, @Nullable Boolean isDeferrable) {
   static TransactionModes parse(TokenCursor cursor) {
     String isolationLevel = null;
     Boolean isReadOnly = null;
-Boolean isDeferrable = null;
+    Boolean isDeferrable = null;
     while (!cursor.isAtEnd() && !cursor.isAt(";")) {
       if (cursor.acceptTokens("isolation", "level")) {
         isolationLevel = parseIsolationLevel(cursor);

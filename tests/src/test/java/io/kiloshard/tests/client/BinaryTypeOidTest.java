@@ -1,22 +1,26 @@
 package io.kiloshard.tests.client;
 
-import java.sql.Connection;
-import io.kiloshard.core.config.ClusterConfig;
-import org.junit.jupiter.api.BeforeAll;
-import static io.kiloshard.tests.harness.Sql.executeSql;
-import io.kiloshard.core.config.NodeConfig;
-import static io.kiloshard.core.config.ClusterConfig.SUPERUSER_NAME;
-import org.junit.jupiter.params.provider.ValueSource;
 import static io.kiloshard.core.config.ClusterConfig.DATABASE_NAME;
-import java.util.List;
-import java.util.HashSet;
+import static io.kiloshard.core.config.ClusterConfig.SUPERUSER_NAME;
+import static io.kiloshard.tests.harness.Sql.executeSql;
 import static org.assertj.core.api.Assertions.assertThat;
-import io.kiloshard.tests.harness.TestCluster;
-import java.sql.SQLException;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.kiloshard.core.routing.Buckets;
+
 import com.fasterxml.jackson.databind.JsonNode;
-/** Binary values must carry the OIDs that a client finds in the catalog, which is the home shard's. */
+import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.config.NodeConfig;
+import io.kiloshard.core.routing.Buckets;
+import io.kiloshard.tests.harness.TestCluster;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.HashSet;
+import java.util.List;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Binary values must carry the OIDs that a client finds in the catalog, which is the home shard's.
+ */
 class BinaryTypeOidTest {
   private static final TestCluster CLUSTER = TestCluster.getShared();
   private static final int ROW_COUNT = 40;
@@ -45,9 +49,11 @@ class BinaryTypeOidTest {
           CREATE TABLE oid_items (id int, states oid_state[], no_states oid_state[], detail oid_detail,
             details oid_detail[], histories oid_history[], spans oid_spans, missing oid_detail)
           WITH (shard_key = 'id')""",
-          "INSERT INTO oid_items SELECT id, %s FROM generate_series(1, %d) id".formatted(VALUES, ROW_COUNT));
+          "INSERT INTO oid_items SELECT id, %s FROM generate_series(1, %d) id"
+              .formatted(VALUES, ROW_COUNT));
     }
-    assertThat(new HashSet<>(CLUSTER.queryShards("SELECT 'oid_state'::regtype::oid"))).hasSizeGreaterThan(1);
+    assertThat(new HashSet<>(CLUSTER.queryShards("SELECT 'oid_state'::regtype::oid")))
+        .hasSizeGreaterThan(1);
   }
 
   @ParameterizedTest
@@ -61,11 +67,13 @@ class BinaryTypeOidTest {
         "SELECT ROW(id, (detail).state) FROM %s WHERE id = 4"
       })
   void binaryResultsEqualThoseOfTheHomeShard(String query) {
-    String source = "(SELECT id, %s FROM generate_series(1, %d) id) items".formatted(VALUES, ROW_COUNT);
+    String source =
+        "(SELECT id, %s FROM generate_series(1, %d) id) items".formatted(VALUES, ROW_COUNT);
     List<String> expected = readBinaryRows(getHomeShardUrl(), query.formatted(source));
 
     assertThat(expected).isNotEmpty().allMatch(line -> line.startsWith("D"));
-    assertThat(readBinaryRows(CLUSTER.getUrls().getFirst(), query.formatted("oid_items"))).isEqualTo(expected);
+    assertThat(readBinaryRows(CLUSTER.getUrls().getFirst(), query.formatted("oid_items")))
+        .isEqualTo(expected);
   }
 
   private static String getHomeShardUrl() {
@@ -73,7 +81,13 @@ class BinaryTypeOidTest {
     for (JsonNode shard : CLUSTER.getStatus().get("shards")) {
       if (shard.get("buckets").path(0).asInt(-1) == Buckets.HOME_BUCKET) {
         NodeConfig node = config.getNode(shard.get("name").asText());
-        return "postgresql://%s:%s@%s:%d/%s".formatted(SUPERUSER_NAME, config.deriveShardPassword(SUPERUSER_NAME), node.host(), node.port(), DATABASE_NAME);
+        return "postgresql://%s:%s@%s:%d/%s"
+            .formatted(
+                SUPERUSER_NAME,
+                config.deriveShardPassword(SUPERUSER_NAME),
+                node.host(),
+                node.port(),
+                DATABASE_NAME);
       }
     }
     throw new AssertionError("no shard owns the home bucket");
@@ -83,7 +97,9 @@ class BinaryTypeOidTest {
     try (var client = new WireClient(url)) {
       client.sendBytes(
           MessageScript.encodeScript(
-              "Parse - " + query + "\nBindBinaryResults - -\nExecute - 7\nExecute -\nSync\nTerminate"));
+              "Parse - "
+                  + query
+                  + "\nBindBinaryResults - -\nExecute - 7\nExecute -\nSync\nTerminate"));
       return client.readTranscript().stream().filter(line -> line.matches("[DE] .*")).toList();
     }
   }

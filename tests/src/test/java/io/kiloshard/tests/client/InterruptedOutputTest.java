@@ -1,18 +1,21 @@
 package io.kiloshard.tests.client;
 
-import java.sql.Connection;
-import io.netty.buffer.ByteBuf;
-import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.BeforeAll;
 import static io.kiloshard.tests.harness.Sql.executeSql;
-import java.util.concurrent.TimeUnit;
-import org.junit.jupiter.params.provider.ValueSource;
+import static io.kiloshard.tests.harness.Sql.executeUpdate;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kiloshard.tests.harness.TestCluster;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.kiloshard.tests.harness.TestCluster;
+import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** A write whose client disconnects long before the end of its rows is rolled back. */
 class InterruptedOutputTest {
   private static final TestCluster CLUSTER = TestCluster.getShared();
@@ -39,22 +42,27 @@ class InterruptedOutputTest {
   void disconnectRollsTheWriteBack(String sql) throws SQLException {
     try (var client = new WireClient(CLUSTER.getUrls().getFirst())) {
       var hasOutput = new CompletableFuture<Void>();
-      client.getSession().channel().pipeline().addFirst(
-          new ChannelInboundHandlerAdapter() {
-            @Override
-            public void channelRead(ChannelHandlerContext context, Object bytes) {
-              ((ByteBuf) bytes).release();
-              context.channel().config().setAutoRead(false);
-              hasOutput.complete(null);
-            }
-          });
+      client
+          .getSession()
+          .channel()
+          .pipeline()
+          .addFirst(
+              new ChannelInboundHandlerAdapter() {
+                @Override
+                public void channelRead(ChannelHandlerContext context, Object bytes) {
+                  ((ByteBuf) bytes).release();
+                  context.channel().config().setAutoRead(false);
+                  hasOutput.complete(null);
+                }
+              });
       client.sendBytes(MessageScript.encodeScript(sql));
       hasOutput.orTimeout(60, TimeUnit.SECONDS).join();
     }
 
     try (Connection connection = CLUSTER.openConnection()) {
       // The update waits for the row locks of the interrupted statement.
-      assertThat(executeUpdate(connection, "UPDATE exported SET payload = 'x'")).isEqualTo(ROW_COUNT);
+      assertThat(executeUpdate(connection, "UPDATE exported SET payload = 'x'"))
+          .isEqualTo(ROW_COUNT);
     }
   }
 }

@@ -1,22 +1,27 @@
 package io.kiloshard.tests.client;
 
-import java.sql.Connection;
 import static io.kiloshard.tests.harness.Sql.assertSqlState;
-import java.util.Properties;
-import org.junit.jupiter.api.BeforeAll;
 import static io.kiloshard.tests.harness.Sql.executeSql;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.List;
 import static io.kiloshard.tests.harness.Sql.queryLong;
 import static io.kiloshard.tests.harness.Sql.queryString;
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.AfterAll;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.kiloshard.tests.harness.TestCluster;
+import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
+import java.util.Properties;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-/** Section {@code postgresql} of the configuration sets defaults for clients, not for shared backends. */
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Section {@code postgresql} of the configuration sets defaults for clients, not for shared
+ * backends.
+ */
 class ServerDefaultsTest {
   private static TestCluster cluster;
 
@@ -24,7 +29,9 @@ class ServerDefaultsTest {
   static void startCluster() {
     cluster =
         TestCluster.builder()
-            .withShards(2).withAgents(1).withProxies(1)
+            .withShards(2)
+            .withAgents(1)
+            .withProxies(1)
             .withPostgresParameter("Default_Transaction_Isolation", "repeatable read")
             .withPostgresParameter("statement_timeout", "1min")
             .withPostgresParameter("client_min_messages", "error")
@@ -40,7 +47,10 @@ class ServerDefaultsTest {
   void defaultIsolationAppliesToTheFirstTransaction() throws SQLException {
     try (Connection reader = cluster.openConnection();
         Connection writer = cluster.openConnection()) {
-      executeSql(writer, "CREATE TABLE stock (id int, quantity int) WITH (shard_key = 'id')", "INSERT INTO stock VALUES (1, 5)");
+      executeSql(
+          writer,
+          "CREATE TABLE stock (id int, quantity int) WITH (shard_key = 'id')",
+          "INSERT INTO stock VALUES (1, 5)");
       executeSql(reader, "BEGIN", "SELECT * FROM stock WHERE id = 1");
       executeSql(writer, "UPDATE stock SET quantity = 4 WHERE id = 1");
 
@@ -63,7 +73,9 @@ class ServerDefaultsTest {
 
   @Test
   void shardsKeepNeutralDefaults() throws SQLException {
-    assertThat(cluster.queryShards("SELECT current_setting('transaction_isolation'), current_setting('statement_timeout')"))
+    assertThat(
+            cluster.queryShards(
+                "SELECT current_setting('transaction_isolation'), current_setting('statement_timeout')"))
         .containsOnly(List.of("read committed", "0"));
   }
 
@@ -71,15 +83,23 @@ class ServerDefaultsTest {
   @ValueSource(strings = {"-c transaction_isolation=serializable", "-c array_nulls=off"})
   void refusesLoginOptionThatWouldBeIgnored(String options) {
     assertThatThrownBy(() -> openWithOptions(options))
-        .isInstanceOfSatisfying(SQLException.class, error -> assertThat(error.getSQLState()).isEqualTo("0A000"));
+        .isInstanceOfSatisfying(
+            SQLException.class, error -> assertThat(error.getSQLState()).isEqualTo("0A000"));
   }
 
   @Test
   void deferrableTransactionWaitsForASafeSnapshot() throws SQLException {
     try (Connection reader = cluster.openConnection();
         Connection writer = cluster.openConnection()) {
-      executeSql(writer, "CREATE TABLE ledger (id int)", "BEGIN ISOLATION LEVEL SERIALIZABLE", "INSERT INTO ledger VALUES (1)");
-      executeSql(reader, "SET statement_timeout = 500", "BEGIN ISOLATION LEVEL SERIALIZABLE, READ ONLY, DEFERRABLE");
+      executeSql(
+          writer,
+          "CREATE TABLE ledger (id int)",
+          "BEGIN ISOLATION LEVEL SERIALIZABLE",
+          "INSERT INTO ledger VALUES (1)");
+      executeSql(
+          reader,
+          "SET statement_timeout = 500",
+          "BEGIN ISOLATION LEVEL SERIALIZABLE, READ ONLY, DEFERRABLE");
 
       assertSqlState("57014", reader, "SELECT count(*) FROM ledger");
     }
