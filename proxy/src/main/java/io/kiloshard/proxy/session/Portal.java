@@ -12,8 +12,6 @@ import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.proxy.engine.QueryContext;
 import io.kiloshard.proxy.engine.merge.Results;
 import io.kiloshard.proxy.gateway.Futures;
-import io.kiloshard.proxy.merge.Results;
-import io.kiloshard.proxy.query.QueryContext;
 import io.kiloshard.sql.command.Command;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;

@@ -2,9 +2,9 @@ package io.kiloshard.proxy.session;
 
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.shard.ShardStatement;
-import io.kiloshard.proxy.query.PlanningTasks;
+import io.kiloshard.proxy.engine.PlanningTasks;
 import io.kiloshard.sql.command.Command;
-import io.kiloshard.sql.parser.Parser;
+import io.kiloshard.sql.syntax.Parser;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 

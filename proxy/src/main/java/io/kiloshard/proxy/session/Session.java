@@ -12,7 +12,6 @@ import io.kiloshard.core.shard.StartTimes;
 import io.kiloshard.proxy.engine.QueryContext;
 import io.kiloshard.proxy.gateway.Futures;
 import io.kiloshard.proxy.gateway.SessionGateway;
-import io.kiloshard.proxy.query.QueryContext;
 import io.kiloshard.proxy.setting.SettingPolicy;
 import io.kiloshard.proxy.setting.SettingResolver;
 import io.kiloshard.proxy.setting.SettingValues;

@@ -118,7 +118,10 @@ public final class TransactionBlock {
         || command instanceof Command.Execute
         || command instanceof Command.Declare) {
       hasRunQuery = true;
-      if (state == State.AUTOCOMMIT && getIsolation() != Isolation.READ_COMMITTED) {
+      // DDL reads the newest rows at every level.
+      if (state == State.AUTOCOMMIT
+          && getIsolation() != Isolation.READ_COMMITTED
+          && !text.isDdl()) {
         beginOnShards();
       }
     }

@@ -3,9 +3,7 @@ package io.kiloshard.sql.command;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.sql.syntax.Token;
 import io.kiloshard.sql.syntax.TokenCursor;
-import io.kiloshard.sql.lexer.Token;
-import io.kiloshard.sql.lexer.TokenCursor;
-import io.kiloshard.sql.lexer.TokenKind;
+import io.kiloshard.sql.syntax.TokenKind;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -96,7 +94,7 @@ public final class SessionCallParser {
       List<String> arguments = CommandParser.parseOptionalList(cursor);
       boolean hasAlias =
           cursor.acceptTokens("as")
-              || cursor.peek().isIdentifier() && !cursor.isAtAny("isnull", "notnull");
+              || cursor.peek().isIdentifier() && !cursor.isAtAny("isnull", "notnull", "from");
       calls.add(
           new SessionCall(
               kind,
