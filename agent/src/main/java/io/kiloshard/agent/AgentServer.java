@@ -45,7 +45,7 @@ public final class AgentServer implements AutoCloseable {
     metrics = MetricsServer.start(config, nodeName);
     long cacheBytes =
         Runtime.getRuntime().maxMemory() / 100 * config.getInt(Setting.PAGE_CACHE_HEAP_PERCENT);
-    pages = new PageService(cacheBytes, metrics.getRegistry(), "kiloshard.page");
+    pages = new PageService(group.next(), cacheBytes, metrics.getRegistry(), "kiloshard.page");
     context =
         new AgentContext(
             config,

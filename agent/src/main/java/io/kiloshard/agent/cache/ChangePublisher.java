@@ -1,16 +1,19 @@
 package io.kiloshard.agent.cache;
 
+import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.ChangeBatch;
 import io.kiloshard.core.shard.ChangePoll;
 import io.kiloshard.core.shard.MoveAttempt;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The agents that cache rows of this agent's shards, and the partitions that each of them watches.
@@ -28,7 +31,9 @@ public final class ChangePublisher {
   private final List<Subscription> subscriptions = new ArrayList<>();
   private final Map<Long, List<Subscription>> watchersByPartition = new HashMap<>();
   private final List<ShardPublisher> shards = new ArrayList<>();
+  private final Map<PendingWrites.Entry, ShardPublisher> pendingWrites = new LinkedHashMap<>();
   private boolean isTickScheduled;
+  private long lastPendingWriteId;
 
   /** Creates a publisher for the writes that are observed for {@code localCache}. */
   public ChangePublisher(EventLoop loop, PageCache localCache) {
@@ -40,8 +45,77 @@ public final class ChangePublisher {
     shards.add(shard);
   }
 
+  /** The outcomes of the shard's pending writes will not be observed. */
   void removeShard(ShardPublisher shard) {
     shards.remove(shard);
+    for (PendingWrites.Entry entry : List.copyOf(pendingWrites.keySet())) {
+      if (shard.equals(pendingWrites.get(entry))) {
+        shard.invalidateBuckets(entry.write.buckets());
+        removePendingWrite(entry);
+      }
+    }
+  }
+
+  /** Registers a write that {@link #publishPendingWrite} must follow. */
+  PendingWrites.Entry addPendingWrite(
+      ShardPublisher shard,
+      BucketSet buckets,
+      int tableSlot,
+      @Nullable Long partitionHash,
+      boolean spansShards) {
+    PendingWrites.Entry entry =
+        localCache.pendingWrites.addWrite(
+            new ChangeBatch.PendingWrite(
+                ++lastPendingWriteId, buckets, tableSlot, partitionHash, spansShards));
+    pendingWrites.put(entry, shard);
+    return entry;
+  }
+
+  /** Must follow the publication of the write's changes. */
+  void removePendingWrite(PendingWrites.Entry entry) {
+    if (pendingWrites.remove(entry) != null) {
+      entry.remove();
+      publishPendingWrite(entry.write);
+    }
+  }
+
+  /** Completes once the subscribers that watch {@code write} know whether it is pending. */
+  CompletableFuture<Void> publishPendingWrite(ChangeBatch.PendingWrite write) {
+    CompletableFuture<Void> delivery = Deliveries.DELIVERED;
+    for (Subscription subscription : listWatchers(write.tableSlot(), write.partitionHash())) {
+      delivery = Deliveries.combine(delivery, subscription.requestBatch());
+    }
+    return delivery;
+  }
+
+  List<ChangeBatch.PendingWrite> listPendingWrites(Subscription subscription) {
+    var writes = new ArrayList<ChangeBatch.PendingWrite>();
+    for (PendingWrites.Entry entry : pendingWrites.keySet()) {
+      Long partitionHash = entry.write.partitionHash();
+      if (partitionHash == null
+          ? subscription.watchesTable(entry.write.tableSlot())
+          : getWatchers(partitionHash).contains(subscription)) {
+        writes.add(entry.write);
+      }
+    }
+    return writes;
+  }
+
+  /** A null {@code partitionHash} stands for all partitions. */
+  List<Subscription> listWatchers(int tableSlot, @Nullable Long partitionHash) {
+    if (subscriptions.isEmpty()) {
+      return List.of();
+    }
+    return partitionHash != null
+        ? getWatchers(partitionHash)
+        : subscriptions.stream()
+            .filter(subscription -> subscription.watchesTable(tableSlot))
+            .toList();
+  }
+
+  /** Tests whether any cache may hold rows of this agent's shards. */
+  boolean hasCachedRows() {
+    return !localCache.isEmpty() || !subscriptions.isEmpty();
   }
 
   boolean hasExport(MoveAttempt move) {
@@ -50,7 +124,7 @@ public final class ChangePublisher {
 
   /** {@code disconnector} closes the subscriber's connection. */
   Subscription addSubscription(Runnable disconnector) {
-    var subscription = new Subscription(loop, this::grantLeases, disconnector);
+    var subscription = new Subscription(this, disconnector);
     subscriptions.add(subscription);
     scheduleTick();
     return subscription;
@@ -75,6 +149,12 @@ public final class ChangePublisher {
     if (!watchers.contains(subscription)) {
       watchers.add(subscription);
     }
+    pendingWrites.forEach(
+        (entry, shard) -> {
+          if (PendingWrites.mayAffect(entry.write, tableSlot, partitionHash)) {
+            shard.delayReplies(entry.write.buckets(), subscription.requestBatch());
+          }
+        });
   }
 
   void handlePoll(Subscription subscription, ChangePoll poll, Consumer<ChangeBatch> replySink) {
@@ -95,7 +175,7 @@ public final class ChangePublisher {
             .toArray(CompletableFuture<?>[]::new));
   }
 
-  private List<ChangeBatch.Lease> grantLeases() {
+  List<ChangeBatch.Lease> grantLeases() {
     var leases = new ArrayList<ChangeBatch.Lease>(shards.size());
     shards.forEach(shard -> shard.grantLease().ifPresent(leases::add));
     return leases;

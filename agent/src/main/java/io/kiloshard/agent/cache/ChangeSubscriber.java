@@ -167,6 +167,7 @@ final class ChangeSubscriber {
     private final PublisherConnection connection;
     private final CompletableFuture<Void> end = new CompletableFuture<>();
     private List<HeldLease> grantedLeases = new ArrayList<>();
+    private Map<Long, PendingWrites.Entry> pendingWritesById = new HashMap<>();
 
     /** The partitions that were watched since the poll before the pending one. */
     private final List<Long> unconfirmedWatches = new ArrayList<>();
@@ -209,6 +210,7 @@ final class ChangeSubscriber {
               batch -> {
                 batchCount++;
                 boolean hasNewLease = replaceLeases(batch.leases(), sendNanos);
+                replacePendingWrites(batch.pendingWrites());
                 // No read may run before the poll, which ends the watches of absent listings.
                 sendPoll(applyChanges(batch.changes()));
                 if (hasNewLease) {
@@ -225,9 +227,22 @@ final class ChangeSubscriber {
 
     private void stop() {
       pollers.remove(this);
+      pendingWritesById.values().forEach(entry -> cache.invalidateBuckets(entry.write.buckets()));
+      replacePendingWrites(List.of());
       replaceLeases(List.of(), 0);
       connection.unsubscribe();
       end.complete(null);
+    }
+
+    private void replacePendingWrites(List<ChangeBatch.PendingWrite> writes) {
+      Map<Long, PendingWrites.Entry> ended = pendingWritesById;
+      pendingWritesById = new HashMap<>();
+      for (ChangeBatch.PendingWrite write : writes) {
+        PendingWrites.Entry known = ended.remove(write.id());
+        pendingWritesById.put(
+            write.id(), known != null ? known : cache.pendingWrites.addWrite(write));
+      }
+      ended.values().forEach(PendingWrites.Entry::remove);
     }
 
     /** Returns the hashes of the changed partitions that are not cached. */
@@ -276,6 +291,7 @@ final class ChangeSubscriber {
     /** Keeps the moved rows if no change of the source or the target can be missing. */
     private void applyActivation(MoveAttempt move) {
       recordOwnerChange(move.buckets());
+      cache.pendingWrites.recordObservationGap();
       HeldLease source = leases.get(move.sourceShardId());
       if (source != null
           && source.isValid(loop.ticker().nanoTime())
@@ -304,10 +320,12 @@ final class ChangeSubscriber {
           recordOwnerChange(grant.buckets());
           cache.invalidateBuckets(grant.buckets());
         }
-        hasNewLease |=
-            !previousLeases.contains(lease)
-                || lease.previousExpiryNanos - nowNanos <= 0
-                || !lease.getGrant().equals(grant);
+        boolean hasLapsed =
+            !previousLeases.contains(lease) || lease.previousExpiryNanos - nowNanos <= 0;
+        if (hasLapsed) {
+          cache.pendingWrites.recordObservationGap();
+        }
+        hasNewLease |= hasLapsed || !lease.getGrant().equals(grant);
         lease.setGrant(grant, pollNanos + ChangeBatch.Lease.DURATION_NANOS);
         grantedLeases.add(lease);
       }

@@ -1,57 +1,60 @@
 package io.kiloshard.agent.cache;
 
+import io.kiloshard.agent.cache.ObservedWrite.Change;
+import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.catalog.TableName;
-import io.kiloshard.core.error.SqlException;
-import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.BucketSet;
-import io.kiloshard.core.shard.RowBatch;
-import io.kiloshard.core.shard.RowFormat;
+import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.shard.ShardReply;
-import io.kiloshard.core.shard.ShardReply.Completed;
 import io.kiloshard.core.shard.ShardRequest.Execute;
+import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.ShardStatement.Access;
 import io.kiloshard.core.shard.TransactionId;
-import io.kiloshard.core.shard.WriteScope;
 import io.kiloshard.core.shard.WrittenRow;
-import io.kiloshard.pgwire.value.DataRows;
-import io.kiloshard.pgwire.value.PartitionHashes;
-import io.kiloshard.pgwire.value.RowBatchBuilder;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Updates or invalidates cached pages for the writes of one shard runtime, after each commit and
- * before its acknowledgement. Confined to the event loop.
+ * Learns what each commit of one shard runtime changes, and passes that to the caches before any
+ * reply can reveal the commit. Confined to the event loop.
  */
 public final class CommitObserver {
-  /** A transaction with more invalidations than this invalidates the whole shard. */
-  private static final int MAX_DEFERRED_COUNT = 1024;
-
-  /** A write in progress. With a {@code format}, its rows end with the columns of that format. */
-  private record Write(
-      Execute request, @Nullable RowFormat format, long startTime, long startSchemaVersion) {}
-
   private final PageCache cache;
   private final ShardPublisher publisher;
-
   private final LongSupplier schemaVersion;
+  private final Supplier<CompletableFuture<List<TableName>>> lockedTables;
   private final RecentWrites recentWrites = new RecentWrites();
-
-  private final Map<TransactionId, List<Runnable>> deferredInvalidations = new HashMap<>();
+  private final Map<TransactionId, ObservedTransaction> transactions = new HashMap<>();
 
   /** The schema changes, and the transactions that may have changed any table. */
   private final Invalidations schemaChanges = new Invalidations();
 
-  public CommitObserver(PageCache cache, ShardPublisher publisher, LongSupplier schemaVersion) {
+  CommitObserver(
+      PageCache cache,
+      ShardPublisher publisher,
+      LongSupplier schemaVersion,
+      Supplier<CompletableFuture<List<TableName>>> lockedTables) {
     this.cache = cache;
     this.publisher = publisher;
     this.schemaVersion = schemaVersion;
+    this.lockedTables = lockedTables;
+  }
+
+  public static CommitObserver create(ShardRuntime runtime, PageCache cache) {
+    return new CommitObserver(
+        cache,
+        runtime.getService(ShardPublisher.class),
+        () -> runtime.getCatalog().schemaVersion(),
+        () -> TableLocks.listLockedTables(runtime));
   }
 
   /** Gives {@code executor} the request to run and the sink for its reply. */
@@ -60,39 +63,94 @@ public final class CommitObserver {
       Consumer<ShardReply> replySink,
       BiConsumer<Execute, Consumer<ShardReply>> executor) {
     Access access = request.call().statement().access();
-    if (access == Access.READ || access == Access.TRANSACTION_CONTROL) {
-      executor.accept(
-          request, reply -> publisher.sendAfterDelivery(request.buckets(), reply, replySink));
+    if (access == Access.TRANSACTION_CONTROL) {
+      executor.accept(request, replySink);
+      return;
+    }
+    if (access == Access.READ) {
+      // A transaction that writes a reference table covers all buckets, so any one stands for those
+      // tables.
+      BucketSet buckets =
+          request.buckets().isEmpty() ? BucketSet.of(Buckets.HOME_BUCKET) : request.buckets();
+      executor.accept(request, reply -> publisher.sendAfterDelivery(buckets, reply, replySink));
       return;
     }
     RowCaptures.CapturingWrite capturing = cache.captures.extendWrite(request);
     var write =
-        new Write(
+        new ObservedWrite(
             request,
             capturing == null ? null : capturing.format(),
             cache.getClock(),
             schemaVersion.getAsLong());
     executor.accept(
         capturing == null ? request : request.withCall(capturing.call()),
-        reply ->
-            publisher.sendAfterDelivery(request.buckets(), observeReply(write, reply), replySink));
+        reply -> observeReply(write, reply, replySink));
   }
 
-  /** Must be called when the commit of writes to {@code buckets} is sent to PostgreSQL. */
+  /**
+   * Returns the sink for a portal's next rows, which are newer than its snapshot if it locks them.
+   */
+  public Consumer<ShardReply> delayFetchReply(TransactionId id, Consumer<ShardReply> replySink) {
+    ObservedTransaction transaction = transactions.get(id);
+    return transaction == null
+        ? replySink
+        : reply -> publisher.sendAfterDelivery(transaction.buckets, reply, replySink);
+  }
+
+  /**
+   * Must be called when the commit of autocommit writes to {@code buckets} is sent to PostgreSQL.
+   */
   public ReplyFence.Commit beginCommit(BucketSet buckets) {
     return publisher.beginCommit(buckets);
   }
 
+  /** The same for a transaction. */
+  public ReplyFence.Commit beginCommit(TransactionId id) {
+    ObservedTransaction transaction = transactions.get(id);
+    return publisher.beginCommit(
+        transaction != null && transaction.needsReplyFence()
+            ? transaction.buckets
+            : BucketSet.EMPTY);
+  }
+
+  /**
+   * Makes pages wait for this part of a cross-shard transaction. Statements must already wait for
+   * it, and no part may become visible before the result, which never fails, is complete.
+   *
+   * @param isSpannedTable tests for a table that the transaction may have written on several shards
+   */
+  public CompletableFuture<Void> markPending(
+      TransactionId id, Predicate<TableName> isSpannedTable) {
+    ObservedTransaction transaction = transactions.get(id);
+    if (transaction != null) {
+      transaction.isSpannedTable = isSpannedTable;
+      addCommitMarks(transaction, isSpannedTable);
+    }
+    return publisher.awaitPendingWrites();
+  }
+
   /** Registers a prepared transaction whose statements are unknown. */
   public void inheritTransaction(TransactionId id) {
-    deferInvalidation(id, this::invalidateShard);
+    ObservedTransaction transaction = getTransaction(id);
+    transaction.changesAnyTable = true;
+    transaction.buckets = BucketSet.ALL;
+    markPending(id, _ -> true);
   }
 
   /** Must be called once the transaction is neither open nor prepared, before that is reported. */
   public void endTransaction(TransactionId id) {
-    List<Runnable> invalidations = deferredInvalidations.remove(id);
-    if (invalidations != null) {
-      invalidations.forEach(Runnable::run);
+    ObservedTransaction transaction = transactions.remove(id);
+    if (transaction != null) {
+      if (transaction.changesAnyTable) {
+        invalidateShard();
+      }
+      transaction.changes.forEach(this::applyChange);
+      transaction.commitMarks.forEach(publisher::removePendingWrite);
+      transaction.lockMarks.values().forEach(publisher::removePendingWrite);
+      if (transaction.changesCatalog) {
+        widenOutdatedMarks();
+      }
+      publisher.recordWrittenBuckets(transaction.buckets);
     }
     publisher.recordTransactionEnd(id);
   }
@@ -102,14 +160,103 @@ public final class CommitObserver {
     return reply -> publisher.runAfterTransactionDelivery(id, () -> replySink.accept(reply));
   }
 
-  private void invalidateShard() {
-    publisher.invalidateBuckets(publisher.findReachableBuckets());
-    recordSchemaChange(Invalidations.ALL_TABLES);
+  private ObservedTransaction getTransaction(TransactionId id) {
+    return transactions.computeIfAbsent(id, _ -> new ObservedTransaction());
   }
 
-  private void invalidateTable(Execute request, TableName table) {
-    cache.invalidateTable(getWrittenBuckets(request), table);
-    publisher.publishTableChange(getWrittenBuckets(request), table);
+  private void observeReply(ObservedWrite write, ShardReply reply, Consumer<ShardReply> replySink) {
+    Execute request = write.request();
+    BucketSet buckets = request.buckets().isEmpty() ? BucketSet.ALL : request.buckets();
+    if (request.transaction() == null) {
+      ShardReply clientReply = write.extractChanges(reply, cache.captures, this::applyChange);
+      publisher.recordWrittenBuckets(buckets);
+      publisher.sendAfterDelivery(buckets, clientReply, replySink);
+      return;
+    }
+    // A failed statement changes nothing, and its transaction may have ended already.
+    if (!(reply instanceof ShardReply.Completed)) {
+      publisher.sendAfterDelivery(buckets, reply, replySink);
+      return;
+    }
+    TransactionId id = request.transaction().id();
+    ObservedTransaction transaction = getTransaction(id);
+    transaction.buckets = transaction.buckets.union(buckets);
+    transaction.changesCatalog |= write.changesCatalog();
+    ShardReply clientReply = write.extractChanges(reply, cache.captures, transaction::addChange);
+    if (mayLockTables(request.call().statement()) && publisher.hasCachedRows()) {
+      lockedTables
+          .get()
+          .thenAccept(
+              tables -> {
+                addLockMarks(id, tables);
+                publisher.sendAfterDelivery(buckets, clientReply, replySink);
+              });
+    } else {
+      publisher.sendAfterDelivery(buckets, clientReply, replySink);
+    }
+  }
+
+  private static boolean mayLockTables(ShardStatement statement) {
+    return statement.access() == Access.DDL;
+  }
+
+  /** Pages then query the shard, and so wait for the locks as they would without a cache. */
+  private void addLockMarks(TransactionId id, List<TableName> tables) {
+    ObservedTransaction transaction = transactions.get(id);
+    if (transaction != null) {
+      for (TableName table : tables) {
+        transaction.lockMarks.computeIfAbsent(
+            table,
+            _ ->
+                publisher.addPendingWrite(
+                    publisher.findReachableBuckets(),
+                    Invalidations.getTableSlot(table),
+                    null,
+                    false));
+      }
+    }
+  }
+
+  private void addCommitMarks(
+      ObservedTransaction transaction, Predicate<TableName> isSpannedTable) {
+    if (transaction.changesAnyTable || hasOutdatedPlan(transaction)) {
+      addShardMark(transaction);
+      return;
+    }
+    for (Change change : transaction.changes) {
+      TableName table = Objects.requireNonNull(change.table());
+      transaction.commitMarks.add(
+          publisher.addPendingWrite(
+              getWrittenBuckets(change.write().request()),
+              Invalidations.getTableSlot(table),
+              change.partitionHash(),
+              isSpannedTable.test(table)));
+    }
+  }
+
+  /** The shard's own buckets may be unknown yet when it inherits a transaction. */
+  private void addShardMark(ObservedTransaction transaction) {
+    BucketSet reachable = publisher.findReachableBuckets();
+    transaction.commitMarks.add(
+        publisher.addPendingWrite(
+            reachable.isEmpty() ? BucketSet.ALL : reachable, Invalidations.ALL_TABLES, null, true));
+  }
+
+  private void widenOutdatedMarks() {
+    for (ObservedTransaction transaction : transactions.values()) {
+      if (transaction.isSpannedTable != null && hasOutdatedPlan(transaction)) {
+        addShardMark(transaction);
+      }
+    }
+  }
+
+  private boolean hasOutdatedPlan(ObservedTransaction transaction) {
+    for (Change change : transaction.changes) {
+      if (isPlanOutdated(change.write())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Through foreign keys, a write to a reference table can reach rows of any bucket. */
@@ -117,8 +264,30 @@ public final class CommitObserver {
     return request.buckets().isEmpty() ? publisher.findReachableBuckets() : request.buckets();
   }
 
+  private void applyChange(Change change) {
+    ObservedWrite write = change.write();
+    TableName table = change.table();
+    if (table == null || isPlanOutdated(write)) {
+      invalidateShard();
+    } else if (change.partitionHash() != null) {
+      recordWrite(write, change.partitionHash(), change.row());
+    } else {
+      BucketSet buckets = getWrittenBuckets(write.request());
+      cache.invalidateTable(buckets, table);
+      publisher.publishTableChange(buckets, table);
+      if (write.changesCatalog()) {
+        recordSchemaChange(Invalidations.getTableSlot(table));
+      }
+    }
+  }
+
+  private void invalidateShard() {
+    publisher.invalidateBuckets(publisher.findReachableBuckets());
+    recordSchemaChange(Invalidations.ALL_TABLES);
+  }
+
   /** Overlapping writes to one row may have committed in either order, so they only invalidate. */
-  private void recordWrite(Write write, long partitionHash, @Nullable WrittenRow row) {
+  private void recordWrite(ObservedWrite write, long partitionHash, @Nullable WrittenRow row) {
     BucketSet buckets = getWrittenBuckets(write.request());
     boolean isOrdered =
         row != null
@@ -130,127 +299,26 @@ public final class CommitObserver {
     publisher.publishWrite(buckets, partitionHash, orderedRow);
   }
 
-  private ShardReply observeReply(Write write, ShardReply reply) {
-    Execute request = write.request();
-    if (reply instanceof ShardReply.NotExecuted
-        || reply instanceof ShardReply.Failed failed && !failed.isOutcomeUnknown()) {
-      return reply;
-    }
-    Consumer<Runnable> atCommit = invalidation -> invalidateAtCommit(write, invalidation);
-    WriteScope scope = request.call().statement().writeScope();
-    if (scope == null || !(reply instanceof Completed completed)) {
-      atCommit.accept(this::invalidateShard);
-      return reply;
-    }
-    if (scope.partitionColumns().isEmpty()) {
-      scope.tables().forEach(table -> atCommit.accept(() -> invalidateTable(request, table)));
-      return reply;
-    }
-    if (completed.portalId() != 0) {
-      // Later batches would keep the additional columns. An inexact comparison can cause this.
-      atCommit.accept(this::invalidateShard);
-      return new ShardReply.Failed(
-          new SqlException(
-              SqlState.PROGRAM_LIMIT_EXCEEDED,
-              "a write by unique key matched more than " + WriteScope.MAX_LISTED_ROWS + " rows"));
-    }
-    RowBatch visibleRows = extractPartitions(write, scope, completed.rows(), atCommit);
-    return new Completed(
-        visibleRows, completed.commandTag(), 0, completed.notices(), completed.commitCounter());
-  }
-
-  /** Records each row in its partitions, and returns the rows that the client asked for. */
-  private RowBatch extractPartitions(
-      Write write, WriteScope scope, RowBatch rows, Consumer<Runnable> atCommit) {
-    var visibleRows = new RowBatchBuilder(scope.returnsRows() ? rows.length() : 0);
-    byte[] data = rows.data();
-    RowFormat format = write.format();
-    for (int offset = rows.offset();
-        offset < rows.offset() + rows.length();
-        offset = rows.getRowEnd(offset)) {
-      int capturedStart =
-          DataRows.getColumnCount(data, offset)
-              - (format == null ? 0 : format.resultFormats().size());
-      int visibleCount = capturedStart - scope.partitionColumns().size();
-      if (scope.returnsRows()) {
-        visibleRows.appendRow(data, offset, visibleCount);
-      }
-      for (int index = 0; index < scope.partitionColumns().size(); index++) {
-        byte[] value = DataRows.copyValue(data, offset, visibleCount + index);
-        // No equality selects a row by NULL.
-        if (value == null) {
-          continue;
-        }
-        WriteScope.PartitionColumn column = scope.partitionColumns().get(index);
-        long hash = PartitionHashes.hashValue(column, column.typeOid(), true, value).orElseThrow();
-        WrittenRow row =
-            format != null
-                    && format.projection().partitionIndex() == index
-                    && cache.captures.acceptRow(format, rows.getRowEnd(offset) - offset)
-                ? new WrittenRow(
-                    format, value, DataRows.copyLastColumns(data, offset, capturedStart))
-                : null;
-        atCommit.accept(() -> recordWrite(write, hash, row));
-      }
-    }
-    return visibleRows.build();
-  }
-
   /**
    * Renaming a schema or finishing a concurrent index build waits for no writer, and changes the
    * keys of cached pages. A transaction that has run DDL is even admitted with an older plan.
    */
-  private boolean isPlanOutdated(Write write) {
-    Execute request = write.request();
-    WriteScope scope = request.call().statement().writeScope();
-    return schemaVersion.getAsLong() > request.catalogVersion()
-        && (scope == null
-            || write.startSchemaVersion() > request.catalogVersion()
-            || schemaChanges.getLastTime(Invalidations.ALL_TABLES) > write.startTime()
-            || scope.tables().stream()
-                .anyMatch(
-                    table ->
-                        schemaChanges.getLastTime(Invalidations.getTableSlot(table))
-                            > write.startTime()));
-  }
-
-  private void recordSchemaChange(@Nullable WriteScope scope) {
-    if (scope != null) {
-      scope.tables().forEach(table -> recordSchemaChange(Invalidations.getTableSlot(table)));
+  private boolean isPlanOutdated(ObservedWrite write) {
+    long planVersion = write.request().catalogVersion();
+    if (schemaVersion.getAsLong() <= planVersion || write.changesCatalog()) {
+      return false;
     }
+    List<TableName> tables = write.findTables();
+    return tables == null
+        || write.startSchemaVersion() > planVersion
+        || tables.stream()
+            .anyMatch(
+                table ->
+                    schemaChanges.getLastTime(Invalidations.getTableSlot(table))
+                        > write.startTime());
   }
 
   private void recordSchemaChange(int tableSlot) {
     schemaChanges.recordWrite(tableSlot, BucketSet.ALL, cache.getClock());
-  }
-
-  private void invalidateAtCommit(Write write, Runnable invalidation) {
-    Execute request = write.request();
-    Runnable checked =
-        () -> {
-          if (request.call().statement().access().changesCatalog()) {
-            invalidation.run();
-            recordSchemaChange(request.call().statement().writeScope());
-          } else if (isPlanOutdated(write)) {
-            invalidateShard();
-          } else {
-            invalidation.run();
-          }
-          publisher.recordWrittenBuckets(getWrittenBuckets(request));
-        };
-    if (request.transaction() == null) {
-      checked.run();
-    } else {
-      deferInvalidation(request.transaction().id(), checked);
-    }
-  }
-
-  private void deferInvalidation(TransactionId id, Runnable invalidation) {
-    List<Runnable> invalidations =
-        deferredInvalidations.computeIfAbsent(id, _ -> new ArrayList<>(2));
-    if (invalidations.size() <= MAX_DEFERRED_COUNT) {
-      invalidations.add(
-          invalidations.size() < MAX_DEFERRED_COUNT ? invalidation : this::invalidateShard);
-    }
   }
 }

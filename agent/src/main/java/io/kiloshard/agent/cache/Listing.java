@@ -183,7 +183,10 @@ final class Listing {
     return ownBytes - oldBytes;
   }
 
-  /** Brings the snapshot as far as the kept changes reach. Returns false if there are none. */
+  /**
+   * Updates the rows of each shard whose writes are all among the kept changes. Applying only some
+   * could show a part of a transaction. Returns false if there are no changes.
+   */
   boolean applyChanges(RowComparator comparator) {
     if (snapshot == null || changes.isEmpty()) {
       return false;
@@ -194,6 +197,16 @@ final class Listing {
       int shardIndex = key.group().findIndex(change.bucket());
       if (versions[shardIndex] == change.oldVersion()) {
         versions[shardIndex] = change.newVersion();
+      }
+    }
+    long[] oldVersions = snapshot.versions();
+    Arrays.setAll(
+        versions,
+        index -> versions[index] == writeTimes[index] ? versions[index] : oldVersions[index]);
+    for (Change change : changes) {
+      int shardIndex = key.group().findIndex(change.bucket());
+      if (change.oldVersion() >= oldVersions[shardIndex]
+          && change.newVersion() <= versions[shardIndex]) {
         rows.putRow(change.row(), change.bucket(), comparator, maxRowCount);
       }
     }

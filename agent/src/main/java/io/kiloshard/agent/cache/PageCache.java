@@ -9,6 +9,7 @@ import io.kiloshard.core.shard.PageCall;
 import io.kiloshard.core.shard.ShardGroup;
 import io.kiloshard.core.shard.WrittenRow;
 import io.kiloshard.pgwire.value.RowComparator;
+import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,6 +31,7 @@ public final class PageCache {
   }
 
   final RowCaptures captures = new RowCaptures();
+  final PendingWrites pendingWrites;
 
   private final long maxBytes;
   private final LinkedHashMap<Long, List<Listing>> listingsByPartition =
@@ -45,12 +47,17 @@ public final class PageCache {
   /** Counts writes and new listings. */
   private long clock;
 
-  public PageCache(long maxBytes) {
+  PageCache(EventLoop loop, long maxBytes) {
+    pendingWrites = new PendingWrites(loop);
     this.maxBytes = maxBytes;
   }
 
   boolean isEnabled() {
     return maxBytes > 0;
+  }
+
+  boolean isEmpty() {
+    return listingsByPartition.isEmpty();
   }
 
   long getByteCount() {
@@ -81,6 +88,7 @@ public final class PageCache {
     for (Listing listing : listingsByPartition.getOrDefault(lookup.partitionHash(), List.of())) {
       if (listing.key.matchesQuery(key)) {
         listing.unreadWriteCount = 0;
+        applyInvalidations(listing);
         if (listing.applyChanges(comparator)) {
           updateSize(listing);
         }

@@ -3,11 +3,11 @@ package io.kiloshard.agent.cache;
 import static io.kiloshard.agent.cache.ListingPolicy.MAX_READ_ROW_COUNT;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.PageCall;
-import io.kiloshard.core.shard.PageQuery;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.core.shard.RowFormat;
@@ -19,9 +19,11 @@ import io.kiloshard.core.shard.ShardRequest.ReadPage;
 import io.kiloshard.core.shard.ShardStatement;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One page request. It queries only the shards whose cached rows are not current. */
@@ -39,7 +41,7 @@ final class PageRead {
   private static final int MAX_REFRESH_WAIT_COUNT = 4;
 
   private static final int MAX_FETCHED_BYTES = 2 << 20;
-  static final ShardReply NOT_MERGED = new ShardReply.NotExecuted(ShardReply.Reason.NOT_MERGED);
+  static final ShardReply DECLINED = new ShardReply.PageDeclined(BucketSet.EMPTY);
 
   /** The refusal of a request whose listing was replaced while it waited, as after a cutover. */
   static final ShardReply EVICTED = new ShardReply.NotExecuted(ShardReply.Reason.NOT_OWNER);
@@ -77,25 +79,58 @@ final class PageRead {
 
   /** The future never fails. */
   CompletableFuture<ShardReply> readPage() {
-    PageQuery.Prefix prefix = request.call().query().prefix();
     PageCall.Lookup lookup = request.call().lookup();
     CompletableFuture<RowBatch> page =
-        prefix == null || lookup == null || !cache.isEnabled()
-            ? readFromShards()
-            : readThroughCache(lookup);
+        lookup == null || !cache.isEnabled() ? readFromShards() : readAfterPendingWrites(lookup);
     isFirstRound = false;
     return page.handle(
         (rows, failure) -> {
           if (failure == null) {
-            return new ShardReply.Page(rows, fetchedRowCount);
+            return new ShardReply.Page(rows, fetchedRowCount, getCrossShardAgeNanos());
           }
           return refusal != null ? refusal : new ShardReply.Failed(SqlException.from(failure));
         });
   }
 
+  private long getCrossShardAgeNanos() {
+    PageCall.Lookup lookup = request.call().lookup();
+    if (lookup != null) {
+      return cache.pendingWrites.getCrossShardAgeNanos(getTableSlot(), lookup.partitionHash());
+    }
+    List<TableName> tables = request.call().query().statement().effects().readTables();
+    return (tables == null
+            ? IntStream.of(Invalidations.ALL_TABLES)
+            : tables.stream().mapToInt(Invalidations::getTableSlot))
+        .mapToLong(slot -> cache.pendingWrites.getCrossShardAgeNanos(slot, null))
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  private int getTableSlot() {
+    return Invalidations.getTableSlot(
+        Objects.requireNonNull(request.call().query().prefix()).table());
+  }
+
+  /**
+   * The buckets of an overdue write are queried, so that their shard decides whether it is visible.
+   */
+  private CompletableFuture<RowBatch> readAfterPendingWrites(PageCall.Lookup lookup) {
+    return cache
+        .pendingWrites
+        .awaitWrites(getTableSlot(), lookup.partitionHash())
+        .thenCompose(
+            overdueBuckets -> {
+              if (!overdueBuckets.isEmpty()) {
+                cache.recordWrite(overdueBuckets, lookup.partitionHash(), null);
+              }
+              arrivalVersions = null;
+              return readThroughCache(lookup);
+            });
+  }
+
   private CompletableFuture<RowBatch> readFromShards() {
     if (policy.isShared()) {
-      refusal = NOT_MERGED;
+      refusal = DECLINED;
       return CompletableFuture.failedFuture(new CancellationException());
     }
     return createMerge(
@@ -122,8 +157,11 @@ final class PageRead {
       return slicePage(snapshot.rows(), start);
     }
     if (found != null && found.refreshCount > 0 && policy.isShared()) {
+      // The pending writes of a new listing arrive with its first rows.
       return refreshWaitCount++ < MAX_REFRESH_WAIT_COUNT
-          ? awaitRefresh(found).thenCompose(_ -> readThroughCache(lookup))
+          ? awaitRefresh(found)
+              .thenCompose(
+                  _ -> snapshot == null ? readAfterPendingWrites(lookup) : readThroughCache(lookup))
           : readFromShards();
     }
     if (found != null && !found.key.group().equals(request.group())) {
@@ -213,7 +251,10 @@ final class PageRead {
   }
 
   private CompletableFuture<Void> awaitRefresh(Listing listing) {
-    if (arrivalVersions == null && findBlockedBuckets().isEmpty()) {
+    // An outdated group can split one shard's transaction over two assignments.
+    if (arrivalVersions == null
+        && listing.key.group().equals(request.group())
+        && findBlockedBuckets().isEmpty()) {
       arrivalVersions = cache.readVersions(listing);
     }
     return listing.lastRefresh.thenRun(
@@ -345,7 +386,7 @@ final class PageRead {
             fetchedBytes += completed.rows().length();
             rows.complete(completed.rows());
           } else {
-            refusal = isReportedToProxy(reply) ? reply : NOT_MERGED;
+            refusal = convertRefusal(shard, reply);
             rows.cancel(false);
           }
         });
@@ -357,9 +398,13 @@ final class PageRead {
   }
 
   /** The bucket column reads the shard key, a privilege that the proxy's own query may not need. */
-  private static boolean isReportedToProxy(ShardReply reply) {
-    return reply instanceof ShardReply.Failed(SqlException error)
-        ? !error.hasSqlState(SqlState.INSUFFICIENT_PRIVILEGE)
-        : reply.isStaleCatalog() || reply.isRedirect();
+  private static ShardReply convertRefusal(Assignment shard, ShardReply reply) {
+    return switch (reply) {
+      case ShardReply.Failed(SqlException error) ->
+          error.hasSqlState(SqlState.INSUFFICIENT_PRIVILEGE) ? DECLINED : reply;
+      case ShardReply.NotExecuted refusal when refusal.reason() == ShardReply.Reason.UNAVAILABLE ->
+          new ShardReply.PageDeclined(shard.buckets());
+      default -> reply.isStaleCatalog() || reply.isRedirect() ? reply : DECLINED;
+    };
   }
 }

@@ -8,25 +8,35 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Delays each reply that may reveal a write until other agents' caches have that write. Otherwise a
- * page could lack a row that an earlier read has returned. Confined to the event loop.
+ * Delays each reply that may reveal a write until all caches have that write, or know that it is
+ * pending. Otherwise a page could lack a row that an earlier read has returned. Confined to the
+ * event loop.
  */
 public final class ReplyFence {
-  /** A commit that takes this long waits for a disk or a standby, and is not visible yet. */
-  private static final long COMMIT_TIMEOUT_MILLIS = 250;
+  /**
+   * A slower commit may wait for a lock of a client whose reply it delays. It becomes a pending
+   * write, which delays pages instead.
+   */
+  private static final long COMMIT_TIMEOUT_MILLIS = 100;
 
   private final EventLoop loop;
+  private final Function<BucketSet, Runnable> overdueCommitMarker;
   private final List<Commit> commits = new ArrayList<>();
   private final List<CompletableFuture<Void>> deliveriesByBucket =
       new ArrayList<>(Collections.nCopies(Buckets.COUNT, Deliveries.DELIVERED));
+  private int deliveryCount;
+  private boolean isCheckScheduled;
 
   /** Writes that PostgreSQL may already show, although the agent has not published them. */
   public final class Commit {
     private final BucketSet buckets;
+    private final long startNanos = loop.ticker().nanoTime();
     private @Nullable CompletableFuture<Void> publication;
+    private @Nullable Runnable markRemoval;
 
     private Commit(BucketSet buckets) {
       this.buckets = buckets;
@@ -34,6 +44,13 @@ public final class ReplyFence {
 
     /** Must be called once the {@link CommitObserver} has the outcome of every write. */
     public void finish() {
+      if (markRemoval != null) {
+        markRemoval.run();
+      }
+      releaseReplies();
+    }
+
+    private void releaseReplies() {
       commits.remove(this);
       if (publication != null) {
         publication.complete(null);
@@ -43,24 +60,34 @@ public final class ReplyFence {
     private CompletableFuture<Void> awaitPublication() {
       if (publication == null) {
         publication = new CompletableFuture<>();
-        var timeout = loop.schedule(this::finish, COMMIT_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
-        publication.thenRun(() -> timeout.cancel(false));
+        scheduleCheck();
       }
       return publication;
     }
   }
 
-  ReplyFence(EventLoop loop) {
+  /**
+   * {@code overdueCommitMarker} publishes a pending write, and returns the action that removes it.
+   */
+  ReplyFence(EventLoop loop, Function<BucketSet, Runnable> overdueCommitMarker) {
     this.loop = loop;
+    this.overdueCommitMarker = overdueCommitMarker;
   }
 
   Commit beginCommit(BucketSet buckets) {
     var commit = new Commit(buckets);
-    commits.add(commit);
+    if (!buckets.isEmpty()) {
+      commits.add(commit);
+    }
     return commit;
   }
 
   void addDelivery(BucketSet buckets, CompletableFuture<Void> delivery) {
+    if (delivery.isDone()) {
+      return;
+    }
+    deliveryCount++;
+    delivery.thenRun(() -> deliveryCount--);
     for (int bucket = buckets.findNext(0); bucket >= 0; bucket = buckets.findNext(bucket + 1)) {
       deliveriesByBucket.set(bucket, Deliveries.combine(deliveriesByBucket.get(bucket), delivery));
     }
@@ -79,9 +106,35 @@ public final class ReplyFence {
 
   private CompletableFuture<Void> awaitDeliveries(BucketSet buckets) {
     CompletableFuture<Void> deliveries = Deliveries.DELIVERED;
-    for (int bucket = buckets.findNext(0); bucket >= 0; bucket = buckets.findNext(bucket + 1)) {
-      deliveries = Deliveries.combine(deliveries, deliveriesByBucket.get(bucket));
+    if (deliveryCount > 0) {
+      for (int bucket = buckets.findNext(0); bucket >= 0; bucket = buckets.findNext(bucket + 1)) {
+        deliveries = Deliveries.combine(deliveries, deliveriesByBucket.get(bucket));
+      }
     }
     return deliveries;
+  }
+
+  private void scheduleCheck() {
+    if (!isCheckScheduled) {
+      isCheckScheduled = true;
+      loop.schedule(this::markOverdueCommits, COMMIT_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  private void markOverdueCommits() {
+    isCheckScheduled = false;
+    long deadlineNanos =
+        loop.ticker().nanoTime() - TimeUnit.MILLISECONDS.toNanos(COMMIT_TIMEOUT_MILLIS);
+    for (Commit commit : List.copyOf(commits)) {
+      if (commit.publication == null || commit.publication.isDone()) {
+        continue;
+      }
+      if (commit.startNanos - deadlineNanos > 0) {
+        scheduleCheck();
+      } else {
+        commit.markRemoval = overdueCommitMarker.apply(commit.buckets);
+        commit.releaseReplies();
+      }
+    }
   }
 }

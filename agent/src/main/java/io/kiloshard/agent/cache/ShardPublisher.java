@@ -46,7 +46,7 @@ public final class ShardPublisher {
       LongSupplier schemaVersion,
       BooleanSupplier grantsLeases) {
     this.publisher = publisher;
-    fence = new ReplyFence(publisher.loop);
+    fence = new ReplyFence(publisher.loop, this::markOverdueCommit);
     this.shardId = shardId;
     this.schemaVersion = schemaVersion;
     this.epoch = epoch;
@@ -88,6 +88,9 @@ public final class ShardPublisher {
       }
     }
     publisher.localCache.invalidateBuckets(unobserved);
+    if (!gained.isEmpty()) {
+      publisher.localCache.pendingWrites.recordObservationGap();
+    }
     recordWrittenBuckets(gained);
     activationDelivery = Deliveries.combine(activationDelivery, unassignedDelivery);
     unassignedDelivery = Deliveries.DELIVERED;
@@ -135,13 +138,9 @@ public final class ShardPublisher {
   }
 
   void publishTableChange(BucketSet buckets, TableName table) {
-    if (!publisher.getSubscriptions().isEmpty()) {
-      publishChange(
-          publisher.getSubscriptions().stream()
-              .filter(subscription -> subscription.watchesTable(table))
-              .toList(),
-          new ChangeBatch.TableChange(buckets, table));
-    }
+    publishChange(
+        publisher.listWatchers(Invalidations.getTableSlot(table), null),
+        new ChangeBatch.TableChange(buckets, table));
   }
 
   /** Invalidates the buckets' rows in the local cache and in those of all subscribers. */
@@ -152,6 +151,42 @@ public final class ShardPublisher {
 
   ReplyFence.Commit beginCommit(BucketSet buckets) {
     return fence.beginCommit(buckets);
+  }
+
+  boolean hasCachedRows() {
+    return publisher.hasCachedRows();
+  }
+
+  /** Registers a write, whose delivery {@link #awaitPendingWrites} reports. */
+  PendingWrites.Entry addPendingWrite(
+      BucketSet buckets, int tableSlot, @Nullable Long partitionHash, boolean spansShards) {
+    PendingWrites.Entry entry =
+        publisher.addPendingWrite(this, buckets, tableSlot, partitionHash, spansShards);
+    unassignedDelivery =
+        Deliveries.combine(unassignedDelivery, publisher.publishPendingWrite(entry.write));
+    return entry;
+  }
+
+  /** Completes once every cache has the pending writes that were just added. */
+  CompletableFuture<Void> awaitPendingWrites() {
+    return Deliveries.combine(takeDelivery(), activationDelivery);
+  }
+
+  void removePendingWrite(PendingWrites.Entry entry) {
+    publisher.removePendingWrite(entry);
+  }
+
+  void delayReplies(BucketSet buckets, CompletableFuture<Void> delivery) {
+    fence.addDelivery(buckets, delivery);
+  }
+
+  /** Returns the action that removes the mark. */
+  private Runnable markOverdueCommit(BucketSet buckets) {
+    PendingWrites.Entry entry =
+        addPendingWrite(
+            buckets.intersect(findReachableBuckets()), Invalidations.ALL_TABLES, null, false);
+    delayReplies(buckets, awaitPendingWrites());
+    return () -> removePendingWrite(entry);
   }
 
   /** Attributes the changes that were just published to {@code buckets}. */
@@ -166,7 +201,7 @@ public final class ShardPublisher {
    * delivered.
    */
   void sendAfterDelivery(BucketSet buckets, ShardReply reply, Consumer<ShardReply> replySink) {
-    if (publisher.getSubscriptions().isEmpty()) {
+    if (!hasCachedRows()) {
       replySink.accept(reply);
       return;
     }

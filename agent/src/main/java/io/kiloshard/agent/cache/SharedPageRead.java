@@ -73,6 +73,16 @@ final class SharedPageRead implements PageSource {
     return versions;
   }
 
+  /** A pending write is delivered in time only under a valid lease. */
+  boolean areLeasesValid(ShardGroup group, long nowNanos) {
+    for (Assignment shard : group.getAssignments()) {
+      if (!getLease(shard.shardId()).isValid(nowNanos)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   boolean hasAllLeases() {
     return leasedIndexes.cardinality() == assignments.size();
   }
@@ -151,7 +161,7 @@ final class SharedPageRead implements PageSource {
   @Override
   public void dispatchRequest(ShardRequest query, Consumer<ShardReply> querySink) {
     if (isCancelled) {
-      querySink.accept(PageRead.NOT_MERGED);
+      querySink.accept(PageRead.DECLINED);
       return;
     }
     queriedShardIds.set(query.shardId());

@@ -2,6 +2,7 @@ package io.kiloshard.agent.cache;
 
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.core.routing.Address;
+import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.ShardNode;
 import io.kiloshard.core.rpc.RpcConnection;
 import io.kiloshard.core.rpc.RpcSecurity;
@@ -57,7 +58,7 @@ public final class SharedPageService {
       MeterRegistry registry,
       ChangeSubscriber.Network network) {
     this.loop = loop;
-    pages = new PageService(maxCacheBytes, registry, "kiloshard.shared.page");
+    pages = new PageService(loop, maxCacheBytes, registry, "kiloshard.shared.page");
     subscriber = new ChangeSubscriber(loop, pages.getCache(), network, this::retryWaitingReads);
     FunctionCounter.builder(
             "kiloshard.shared.page.change.batches", subscriber, ChangeSubscriber::getBatchCount)
@@ -110,7 +111,7 @@ public final class SharedPageService {
         .forEach(
             read -> {
               read.cancelQueries();
-              sendReply(read, PageRead.NOT_MERGED);
+              sendReply(read, PageRead.DECLINED);
             });
   }
 
@@ -180,8 +181,10 @@ public final class SharedPageService {
   }
 
   private void startRead(SharedPageRead read, ShardRequest.ReadPage leased) {
-    if (leased.group().getAssignments().isEmpty()) {
-      sendReply(read, PageRead.NOT_MERGED);
+    BucketSet missingBuckets =
+        read.request.group().getBuckets().subtract(leased.group().getBuckets());
+    if (!missingBuckets.isEmpty()) {
+      sendReply(read, new ShardReply.PageDeclined(missingBuckets));
     } else {
       pages.readPage(read, leased, reply -> finishRead(read, leased, reply));
     }
@@ -208,7 +211,8 @@ public final class SharedPageService {
     }
     sendReply(
         read,
-        new ShardReply.SharedPage(
-            page, read.request.group().getBuckets().subtract(leased.group().getBuckets())));
+        read.areLeasesValid(leased.group(), loop.ticker().nanoTime())
+            ? page
+            : new ShardReply.Page(page.rows(), page.fetchedRowCount(), 0));
   }
 }

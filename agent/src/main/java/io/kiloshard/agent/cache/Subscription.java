@@ -1,6 +1,5 @@
 package io.kiloshard.agent.cache;
 
-import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.shard.ChangeBatch;
 import io.kiloshard.core.shard.WrittenRow;
 import io.netty.channel.EventLoop;
@@ -10,7 +9,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +32,7 @@ final class Subscription {
   private record PendingPoll(Consumer<ChangeBatch> replySink, long receivedNanos) {}
 
   private final EventLoop loop;
-  private final Supplier<List<ChangeBatch.Lease>> leaseSupplier;
+  private final ChangePublisher publisher;
   private final Runnable disconnector;
   private final BitSet watchedTableSlots = new BitSet();
   private List<ChangeBatch.Change> queue = new ArrayList<>();
@@ -45,10 +43,9 @@ final class Subscription {
   private long leaseExpiryNanos;
   private boolean isClosed;
 
-  Subscription(
-      EventLoop loop, Supplier<List<ChangeBatch.Lease>> leaseSupplier, Runnable disconnector) {
-    this.loop = loop;
-    this.leaseSupplier = leaseSupplier;
+  Subscription(ChangePublisher publisher, Runnable disconnector) {
+    loop = publisher.loop;
+    this.publisher = publisher;
     this.disconnector = disconnector;
     leaseExpiryNanos = loop.ticker().nanoTime();
   }
@@ -57,8 +54,8 @@ final class Subscription {
     watchedTableSlots.set(tableSlot);
   }
 
-  boolean watchesTable(TableName table) {
-    return watchedTableSlots.get(Invalidations.getTableSlot(table));
+  boolean watchesTable(int tableSlot) {
+    return tableSlot == Invalidations.ALL_TABLES || watchedTableSlots.get(tableSlot);
   }
 
   /** Completes once {@code change} is delivered. */
@@ -140,7 +137,7 @@ final class Subscription {
   }
 
   private void sendBatch(PendingPoll poll) {
-    var batch = new ChangeBatch(queue, leaseSupplier.get());
+    var batch = new ChangeBatch(queue, publisher.grantLeases(), publisher.listPendingWrites(this));
     queue = new ArrayList<>();
     queuedBytes = 0;
     sentDelivery = unsentDelivery;

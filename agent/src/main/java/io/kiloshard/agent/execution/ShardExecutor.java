@@ -5,7 +5,6 @@ import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.backend.Command;
 import io.kiloshard.agent.cache.CommitObserver;
 import io.kiloshard.agent.cache.PageCache;
-import io.kiloshard.agent.cache.ShardPublisher;
 import io.kiloshard.agent.pacing.BatchPacer;
 import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.ShardRuntime;
@@ -102,10 +101,7 @@ public final class ShardExecutor {
             metrics,
             BatchSizer.start(runtime, metrics),
             pacer,
-            new CommitObserver(
-                pageCache,
-                runtime.getService(ShardPublisher.class),
-                () -> runtime.getCatalog().schemaVersion()));
+            CommitObserver.create(runtime, pageCache));
     ShardExecutor executor =
         runtime.callOnLoop(() -> new ShardExecutor(resources).startServing(preparedNames));
     // The first backend stays open, so that the runtime closes as soon as the server stops.
@@ -135,7 +131,12 @@ public final class ShardExecutor {
           executeStatement(origin, convertDescribe(describe), true, replySink);
       case Fetch fetch ->
           transactions.fetchRows(
-              requests.addRequest(new PendingRequest(requests, origin, fetch.queryId(), replySink)),
+              requests.addRequest(
+                  new PendingRequest(
+                      requests,
+                      origin,
+                      fetch.queryId(),
+                      shard.writes().delayFetchReply(fetch.transactionId(), replySink))),
               fetch);
       case ClosePortal close -> transactions.closePortal(requests.createRequest(replySink), close);
       case End end ->

@@ -190,10 +190,11 @@ final class Transaction {
           var commit = new Command(COMMIT);
           endWithReply(
               request,
-              runCommit(
-                  () ->
-                      backend.commit(
-                          decision == null ? List.of(commit) : List.of(decision, commit))));
+              decision == null
+                  ? runCommit(() -> backend.commit(List.of(commit)))
+                  : markPending()
+                      .thenCompose(
+                          _ -> runCommit(() -> backend.commit(List.of(decision, commit)))));
         });
   }
 
@@ -206,8 +207,9 @@ final class Transaction {
           shard.restartOnFailure(
               backend
                   .commit(List.of(Command.ofUnprepared("PREPARE TRANSACTION '" + name + "'")))
-                  .thenAccept(
-                      reply -> {
+                  .thenAcceptBoth(
+                      markPending(),
+                      (reply, _) -> {
                         if (reply instanceof Completed) {
                           markPrepared(name);
                         } else {
@@ -217,6 +219,10 @@ final class Transaction {
                             ForeignKeyErrors.translateReply(reply, shard, ticket));
                       }));
         });
+  }
+
+  private CompletableFuture<Void> markPending() {
+    return shard.writes().markPending(id, _ -> true);
   }
 
   void finishPrepared(PendingRequest request, boolean commit) {
@@ -375,9 +381,10 @@ final class Transaction {
   }
 
   private void endWithReply(PendingRequest request, CompletableFuture<ShardReply> lastStep) {
-    BucketGate.Ticket writer = request instanceof PendingStatement alone ? alone.ticket : ticket;
     ReplyFence.Commit commit =
-        shard.writes().beginCommit(writer == null ? BucketSet.EMPTY : writer.getWrittenBuckets());
+        request instanceof PendingStatement alone && alone.ticket != null
+            ? shard.writes().beginCommit(alone.ticket.getWrittenBuckets())
+            : shard.writes().beginCommit(id);
     shard.restartOnFailure(
         lastStep.thenAccept(
             reply -> {

@@ -3,6 +3,7 @@ package io.kiloshard.agent.cache;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.Isolation;
 import io.kiloshard.core.shard.PageCall;
 import io.kiloshard.core.shard.PageQuery;
@@ -31,6 +32,9 @@ import java.util.NavigableMap;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -62,9 +66,9 @@ class PageSimulation implements PageSource {
   final List<ShardPublisher> shardPublishers = new ArrayList<>();
 
   private final PageService service;
-  private final List<CommitObserver> observers = new ArrayList<>();
+  final List<CommitObserver> observers = new ArrayList<>();
   final List<Runnable> events = new ArrayList<>();
-  private final TreeMap<Long, Long> committedRows = new TreeMap<>();
+  final TreeMap<Long, Long> committedRows = new TreeMap<>();
   final MoveSimulation moves;
   final Map<Long, Integer> bucketByKey = new HashMap<>();
 
@@ -83,6 +87,9 @@ class PageSimulation implements PageSource {
   long schemaVersion = 1;
   boolean servesReads = true;
 
+  /** Runs a query once it has passed the fences of its shard. */
+  BiConsumer<ShardRequest.Execute, Runnable> queryFence = (_, query) -> query.run();
+
   /** The buckets that readers ask for. */
   BucketSet listedBuckets = BucketSet.ALL;
 
@@ -95,13 +102,15 @@ class PageSimulation implements PageSource {
     channel.freezeTime();
     this.random = random;
     moves = new MoveSimulation(this, shardCount);
-    service = new PageService(maxCacheBytes, new SimpleMeterRegistry(), "page");
+    service =
+        new PageService(channel.eventLoop(), maxCacheBytes, new SimpleMeterRegistry(), "page");
     publishers =
         IntStream.range(0, agentCount)
             .mapToObj(
                 index ->
                     new ChangePublisher(
-                        channel.eventLoop(), index == 0 ? service.getCache() : new PageCache(0)))
+                        channel.eventLoop(),
+                        index == 0 ? service.getCache() : new PageCache(channel.eventLoop(), 0)))
             .toList();
     IntStream.range(0, shardCount).forEach(_ -> addShard());
     boolean isSkewed = random.nextInt(4) == 0;
@@ -117,7 +126,12 @@ class PageSimulation implements PageSource {
     var shard = new ShardPublisher(publisher, shardId, 0, () -> 1, () -> true);
     publisher.addShard(shard);
     shardPublishers.add(shard);
-    observers.add(new CommitObserver(publisher.localCache, shard, () -> schemaVersion));
+    observers.add(
+        new CommitObserver(
+            publisher.localCache,
+            shard,
+            () -> schemaVersion,
+            () -> CompletableFuture.completedFuture(List.of(TABLE))));
     moves.publishOwnership(shardId);
   }
 
@@ -140,6 +154,11 @@ class PageSimulation implements PageSource {
               1 + random.nextInt(20));
       default -> runEvent();
     }
+  }
+
+  void advanceTime(long millis) {
+    channel.advanceTimeBy(millis, TimeUnit.MILLISECONDS);
+    channel.runPendingTasks();
   }
 
   void runEvent() {
@@ -186,19 +205,10 @@ class PageSimulation implements PageSource {
         switch ((int) value % 20) {
           case 18 -> null;
           case 19 -> new WriteScope(List.of(TABLE), List.of(), false, null);
-          default ->
-              new WriteScope(
-                  List.of(TABLE),
-                  List.of(COLUMN),
-                  false,
-                  isDelete ? null : new WriteScope.Target("t", List.of("value")));
+          default -> createRowScope(isDelete);
         };
-    var call =
-        new ShardCall(
-            new ShardStatement("write", null, new int[0], Access.WRITE, scope), Parameters.EMPTY);
-    var request =
-        new ShardRequest.Execute(
-            shardId, call, SETTINGS, null, buckets, 1, inTransaction ? transaction : null, 0, 0, 0);
+    ShardRequest.Execute request =
+        createWrite(shardId, buckets, scope, inTransaction ? transaction : null);
     Consumer<ShardReply> acknowledge = _ -> keysInFlight.remove(Long.valueOf(key));
     Runnable endTransaction =
         () -> {
@@ -211,16 +221,53 @@ class PageSimulation implements PageSource {
         request,
         inTransaction ? _ -> {} : acknowledge,
         (observed, replySink) -> {
-          List<Long> row =
-              List.of(key % PARTITION_COUNT, value, key)
-                  .subList(0, observed.equals(request) ? 1 : 3);
-          Runnable reply = () -> replySink.accept(createReply(List.of(row), false));
+          Runnable reply =
+              () -> replySink.accept(createWriteReply(key, value, !observed.equals(request)));
           if (inTransaction) {
             reply.run();
           }
           scheduleCommit(
               buckets, key, isDelete ? null : value, inTransaction ? endTransaction : reply);
         });
+  }
+
+  static WriteScope createRowScope(boolean isDelete) {
+    return new WriteScope(
+        List.of(TABLE),
+        List.of(COLUMN),
+        false,
+        isDelete ? null : new WriteScope.Target("t", List.of("value")));
+  }
+
+  static ShardRequest.Execute createWrite(
+      int shardId, BucketSet buckets, WriteScope scope, ShardRequest.Participation transaction) {
+    var statement =
+        new ShardStatement("write", null, new int[0], Access.WRITE, scope)
+            .withEffects(new Effects(null, null, Set.of()));
+    return createRequest(shardId, buckets, statement, transaction);
+  }
+
+  static ShardRequest.Execute createRequest(
+      int shardId,
+      BucketSet buckets,
+      ShardStatement statement,
+      ShardRequest.Participation transaction) {
+    return new ShardRequest.Execute(
+        shardId,
+        new ShardCall(statement, Parameters.EMPTY),
+        SETTINGS,
+        null,
+        buckets,
+        1,
+        transaction,
+        0,
+        0,
+        0);
+  }
+
+  ShardReply createWriteReply(long key, long value, boolean isCaptured) {
+    return createReply(
+        List.of(List.of(key % PARTITION_COUNT, value, key).subList(0, isCaptured ? 3 : 1)), false);
   }
 
   /** Reports a write that may have changed any row of the shard. */
@@ -252,8 +299,7 @@ class PageSimulation implements PageSource {
         .map(row -> List.of(row.getValue(), row.getKey()));
   }
 
-  /** Apart from the keys that are written meanwhile, the page must equal the committed rows. */
-  void startRead(int partition, long cursor, int rowCount) {
+  ShardRequest.ReadPage createPageRequest(int partition, long cursor, int rowCount) {
     long hash =
         PartitionHashes.hashValue(COLUMN, TypeOids.INT8, true, encodeLong(partition)).orElseThrow();
     var lookup =
@@ -263,16 +309,26 @@ class PageSimulation implements PageSource {
             encodeLong(partition),
             cursor == NO_CURSOR ? new byte[0][] : new byte[][] {encodeLong(cursor)},
             false);
-    var request =
-        new ShardRequest.ReadPage(
-            moves.createRoutedGroup(listedBuckets),
-            new PageCall(QUERY, createParameters(partition, cursor), lookup),
-            rowCount,
-            SETTINGS,
-            1,
-            0,
-            0,
-            new long[observers.size()]);
+    return new ShardRequest.ReadPage(
+        moves.createRoutedGroup(listedBuckets),
+        new PageCall(QUERY, createParameters(partition, cursor), lookup),
+        rowCount,
+        SETTINGS,
+        1,
+        0,
+        0,
+        new long[observers.size()]);
+  }
+
+  static List<List<Long>> decodePage(ShardReply.Page page) {
+    return page.rows().decodeRows().stream()
+        .map(row -> Stream.of(row).map(value -> DataRows.getLong(value, 0)).toList())
+        .toList();
+  }
+
+  /** Apart from the keys that are written meanwhile, the page must equal the committed rows. */
+  void startRead(int partition, long cursor, int rowCount) {
+    ShardRequest.ReadPage request = createPageRequest(partition, cursor, rowCount);
     var unstableKeys = new HashSet<>(keysInFlight);
     int firstWriteIndex = writtenKeys.size();
     pendingReadCount++;
@@ -281,22 +337,13 @@ class PageSimulation implements PageSource {
         reply -> {
           pendingReadCount--;
           BucketSet buckets = request.group().getBuckets();
-          ShardReply pageReply = reply;
-          if (reply instanceof ShardReply.SharedPage shared) {
-            buckets = buckets.subtract(shared.omittedBuckets());
-            pageReply = shared.page();
-            refusedReadCount += shared.omittedBuckets().isEmpty() ? 0 : 1;
-          }
-          if (!(pageReply instanceof ShardReply.Page wholePage)) {
+          if (!(reply instanceof ShardReply.Page wholePage)) {
             refusedReadCount++;
             return;
           }
 
           unstableKeys.addAll(writtenKeys.subList(firstWriteIndex, writtenKeys.size()));
-          List<List<Long>> page =
-              wholePage.rows().decodeRows().stream()
-                  .map(row -> Stream.of(row).map(value -> DataRows.getLong(value, 0)).toList())
-                  .toList();
+          List<List<Long>> page = decodePage(wholePage);
           var expected = new TreeMap<>(committedRows);
           expected.keySet().removeAll(unstableKeys);
           page.stream()
@@ -323,8 +370,17 @@ class PageSimulation implements PageSource {
   public void dispatchRequest(ShardRequest request, Consumer<ShardReply> replySink) {
     queryCount++;
     queriedShardIds.add(request.shardId());
-    ShardCall call = ((ShardRequest.Execute) request).call();
-    BucketSet buckets = ((ShardRequest.Execute) request).buckets();
+    observers
+        .get(request.shardId())
+        .observeStatement(
+            (ShardRequest.Execute) request,
+            replySink,
+            (query, sink) -> queryFence.accept(query, () -> runQuery(query, sink)));
+  }
+
+  private void runQuery(ShardRequest.Execute request, Consumer<ShardReply> replySink) {
+    ShardCall call = request.call();
+    BucketSet buckets = request.buckets();
     if (!moves.admitsRequest(request.shardId(), buckets, false)) {
       replySink.accept(new ShardReply.NotExecuted(ShardReply.Reason.NOT_OWNER));
       return;

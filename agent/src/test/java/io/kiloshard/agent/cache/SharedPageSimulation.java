@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -50,11 +49,6 @@ final class SharedPageSimulation extends PageSimulation implements ChangeSubscri
                         channel.eventLoop(), maxCacheBytes, new SimpleMeterRegistry(), this))
             .limit(subscriberCount)
             .toList();
-  }
-
-  void advanceTime(long millis) {
-    channel.advanceTimeBy(millis, TimeUnit.MILLISECONDS);
-    channel.runPendingTasks();
   }
 
   /** Drops all further messages of a random connection, which neither end notices. */

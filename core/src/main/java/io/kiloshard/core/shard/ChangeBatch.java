@@ -7,10 +7,27 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The reply to a {@link ChangePoll}: all changes since the previous batch, and new leases that
- * replace the previous ones.
+ * The reply to a {@link ChangePoll}: all changes since the previous batch, and the leases and
+ * pending writes that replace the previous ones.
  */
-public record ChangeBatch(List<Change> changes, List<Lease> leases) {
+public record ChangeBatch(
+    List<Change> changes, List<Lease> leases, List<PendingWrite> pendingWrites) {
+  /**
+   * A write that may already be visible, or belong to a partly visible transaction, although its
+   * change is not published. A page must wait for it or query its buckets.
+   *
+   * @param id unique within the publishing agent
+   * @param tableSlot the table's slot in the page cache, or the slot of all tables
+   * @param partitionHash null if the write may affect any partition
+   * @param spansShards whether its transaction may have written the table on another shard too
+   */
+  public record PendingWrite(
+      long id,
+      BucketSet buckets,
+      int tableSlot,
+      @Nullable Long partitionHash,
+      boolean spansShards) {}
+
   /** A committed change that affects a subscriber's cached rows. */
   public sealed interface Change {}
 

@@ -50,12 +50,30 @@ public final class ChangeCodec {
   public void encodeBatch(ByteBuf output, ChangeBatch batch) {
     WireValues.writeList(output, batch.changes(), this::writeChange);
     WireValues.writeList(output, batch.leases(), leases::writeValue);
+    WireValues.writeList(output, batch.pendingWrites(), ChangeCodec::writePendingWrite);
   }
 
   public ChangeBatch decodeBatch(ByteBuf input) {
     return new ChangeBatch(
         WireValues.readList(input, this::readChange),
-        WireValues.readList(input, leases::readValue));
+        WireValues.readList(input, leases::readValue),
+        WireValues.readList(input, ChangeCodec::readPendingWrite));
+  }
+
+  private static void writePendingWrite(ByteBuf output, ChangeBatch.PendingWrite write) {
+    write.buckets().writeTo(output.writeLong(write.id()));
+    WireValues.writeOptional(
+        output.writeInt(write.tableSlot()), write.partitionHash(), ByteBuf::writeLong);
+    output.writeBoolean(write.spansShards());
+  }
+
+  private static ChangeBatch.PendingWrite readPendingWrite(ByteBuf input) {
+    return new ChangeBatch.PendingWrite(
+        input.readLong(),
+        BucketSet.readFrom(input),
+        input.readInt(),
+        WireValues.readOptional(input, ByteBuf::readLong),
+        input.readBoolean());
   }
 
   private void writeChange(ByteBuf output, Change change) {

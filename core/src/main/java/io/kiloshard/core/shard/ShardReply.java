@@ -52,16 +52,18 @@ public sealed interface ShardReply {
    * exist.
    *
    * @param fetchedRowCount the rows that PostgreSQL sent to the agent for it
+   * @param crossShardAgeNanos the time since the agent saw the end of a transaction that wrote
+   *     these rows' table on several shards. A page that began earlier may have only some of its
+   *     parts
    */
-  record Page(RowBatch rows, int fetchedRowCount) implements ShardReply {}
+  record Page(RowBatch rows, int fetchedRowCount, long crossShardAgeNanos) implements ShardReply {}
 
   /**
-   * The reply to {@link ShardRequest.ReadSharedPage}.
+   * The agent has no page, so each shard must be asked by itself.
    *
-   * @param omittedBuckets those that {@code page} does not cover. Their shards must be asked
-   *     directly
+   * @param unavailableBuckets those whose shards the agent could not read, if that is the reason
    */
-  record SharedPage(Page page, BucketSet omittedBuckets) implements ShardReply {}
+  record PageDeclined(BucketSet unavailableBuckets) implements ShardReply {}
 
   /** The reply to {@link ShardRequest.Describe}. */
   record Described(Description description) implements ShardReply {}
@@ -94,8 +96,7 @@ public sealed interface ShardReply {
      * The shard is down, not served here, not a member, or behind the request's catalog version.
      */
     UNAVAILABLE,
-    /** Some shard of a page request gave no rows to merge. Each shard must be asked by itself. */
-    NOT_MERGED,
+
     /** The result of a request without a transaction is too large for one reply. */
     NEEDS_PORTAL
   }

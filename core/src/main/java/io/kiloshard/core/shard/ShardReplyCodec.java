@@ -22,7 +22,7 @@ public final class ShardReplyCodec {
   private static final int FAILED = 3;
   private static final int NOT_EXECUTED = 4;
   private static final int PAGE = 5;
-  private static final int SHARED_PAGE = 6;
+  private static final int PAGE_DECLINED = 6;
 
   private ShardReplyCodec() {}
 
@@ -45,12 +45,10 @@ public final class ShardReplyCodec {
       }
       case ShardReply.Page page -> {
         writeRows(output.writeByte(PAGE), page.rows());
-        output.writeInt(page.fetchedRowCount());
+        output.writeInt(page.fetchedRowCount()).writeLong(page.crossShardAgeNanos());
       }
-      case ShardReply.SharedPage shared -> {
-        encodeReply(output.writeByte(SHARED_PAGE), shared.page());
-        shared.omittedBuckets().writeTo(output);
-      }
+      case ShardReply.PageDeclined(BucketSet buckets) ->
+          buckets.writeTo(output.writeByte(PAGE_DECLINED));
       case Topology topology ->
           WireValues.writeBytes(output.writeByte(TOPOLOGY), Json.encode(topology));
       case Failed(SqlException error) -> ErrorCodec.writeError(output.writeByte(FAILED), error);
@@ -78,10 +76,8 @@ public final class ShardReplyCodec {
                   input.readBoolean()
                       ? WireValues.readList(input, ShardReplyCodec::readField)
                       : null));
-      case PAGE -> new ShardReply.Page(readRows(input), input.readInt());
-      case SHARED_PAGE ->
-          new ShardReply.SharedPage(
-              (ShardReply.Page) decodeReply(input), BucketSet.readFrom(input));
+      case PAGE -> new ShardReply.Page(readRows(input), input.readInt(), input.readLong());
+      case PAGE_DECLINED -> new ShardReply.PageDeclined(BucketSet.readFrom(input));
       case TOPOLOGY -> Json.decode(WireValues.readBytes(input), Topology.class);
       case FAILED -> new Failed(ErrorCodec.readError(input));
       case NOT_EXECUTED ->

@@ -91,7 +91,7 @@ public sealed interface ShardRequest {
 
   /**
    * Asks the agent of {@code shardId} for a cacheable page over the shards of all agents. The reply
-   * is a {@link ShardReply.SharedPage}.
+   * is that of {@link ReadPage}.
    */
   record ReadSharedPage(int shardId, ReadPage page) implements ShardRequest {}
 

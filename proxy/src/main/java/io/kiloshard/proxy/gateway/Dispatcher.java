@@ -116,20 +116,7 @@ final class Dispatcher {
                 });
   }
 
-  /** A redirect updates the routing. Outages are left to the requests for single shards. */
-  CompletableFuture<Optional<ShardResult>> tryReadPage(
-      ShardGroup group, PageCall call, int rowCount) {
-    return sendPageRequest(group, createPageRequest(group, call, rowCount));
-  }
-
-  /** As {@link #tryReadPage} at the agent of {@code shardId}. The result may lack some buckets. */
-  CompletableFuture<Optional<ShardResult>> tryReadSharedPage(
-      int shardId, ShardGroup group, PageCall call, int rowCount) {
-    return sendPageRequest(
-        group, new ShardRequest.ReadSharedPage(shardId, createPageRequest(group, call, rowCount)));
-  }
-
-  private ShardRequest.ReadPage createPageRequest(ShardGroup group, PageCall call, int rowCount) {
+  ShardRequest.ReadPage createPageRequest(ShardGroup group, PageCall call, int rowCount) {
     List<Assignment> shards = group.getAssignments();
     long[] commitCounters = new long[shards.size()];
     for (int index = 0; index < commitCounters.length; index++) {
@@ -147,8 +134,8 @@ final class Dispatcher {
         commitCounters);
   }
 
-  private CompletableFuture<Optional<ShardResult>> sendPageRequest(
-      ShardGroup group, ShardRequest request) {
+  /** A redirect updates the routing. Outages are left to the requests for single shards. */
+  CompletableFuture<ShardReply> sendPageRequest(ShardGroup group, ShardRequest request) {
     return sendRequest(null, request.shardId(), false, _ -> request)
         .thenCompose(
             reply ->
@@ -157,16 +144,8 @@ final class Dispatcher {
                     : CompletableFuture.completedFuture(reply))
         .thenApply(
             reply -> {
-              BucketSet buckets = group.getBuckets();
-              ShardReply pageReply = reply;
-              if (reply instanceof ShardReply.SharedPage shared) {
-                buckets = buckets.subtract(shared.omittedBuckets());
-                pageReply = shared.page();
-              }
-              if (pageReply instanceof ShardReply.Page page) {
+              if (reply instanceof ShardReply.Page page) {
                 statement.statistics.recordPage(group, page.fetchedRowCount());
-                return Optional.of(
-                    new ShardResult(request.shardId(), buckets, Result.ofRows(page.rows())));
               }
               if (reply instanceof ShardReply.Failed failed && !failed.isOutcomeUnknown()) {
                 throw statement.translateError(failed.error());
@@ -174,7 +153,7 @@ final class Dispatcher {
               if (reply instanceof NotExecuted refusal && reply.isRedirect()) {
                 client.getView().updateOwners(refusal.owners());
               }
-              return Optional.empty();
+              return reply;
             });
   }
 

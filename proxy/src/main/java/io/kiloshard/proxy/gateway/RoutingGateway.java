@@ -6,11 +6,11 @@ import io.kiloshard.core.error.StaleCatalogException;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.shard.Description;
-import io.kiloshard.core.shard.FetchSizes;
 import io.kiloshard.core.shard.Isolation;
 import io.kiloshard.core.shard.PageCall;
 import io.kiloshard.core.shard.PageQuery;
 import io.kiloshard.core.shard.Result;
+import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardGroup.Assignment;
@@ -163,48 +163,12 @@ abstract class RoutingGateway implements ShardGateway {
   }
 
   @Override
-  public int countPageSources(BucketSet buckets, PageCall call) {
-    if (usesSharedCache(buckets, call)) {
-      return 1;
-    }
+  public CompletableFuture<Optional<RowBatch>> tryReadAgentPage(
+      BucketSet buckets, PageCall call, PageMerge merge) {
     return needsShardRequests(call.query())
-        ? countShards(buckets)
-        : getRouting().assignToAgents(buckets).size();
-  }
-
-  @Override
-  public boolean usesSharedCache(BucketSet buckets, PageCall call) {
-    return call.lookup() != null
-        && getClient().getView().sharesPageCache(buckets)
-        && !needsShardRequests(call.query());
-  }
-
-  @Override
-  public CompletableFuture<Optional<List<ShardResult>>> tryReadSharedPage(
-      BucketSet buckets, PageCall call, int rowCount) {
-    return Scatter.tryReadSharedPage(
-        getClient().getView(),
-        createDispatcher(),
-        buckets,
-        _ -> createShardCall(call, rowCount),
-        call,
-        rowCount);
-  }
-
-  @Override
-  public CompletableFuture<List<ShardResult>> scatterPage(
-      BucketSet buckets, PageCall call, int rowCount) {
-    Function<BucketSet, ShardCall> callFactory = _ -> createShardCall(call, rowCount);
-    return needsShardRequests(call.query())
-        ? scatterCall(buckets, callFactory)
-        : Scatter.runByAgent(
-            getClient().getView(), createDispatcher(), buckets, callFactory, call, rowCount);
-  }
-
-  private static ShardCall createShardCall(PageCall call, int rowCount) {
-    return new ShardCall(
-        call.query().statement().appendSql(" LIMIT " + FetchSizes.roundLimit(rowCount)),
-        call.parameters());
+        ? CompletableFuture.completedFuture(Optional.empty())
+        : AgentPageReader.tryReadPage(
+            getClient().getView(), createDispatcher(), buckets, call, merge);
   }
 
   /** A page request to an agent carries neither a transaction nor start times. */

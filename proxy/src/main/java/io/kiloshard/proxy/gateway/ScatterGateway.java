@@ -2,10 +2,12 @@ package io.kiloshard.proxy.gateway;
 
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.PageCall;
+import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.core.shard.ShardCall;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /** The part of a {@link ShardGateway} that runs a statement on the owners of many buckets. */
@@ -16,24 +18,23 @@ public interface ScatterGateway {
   /** Returns each owner's part of the buckets, according to the current routing hint. */
   List<BucketSet> splitByShard(BucketSet buckets);
 
-  /** Returns how many results a page is expected to have. */
-  int countPageSources(BucketSet buckets, PageCall call);
-
-  /** Whether one agent may have the page of all the buckets in its cache. */
-  boolean usesSharedCache(BucketSet buckets, PageCall call);
-
-  /**
-   * Replaces {@link #scatterPage} if {@link #usesSharedCache}. Returns nothing if the cache
-   * declines.
-   */
-  CompletableFuture<Optional<List<ShardResult>>> tryReadSharedPage(
-      BucketSet buckets, PageCall call, int rowCount);
+  /** Merges the first rows of several sources. It may run more than once. */
+  interface PageMerge {
+    /**
+     * {@code reader} returns, for each source of some buckets, at least a given number of its rows
+     * if so many exist.
+     */
+    CompletableFuture<RowBatch> mergeRows(
+        int sourceCount,
+        BiFunction<BucketSet, Integer, CompletableFuture<List<ShardResult>>> reader);
+  }
 
   /**
-   * Like {@link #scatterCall}, but an agent may merge the rows of its shards into one result. Each
-   * result has its first {@code rowCount} rows or more, if so many exist.
+   * Reads a page from agents, which merge and may cache the rows of their shards. Returns nothing
+   * if each shard must be asked by itself.
    */
-  CompletableFuture<List<ShardResult>> scatterPage(BucketSet buckets, PageCall call, int rowCount);
+  CompletableFuture<Optional<RowBatch>> tryReadAgentPage(
+      BucketSet buckets, PageCall call, PageMerge merge);
 
   /**
    * Runs a statement on each owner of the buckets. The results cover each bucket exactly once, and

@@ -111,6 +111,26 @@ class PageCacheTest {
     assertPagesAreCurrent();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "TRUNCATE pages.orders",
+        "TRUNCATE pages.buyers CASCADE",
+        "ALTER TABLE pages.orders RENAME TO renamed",
+        "DROP SCHEMA pages CASCADE"
+      })
+  void cachedPageWaitsForAnExclusiveLock(String statement) throws SQLException {
+    try (Connection locker = cluster.openConnection();
+        Connection waiter = cluster.openConnection()) {
+      Sql.executeSql(waiter, "SET lock_timeout = '100ms'", FIRST_PAGE);
+      assertThat(Sql.countRowsFromShards(waiter, FIRST_PAGE)).isZero();
+      Sql.executeSql(locker, "BEGIN", statement);
+      Sql.assertSqlState("55P03", waiter, FIRST_PAGE);
+      Sql.executeSql(locker, "ROLLBACK");
+    }
+    assertPagesAreCurrent();
+  }
+
   @Test
   void cachedPageReflectsEachSchemaChangeThatAffectsIt() throws SQLException {
     String create =

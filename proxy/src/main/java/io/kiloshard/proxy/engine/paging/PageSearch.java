@@ -1,8 +1,6 @@
 package io.kiloshard.proxy.engine.paging;
 
 import io.kiloshard.core.routing.BucketSet;
-import io.kiloshard.core.shard.FetchSizes;
-import io.kiloshard.core.shard.PageCall;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.proxy.engine.merge.RowRange;
@@ -14,7 +12,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Finds one page of a sorted scatter by distributed rank search.
@@ -40,9 +37,6 @@ final class PageSearch {
   private final int outputColumnCount;
   private final List<Window> windows = new ArrayList<>();
 
-  /** Null unless agents merge the rows. */
-  private @Nullable PageCall agentCall;
-
   private int shardCount;
   private int stepCount;
 
@@ -59,7 +53,7 @@ final class PageSearch {
     this.statements = statements;
     this.parameters = parameters;
     this.range = range;
-    agentCall = isShallow(range) ? statements.createPageCall(parameters) : null;
+
     this.outputColumnCount = outputColumnCount;
   }
 
@@ -75,14 +69,31 @@ final class PageSearch {
 
   /** Returns the page, or nothing if its rows are too wide or too volatile and must be streamed. */
   CompletableFuture<Optional<RowBatch>> findPage(BucketSet buckets) {
-    shardCount =
-        Math.max(
-            agentCall != null
-                ? gateway.countPageSources(buckets, agentCall)
-                : gateway.countShards(buckets),
-            1);
+    if (!isShallow(range)) {
+      return searchShards(buckets);
+    }
+    return gateway
+        .tryReadAgentPage(
+            buckets,
+            statements.createPageCall(parameters),
+            (sourceCount, reader) -> {
+              var merge =
+                  new WindowMerge(
+                      new ArrayList<>(List.of(new Window(buckets, 1.0 / Math.max(sourceCount, 1)))),
+                      statements.getRowComparator(),
+                      window -> reader.apply(window.buckets, window.requestedCount),
+                      new Goal((int) range.offset(), (int) range.getEnd(), outputColumnCount));
+              return merge.mergeWindows(1).thenApply(_ -> merge.getOutput());
+            })
+        .thenCompose(
+            page ->
+                page.isPresent() ? CompletableFuture.completedFuture(page) : searchShards(buckets));
+  }
+
+  private CompletableFuture<Optional<RowBatch>> searchShards(BucketSet buckets) {
+    shardCount = Math.max(gateway.countShards(buckets), 1);
     var window = new Window(buckets, 1.0 / shardCount);
-    window.position = shardCount == 1 && agentCall == null ? range.offset() : 0;
+    window.position = shardCount == 1 ? range.offset() : 0;
     windows.add(window);
     return runStep();
   }
@@ -165,29 +176,9 @@ final class PageSearch {
   }
 
   private CompletableFuture<List<ShardResult>> readRows(Window window) {
-    if (agentCall == null) {
-      return gateway.scatterCall(
-          window.buckets,
-          _ -> statements.createRowCall(parameters, window.position, window.requestedCount));
-    }
-    if (!gateway.usesSharedCache(window.buckets, agentCall)) {
-      return gateway.scatterPage(window.buckets, agentCall, window.requestedCount);
-    }
-    return gateway
-        .tryReadSharedPage(window.buckets, agentCall, window.requestedCount)
-        .thenCompose(
-            results ->
-                results.isPresent()
-                    ? CompletableFuture.completedFuture(results.get())
-                    : readFromShards(window));
-  }
-
-  /** Asks each shard for its share of a page that is not in the shared cache. */
-  private CompletableFuture<List<ShardResult>> readFromShards(Window window) {
-    agentCall = null;
-    window.share = 1.0 / gateway.countShards(window.buckets);
-    window.requestedCount = FetchSizes.estimateFetchCount(window.requestedCount, window.share, 1);
-    return readRows(window);
+    return gateway.scatterCall(
+        window.buckets,
+        _ -> statements.createRowCall(parameters, window.position, window.requestedCount));
   }
 
   private CompletableFuture<Optional<RowBatch>> continueAfter(Outcome outcome) {

@@ -104,29 +104,23 @@ final class FakeShards implements ScatterGateway {
   }
 
   @Override
-  public int countPageSources(BucketSet buckets, PageCall call) {
-    return declinesPages ? 1 : countShards(buckets);
-  }
-
-  @Override
-  public boolean usesSharedCache(BucketSet buckets, PageCall call) {
-    return declinesPages;
-  }
-
-  @Override
-  public CompletableFuture<Optional<List<ShardResult>>> tryReadSharedPage(
-      BucketSet buckets, PageCall call, int rowCount) {
-    return completedFuture(Optional.empty());
-  }
-
-  @Override
-  public CompletableFuture<List<ShardResult>> scatterPage(
-      BucketSet buckets, PageCall call, int rowCount) {
-    return scatterCall(
-        buckets,
-        _ ->
-            new ShardCall(
-                call.query().statement().appendSql(" LIMIT " + rowCount), call.parameters()));
+  public CompletableFuture<Optional<RowBatch>> tryReadAgentPage(
+      BucketSet buckets, PageCall call, PageMerge merge) {
+    // An agent's reply has no portal.
+    if (declinesPages || maxBatchRows < Integer.MAX_VALUE) {
+      return completedFuture(Optional.empty());
+    }
+    return merge
+        .mergeRows(
+            countShards(buckets),
+            (share, rowCount) ->
+                scatterCall(
+                    share,
+                    _ ->
+                        new ShardCall(
+                            call.query().statement().appendSql(" LIMIT " + rowCount),
+                            call.parameters())))
+        .thenApply(Optional::of);
   }
 
   @Override

@@ -1,0 +1,68 @@
+package io.kiloshard.agent.cache;
+
+import io.kiloshard.agent.cache.ObservedWrite.Change;
+import io.kiloshard.core.catalog.TableName;
+import io.kiloshard.core.routing.BucketSet;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one shard's part of a transaction will change when it commits. Confined to the event loop.
+ */
+final class ObservedTransaction {
+  /** Further changes are recorded by table, which bounds the memory and the pending writes. */
+  private static final int MAX_PARTITION_CHANGE_COUNT = 256;
+
+  private static final int MAX_CHANGE_COUNT = 1024;
+
+  final List<Change> changes = new ArrayList<>(2);
+
+  /** The pending writes of a two-phase commit in progress. */
+  final List<PendingWrites.Entry> commitMarks = new ArrayList<>(0);
+
+  /** The pending writes that stand for its exclusive table locks. */
+  final Map<TableName, PendingWrites.Entry> lockMarks = new HashMap<>();
+
+  /** The buckets on which a statement can see its writes or take its locks. */
+  BucketSet buckets = BucketSet.EMPTY;
+
+  /** Null until a two-phase commit begins. Tests for a table that it wrote on several shards. */
+  @Nullable Predicate<TableName> isSpannedTable;
+
+  /** Whether it may have changed any row of the shard. */
+  boolean changesAnyTable;
+
+  boolean changesCatalog;
+
+  /** The marks of a two-phase commit make pages wait, so replies need not. */
+  boolean needsReplyFence() {
+    return isSpannedTable == null && (changesAnyTable || !changes.isEmpty());
+  }
+
+  void addChange(Change change) {
+    changesAnyTable |= change.table() == null;
+    if (changesAnyTable || changes.size() == MAX_CHANGE_COUNT) {
+      changesAnyTable = true;
+      changes.clear();
+    } else if (changes.size() < MAX_PARTITION_CHANGE_COUNT && change.partitionHash() != null) {
+      changes.add(change);
+    } else if (changes.stream().noneMatch(other -> coversTableChange(other, change))) {
+      changes.add(new Change(change.write(), change.table(), null, null));
+    }
+  }
+
+  /** An earlier statement's plan is outdated whenever a later one's is. */
+  private static boolean coversTableChange(Change earlier, Change later) {
+    return earlier.partitionHash() == null
+        && Objects.equals(earlier.table(), later.table())
+        && earlier.write().changesCatalog() == later.write().changesCatalog()
+        && earlier.write().request().catalogVersion() == later.write().request().catalogVersion()
+        && earlier.write().startSchemaVersion() == later.write().startSchemaVersion()
+        && earlier.write().request().buckets().equals(later.write().request().buckets());
+  }
+}

@@ -1,0 +1,59 @@
+package io.kiloshard.agent.cache;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Random;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+
+class PageIsolationTest {
+  @Property(tries = 500, seed = "1")
+  void localPagesAreAtomicAndMonotonic(@ForAll long seed) {
+    var random = new Random(seed);
+    runSimulation(
+        new PageSimulation(random, 2 + random.nextInt(3), chooseCacheBytes(random), 0), () -> {});
+  }
+
+  @Property(tries = 1_500, seed = "1")
+  void sharedPagesAreAtomicAndMonotonicThroughNetworkFaults(@ForAll long seed) {
+    var random = new Random(seed);
+    int shardCount = 2 + random.nextInt(3);
+    var simulation =
+        new SharedPageSimulation(
+            random, 1 + random.nextInt(2), shardCount, shardCount, chooseCacheBytes(random), 0);
+    runSimulation(
+        simulation,
+        () -> {
+          switch (random.nextInt(600)) {
+            case 0 -> simulation.partitionConnection();
+            case 1, 2, 3, 4, 5, 6 -> simulation.closePartitionedConnections();
+            case 7, 8, 9, 10 -> simulation.delayConnection();
+            case 11, 12, 13, 14, 15, 16 -> simulation.resumeConnections();
+            default -> simulation.runEvent();
+          }
+        });
+  }
+
+  /** The smaller cache holds one listing, so that a read of another evicts it. */
+  private static int chooseCacheBytes(Random random) {
+    return random.nextBoolean() ? 1_500 : 1 << 20;
+  }
+
+  private static void runSimulation(PageSimulation simulation, Runnable faultInjector) {
+    var isolation = new IsolationSimulation(simulation);
+    for (int step = 0; step < 3_000 || isolation.acceptedPageCount == 0 && step < 30_000; step++) {
+      isolation.runRandomStep();
+      faultInjector.run();
+      switch (simulation.random.nextInt(300)) {
+        case 0, 1, 2 ->
+            simulation.advanceTime(
+                simulation.random.nextInt(1 << simulation.random.nextInt(5, 12)));
+        case 3, 4 -> simulation.moves.startRandomMove();
+        case 5, 6, 7 -> simulation.startRead(1, PageSimulation.NO_CURSOR, 1);
+        default -> {}
+      }
+    }
+    assertThat(simulation.violations).isEmpty();
+    assertThat(isolation.acceptedPageCount).isPositive();
+  }
+}
