@@ -95,6 +95,7 @@ function renderStatus(status) {
   const warnings = status.shards
     .filter((shard) => !shard.serving)
     .map((shard) => `${shard.name} is not serving.`);
+  warnings.push(...Object.entries(status.job_errors).map(([job, error]) => `${job} fails: ${error}.`));
   if (!status.current) {
     warnings.unshift('ZooKeeper is unavailable.');
   }
@@ -103,7 +104,7 @@ function renderStatus(status) {
   renderTable('moves', status.moves, {
     From: (move) => move.source,
     To: (move) => move.target,
-    Phase: (move) => move.phase,
+    Phase: (move) => move.phase + (move.wait_reason ? `: ${move.wait_reason}` : ''),
     Buckets: (move) => move.buckets.length,
     'Rows copied': (move) => move.copied_row_count,
   });

@@ -93,6 +93,10 @@ public final class ControllerServer implements AutoCloseable {
         () -> state.getCachedTable().filter(ClusterState::isFounded).isPresent());
   }
 
+  private Thread startJob(String name, Duration interval, Runnable step) {
+    return new PeriodicTask(interval, () -> state.runJobStep(name, step)).startThread(name);
+  }
+
   /** Runs the leader's tasks until this thread is interrupted. */
   private void runAsLeader() throws InterruptedException {
     state.createRecords(config.createInitialRoutingTable());
@@ -102,9 +106,8 @@ public final class ControllerServer implements AutoCloseable {
     List<Thread> threads =
         List.of(
             Thread.ofVirtual().name("replication").start(replication::runAsLeader),
-            new PeriodicTask(ROUND_INTERVAL, lifecycle::createShards).startThread("shard-creation"),
-            new PeriodicTask(REMOVAL_INTERVAL, lifecycle::removeDrainedShards)
-                .startThread("shard-removal"),
+            startJob("shard-creation", ROUND_INTERVAL, lifecycle::createShards),
+            startJob("shard-removal", REMOVAL_INTERVAL, lifecycle::removeDrainedShards),
             new PeriodicTask(ROUND_INTERVAL, scheduler::runRound).startThread("move-scheduler"));
     try {
       Thread.sleep(Long.MAX_VALUE);

@@ -3,10 +3,12 @@ package io.kiloshard.agent.execution;
 import io.kiloshard.agent.ownership.BucketGate;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.shard.Isolation;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardReply.NotExecuted;
 import io.kiloshard.core.shard.ShardReply.Reason;
 import io.kiloshard.core.shard.ShardRequest.Execute;
+import io.kiloshard.core.shard.ShardRequest.Participation;
 import io.kiloshard.core.shard.ShardStatement.Access;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +46,11 @@ record Admission(
   @Override
   public BucketSet getWrittenBuckets() {
     if (!statement.needsCommit()) {
-      return BucketSet.EMPTY;
+      // A predicate lock stays on this shard, where it would miss a write on the next owner.
+      Participation participation = statement.request.transaction();
+      return participation != null && participation.isolation() == Isolation.SERIALIZABLE
+          ? getBuckets()
+          : BucketSet.EMPTY;
     }
     // Through foreign keys, a write to a reference table can reach rows of any bucket.
     return getBuckets().isEmpty() || statement.getAccess().changesCatalog()

@@ -1,10 +1,13 @@
 package io.kiloshard.agent.move;
 
+import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -21,6 +24,7 @@ final class BucketRows {
 
   static List<Table> listTables(Catalog catalog, BucketSet buckets) {
     return catalog.tables().stream()
+        .filter(table -> !table.hasTrait(Table.Trait.PARTITIONED))
         .filter(
             table ->
                 table.isDistributed()
@@ -32,6 +36,19 @@ final class BucketRows {
   /** Returns the FROM and WHERE clauses that select the rows, with the alias {@code t}. */
   static String formatSelection(Table table, BucketSet buckets) {
     return "FROM " + table.name().toSql() + " t WHERE " + table.formatBucketCondition("t", buckets);
+  }
+
+  static long countPages(Connection connection, Table table) throws SQLException {
+    return Queries.queryValue(
+        connection,
+        Long.class,
+        "SELECT pg_catalog.pg_relation_size(?::regclass) / current_setting('block_size')::int",
+        table.name().toSql());
+  }
+
+  /** Returns a condition to append to {@link #formatSelection}. {@code endPage} is exclusive. */
+  static String formatPageRange(long startPage, long endPage) {
+    return " AND ctid >= '(%d,0)' AND ctid < '(%d,0)'".formatted(startPage, endPage);
   }
 
   /** Computes a row's bucket. A primary key contains the routing ID or the shard key. */

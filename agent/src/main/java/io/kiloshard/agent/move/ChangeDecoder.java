@@ -1,20 +1,20 @@
 package io.kiloshard.agent.move;
 
-import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.catalog.TypeOids;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.pgwire.client.ResponseBodies;
 import io.netty.buffer.ByteBuf;
 import java.nio.charset.StandardCharsets;
-import java.sql.Connection;
-import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -24,71 +24,117 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns {@code pgoutput} messages (protocol version 1) about moving rows into SQL for the target.
+ * Turns {@code pgoutput} messages (protocol version 1) about moving rows into work for the target:
+ * a statement where the message identifies the row and has exact values, otherwise {@link
+ * ChangedRows} to copy again.
  */
 final class ChangeDecoder {
   /** A published table. {@code identity} names the columns that identify a row. */
-  private record Relation(
-      Table table,
-      boolean hasCascadedDeletes,
-      boolean fullIdentity,
-      List<String> columns,
-      Set<String> identity) {}
+  record Relation(
+      MovingTable moving, boolean fullIdentity, List<String> columns, Set<String> identity) {
+    Table getTable() {
+      return moving.table();
+    }
+  }
 
-  /**
-   * Selects the tables whose rows a reference table's DELETE may have removed from the target
-   * before the stream does. After an updating action, a row that is not found could still exist
-   * with other values, so the tables of such a foreign key, and those below them, are left out.
-   */
-  private static final String LIST_CASCADED_TABLES_SQL =
-      """
-      WITH RECURSIVE cascaded(table_oid) AS (
-        SELECT unnest(?::text[])::regclass::oid
-         UNION
-        SELECT conrelid FROM pg_constraint JOIN cascaded ON confrelid = table_oid
-         WHERE confdeltype = 'c' AND conrelid NOT IN (SELECT conrelid FROM pg_constraint WHERE %s))
-      SELECT table_oid::int4 FROM cascaded
-      """
-          .formatted(BucketRows.UPDATING_FOREIGN_KEY_CONDITION);
+  /** An insert has equal rows, as has a delete. */
+  record Change(
+      byte type,
+      Relation relation,
+      Map<String, @Nullable String> oldRow,
+      Map<String, @Nullable String> newRow) {}
 
   private static final TableName CATALOG_TABLE = new TableName("kiloshard", "catalog");
 
-  private final Map<TableName, Table> movingTables;
+  private final Catalog catalog;
+  private final Map<TableName, MovingTable> movingTables;
   private final BucketSet buckets;
   private final Map<Integer, Relation> relations = new HashMap<>();
-  private final Set<Integer> cascadedTableOids;
+  private final Set<Integer> cascadingReferenceOids = new HashSet<>();
+  private Map<MovingTable, ChangedRows> changedRows = new HashMap<>();
+  private long referenceActionCount;
+  private boolean hasRecopiedCascadingRow;
 
-  ChangeDecoder(Connection source, Catalog catalog, BucketSet buckets) throws SQLException {
-    Object[] referenceNames =
-        catalog.tables().stream()
-            .filter(table -> table.kind() == Table.Kind.REFERENCE)
-            .map(table -> table.name().toSql())
-            .toArray();
-    cascadedTableOids =
-        Set.copyOf(
-            Queries.queryColumn(
-                source,
-                Integer.class,
-                LIST_CASCADED_TABLES_SQL,
-                source.createArrayOf("text", referenceNames)));
+  ChangeDecoder(Catalog catalog, List<MovingTable> tables, BucketSet buckets) {
+    this.catalog = catalog;
     this.buckets = buckets;
     movingTables =
-        BucketRows.listTables(catalog, buckets).stream()
-            .collect(Collectors.toMap(Table::name, table -> table));
+        tables.stream()
+            .collect(Collectors.toMap(moving -> moving.table().name(), moving -> moving));
   }
 
-  /** Returns the statement that repeats the change, or null if the message needs none. */
-  @Nullable String decodeMessage(ByteBuf message) {
+  /** Counts the changes of reference rows that may have run a foreign key action. */
+  long getReferenceActionCount() {
+    return referenceActionCount;
+  }
+
+  /** Returns null unless the message changes a moving row. */
+  @Nullable Change decodeMessage(ByteBuf message) {
     byte type = message.readByte();
     if (type == 'R') {
       readRelation(message);
     } else if (type == 'I' || type == 'U' || type == 'D') {
-      Relation relation = relations.get(message.readInt());
+      int oid = message.readInt();
+      if (type != 'I' && cascadingReferenceOids.contains(oid)) {
+        referenceActionCount++;
+      }
+      Relation relation = relations.get(oid);
       return relation == null ? null : decodeChange(type, relation, message);
     }
     // TRUNCATE and tables that the catalog lacks come with a catalog change, which ends the
     // attempt.
     return null;
+  }
+
+  /** Returns the statement that repeats {@code change}, or null if it needs none. */
+  @Nullable String translateChange(Change change) {
+    Relation relation = change.relation;
+    MovingTable moving = relation.moving;
+    // An insert could conflict with an outdated row that is about to be copied again.
+    if (!moving.inexactColumns().isEmpty()
+        || relation.fullIdentity && (change.type != 'I' || changedRows.containsKey(moving))) {
+      ChangedRows rows =
+          changedRows.computeIfAbsent(moving, _ -> new ChangedRows(moving, relation.identity));
+      var newRow = new HashMap<>(change.oldRow);
+      newRow.putAll(change.newRow);
+      rows.addRow(change.oldRow);
+      rows.addRow(newRow);
+      hasRecopiedCascadingRow |=
+          change.type == 'U' && moving.followsReferenceTable() && moving.table().hasCascades();
+      return null;
+    }
+    String table = relation.getTable().name().toSql();
+    return switch (change.type) {
+      case 'I' ->
+          "INSERT INTO %s %s OVERRIDING SYSTEM VALUE %s"
+              .formatted(
+                  table,
+                  SqlText.formatColumnList(change.newRow.keySet().stream()),
+                  change.newRow.values().stream()
+                      .map(ChangeDecoder::formatValue)
+                      .collect(Collectors.joining(",", "SELECT ", "")));
+      case 'U' -> formatUpdate(relation, change.oldRow, change.newRow);
+      // RETURNING exempts the statement from the row count check of ImportWriter.
+      default ->
+          "DELETE FROM "
+              + table
+              + " WHERE "
+              + formatRowCondition(relation, change.oldRow)
+              + (moving.hasCascadedDeletes() ? " RETURNING 1" : "");
+    };
+  }
+
+  /** Returns the rows that the changes since the last call have left to be copied again. */
+  Map<MovingTable, ChangedRows> takeChangedRows() {
+    // An action on the target's outdated row may have reached rows that it missed on the source.
+    if (hasRecopiedCascadingRow && referenceActionCount > 0) {
+      throw new SqlException(
+          SqlState.SERIALIZATION_FAILURE,
+          "a foreign key action of a reference table overlapped the update of a moving row");
+    }
+    Map<MovingTable, ChangedRows> taken = changedRows;
+    changedRows = new HashMap<>();
+    return taken;
   }
 
   private void readRelation(ByteBuf message) {
@@ -99,18 +145,19 @@ final class ChangeDecoder {
       // Later changes use the names of the next catalog, which the target may only have prepared.
       throw Export.createSchemaChangeError();
     }
-    Table table = movingTables.get(name);
-    if (table == null) {
+    MovingTable moving = movingTables.get(name);
+    if (moving == null) {
+      if (catalog
+          .findTable(name)
+          .filter(table -> table.kind() == Table.Kind.REFERENCE && table.hasCascades())
+          .isPresent()) {
+        cascadingReferenceOids.add(oid);
+      }
       relations.remove(oid);
       return;
     }
     var relation =
-        new Relation(
-            table,
-            cascadedTableOids.contains(oid),
-            message.readByte() == 'f',
-            new ArrayList<>(),
-            new LinkedHashSet<>());
+        new Relation(moving, message.readByte() == 'f', new ArrayList<>(), new LinkedHashSet<>());
     for (int remaining = message.readShort(); remaining > 0; remaining--) {
       boolean isKey = (message.readByte() & 1) != 0;
       relation.columns.add(ResponseBodies.readString(message));
@@ -122,35 +169,14 @@ final class ChangeDecoder {
     relations.put(oid, relation);
   }
 
-  private @Nullable String decodeChange(byte type, Relation relation, ByteBuf message) {
+  private @Nullable Change decodeChange(byte type, Relation relation, ByteBuf message) {
     // An update has a single tuple when its key is unchanged.
     Map<String, @Nullable String> oldRow = readTuple(relation, message);
     Map<String, @Nullable String> newRow =
         message.isReadable() ? readTuple(relation, message) : oldRow;
-    if (!buckets.contains(BucketRows.computeBucket(relation.table, oldRow))) {
-      return null;
-    }
-    String table = relation.table.name().toSql();
-    return switch (type) {
-      case 'I' ->
-          "INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE VALUES (%s)"
-              .formatted(
-                  table,
-                  newRow.keySet().stream()
-                      .map(SqlText::quoteIdentifier)
-                      .collect(Collectors.joining(",")),
-                  newRow.values().stream()
-                      .map(ChangeDecoder::formatValue)
-                      .collect(Collectors.joining(",")));
-      case 'U' -> formatUpdate(relation, oldRow, newRow);
-      // RETURNING exempts the statement from the row count check of ImportWriter.
-      default ->
-          "DELETE FROM "
-              + table
-              + " WHERE "
-              + formatRowCondition(relation, oldRow)
-              + (relation.hasCascadedDeletes ? " RETURNING 1" : "");
-    };
+    return buckets.contains(BucketRows.computeBucket(relation.getTable(), oldRow))
+        ? new Change(type, relation, oldRow, newRow)
+        : null;
   }
 
   /** Reads a tuple's text values. Unchanged TOAST values are left out. */
@@ -166,7 +192,7 @@ final class ChangeDecoder {
       }
     }
     // PostgreSQL 18 also sends computed columns, which the target computes itself.
-    relation.table.columns().stream()
+    relation.getTable().columns().stream()
         .filter(column -> column.generation() == Column.Generation.COMPUTED)
         .forEach(column -> row.remove(column.name()));
     return row;
@@ -178,7 +204,7 @@ final class ChangeDecoder {
       Map<String, @Nullable String> newRow) {
     var assignments = new ArrayList<String>();
     var condition = new StringBuilder(formatRowCondition(relation, oldRow));
-    for (Column column : relation.table.columns()) {
+    for (Column column : relation.getTable().columns()) {
       if (column.generation() == Column.Generation.IDENTITY_ALWAYS) {
         // It cannot be assigned. If its value changed, no row matches and the attempt restarts.
         condition.append(" AND ").append(formatEquality(column.name(), newRow));
@@ -189,7 +215,7 @@ final class ChangeDecoder {
     return assignments.isEmpty() && oldRow.equals(newRow)
         ? null
         : "UPDATE "
-            + relation.table.name().toSql()
+            + relation.getTable().name().toSql()
             + " SET "
             + String.join(",", assignments)
             + " WHERE "
@@ -197,25 +223,9 @@ final class ChangeDecoder {
   }
 
   private static String formatRowCondition(Relation relation, Map<String, @Nullable String> row) {
-    if (!relation.fullIdentity) {
-      return relation.identity.stream()
-          .map(column -> formatKeyEquality(relation.table.findColumn(column).orElseThrow(), row))
-          .collect(Collectors.joining(" AND "));
-    }
-    // Text is compared, because some types have no equality or a loose one. The key can use an
-    // index.
-    String shardKey = relation.table.shardKey();
-    var condition = new StringBuilder(shardKey == null ? "true" : formatEquality(shardKey, row));
-    row.forEach(
-        (column, value) ->
-            condition.append(
-                " AND format('%%L', %s) = quote_nullable(%s::text) COLLATE \"C\""
-                    .formatted(SqlText.quoteIdentifier(column), formatValue(value))));
-    return "ctid = (SELECT ctid FROM "
-        + relation.table.name().toSql()
-        + " WHERE "
-        + condition
-        + " LIMIT 1)";
+    return relation.identity.stream()
+        .map(column -> formatKeyEquality(relation.getTable().findColumn(column).orElseThrow(), row))
+        .collect(Collectors.joining(" AND "));
   }
 
   /** Without the cast, PostgreSQL reads the literal for a composite type as an anonymous record. */

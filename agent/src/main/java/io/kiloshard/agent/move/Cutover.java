@@ -1,6 +1,7 @@
 package io.kiloshard.agent.move;
 
 import java.sql.SQLException;
+import java.util.concurrent.ExecutionException;
 
 /**
  * Decides when an attempt that has copied its rows passes the commit point. It does no I/O itself.
@@ -21,7 +22,7 @@ final class Cutover {
   /** The blocking operations on the source and the target. */
   interface Steps {
     /** Makes all commits so far durable on the target, and returns the milliseconds it took. */
-    long catchUp() throws SQLException;
+    long catchUp() throws SQLException, InterruptedException, ExecutionException;
 
     /** Holds new writes. The hold can be lifted at any time until it is sealed. */
     void holdWrites();
@@ -33,7 +34,7 @@ final class Cutover {
     void abortBlockers(int minBlockedCount);
 
     /** Copies what the stream lacks, and checks that the target is ready to activate. */
-    void prepareTarget() throws SQLException;
+    void prepareTarget() throws SQLException, InterruptedException, ExecutionException;
 
     /** Makes an intact hold permanent and extends it to reads. Returns false if it was lifted. */
     boolean sealHold();
@@ -48,13 +49,14 @@ final class Cutover {
 
   private Cutover() {}
 
-  static void run(Steps steps) throws SQLException, InterruptedException {
+  static void run(Steps steps) throws SQLException, InterruptedException, ExecutionException {
     for (int tryNumber = 1; !tryRelease(steps, tryNumber >= FIRST_FORCED_TRY); tryNumber++) {
       steps.sleep(RETRY_DELAY_MILLIS);
     }
   }
 
-  private static boolean tryRelease(Steps steps, boolean forced) throws SQLException {
+  private static boolean tryRelease(Steps steps, boolean forced)
+      throws SQLException, InterruptedException, ExecutionException {
     long previousLag = Long.MAX_VALUE;
     for (long lag = steps.catchUp();
         lag > MAX_LAG_MILLIS && lag < previousLag;

@@ -1,6 +1,8 @@
 package io.kiloshard.agent.move;
 
 import io.kiloshard.agent.cache.ShardPublisher;
+import io.kiloshard.agent.move.ChangeStream.SnapshotReader;
+import io.kiloshard.agent.move.TableChecksums.Difference;
 import io.kiloshard.agent.ownership.BucketGate;
 import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.ShardRuntime;
@@ -32,6 +34,13 @@ final class Export {
   /** The hold ends after this long even if this thread is blocked on the target. */
   private static final long HOLD_TIMEOUT_MILLIS = 900;
 
+  /** A shorter wait is an ordinary part of a move, and is not reported. */
+  private static final long MIN_REPORTED_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final int MAX_VERIFICATION_COUNT = 3;
+
+  private record Wait(String reason, long startNanos) {}
+
   private static final String LIST_SEQUENCES_SQL =
       "SELECT format('%I.%I', schemaname, sequencename) FROM pg_sequences WHERE schemaname <> 'kiloshard'";
 
@@ -43,6 +52,7 @@ final class Export {
   private final Catalog catalog;
   private final SnapshotCopier copier;
   private volatile Phase phase = Phase.STARTING;
+  private volatile @Nullable Wait currentWait;
   private @Nullable Thread interruptibleThread;
   private boolean cancelled;
 
@@ -68,12 +78,16 @@ final class Export {
   }
 
   BucketReport.Progress getProgress() {
+    Wait wait = currentWait;
     return new BucketReport.Progress(
         attempt.targetShardId(),
         attempt.buckets(),
         phase,
         copier.getCopiedRowCount(),
-        copier.getMaxRowsPerSecond());
+        copier.getMaxRowsPerSecond(),
+        wait != null && System.nanoTime() - wait.startNanos >= MIN_REPORTED_WAIT_NANOS
+            ? wait.reason
+            : null);
   }
 
   void setMaxRowsPerSecond(int maxRowsPerSecond) {
@@ -101,29 +115,72 @@ final class Export {
 
   void moveBuckets() throws SQLException, InterruptedException, ExecutionException {
     setInterruptible(true);
+    beginWait("other moves or client statements use the source's capacity");
     scheduler.waitForAdmission(runtime);
+    beginWait("the target first deletes its old rows of these buckets");
     while (!peers.beginImport(attempt, catalog.version())) {
       Thread.sleep(50);
     }
     try (var writer =
             new ImportWriter(
                 peers.getDatabase(attempt.targetShardId()), attempt.id(), catalog.version());
-        Connection replication = runtime.openReplicationConnection()) {
-      ChangeDecoder decoder =
-          runtime.withConnection(source -> new ChangeDecoder(source, catalog, attempt.buckets()));
-      var changes = new ChangeStream(runtime, replication, decoder, writer);
-      String snapshotName = changes.createSlot();
+        Connection replication = runtime.openReplicationConnection();
+        Connection source = runtime.openConnection();
+        var _ = SnapshotWatchdog.watchConnection(runtime, source)) {
+      TransferSettings.applySettings(source);
+      List<MovingTable> tables = MovingTable.describeTables(source, catalog, attempt.buckets());
+      Queries.execute(source, TransferSettings.SET_OWNER_SQL);
+      source.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+      source.setAutoCommit(false);
+      var decoder = new ChangeDecoder(catalog, tables, attempt.buckets());
+      var changes =
+          new ChangeStream(runtime, replication, source, attempt.buckets(), decoder, writer);
+      beginWait("write transactions that are open or prepared on the source must end first");
+      changes.createSlot();
+      currentWait = null;
       // The decoder detects only the catalog changes that follow the snapshot.
       if (runtime.withConnection(ShardSchema::readCatalog).version() != catalog.version()) {
         throw createSchemaChangeError();
       }
       phase = Phase.COPYING;
-      try (Connection source = runtime.openConnection();
-          var _ = SnapshotWatchdog.watchConnection(runtime, source)) {
-        copier.copyTables(source, snapshotName, catalog, writer);
-      }
+      copier.copyTables(source, tables, "true", writer);
+      phase = Phase.VERIFYING;
+      var checksums = new TableChecksums(tables, attempt.buckets(), copier::sampleStreamCount);
+      verifyCopy(changes, decoder, () -> checksums.findDifferences(source, writer));
       phase = Phase.STREAMING;
       Cutover.run(new CutoverSteps(changes, writer));
+    }
+  }
+
+  private void beginWait(String reason) {
+    Wait previous = currentWait;
+    currentWait =
+        new Wait(
+            reason,
+            previous != null && phase != Phase.STARTING ? previous.startNanos : System.nanoTime());
+  }
+
+  /**
+   * Fails if the checksums differ. The exception is a table that a reference table's foreign key
+   * action changes on the target during every comparison.
+   */
+  private static void verifyCopy(
+      ChangeStream changes, ChangeDecoder decoder, SnapshotReader<List<Difference>> comparison)
+      throws SQLException, InterruptedException, ExecutionException {
+    for (int count = 0; count < MAX_VERIFICATION_COUNT; count++) {
+      long actionCount = decoder.getReferenceActionCount();
+      List<Difference> differences = changes.catchUp(comparison);
+      if (differences.isEmpty()) {
+        return;
+      }
+      // This also detects a schema change as the cause.
+      changes.catchUp();
+      for (Difference difference : differences) {
+        if (!difference.moving().followsReferenceTable()
+            || decoder.getReferenceActionCount() == actionCount) {
+          throw new SqlException(SqlState.INTERNAL_ERROR, difference.formatMessage());
+        }
+      }
     }
   }
 
@@ -152,6 +209,7 @@ final class Export {
     private BucketGate.@Nullable Hold hold;
     private @Nullable Future<?> holdTimeout;
     private long holdStartNanos;
+    private long lagMillis;
     private @Nullable CompletableFuture<Void> leaseReplacement;
 
     CutoverSteps(ChangeStream changes, ImportWriter writer) {
@@ -160,10 +218,11 @@ final class Export {
     }
 
     @Override
-    public long catchUp() throws SQLException {
+    public long catchUp() throws SQLException, InterruptedException, ExecutionException {
       long startNanos = System.nanoTime();
       changes.catchUp();
-      return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+      lagMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+      return lagMillis;
     }
 
     @Override
@@ -191,12 +250,17 @@ final class Export {
 
     @Override
     public void abortBlockers(int minBlockedCount) {
+      beginWait(
+          "transactions that use the buckets outlast the write hold, and get 40001 if they keep doing so");
       BucketGate.Hold current = Objects.requireNonNull(hold);
       runtime.getEventLoop().execute(() -> current.abortBlockers(minBlockedCount));
     }
 
     @Override
-    public void prepareTarget() throws SQLException {
+    public void prepareTarget() throws SQLException, InterruptedException, ExecutionException {
+      while (changes.hasDeferredChanges()) {
+        changes.catchUp();
+      }
       leaseReplacement = runtime.callOnLoop(() -> publisher.beginExport(attempt));
       List<String> statements =
           attempt.buckets().contains(Buckets.HOME_BUCKET)
@@ -214,6 +278,9 @@ final class Export {
       if (runtime.getCatalog().version() != catalog.version()) {
         throw createSchemaChangeError();
       }
+      beginWait(
+          "the cutover exceeds the write hold of %d ms; applying the last changes took %d ms"
+              .formatted(HOLD_TIMEOUT_MILLIS, lagMillis));
       // The hold's timeout still applies while an unreachable subscriber's lease runs out.
       runtime.awaitOnLoop(() -> Objects.requireNonNull(leaseReplacement));
       setInterruptible(false);
@@ -225,6 +292,7 @@ final class Export {
 
     @Override
     public void commitRelease() {
+      currentWait = null;
       Ownership released =
           store.commitTransition(
               ownership -> ownership.releaseBuckets(attempt, writer.getBatchCount()));

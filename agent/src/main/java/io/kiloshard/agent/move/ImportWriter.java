@@ -1,7 +1,7 @@
 package io.kiloshard.agent.move;
 
+import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.ShardDatabase;
-import io.kiloshard.agent.schema.ShardRoles;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.sql.Connection;
@@ -30,12 +30,10 @@ final class ImportWriter implements AutoCloseable {
   private static final Set<String> VIOLATION_SQL_STATES = Set.of("23502", "23514");
 
   private static final String CHANGE_BATCH_KIND = "changes";
-  private static final String SET_OWNER_SQL = "SET SESSION AUTHORIZATION " + ShardRoles.OWNER_ROLE;
   private static final String SUSPEND_CHECKS_SQL = createSuperuserCall("suspend_checks()");
 
-  /** Makes the equality operators of extension types visible, which row conditions use. */
-  private static final String SET_SEARCH_PATH_SQL =
-      "SELECT set_config('search_path', string_agg(extnamespace::regnamespace::text, ',' ORDER BY extnamespace) || ',public', false) FROM pg_extension";
+  /** For a statement that may scan a whole table. */
+  private static final int SCAN_TIMEOUT_MILLIS = 600_000;
 
   private final PGSimpleDataSource target;
   private final String recordBatchSql;
@@ -50,17 +48,43 @@ final class ImportWriter implements AutoCloseable {
     target.setApplicationName(ImportWatchdog.APPLICATION_NAME_PREFIX + attemptId);
     target.setPreferQueryMode(PreferQueryMode.SIMPLE);
     target.setSocketTimeout(TIMEOUT_SECONDS);
-    // Replica mode skips foreign keys. The role keeps users' expressions from running as superuser.
-    target.setOptions(
-        "-c session_replication_role=replica -c idle_in_transaction_session_timeout="
-            + TIMEOUT_SECONDS
-            + "s");
     recordBatchSql =
         createSuperuserCall("record_import_batch('" + attemptId + "', " + catalogVersion + ")");
   }
 
   private static String createSuperuserCall(String call) {
-    return "RESET SESSION AUTHORIZATION; SELECT kiloshard." + call + "; " + SET_OWNER_SQL;
+    return "RESET SESSION AUTHORIZATION; SELECT kiloshard."
+        + call
+        + "; "
+        + TransferSettings.SET_OWNER_SQL;
+  }
+
+  /** Opens a connection as the tables' owner, in replica mode, which skips foreign keys. */
+  Connection openConnection() throws SQLException {
+    Connection connection = target.getConnection();
+    try {
+      TransferSettings.applySettings(connection);
+      Queries.execute(
+          connection,
+          "SET session_replication_role = replica; SET idle_in_transaction_session_timeout = '%ds'; %s"
+              .formatted(TIMEOUT_SECONDS, TransferSettings.SET_OWNER_SQL));
+      return connection;
+    } catch (SQLException e) {
+      connection.close();
+      throw e;
+    }
+  }
+
+  /** Deletes the rows of a {@link BucketRows#formatSelection}. */
+  void deleteRows(String selection) throws SQLException {
+    writeBatch(
+        statement -> {
+          Connection connection = statement.getConnection();
+          connection.setNetworkTimeout(Runnable::run, SCAN_TIMEOUT_MILLIS);
+          statement.execute(
+              "SET LOCAL synchronous_commit = off; DELETE " + selection + ";" + recordBatchSql);
+          connection.setNetworkTimeout(Runnable::run, TIMEOUT_SECONDS * 1000);
+        });
   }
 
   long getBatchCount() {
@@ -143,12 +167,9 @@ final class ImportWriter implements AutoCloseable {
 
   private void writeBatch(Batch batch) throws SQLException {
     Connection idle = idleConnections.poll();
-    Connection connection = idle != null ? idle : target.getConnection();
+    Connection connection = idle != null ? idle : openConnection();
     try (Statement statement = connection.createStatement()) {
       statement.setEscapeProcessing(false);
-      if (idle == null) {
-        statement.execute(SET_OWNER_SQL + ";" + SET_SEARCH_PATH_SQL);
-      }
       batch.write(statement);
       // Commits the transaction of a batch that has turned autocommit off.
       connection.setAutoCommit(true);

@@ -9,6 +9,7 @@ import io.kiloshard.core.routing.BucketSet;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Deletes the rows of buckets that a shard has released or has failed to import. */
 final class RowCleaner {
@@ -22,6 +23,7 @@ final class RowCleaner {
   private final CopyScheduler scheduler;
   private volatile long earliestStartNanos = System.nanoTime();
   private volatile boolean importWaiting;
+  private volatile @Nullable String lastError;
 
   RowCleaner(ShardRuntime runtime, OwnershipStore store, CopyScheduler scheduler) {
     this.runtime = runtime;
@@ -38,6 +40,11 @@ final class RowCleaner {
     importWaiting = true;
   }
 
+  /** Returns why the last deletion failed, if it did. */
+  @Nullable String getLastError() {
+    return lastError;
+  }
+
   void deleteForeignRows() throws SQLException, InterruptedException {
     store.waitForForeignBuckets();
     BucketSet buckets = store.getOwnership().getDeletable();
@@ -48,6 +55,7 @@ final class RowCleaner {
     store.waitForAdmittedStatements();
     Catalog catalog = runtime.getCatalog();
     try (Connection connection = runtime.openConnection()) {
+      TransferSettings.applySettings(connection);
       // The commit of the ownership record makes all of these durable.
       Queries.execute(
           connection, "SET session_replication_role = replica; SET synchronous_commit = off");
@@ -66,8 +74,12 @@ final class RowCleaner {
       if (ShardSchema.readCatalog(connection).version() != catalog.version()) {
         return;
       }
+    } catch (SQLException e) {
+      lastError = "cannot delete the rows of moved buckets: " + e.getMessage();
+      throw e;
     }
     store.applyTransition(ownership -> ownership.recordDeletion(buckets));
+    lastError = null;
     importWaiting = false;
   }
 
@@ -89,19 +101,11 @@ final class RowCleaner {
             + " AND (SELECT version FROM kiloshard.catalog) = "
             + catalogVersion;
     long fileNode = queryFileNode(connection, table);
-    long pageCount =
-        Queries.queryValue(
-            connection,
-            Long.class,
-            "SELECT pg_relation_size(?::regclass) / current_setting('block_size')::int",
-            table.name().toSql());
+    long pageCount = BucketRows.countPages(connection, table);
     for (long end = PAGES_PER_STATEMENT; end < pageCount; end += PAGES_PER_STATEMENT) {
       long startNanos = System.nanoTime();
       Queries.execute(
-          connection,
-          deleteSql
-              + " AND ctid >= '(%d,0)' AND ctid < '(%d,0)'"
-                  .formatted(end - PAGES_PER_STATEMENT, end));
+          connection, deleteSql + BucketRows.formatPageRange(end - PAGES_PER_STATEMENT, end));
       throttle.sleepAfterDeletion(System.nanoTime() - startNanos);
     }
     long startPage =

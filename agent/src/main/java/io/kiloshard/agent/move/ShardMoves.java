@@ -140,7 +140,6 @@ public final class ShardMoves {
     try {
       export.moveBuckets();
       lastError = null;
-
     } catch (SQLException | InterruptedException | ExecutionException | RuntimeException e) {
       if (export.isCancelled()) {
         return;
@@ -178,7 +177,7 @@ public final class ShardMoves {
         ownership.listOwnClaims(),
         ownership.present().subtract(ownership.getOwned()),
         moves,
-        lastError);
+        lastError != null ? lastError : cleaner.getLastError());
   }
 
   /**

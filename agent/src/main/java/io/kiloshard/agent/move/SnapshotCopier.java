@@ -1,13 +1,11 @@
 package io.kiloshard.agent.move;
 
-import io.kiloshard.agent.runtime.Queries;
-import io.kiloshard.core.catalog.Catalog;
-import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.routing.BucketSet;
 import java.io.ByteArrayOutputStream;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ExecutionException;
@@ -40,7 +38,7 @@ final class SnapshotCopier {
   private volatile int maxRowsPerSecond;
   private long nextBatchNanos = System.nanoTime();
   private long nextLimitNanos = System.nanoTime();
-  private double streamCount;
+  private double sampledStreamCount;
   private int pendingBatchCount;
 
   SnapshotCopier(BucketSet buckets, StreamLimit streamLimit) {
@@ -60,25 +58,34 @@ final class SnapshotCopier {
     this.maxRowsPerSecond = maxRowsPerSecond;
   }
 
-  void copyTables(Connection source, String snapshotName, Catalog catalog, ImportWriter writer)
+  /** Copies the rows that the transaction on {@code source} sees. */
+  void copyTables(
+      Connection source, List<MovingTable> tables, String condition, ImportWriter writer)
       throws SQLException, InterruptedException, ExecutionException {
-    Queries.execute(
-        source,
-        "BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT "
-            + SqlText.quoteLiteral(snapshotName));
-    Queries.execute(source, "SET max_parallel_workers_per_gather = 0");
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-      for (Table table : BucketRows.listTables(catalog, buckets)) {
-        copyTable(source, table, writer, executor);
+      for (MovingTable moving : tables) {
+        copyTable(source, moving, condition, writer, executor);
       }
       waitForBatches(0);
     }
     writer.flushCommits();
   }
 
-  private void copyTable(
-      Connection source, Table table, ImportWriter writer, ExecutorService executor)
+  /** Replaces the target's rows that match {@code condition} by those of the source. */
+  void replaceRows(Connection source, MovingTable moving, String condition, ImportWriter writer)
       throws SQLException, InterruptedException, ExecutionException {
+    writer.deleteRows(BucketRows.formatSelection(moving.table(), buckets) + " AND " + condition);
+    copyTables(source, List.of(moving), condition, writer);
+  }
+
+  private void copyTable(
+      Connection source,
+      MovingTable moving,
+      String condition,
+      ImportWriter writer,
+      ExecutorService executor)
+      throws SQLException, InterruptedException, ExecutionException {
+    Table table = moving.table();
     String columns = table.formatStoredColumns();
     String copyInSql =
         "COPY "
@@ -90,15 +97,15 @@ final class SnapshotCopier {
             .unwrap(PGConnection.class)
             .getCopyAPI()
             .copyOut(
-                "COPY (SELECT "
-                    + columns
-                    + " "
-                    + BucketRows.formatSelection(table, buckets)
-                    + ") TO STDOUT");
+                "COPY (SELECT %s %s AND %s) TO STDOUT"
+                    .formatted(
+                        moving.formatExactValues(table.listStoredColumnNames()),
+                        BucketRows.formatSelection(table, buckets),
+                        condition));
     var batch = new ByteArrayOutputStream();
     byte[] row = rows.readFromCopy();
     while (row != null) {
-      updateStreamCount();
+      double streamCount = sampleStreamCount();
       int concurrency = (int) Math.ceil(streamCount);
       double dutyCycle = streamCount / concurrency;
       int rowCount = 0;
@@ -126,11 +133,13 @@ final class SnapshotCopier {
     }
   }
 
-  private void updateStreamCount() throws InterruptedException {
+  /** Asks the {@link StreamLimit} at most once per sample interval. */
+  synchronized double sampleStreamCount() throws InterruptedException {
     if (System.nanoTime() - nextLimitNanos >= 0) {
-      streamCount = Math.min(streamLimit.awaitStreamCount(), MAX_CONCURRENT_BATCHES);
+      sampledStreamCount = Math.min(streamLimit.awaitStreamCount(), MAX_CONCURRENT_BATCHES);
       nextLimitNanos = System.nanoTime() + CopyBudget.SAMPLE_INTERVAL_NANOS;
     }
+    return sampledStreamCount;
   }
 
   /** Sleeps in short steps, so that a change of the rate takes effect at once. */

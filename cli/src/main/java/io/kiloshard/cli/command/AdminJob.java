@@ -6,6 +6,7 @@ import io.kiloshard.controller.status.ClusterStatus;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 
@@ -106,16 +107,20 @@ final class AdminJob implements AutoCloseable {
   }
 
   private static String describeActivity(ClusterStatus status) {
-    if (status.plan().paused()) {
-      return ", paused until 'kiloshard moves resume'";
+    List<String> obstacles = status.listObstacles();
+    if (!obstacles.isEmpty()) {
+      return ", " + obstacles.getFirst().lines().findFirst().orElseThrow();
     }
     for (ClusterStatus.Shard shard : status.shards()) {
       if (!shard.serving() || shard.state().equals("creating")) {
         return ", waiting for " + shard.name();
       }
-      if (shard.lastMoveError() != null
-          && shard.buckets().stream().anyMatch(status.plan().targetsByBucket()::containsKey)) {
-        return ", " + shard.name() + " retries after: " + shard.lastMoveError();
+      if (shard.state().equals("draining") && shard.buckets().isEmpty()) {
+        return ", "
+            + shard.name()
+            + (shard.foreignBucketCount() > 0
+                ? " deletes its rows"
+                : " waits for prepared transactions");
       }
     }
     long copiedRowCount =

@@ -17,6 +17,7 @@ import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -32,7 +33,7 @@ import picocli.CommandLine.Option;
     description = "Show nodes, shards, bucket moves and unresolved transactions.")
 final class StatusCommand implements Callable<Integer> {
   private static final ClusterStatus UNKNOWN_STATUS =
-      new ClusterStatus(false, 0, List.of(), MovePlan.EMPTY, List.of(), List.of());
+      new ClusterStatus(false, 0, List.of(), MovePlan.EMPTY, List.of(), Map.of(), List.of());
 
   @Mixin ClusterOptions options;
 
@@ -150,6 +151,7 @@ final class StatusCommand implements Callable<Integer> {
         List.of("UNRESOLVED TRANSACTION", "SHARD", "DECISION SHARD"),
         status.unresolvedTransactions(),
         transaction -> List.of(transaction.id(), transaction.shard(), transaction.decisionShard()));
+    status.listObstacles().forEach(obstacle -> output.println("Not progressing: " + obstacle));
     if (!status.shards().isEmpty()) {
       output.printf(
           "Routing version %d%s; %d buckets to move%s; %d unresolved transactions%n",

@@ -7,6 +7,8 @@ import io.kiloshard.core.routing.RoutingTable;
 import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.metadata.MetadataStore;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiPredicate;
 import java.util.function.UnaryOperator;
@@ -15,15 +17,18 @@ import org.jspecify.annotations.Nullable;
 /** The routing table and the move plan in ZooKeeper, with the last values seen. Thread-safe. */
 public final class ClusterState {
   private static final String PLAN_PATH = "moves";
+  private static final String JOB_ERRORS_PATH = "job-errors";
 
   private final MetadataStore store;
   private volatile @Nullable RoutingTable cachedTable;
   private volatile MovePlan cachedPlan = MovePlan.EMPTY;
+  private volatile JobErrors cachedJobErrors = JobErrors.EMPTY;
 
   public ClusterState(MetadataStore store) {
     this.store = store;
     store.watchRoutingTable(table -> cachedTable = table);
     store.watchRecord(PLAN_PATH, MovePlan.class, plan -> cachedPlan = plan);
+    store.watchRecord(JOB_ERRORS_PATH, JobErrors.class, errors -> cachedJobErrors = errors);
   }
 
   /** Returns whether every shard that owns buckets has been initialized. */
@@ -36,9 +41,10 @@ public final class ClusterState {
     return table.shards().stream().filter(shard -> shard.state() == state).toList();
   }
 
-  /** Creates both records unless they exist. */
+  /** Creates the records unless they exist. */
   public void createRecords(RoutingTable initialTable) {
     store.createRecord(PLAN_PATH, MovePlan.EMPTY);
+    store.createRecord(JOB_ERRORS_PATH, JobErrors.EMPTY);
     store.createRoutingTable(initialTable);
   }
 
@@ -52,6 +58,30 @@ public final class ClusterState {
 
   public MovePlan getCachedPlan() {
     return cachedPlan;
+  }
+
+  public Map<String, String> getCachedJobErrors() {
+    return cachedJobErrors.messagesByJob();
+  }
+
+  /** Runs one step of a job, and stores its failure until a later step succeeds. */
+  public void runJobStep(String jobName, Runnable step) {
+    String message = null;
+    try {
+      step.run();
+    } catch (RuntimeException e) {
+      message = SqlException.from(e).getMessage();
+      throw e;
+    } finally {
+      storeJobError(jobName, message);
+    }
+  }
+
+  private void storeJobError(String jobName, @Nullable String message) {
+    if (isConnected() && !Objects.equals(message, getCachedJobErrors().get(jobName))) {
+      store.updateRecord(
+          JOB_ERRORS_PATH, JobErrors.class, errors -> errors.withMessage(jobName, message));
+    }
   }
 
   public boolean hasCachedShard(ShardInfo.State state) {

@@ -1,7 +1,9 @@
 package io.kiloshard.controller.status;
 
 import io.kiloshard.controller.state.MovePlan;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -9,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * A controller's view of the cluster.
  *
  * @param current false if ZooKeeper was unavailable, so that the plan and the shard list are cached
+ * @param jobErrors why the controller's last attempt to add or remove shards failed, by job name
  */
 public record ClusterStatus(
     boolean current,
@@ -16,6 +19,7 @@ public record ClusterStatus(
     List<Shard> shards,
     MovePlan plan,
     List<Move> moves,
+    Map<String, String> jobErrors,
     List<Transaction> unresolvedTransactions) {
   public static final String METHOD = "controller.get_status";
 
@@ -42,10 +46,44 @@ public record ClusterStatus(
 
   /** One running attempt to move buckets. */
   public record Move(
-      String source, String target, List<Integer> buckets, String phase, long copiedRowCount) {}
+      String source,
+      String target,
+      List<Integer> buckets,
+      String phase,
+      long copiedRowCount,
+      @Nullable String waitReason) {}
 
   /** One shard's prepared part of a cross-shard transaction. */
   public record Transaction(String id, String shard, String decisionShard) {}
+
+  /** Returns why requested moves, additions and removals of shards do not progress. */
+  public List<String> listObstacles() {
+    var obstacles = new ArrayList<String>();
+    if (plan.paused() && plan.hasWork()) {
+      obstacles.add("moves are paused until 'kiloshard moves resume'");
+    }
+    jobErrors.forEach((job, message) -> obstacles.add(job + " retries after: " + message));
+    for (Shard shard : shards) {
+      boolean isSource = shard.buckets().stream().anyMatch(plan.targetsByBucket()::containsKey);
+      boolean isInvolved =
+          isSource
+              || plan.targetsByBucket().containsValue(shard.id())
+              || !shard.state().equals("active");
+      if (isInvolved && !shard.serving()) {
+        obstacles.add("waiting for " + shard.name() + ", which is not serving");
+      } else if (shard.lastMoveError() != null && (isSource || shard.foreignBucketCount() > 0)) {
+        obstacles.add(shard.name() + " retries after: " + shard.lastMoveError());
+      }
+    }
+    for (Move move : moves) {
+      if (move.waitReason() != null) {
+        obstacles.add(
+            "the move from %s to %s waits: %s"
+                .formatted(move.source(), move.target(), move.waitReason()));
+      }
+    }
+    return obstacles;
+  }
 
   public Shard getShard(String name) {
     return findShard(name)

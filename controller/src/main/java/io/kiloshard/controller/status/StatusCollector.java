@@ -45,6 +45,7 @@ public final class StatusCollector {
             .toList(),
         plan,
         describeMoves(table, reports),
+        state.getCachedJobErrors(),
         listTransactions(table));
   }
 
@@ -78,7 +79,8 @@ public final class StatusCollector {
                     getShardName(table, attempt.targetShardId()),
                     attempt.buckets().stream().boxed().toList(),
                     formatConstant(attempt.phase()),
-                    attempt.copiedRowCount()));
+                    attempt.copiedRowCount(),
+                    attempt.waitReason()));
           }
         });
     return moves;

@@ -96,7 +96,7 @@ class MoveRoundTest {
         sourceId,
         List.of(
             new BucketReport.Progress(
-                targetId, BucketSet.of(buckets), BucketReport.Phase.COPYING, 0, 0)));
+                targetId, BucketSet.of(buckets), BucketReport.Phase.COPYING, 0, 0, null)));
   }
 
   private void putReport(int shardId, List<BucketReport.Progress> attempts) {

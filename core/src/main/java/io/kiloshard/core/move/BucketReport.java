@@ -25,14 +25,20 @@ public record BucketReport(
     STARTING,
     COPYING,
     STREAMING,
+    VERIFYING,
     CUTOVER
   }
 
-  /** The state of one attempt. */
+  /**
+   * The state of one attempt.
+   *
+   * @param waitReason what keeps it from its next phase, if anything but its own work does
+   */
   public record Progress(
       int targetShardId,
       BucketSet buckets,
       Phase phase,
       long copiedRowCount,
-      int maxRowsPerSecond) {}
+      int maxRowsPerSecond,
+      @Nullable String waitReason) {}
 }

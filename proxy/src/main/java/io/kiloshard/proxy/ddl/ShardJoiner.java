@@ -1,8 +1,10 @@
 package io.kiloshard.proxy.ddl;
 
 import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.json.Json;
+import io.kiloshard.core.move.ExactText;
 import io.kiloshard.core.shard.InternalCall;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.proxy.gateway.Futures;
@@ -14,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** Gives a new shard the schema and the reference rows, while the catalog is locked. */
 final class ShardJoiner {
-  private static final int ROWS_PER_INSERT = 1000;
+  private static final int BYTES_PER_INSERT = 256 * 1024;
 
   private final CatalogAccess access;
   private final Catalog catalog;
@@ -58,7 +60,11 @@ final class ShardJoiner {
   }
 
   private List<Table> listReferenceTables() {
-    return catalog.tables().stream().filter(table -> table.kind() == Table.Kind.REFERENCE).toList();
+    return catalog.tables().stream()
+        .filter(
+            table ->
+                table.kind() == Table.Kind.REFERENCE && !table.hasTrait(Table.Trait.PARTITIONED))
+        .toList();
   }
 
   private CompletableFuture<Void> copyReferenceTables() {
@@ -130,13 +136,25 @@ final class ShardJoiner {
     String name = table.name().toSql();
     String columns = table.formatStoredColumns();
     String select =
-        "SELECT array_agg(value) FROM (SELECT (t.*)::text AS value, row_number() OVER () / %d AS batch FROM %s t) numbered GROUP BY batch"
-            .formatted(ROWS_PER_INSERT, name);
+        """
+      SELECT array_agg(value)
+        FROM (SELECT value, sum(octet_length(value)) OVER (ROWS UNBOUNDED PRECEDING) / %2$d AS batch
+                FROM (SELECT CASE WHEN (SELECT kiloshard.has_inexact_output(pg_typeof(NULL::%1$s)))
+                                  THEN kiloshard.format_exact(t.*) ELSE (t.*)::text END AS value
+                        FROM %1$s t OFFSET 0) formatted) numbered
+       GROUP BY batch
+      """
+            .formatted(name, BYTES_PER_INSERT);
     String insert =
-        "INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT %s FROM unnest($1::%s[])"
-            .formatted(name, columns, columns, name);
-    return access.visitValues(
-        access.execute(sourceShardId, select),
-        rows -> access.execute(newShardId, insert, new String(rows, StandardCharsets.UTF_8)));
+        "INSERT INTO %s %s OVERRIDING SYSTEM VALUE SELECT %s FROM unnest($1::%s[])"
+            .formatted(
+                name,
+                SqlText.formatColumnList(table.listStoredColumnNames().stream()),
+                columns,
+                name);
+    var exact = new CatalogAccess(access.gateway().withSettings(ExactText.SETTINGS));
+    return exact.visitValues(
+        exact.execute(sourceShardId, select),
+        rows -> exact.execute(newShardId, insert, new String(rows, StandardCharsets.UTF_8)));
   }
 }

@@ -20,6 +20,7 @@ import io.kiloshard.sql.analysis.Analysis;
 import io.kiloshard.sql.plan.ReferenceWritePlan;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -113,8 +114,16 @@ public final class ReferenceWrite implements PreparedQuery {
     var statement =
         ShardStatement.ofTableWrite(table, plan.formatApplySql(rowCount), new int[values.length]);
 
-    var call = new ShardCall(statement, new Parameters(ALL_BINARY, values, ALL_BINARY));
+    short[] formats = new short[values.length];
+    for (int index = 0; index < formats.length; index++) {
+      formats[index] =
+          plan.isShippedInBinary(index % plan.getColumnCount())
+              ? Parameters.BINARY_FORMAT
+              : Parameters.TEXT_FORMAT;
+    }
+    var call = new ShardCall(statement, new Parameters(formats, values, ALL_BINARY));
     return gateway
+        .withSettings(Map.of("xmloption", "content"))
         .executeOnShards(shardIds, call)
         .thenCompose(
             results -> {

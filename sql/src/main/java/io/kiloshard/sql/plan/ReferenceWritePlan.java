@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.move.ExactText;
 import io.kiloshard.sql.analysis.Analysis;
 import io.kiloshard.sql.analysis.Source;
 import io.kiloshard.sql.syntax.Insert;
@@ -42,7 +43,7 @@ public final class ReferenceWritePlan {
             .distinct()
             .toList();
     shippedNames =
-        isInsert
+        isInsert && !storedNames.isEmpty()
             ? storedNames
             : Stream.concat(keyNames.stream(), assignedNames.stream()).distinct().toList();
     checkSupported(analysis);
@@ -55,7 +56,9 @@ public final class ReferenceWritePlan {
     homeSql =
         statement.span().getText(analysis.sql())
             + (hasReturning ? ", " : " RETURNING ")
-            + formatList(shippedNames, name -> qualifier + '.' + name);
+            + shippedNames.stream()
+                .map(name -> formatShippedValue(qualifier, name))
+                .collect(joining(", "));
   }
 
   /** Returns the client's statement, with {@link #getColumnCount} more entries in RETURNING. */
@@ -67,10 +70,27 @@ public final class ReferenceWritePlan {
     return shippedNames.size();
   }
 
+  /** Tests whether a returned value is a binary parameter, or else the text of one. */
+  public boolean isShippedInBinary(int columnIndex) {
+    return hasExactBinaryForm(shippedNames.get(columnIndex));
+  }
+
+  private boolean hasExactBinaryForm(String name) {
+    return ExactText.hasExactBinaryForm(table.findColumn(name).orElseThrow().typeOid());
+  }
+
+  private String formatShippedValue(String qualifier, String name) {
+    String value = qualifier + '.' + quoteIdentifier(name);
+    return hasExactBinaryForm(name) ? value : ExactText.formatExactValue(value);
+  }
+
   /** Returns the statement for another copy. Its parameters are the returned values, row by row. */
   public String formatApplySql(int rowCount) {
     String target = table.name().toSql();
     String columns = formatList(shippedNames, name -> name);
+    if (isInsert && table.listStoredColumnNames().isEmpty()) {
+      return "INSERT INTO %s SELECT FROM (%s) AS changed".formatted(target, formatValues(rowCount));
+    }
     if (isInsert) {
       String insert =
           "INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE %s"

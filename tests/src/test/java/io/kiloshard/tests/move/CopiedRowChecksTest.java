@@ -78,9 +78,8 @@ class CopiedRowChecksTest {
           .as("rows that both shards check against the client's time")
           .isEqualTo(50);
       Sql.assertSqlState("42501", connection, "SELECT kiloshard.suspend_checks()");
-      Sql.assertSqlState(
-          "42501", connection, "SELECT kiloshard.set_replication_role('', 'replica')");
-      Sql.assertSqlState("42501", connection, "SELECT kiloshard.suspend_constraints('')");
+      Sql.assertSqlState("42501", connection, "SELECT kiloshard.set_replication_role('replica')");
+      Sql.assertSqlState("42501", connection, "SELECT kiloshard.suspend_constraints()");
     }
   }
 

@@ -1,0 +1,141 @@
+package io.kiloshard.agent.move;
+
+import io.kiloshard.core.catalog.Column;
+import io.kiloshard.core.catalog.SqlText;
+import io.kiloshard.core.catalog.TypeOids;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A condition that matches every old and new version of a table's changed rows, in bounded memory.
+ * The target's matching rows are replaced by the source's, so a false match only costs time.
+ */
+final class ChangedRows {
+  private static final int HASH_MASK = (1 << 22) - 1;
+
+  /** PostgreSQL's limit on the arguments of a function. */
+  private static final int MAX_COLUMN_COUNT = 100;
+
+  /** Beyond this, the condition has no value lists and takes one scan of the table. */
+  private static final int MAX_VALUE_CHARACTERS = 1 << 20;
+
+  /** Comparing these is much faster than hashing a row, even without an index. */
+  private static final Set<Integer> FAST_TYPES =
+      Set.of(
+          TypeOids.INT2,
+          TypeOids.INT4,
+          TypeOids.INT8,
+          TypeOids.UUID,
+          TypeOids.DATE,
+          TypeOids.TIMESTAMP,
+          TypeOids.TIMESTAMPTZ,
+          TypeOids.VARCHAR,
+          TypeOids.TEXT);
+
+  private final MessageDigest digest = createDigest();
+  private final List<String> columnNames;
+  private final BitSet hashes = new BitSet();
+  private final Map<String, ValueList> valuesByColumn = new HashMap<>();
+
+  /** The distinct values of one column, as SQL. */
+  private static final class ValueList {
+    final Set<String> literals = new HashSet<>();
+    boolean hasNull;
+    int characterCount;
+
+    /** Returns false once the list is too long. */
+    boolean tryAddValue(@Nullable String value) {
+      hasNull |= value == null;
+      if (value != null && literals.add(SqlText.quoteLiteral(value))) {
+        characterCount += value.length() + 8;
+      }
+      return characterCount <= MAX_VALUE_CHARACTERS;
+    }
+
+    String formatCondition(String column) {
+      String membership = column + " IN (" + String.join(",", literals) + ")";
+      return !hasNull
+          ? membership
+          : "(" + column + " IS NULL" + (literals.isEmpty() ? "" : " OR " + membership) + ")";
+    }
+  }
+
+  /** {@code identity} names the columns whose old values the stream has. */
+  ChangedRows(MovingTable moving, Collection<String> identity) {
+    List<String> storedNames = moving.table().listStoredColumnNames();
+    columnNames =
+        identity.stream()
+            // An action may have assigned these on the target, in a version that the source lacks.
+            .filter(name -> storedNames.contains(name) && !moving.actionColumns().contains(name))
+            .limit(MAX_COLUMN_COUNT)
+            .toList();
+    for (String name : columnNames) {
+      if (isSearchable(moving, moving.table().findColumn(name).orElseThrow())) {
+        valuesByColumn.put(name, new ValueList());
+      }
+    }
+  }
+
+  void addRow(Map<String, @Nullable String> row) {
+    for (String name : columnNames) {
+      digest.update(Objects.requireNonNullElse(row.get(name), "").getBytes(StandardCharsets.UTF_8));
+    }
+    hashes.set(ByteBuffer.wrap(digest.digest()).getInt() & HASH_MASK);
+    valuesByColumn
+        .entrySet()
+        .removeIf(list -> !list.getValue().tryAddValue(row.get(list.getKey())));
+  }
+
+  /** Returns the condition, for the alias {@code t}. */
+  String formatCondition() {
+    if (columnNames.isEmpty() || hashes.cardinality() > HASH_MASK / 2) {
+      return "true";
+    }
+    var conditions = new ArrayList<String>();
+    valuesByColumn.forEach(
+        (name, list) -> conditions.add(list.formatCondition(formatColumn(name))));
+    // concat prints values as logical decoding does.
+    conditions.add(
+        "(('x' || pg_catalog.md5(pg_catalog.concat(%s)))::bit(32)::int4 & %d) = ANY ('{%s}'::int4[])"
+            .formatted(
+                columnNames.stream()
+                    .map(ChangedRows::formatColumn)
+                    .collect(Collectors.joining(",")),
+                HASH_MASK,
+                hashes.stream().mapToObj(Integer::toString).collect(Collectors.joining(","))));
+    return String.join(" AND ", conditions);
+  }
+
+  private static boolean isSearchable(MovingTable moving, Column column) {
+    return FAST_TYPES.contains(column.typeOid())
+        || !moving.inexactColumns().contains(column.name())
+            && !moving.compositeColumns().contains(column.name())
+            && moving.table().indexes().stream()
+                .anyMatch(index -> index.getColumnNames().contains(column.name()));
+  }
+
+  private static String formatColumn(String name) {
+    return "t." + SqlText.quoteIdentifier(name);
+  }
+
+  private static MessageDigest createDigest() {
+    try {
+      return MessageDigest.getInstance("MD5");
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+}

@@ -1,0 +1,100 @@
+package io.kiloshard.agent.move;
+
+import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.catalog.SqlText;
+import io.kiloshard.core.catalog.Table;
+import io.kiloshard.core.move.ExactText;
+import io.kiloshard.core.routing.BucketSet;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * A table with rows in an attempt's buckets, and what the source's system catalogs say about it.
+ *
+ * @param inexactColumns those whose values logical decoding does not deliver exactly
+ * @param compositeColumns those that cannot be compared with an untyped literal
+ * @param actionColumns those that a foreign key action can assign
+ * @param followsReferenceTable whether a write to a reference table can change rows of this one. It
+ *     then changes them on the target too, independently of the stream
+ * @param hasCascadedDeletes whether such a write can only delete rows. After an updating action, a
+ *     row that is not found could still exist with other values
+ */
+record MovingTable(
+    Table table,
+    Set<String> inexactColumns,
+    Set<String> compositeColumns,
+    Set<String> actionColumns,
+    boolean followsReferenceTable,
+    boolean hasCascadedDeletes) {
+
+  private static final String DESCRIBE_SQL =
+      """
+      WITH RECURSIVE follower(table_oid, is_delete_only) AS (
+        SELECT to_regclass(name)::oid, true FROM unnest(?::text[]) name
+         UNION
+        SELECT conrelid, is_delete_only AND confdeltype = 'c'
+                         AND conrelid NOT IN (SELECT conrelid FROM pg_constraint WHERE %1$s)
+          FROM pg_constraint JOIN follower ON confrelid = table_oid
+         WHERE confdeltype = 'c' OR %1$s)
+      SELECT ARRAY(SELECT attname::text FROM pg_attribute
+                    WHERE attrelid = t.oid AND attnum > 0 AND kiloshard.has_inexact_output(atttypid)),
+             ARRAY(SELECT attname::text FROM pg_attribute JOIN pg_type y ON y.oid = atttypid
+                    WHERE attrelid = t.oid AND typcategory = 'C'),
+             ARRAY(SELECT attname::text FROM pg_constraint
+                     JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey)
+                    WHERE conrelid = t.oid AND %1$s),
+             t.oid IN (SELECT table_oid FROM follower),
+             t.oid IN (SELECT table_oid FROM follower WHERE is_delete_only)
+        FROM unnest(?::text[]::regclass[]::oid[]) WITH ORDINALITY t(oid, number) ORDER BY number
+      """
+          .formatted(BucketRows.UPDATING_FOREIGN_KEY_CONDITION);
+
+  static List<MovingTable> describeTables(Connection source, Catalog catalog, BucketSet buckets)
+      throws SQLException {
+    List<Table> tables = BucketRows.listTables(catalog, buckets);
+    List<Table> referenceTables =
+        catalog.tables().stream().filter(table -> table.kind() == Table.Kind.REFERENCE).toList();
+    try (PreparedStatement statement = source.prepareStatement(DESCRIBE_SQL)) {
+      statement.setObject(1, listNames(referenceTables));
+      statement.setObject(2, listNames(tables));
+      ResultSet row = statement.executeQuery();
+      var described = new ArrayList<MovingTable>();
+      while (row.next()) {
+        described.add(
+            new MovingTable(
+                tables.get(described.size()),
+                readNames(row, 1),
+                readNames(row, 2),
+                readNames(row, 3),
+                row.getBoolean(4),
+                row.getBoolean(5)));
+      }
+      return described;
+    }
+  }
+
+  /** Returns expressions whose text reads back as the values of {@code columnNames}. */
+  String formatExactValues(List<String> columnNames) {
+    return columnNames.stream()
+        .map(
+            name -> {
+              String column = "t." + SqlText.quoteIdentifier(name);
+              return inexactColumns.contains(name) ? ExactText.formatExactValue(column) : column;
+            })
+        .collect(Collectors.joining(", "));
+  }
+
+  private static String[] listNames(List<Table> tables) {
+    return tables.stream().map(table -> table.name().toSql()).toArray(String[]::new);
+  }
+
+  private static Set<String> readNames(ResultSet row, int columnNumber) throws SQLException {
+    return Set.copyOf(List.of((String[]) row.getArray(columnNumber).getArray()));
+  }
+}

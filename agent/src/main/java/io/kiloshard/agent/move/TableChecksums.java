@@ -1,0 +1,97 @@
+package io.kiloshard.agent.move;
+
+import io.kiloshard.core.catalog.Column;
+import io.kiloshard.core.routing.BucketSet;
+import java.math.BigDecimal;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+
+/** Compares the rows of an attempt's buckets on the source and on the target. */
+record TableChecksums(
+    List<MovingTable> tables, BucketSet buckets, SnapshotCopier.StreamLimit streamLimit) {
+  /** Each range is one statement, so the target's table locks are brief. */
+  private static final int PAGES_PER_STATEMENT = 512;
+
+  /** Independent of the order of the rows. */
+  record Checksum(long rowCount, BigDecimal hashSum) {}
+
+  record Difference(MovingTable moving, Checksum source, Checksum target) {
+    String formatMessage() {
+      return "the copy of table %s differs from the source: %d rows with checksum %s instead of %d with %s"
+          .formatted(
+              moving.table().name(),
+              target.rowCount,
+              target.hashSum,
+              source.rowCount,
+              source.hashSum);
+    }
+  }
+
+  /** The target must have the changes that the snapshot of {@code source} sees, and no others. */
+  List<Difference> findDifferences(Connection source, ImportWriter writer)
+      throws SQLException, InterruptedException, ExecutionException {
+    try (Connection target = writer.openConnection();
+        ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      Future<List<Checksum>> targetChecksums = executor.submit(() -> computeChecksums(target));
+      try {
+        List<Checksum> sourceChecksums = computeChecksums(source);
+        var differences = new ArrayList<Difference>();
+        for (int index = 0; index < tables.size(); index++) {
+          Checksum actual = targetChecksums.get().get(index);
+          if (!actual.equals(sourceChecksums.get(index))) {
+            differences.add(new Difference(tables.get(index), sourceChecksums.get(index), actual));
+          }
+        }
+        return differences;
+      } finally {
+        targetChecksums.cancel(/* mayInterruptIfRunning= */ true);
+      }
+    }
+  }
+
+  private List<Checksum> computeChecksums(Connection connection)
+      throws SQLException, InterruptedException {
+    var checksums = new ArrayList<Checksum>();
+    for (MovingTable moving : tables) {
+      checksums.add(computeChecksum(connection, moving));
+    }
+    return checksums;
+  }
+
+  private Checksum computeChecksum(Connection connection, MovingTable moving)
+      throws SQLException, InterruptedException {
+    String sql =
+        "SELECT count(*), coalesce(sum(pg_catalog.hashtextextended(ROW(%s)::text COLLATE \"C\", 0)), 0) %s"
+            .formatted(
+                moving.formatExactValues(
+                    moving.table().columns().stream().map(Column::name).toList()),
+                BucketRows.formatSelection(moving.table(), buckets));
+    long pageCount = BucketRows.countPages(connection, moving.table());
+    var total = new Checksum(0, BigDecimal.ZERO);
+    for (long startPage = 0; startPage < pageCount; startPage += PAGES_PER_STATEMENT) {
+      long startNanos = System.nanoTime();
+      try (Statement statement = connection.createStatement()) {
+        ResultSet row =
+            statement.executeQuery(
+                sql + BucketRows.formatPageRange(startPage, startPage + PAGES_PER_STATEMENT));
+        row.next();
+        total =
+            new Checksum(total.rowCount + row.getLong(1), total.hashSum.add(row.getBigDecimal(2)));
+      }
+      if (pageCount > PAGES_PER_STATEMENT) {
+        long busyNanos = Math.min(System.nanoTime() - startNanos, CopyBudget.MAX_BUSY_NANOS);
+        TimeUnit.NANOSECONDS.sleep((long) (busyNanos * (1 / streamLimit.awaitStreamCount() - 1)));
+      }
+    }
+    return total;
+  }
+}
