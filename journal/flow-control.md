@@ -34,3 +34,8 @@ Only the last was built; the others were rejected by calculation.
 
 A result above 512 KB is read through a portal, which keeps its backend until the client has read it. 52 such
 clients took every backend for transactions. Transactions that begin with a read now get at most three quarters of them.
+
+That quota protects writers only: the 40th large read would still fail. Aborting the longest-stalled reader would fail a
+client that PostgreSQL serves. So after a client has read nothing for 1 s, the proxy reads the rest of its result into a
+temporary file, and the statement ends on the shards. Draining in the agent was rejected, because an agent cannot tell a
+stalled client from a merge that is reading another shard. The quota remains for a full spool and for open cursors.

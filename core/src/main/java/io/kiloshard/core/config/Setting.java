@@ -15,6 +15,8 @@ public enum Setting {
   PROXY_DRAIN_MILLIS(5_000, 0, 3_600_000),
   /** Largest protocol message that a client may send. */
   MAX_MESSAGE_BYTES(32 << 20, 1 << 16, 100 << 20),
+  /** Disk space of each proxy for the results of clients that have stopped reading. */
+  PROXY_SPOOL_BYTES(4L << 30, 0, Long.MAX_VALUE),
   /** Default of {@code statement_timeout}; 0 disables it. */
   STATEMENT_TIMEOUT_MILLIS(0, 0, Integer.MAX_VALUE),
   /** Default of {@code idle_in_transaction_session_timeout}; 0 disables it. */

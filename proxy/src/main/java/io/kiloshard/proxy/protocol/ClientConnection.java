@@ -241,7 +241,14 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
               }
               loginTimeout.cancel(false);
               var activity = new ActivityTracker(this, session, context.metrics());
-              var protocol = new QueryProtocol(session, input, output, copyStream, activity);
+              var protocol =
+                  new QueryProtocol(
+                      session,
+                      input,
+                      output,
+                      copyStream,
+                      activity,
+                      () -> new ResultSpool(getEventLoop(), context.spoolStorage()));
               established = new Established(session, protocol, activity);
               protocol.reportSettings();
               BackendMessages.writeBackendKeyData(

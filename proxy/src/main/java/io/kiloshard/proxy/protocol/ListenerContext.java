@@ -10,4 +10,5 @@ record ListenerContext(
     ConnectionRegistry connections,
     CancelRouter cancelRouter,
     StatementMetrics metrics,
-    MessageBudget messageBudget) {}
+    MessageBudget messageBudget,
+    SpoolFile.Storage spoolStorage) {}

@@ -25,6 +25,7 @@ import io.kiloshard.sql.syntax.StatementSplitter;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,7 @@ final class QueryProtocol {
   private final MessageOutput output;
   private final CopyStream copyStream;
   private final ActivityTracker activity;
+  private final Supplier<ResultSpool> spoolFactory;
   private @Nullable SettingValues reportedSettings;
 
   /** Whether a portal's RowDescription waits for the Execute that follows its Describe. */
@@ -51,12 +53,14 @@ final class QueryProtocol {
       MessageInput input,
       MessageOutput output,
       CopyStream copyStream,
-      ActivityTracker activity) {
+      ActivityTracker activity,
+      Supplier<ResultSpool> spoolFactory) {
     this.session = session;
     this.input = input;
     this.output = output;
     this.copyStream = copyStream;
     this.activity = activity;
+    this.spoolFactory = spoolFactory;
   }
 
   /**
@@ -327,11 +331,12 @@ final class QueryProtocol {
           ? output.awaitDrained().thenApply(_ -> result.commandTag())
           : completedFuture(result.commandTag());
     }
+    ResultSpool spool = spoolFactory.get();
     return Results.consumeBatches(
-        result,
+        spool.wrapResult(result),
         rows -> {
           output.writeRows(rows);
-          return output.awaitWritable();
+          return spool.spoolUntil(output.awaitWritable());
         });
   }
 

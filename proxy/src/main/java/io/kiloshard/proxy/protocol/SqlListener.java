@@ -16,6 +16,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 
 /** A proxy's SQL port. */
@@ -45,7 +46,10 @@ public final class SqlListener {
             new CancelRouter(config, connections, controlClient, methods),
             new StatementMetrics(registry, config.getLong(Setting.SLOW_QUERY_MILLIS)),
             new MessageBudget(
-                config.getInt(Setting.MAX_MESSAGE_BYTES), Runtime.getRuntime().maxMemory()));
+                config.getInt(Setting.MAX_MESSAGE_BYTES), Runtime.getRuntime().maxMemory()),
+            new SpoolFile.Storage(
+                config.getNodeDirectory(node.name()),
+                new AtomicLong(config.getLong(Setting.PROXY_SPOOL_BYTES))));
     Gauge.builder("kiloshard.proxy.connections", connections::getConnectionCount)
         .register(registry);
     methods.registerMethod(

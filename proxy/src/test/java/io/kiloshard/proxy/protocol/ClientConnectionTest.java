@@ -37,7 +37,8 @@ class ClientConnectionTest {
             null,
             null,
             new StatementMetrics(new SimpleMeterRegistry(), 1000),
-            new MessageBudget(1 << 20, 64 << 20));
+            new MessageBudget(1 << 20, 64 << 20),
+            null);
     channel.pipeline().addLast(new ClientConnection(channel, context, null));
   }
 
