@@ -9,6 +9,7 @@ import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.ShardReply;
+import io.kiloshard.core.shard.ShardStatement;
 import java.sql.SQLException;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -105,15 +106,26 @@ final class CatalogBarrier {
   }
 
   private static boolean isAffected(PendingStatement statement, Catalog admitted, Catalog current) {
-    if (!statement.profile.statement.needsStartTimes(admitted)
-        && statement.profile.statement.needsStartTimes(current)) {
+    ShardStatement planned = statement.profile.statement;
+    // The planner has looked for casts to the domains of the admitted catalog only.
+    boolean hasNewTimeCheck =
+        planned.needsStartTimes(current)
+            || !admitted.timeChecks().typeNames().containsAll(current.timeChecks().typeNames());
+    if (hasNewTimeCheck
+        && !planned.needsStartTimes(admitted)
+        && !statement.getAccess().changesCatalog()) {
       return true;
     }
-    boolean sameMembers = admitted.shardIds().equals(current.shardIds());
-    return admitted.referencesChangedTable(
-        statement.profile.statement.sql(),
-        current,
-        table -> !sameMembers && table.kind() == Table.Kind.REFERENCE && statement.mayWrite());
+    boolean missesCopy =
+        !admitted.shardIds().equals(current.shardIds())
+            && statement.mayWrite()
+            && current.tables().stream()
+                .anyMatch(
+                    table ->
+                        table.kind() == Table.Kind.REFERENCE
+                            && planned.effects().mayWrite(table.name())
+                            && planned.effects().dependsOnTable(table.name()));
+    return missesCopy || planned.usesChangedTable(admitted, current);
   }
 
   private CompletableFuture<Void> drainBatches() {

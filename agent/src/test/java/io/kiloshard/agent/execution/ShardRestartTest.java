@@ -12,7 +12,9 @@ import io.kiloshard.agent.schema.EpochFence;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.json.Json;
 import io.kiloshard.core.shard.AcceptDataLoss;
+import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.InternalCall;
+import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardReply.Completed;
 import io.kiloshard.core.shard.ShardRequest.Participation;
 import io.kiloshard.core.shard.ShardRequest.Step;
@@ -265,6 +267,9 @@ class ShardRestartTest extends AgentFixture {
   private long fetchTicket(Participation transaction) {
     return Long.parseLong(
         TestProxy.awaitText(
-            proxy.sendStatement(transaction, Access.WRITE, "SELECT nextval('tickets')")));
+            proxy.sendCall(
+                transaction,
+                ShardCall.ofText(Access.WRITE, "SELECT nextval('tickets')")
+                    .withEffects(Effects.UNKNOWN.withFlags(Effects.Flag.CALLS_NEXTVAL)))));
   }
 }

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.agent.TestProxy;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.SessionSettings;
+import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardRequest;
 import io.kiloshard.core.shard.ShardRequest.Participation;
@@ -132,22 +134,34 @@ class StatementBatchingTest extends AgentFixture {
     proxy.settings = defaults.withValues(Map.of("timezone", "Invalid/Zone"));
     assertThat(proxy.runRead(query)).isEqualTo(SqlState.INVALID_PARAMETER_VALUE);
     proxy.settings = defaults;
-    proxy.runRead("SELECT set_config('lock_timeout', '7s', false)");
+    TestProxy.awaitText(
+        proxy.sendCall(
+            null,
+            ShardCall.ofText(Access.READ, "SELECT set_config('lock_timeout', '7s', false)")
+                .withEffects(Effects.UNKNOWN.withFlags(Effects.Flag.CHANGES_SESSION))));
     assertThat(proxy.runRead(query)).isEqualTo(defaultText);
-    assertThat(proxy.runRead("SHOW lock_timeout")).isEqualTo("0");
+    assertThat(
+            TestProxy.awaitText(
+                proxy.sendCall(
+                    null,
+                    ShardCall.ofText(Access.READ, "SHOW lock_timeout")
+                        .withEffects(Effects.READS_SETTINGS))))
+        .isEqualTo("0");
   }
 
   @Test
-  void writesThatReturnTheirRowVersionShareNoTransaction() {
+  void unbatchableWritesShareNoTransaction() {
     var replies =
         IntStream.range(0, 20)
             .mapToObj(
                 id ->
-                    proxy.sendStatement(
+                    proxy.sendCall(
                         null,
-                        Access.BATCHED_WRITE,
-                        "INSERT INTO items VALUES ($1) RETURNING xmin",
-                        Integer.toString(id)))
+                        ShardCall.ofText(
+                                Access.BATCHED_WRITE,
+                                "INSERT INTO items VALUES ($1) RETURNING xmin",
+                                Integer.toString(id))
+                            .withEffects(Effects.UNKNOWN.withFlags(Effects.Flag.UNBATCHABLE))))
             .toList();
 
     assertThat(replies).map(TestProxy::awaitText).doesNotHaveDuplicates();

@@ -4,8 +4,6 @@ import io.kiloshard.core.json.Json;
 import io.kiloshard.core.routing.BucketSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /**
  * The distributed schema. Every member shard stores it, and each change raises its version.
@@ -110,23 +108,6 @@ public record Catalog(
    */
   public long getRequestVersion(BucketSet buckets) {
     return buckets.isEmpty() ? version : schemaVersion;
-  }
-
-  /**
-   * Whether {@code sql} may name a table that differs in {@code other} or matches {@code filter}.
-   */
-  public boolean referencesChangedTable(String sql, Catalog other, Predicate<Table> filter) {
-    var search = new NameSearch(sql);
-    return Stream.concat(tables.stream(), other.tables.stream())
-        .filter(table -> search.mayContainName(table.name().name()))
-        .anyMatch(
-            table ->
-                !findTable(table.name()).equals(other.findTable(table.name()))
-                    || filter.test(table));
-  }
-
-  public static boolean mayNameTable(String sql, Table table) {
-    return new NameSearch(sql).mayContainName(table.name().name());
   }
 
   public Optional<Table> findTable(TableName name) {

@@ -1,6 +1,7 @@
 package io.kiloshard.core.catalog;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The objects through which a statement can evaluate a CHECK constraint that reads the time. Names
@@ -17,16 +18,12 @@ public record TimeChecks(List<String> tableNames, List<String> typeNames) {
     return !tableNames.isEmpty() || !typeNames.isEmpty();
   }
 
-  /** Tests whether {@code sql} may evaluate such a constraint. A false match only costs time. */
-  public boolean isReachableFrom(String sql, boolean isWrite) {
-    if (!isWrite) {
-      return containsAnyName(sql, typeNames);
-    }
+  /** Tests whether a write of {@code tables}, or of any table if null, may evaluate one. */
+  public boolean isReachableByWrite(@Nullable List<TableName> tables) {
     // A default, a generated column or a constraint of any table can cast to a domain.
-    return !typeNames.isEmpty() || containsAnyName(sql, tableNames);
-  }
-
-  private static boolean containsAnyName(String sql, List<String> names) {
-    return !names.isEmpty() && names.stream().anyMatch(new NameSearch(sql)::mayContainName);
+    return !typeNames.isEmpty()
+        || (!tableNames.isEmpty()
+            && (tables == null
+                || tables.stream().map(TableName::name).anyMatch(tableNames::contains)));
   }
 }

@@ -1,9 +1,10 @@
 package io.kiloshard.core.shard;
 
 import io.kiloshard.core.catalog.TableName;
-import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,11 +32,29 @@ public record Effects(
     /** PostgreSQL converts a string literal once, with the TimeZone and DateStyle at Parse. */
     STRING_LITERAL,
     /** PostgreSQL checks the domains inside an array, row or range literal once, at Parse. */
-    CONTAINER_LITERAL
+    CONTAINER_LITERAL,
+    /** Names a type whose conversion evaluates a CHECK that reads the time. */
+    CASTS_WITH_TIME_CHECK,
+    /**
+     * Selects user rows for a client under the statement's snapshot. An INSERT of values does not.
+     */
+    SCANS_ROWS,
+    /** Is LOCK TABLE, which takes no snapshot. */
+    LOCKS_TABLES,
+    /** Is a client's statement, whose plan depends on the definitions of its tables. */
+    PLANNED
   }
 
-  /** Assumes the worst, which is always correct. */
-  public static final Effects UNKNOWN = new Effects(null, null, EnumSet.allOf(Flag.class));
+  /** The default: any table and any literal, but no use of the backend's own state. */
+  public static final Effects UNKNOWN =
+      new Effects(
+          null,
+          null,
+          Set.of(Flag.STRING_LITERAL, Flag.CONTAINER_LITERAL, Flag.CASTS_WITH_TIME_CHECK));
+
+  /** For a statement that reads the backend's settings. */
+  public static final Effects READS_SETTINGS =
+      new Effects(List.of(), List.of(), Set.of(Flag.UNBATCHABLE));
 
   public Effects {
     readTables = readTables == null ? null : List.copyOf(readTables);
@@ -53,5 +72,17 @@ public record Effects(
 
   public boolean mayWrite(TableName table) {
     return writtenTables == null || writtenTables.contains(table);
+  }
+
+  /** Tests whether a change of the table's definition can invalidate the statement. */
+  public boolean dependsOnTable(TableName table) {
+    return Stream.of(readTables, writtenTables)
+        .anyMatch(tables -> tables == null ? hasFlag(Flag.PLANNED) : tables.contains(table));
+  }
+
+  public Effects withFlags(Flag... addedFlags) {
+    var allFlags = new HashSet<>(flags);
+    allFlags.addAll(List.of(addedFlags));
+    return new Effects(readTables, writtenTables, allFlags);
   }
 }

@@ -1,11 +1,14 @@
 package io.kiloshard.core.shard;
 
 import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.catalog.ForeignKey;
 import io.kiloshard.core.catalog.Table;
+import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.catalog.TypeOids;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,8 +89,22 @@ public record ShardStatement(
 
   /** Creates a statement that needs no bucket filter, and writes or locks rows of one table. */
   public static ShardStatement ofTableWrite(Table table, String sql, int... parameterTypes) {
+    List<ForeignKey> keys = table.foreignKeys();
+    List<TableName> readTables =
+        keys == null || table.hasTrait(Table.Trait.TRIGGERS)
+            ? null
+            : Stream.concat(Stream.of(table.name()), keys.stream().map(ForeignKey::target))
+                .toList();
     return new ShardStatement(
-        sql, null, parameterTypes, Access.WRITE, WriteScope.ofTables(List.of(table)));
+        sql,
+        null,
+        parameterTypes,
+        Access.WRITE,
+        WriteScope.ofTables(List.of(table)),
+        new Effects(
+            readTables,
+            table.hasIndirectWrites() ? null : List.of(table.name()),
+            Effects.UNKNOWN.flags()));
   }
 
   /** Returns the statement with {@code suffix} at the end of both texts. */
@@ -109,10 +126,13 @@ public record ShardStatement(
   /** Tests whether a request for this statement must carry the client's {@link StartTimes}. */
   public boolean needsStartTimes(Catalog catalog) {
     return switch (access) {
-      case READ -> catalog.timeChecks().isReachableFrom(sql, false);
+      case READ ->
+          !catalog.timeChecks().typeNames().isEmpty()
+              && effects.hasFlag(Effects.Flag.CASTS_WITH_TIME_CHECK);
       // Setting the times would take a REPEATABLE READ snapshot before LOCK has waited.
       case WRITE, BATCHED_WRITE ->
-          catalog.timeChecks().isReachableFrom(sql, true) && !sql.startsWith("LOCK");
+          catalog.timeChecks().isReachableByWrite(effects.writtenTables())
+              && !effects.hasFlag(Effects.Flag.LOCKS_TABLES);
       // The statement may add and validate the first constraint that reads the time.
       case DDL -> true;
       case MAINTENANCE, MEMBERSHIP, TRANSACTION_CONTROL -> false;
@@ -134,5 +154,13 @@ public record ShardStatement(
   @Override
   public int hashCode() {
     return sql.hashCode();
+  }
+
+  /** Tests whether the statement uses a table that differs between the catalogs. */
+  public boolean usesChangedTable(Catalog before, Catalog after) {
+    return Stream.concat(before.tables().stream(), after.tables().stream())
+        .map(Table::name)
+        .filter(effects::dependsOnTable)
+        .anyMatch(name -> !before.findTable(name).equals(after.findTable(name)));
   }
 }

@@ -6,7 +6,11 @@ import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.shard.WriteScope;
 import io.kiloshard.sql.ddl.DdlStatement.SchemaChange;
 import io.kiloshard.sql.ddl.ObjectKind;
+import io.kiloshard.sql.syntax.Lexer;
+import io.kiloshard.sql.syntax.Token;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,11 +23,16 @@ final class ChangeScopes {
     if (change.objectKind() != ObjectKind.TABLE && change.objectKind() != ObjectKind.INDEX) {
       return null;
     }
+    Set<String> names =
+        Lexer.tokenize(change.sql()).stream()
+            .filter(Token::isIdentifier)
+            .map(Token::value)
+            .collect(Collectors.toSet());
     return new WriteScope(
         Stream.concat(before.tables().stream(), after.tables().stream())
             .filter(
                 table ->
-                    Catalog.mayNameTable(change.sql(), table)
+                    names.contains(table.name().name())
                         || !before.findTable(table.name()).equals(after.findTable(table.name()))
                         || hasUserDefinedType(table))
             .map(Table::name)

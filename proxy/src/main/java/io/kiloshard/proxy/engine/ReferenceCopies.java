@@ -1,6 +1,7 @@
 package io.kiloshard.proxy.engine;
 
 import io.kiloshard.core.catalog.Table;
+import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement;
@@ -18,7 +19,10 @@ public final class ReferenceCopies {
    */
   public static CompletableFuture<?> lockCopies(ShardGateway gateway, Table table) {
     String sql = "LOCK TABLE " + table.name().toSql() + " IN SHARE ROW EXCLUSIVE MODE";
-    var call = new ShardCall(ShardStatement.ofTableWrite(table, sql), Parameters.EMPTY);
+    ShardStatement lock = ShardStatement.ofTableWrite(table, sql);
+    var call =
+        new ShardCall(lock, Parameters.EMPTY)
+            .withEffects(lock.effects().withFlags(Effects.Flag.LOCKS_TABLES));
     List<Integer> shardIds = gateway.getCatalog().shardIds();
     return gateway
         .executeOnShard(shardIds.getFirst(), call)

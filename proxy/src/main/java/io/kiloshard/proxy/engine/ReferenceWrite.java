@@ -17,6 +17,7 @@ import io.kiloshard.proxy.engine.merge.Results;
 import io.kiloshard.proxy.gateway.ShardGateway;
 import io.kiloshard.proxy.gateway.ShardResult;
 import io.kiloshard.sql.analysis.Analysis;
+import io.kiloshard.sql.analysis.EffectAnalyzer;
 import io.kiloshard.sql.plan.ReferenceWritePlan;
 import java.util.Arrays;
 import java.util.List;
@@ -46,7 +47,8 @@ public final class ReferenceWrite implements PreparedQuery {
     this.maxBytes = maxBytes;
     plan = new ReferenceWritePlan(analysis, table);
     homeStatement =
-        ShardStatement.ofTableWrite(table, plan.getHomeSql(), description.parameterTypes());
+        ShardStatement.ofTableWrite(table, plan.getHomeSql(), description.parameterTypes())
+            .withEffects(new EffectAnalyzer(analysis).findStatementEffects());
     visibleColumnCount = description.fields() == null ? 0 : description.fields().size();
   }
 

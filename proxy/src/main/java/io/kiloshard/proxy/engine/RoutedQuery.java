@@ -48,7 +48,7 @@ final class RoutedQuery implements PreparedQuery {
     this.memory = memory;
     Route route = Route.planRoute(analysis);
     buckets = route.buckets();
-    singleKey = EffectAnalyzer.findSingleKey(analysis);
+    singleKey = new EffectAnalyzer(analysis).findSingleKey();
     invalidation = Invalidation.planInvalidation(analysis, description);
     String sql = analysis.sql().substring(0, analysis.root().getStatement().span().end());
     statement =

@@ -50,6 +50,7 @@ public final class ValuesInsert implements PreparedQuery {
   private final Table table;
   private final Description description;
   private final ValuesPlan plan;
+  private final boolean touchesOnlyOwnKey;
   private final @Nullable RowRouter router;
 
   /** The statement for all rows, once an execution has had them in one bucket. */
@@ -72,6 +73,10 @@ public final class ValuesInsert implements PreparedQuery {
     plan =
         ValuesPlanner.planValues(
             analysis.sql(), insert, table, description.parameterTypes().length, evaluatesAllKeys);
+    touchesOnlyOwnKey =
+        table.kind() == Table.Kind.SHARDED
+            && !new EffectAnalyzer(analysis).crossesShardKeys()
+            && analysis.root().getSubtreeSources().size() == 1;
     router = table.isDistributed() ? new RowRouter(table) : null;
   }
 
@@ -196,7 +201,7 @@ public final class ValuesInsert implements PreparedQuery {
     WholeInsert whole = wholeInsert;
     if (whole == null) {
       RenumberedSql text = plan.renderInsert(plan.rows());
-      Access access = table.hasDeferrableConstraints() ? Access.WRITE : Access.BATCHED_WRITE;
+      Access access = !table.canShareCommit() ? Access.WRITE : Access.BATCHED_WRITE;
       whole =
           new WholeInsert(
               text,
@@ -217,8 +222,7 @@ public final class ValuesInsert implements PreparedQuery {
         || key == null
         || plan.rows().size() > 1
         || row.explicitId() != null
-        || EffectAnalyzer.reachesOtherKeys(table)
-        || analysis.root().getSubtreeSources().size() > 1) {
+        || !touchesOnlyOwnKey) {
       return ShardCall.ANY_KEY;
     }
     var resolver = new BucketResolver(arguments.types(), arguments.parameters());

@@ -315,7 +315,7 @@ final class Dispatcher {
             && lastCall.copyData() == null
             && !statement.spansCatalogs)
         || !planned.shardIds().equals(newest.shardIds())
-        || planned.referencesChangedTable(lastCall.statement().sql(), newest, _ -> false)) {
+        || lastCall.statement().usesChangedTable(planned, newest)) {
       return false;
     }
     statement.spansCatalogs = true;

@@ -5,10 +5,12 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.GlobalIndex;
 import io.kiloshard.core.catalog.Table;
+import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.RowBatch;
@@ -28,6 +30,7 @@ import io.kiloshard.sql.plan.CacheablePage;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -242,6 +245,7 @@ public final class EntryStore {
 
   private ShardCall createCall(
       Entries entries, int[] rowIndexes, Access access, IntFunction<String> sqlForCount) {
+    List<TableName> tables = scope == null ? null : scope.tables();
     int width = columnTypes.length + 1;
     int[] types = new int[rowIndexes.length * width];
     short[] formats = new short[types.length];
@@ -254,7 +258,13 @@ public final class EntryStore {
       values[index] = entries.rows().get(rowIndexes[index / width])[key];
     }
     return new ShardCall(
-        new ShardStatement(sqlForCount.apply(rowIndexes.length), null, types, access, scope),
+        new ShardStatement(
+            sqlForCount.apply(rowIndexes.length),
+            null,
+            types,
+            access,
+            scope,
+            new Effects(tables, access == Access.READ ? List.of() : tables, Set.of())),
         new Parameters(formats, values, new short[] {Parameters.BINARY_FORMAT}));
   }
 

@@ -8,6 +8,7 @@ import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.config.SessionParameters;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.Description;
+import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.core.shard.ShardCall;
@@ -48,8 +49,9 @@ final class SettingCommands {
           .collect(Collectors.toUnmodifiableSet());
   private static final ShardCall LIST_SETTINGS =
       ShardCall.ofText(
-          ShardStatement.Access.READ,
-          "SELECT name, current_setting(name), short_desc FROM pg_catalog.pg_settings");
+              ShardStatement.Access.READ,
+              "SELECT name, current_setting(name), short_desc FROM pg_catalog.pg_settings")
+          .withEffects(Effects.READS_SETTINGS);
 
   private SettingCommands() {}
 

@@ -12,6 +12,7 @@ import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.postgres.PostgresInstallation;
+import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement;
@@ -50,13 +51,15 @@ public final class SettingResolver {
   private static final int MAX_CACHED_CHARACTERS = 256 * 1024;
   private static final ShardStatement READ_VALUE =
       ShardStatement.of(
-          ShardStatement.Access.READ, "SELECT pg_catalog.current_setting($1)", TypeOids.TEXT);
+              ShardStatement.Access.READ, "SELECT pg_catalog.current_setting($1)", TypeOids.TEXT)
+          .withEffects(Effects.READS_SETTINGS);
   private static final ShardCall READ_DEFAULTS =
       new ShardCall(
           ShardStatement.of(
-              ShardStatement.Access.READ,
-              "SELECT lower(name), current_setting(name) FROM string_to_table($1, ',') name",
-              TypeOids.TEXT),
+                  ShardStatement.Access.READ,
+                  "SELECT lower(name), current_setting(name) FROM string_to_table($1, ',') name",
+                  TypeOids.TEXT)
+              .withEffects(Effects.READS_SETTINGS),
           Parameters.ofText(
               String.join(",", REPORTED_NAMES)
                   + ",search_path,extra_float_digits,role,server_version_num"));

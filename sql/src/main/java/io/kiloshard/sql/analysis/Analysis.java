@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Analysis(
     String sql,
+    Catalog catalog,
     Block root,
     List<Block> writes,
     List<Block> lockingBlocks,
@@ -40,6 +41,8 @@ public record Analysis(
     /** Uses a value that has a different meaning on each shard, such as ctid. */
     SHARD_LOCAL_VALUE,
 
+    /** Uses ctid or tableoid of a reference table, which differ between its copies. */
+    COPY_LOCAL_VALUE,
     /** Calls pg_typeof, which can tell a table's row from a subquery's. */
     INSPECTS_TYPES,
     /** Has an unqualified name that may belong to a relation with unknown columns. */
@@ -51,8 +54,15 @@ public record Analysis(
     var binder = new Binder(sql, catalog, searchPath);
     var root = new Block(statement, null);
     binder.bindBlock(root, null);
+    SystemColumns.checkCopies(binder.features, root);
     return new Analysis(
-        sql, root, binder.writes, binder.lockingBlocks, binder.conversions, binder.features);
+        sql,
+        catalog,
+        root,
+        binder.writes,
+        binder.lockingBlocks,
+        binder.conversions,
+        binder.features);
   }
 
   /** Tests whether the result depends on no table and on no state of the transaction. */

@@ -21,6 +21,7 @@ import io.kiloshard.sql.syntax.Window;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -217,7 +218,7 @@ final class Binder {
     String ordinal =
         expression instanceof Expression.Literal literal
                 && literal.kind() == Expression.LiteralKind.NUMBER
-            ? literal.value().replaceFirst("^0+", "")
+            ? formatDecimal(literal.value())
             : null;
     if (!block.hasTrait(Trait.UNKNOWN_OUTPUTS)) {
       for (int index = 0; index < block.outputs.size(); index++) {
@@ -289,5 +290,21 @@ final class Binder {
     return expression instanceof Expression.ColumnReference column && column.names().size() == 1
         ? column.names().getFirst()
         : null;
+  }
+
+  /**
+   * PostgreSQL 16 added integers such as {@code 0x1F}, {@code 0o17}, {@code 0b11} and {@code 1_0}.
+   */
+  private static @Nullable String formatDecimal(String number) {
+    String digits = number.replace("_", "").toLowerCase(Locale.ROOT);
+    int radix =
+        digits.startsWith("0x")
+            ? 16
+            : digits.startsWith("0o") ? 8 : digits.startsWith("0b") ? 2 : 10;
+    try {
+      return Integer.toString(Integer.parseInt(radix == 10 ? digits : digits.substring(2), radix));
+    } catch (NumberFormatException notAnInteger) {
+      return null;
+    }
   }
 }

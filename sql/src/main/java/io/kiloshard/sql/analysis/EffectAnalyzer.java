@@ -1,52 +1,135 @@
 package io.kiloshard.sql.analysis;
 
+import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.shard.Effects;
+import io.kiloshard.sql.syntax.Insert;
+import io.kiloshard.sql.syntax.Lexer;
+import io.kiloshard.sql.syntax.Token;
+import io.kiloshard.sql.syntax.TokenKind;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Derives the declared effects of an analyzed statement. */
 public final class EffectAnalyzer {
-  private EffectAnalyzer() {}
 
-  /** Returns effects that cover the statement and each part of it. Views must be expanded. */
-  public static Effects findEffects(Analysis analysis) {
-    List<Source> sources = analysis.root().getSubtreeSources();
-    var written = new ArrayList<Source>();
-    analysis.writes().forEach(write -> written.add(write.getSources().getFirst()));
-    boolean hasCascades =
-        written.stream()
-            .map(Source::getTable)
-            .anyMatch(table -> table != null && table.hasCascades());
-    analysis.lockingBlocks().forEach(block -> written.addAll(block.getSubtreeSources()));
-    // A foreign key check can read any table.
-    return new Effects(
-        analysis.writes().isEmpty() ? listTables(sources) : null,
-        hasCascades ? null : listTables(written),
-        Effects.UNKNOWN.flags());
+  /** These functions observe the timeouts, the locks or the transaction that a batch shares. */
+  private static final Pattern UNBATCHABLE_NAMES =
+      Pattern.compile(
+          "current_setting|pg_settings|pg_sleep\\w*|pg_\\w*advisory_\\w+|\\w*advisory_lock\\w*|txid_\\w+|pg_current_(xact_id\\w*|snapshot)|pg_xact_status");
+
+  private static final Pattern CONTAINER_START = Pattern.compile("\\s*[{(\\[\\\\]");
+
+  private final Analysis analysis;
+  private final ForeignKeyReach reach;
+
+  /** The statement's views must be expanded. */
+  public EffectAnalyzer(Analysis analysis) {
+    this.analysis = analysis;
+    reach = new ForeignKeyReach(analysis);
+  }
+
+  /**
+   * Returns the effects of the statement, or of a part of it.
+   *
+   * @param tokens the text that a shard will run
+   * @param isReadOnly whether that text has none of the statement's writes and locking clauses
+   */
+  public Effects findEffects(List<Token> tokens, boolean isReadOnly) {
+    var names = new HashSet<String>();
+    Set<Effects.Flag> flags = EnumSet.of(Effects.Flag.PLANNED);
+    for (Token token : tokens) {
+      if (token.isIdentifier()) {
+        names.add(token.value());
+      } else if (token.kind() == TokenKind.STRING) {
+        flags.add(Effects.Flag.STRING_LITERAL);
+        if (CONTAINER_START.matcher(token.value()).lookingAt()) {
+          flags.add(Effects.Flag.CONTAINER_LITERAL);
+        }
+      }
+    }
+    List<Source> sources =
+        analysis.root().getSubtreeSources().stream()
+            .filter(source -> source.table != null && names.contains(source.table.name().name()))
+            .toList();
+    if (sources.stream().anyMatch(source -> !isInsertTarget(source))) {
+      flags.add(Effects.Flag.SCANS_ROWS);
+    }
+    if (!Collections.disjoint(names, analysis.catalog().timeChecks().typeNames())) {
+      flags.add(Effects.Flag.CASTS_WITH_TIME_CHECK);
+    }
+    if (names.contains("nextval") || names.contains("setval")) {
+      flags.add(Effects.Flag.CALLS_NEXTVAL);
+    }
+    if (Stream.concat(names.stream(), isReadOnly ? Stream.empty() : listDefaultNames())
+        .anyMatch(UNBATCHABLE_NAMES.asMatchPredicate())) {
+      flags.add(Effects.Flag.UNBATCHABLE);
+    }
+
+    return isReadOnly
+        ? new Effects(listTables(sources, Set.of()), List.of(), flags)
+        : new Effects(
+            reach.hasUnknownChecks ? null : listTables(sources, reach.checkedTables),
+            findWrittenTables(),
+            flags);
+  }
+
+  /** Tests whether a foreign key or a trigger can reach sharded rows of another shard key. */
+  public boolean crossesShardKeys() {
+    return reach.crossesShardKeys;
   }
 
   /** Returns the one shard key value of every sharded row that the statement touches, or null. */
-  public static BucketConstraint.@Nullable Key findSingleKey(Analysis analysis) {
-    if (analysis.writes().stream()
-        .map(Block::findWrittenTable)
-        .anyMatch(table -> table == null || reachesOtherKeys(table))) {
-      return null;
-    }
+  public BucketConstraint.@Nullable Key findSingleKey() {
     var keys = new HashSet<BucketConstraint.@Nullable Key>();
     analysis.root().getSubtreeSources().stream()
         .filter(source -> source.isDistributed() || source.isHome())
         .forEach(source -> keys.add(findShardKey(source)));
-    return keys.size() == 1 ? keys.iterator().next() : null;
+    return keys.size() == 1 && !crossesShardKeys() ? keys.iterator().next() : null;
   }
 
-  /** Tests whether a foreign key makes a write of {@code table} touch rows of another shard key. */
-  public static boolean reachesOtherKeys(Table table) {
-    return table.hasCascades() || table.kind() != Table.Kind.SHARDED;
+  private @Nullable List<TableName> findWrittenTables() {
+    var written = new ArrayList<Source>();
+    analysis.writes().forEach(write -> written.add(write.getSources().getFirst()));
+    analysis.lockingBlocks().forEach(block -> written.addAll(block.getSubtreeSources()));
+    // A row of a partition also has the name of its partitioned table.
+    boolean hasOtherNames =
+        written.stream()
+            .map(Source::getTable)
+            .anyMatch(
+                table ->
+                    table != null
+                        && (table.hasTrait(Table.Trait.PARTITION)
+                            || table.hasTrait(Table.Trait.PARTITIONED)));
+    return reach.hasUnknownChanges || hasOtherNames
+        ? null
+        : listTables(written, reach.changedTables);
+  }
+
+  /** Returns the identifiers in the column defaults of the written tables. */
+  private Stream<String> listDefaultNames() {
+    return analysis.writes().stream()
+        .map(Block::findWrittenTable)
+        .filter(Objects::nonNull)
+        .flatMap(table -> table.columns().stream())
+        .map(Column::defaultExpression)
+        .filter(Objects::nonNull)
+        .flatMap(expression -> Lexer.tokenize(expression).stream())
+        .filter(Token::isIdentifier)
+        .map(Token::value);
+  }
+
+  private static boolean isInsertTarget(Source source) {
+    return source.block.statement instanceof Insert;
   }
 
   private static BucketConstraint.@Nullable Key findShardKey(Source source) {
@@ -63,14 +146,16 @@ public final class EffectAnalyzer {
     return null;
   }
 
-  private static @Nullable List<TableName> listTables(List<Source> sources) {
-    return sources.stream().anyMatch(source -> source.view != null)
-        ? null
-        : sources.stream()
-            .map(Source::getTable)
-            .filter(Objects::nonNull)
-            .map(Table::name)
-            .distinct()
-            .toList();
+  private static List<TableName> listTables(List<Source> sources, Set<TableName> otherTables) {
+    return Stream.concat(
+            sources.stream().map(Source::getTable).filter(Objects::nonNull).map(Table::name),
+            otherTables.stream())
+        .distinct()
+        .toList();
+  }
+
+  /** Returns the effects of the whole statement. */
+  public Effects findStatementEffects() {
+    return findEffects(Lexer.tokenize(analysis.sql()), false);
   }
 }

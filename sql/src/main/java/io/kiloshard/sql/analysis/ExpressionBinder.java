@@ -9,14 +9,10 @@ import io.kiloshard.sql.syntax.Expression.FunctionCall;
 import io.kiloshard.sql.syntax.SelectItem;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves the columns, stars, calls and subqueries of expressions. */
 final class ExpressionBinder {
-  private static final Set<String> SHARD_LOCAL_COLUMNS = Set.of("ctid", "tableoid");
-
-  private static final Set<String> VERSION_COLUMNS = Set.of("xmin", "xmax", "cmin", "cmax");
 
   private final Binder binder;
 
@@ -155,7 +151,7 @@ final class ExpressionBinder {
   }
 
   private void bindColumn(ColumnReference reference, Scope scope) {
-    if (SHARD_LOCAL_COLUMNS.contains(reference.names().getLast())) {
+    if (SystemColumns.LOCATION_COLUMNS.contains(reference.names().getLast())) {
       binder.features.add(Feature.SHARD_LOCAL_VALUE);
     }
     if (reference.names().size() == 1) {
@@ -176,10 +172,12 @@ final class ExpressionBinder {
     if (column == null
         && relation != null
         && !relation.isOpaque()
-        && !VERSION_COLUMNS.contains(reference.names().getLast())) {
+        && !SystemColumns.VERSION_COLUMNS.contains(reference.names().getLast())) {
       bindWholeRow(qualifier, scope);
     }
     if (column == null) {
+      SystemColumns.bindColumn(
+          reference, owner.namespace().findSources(qualifier), binder.features);
       bindFieldOrCall(reference.names().getLast(), owner.block());
     }
     addReference(reference, column, owner.block());
@@ -187,9 +185,15 @@ final class ExpressionBinder {
 
   private void bindUnqualified(ColumnReference reference, Scope scope) {
     Scope firstOpaque = null;
+    boolean hasSystemColumns = false;
     for (Scope owner = scope; owner != null; owner = owner.parent()) {
       Namespace namespace = owner.namespace();
       SourceColumn column = Namespace.findColumn(namespace.columns(), reference.names().getLast());
+      if (column == null && !hasSystemColumns) {
+        SystemColumns.bindColumn(reference, namespace.sources(), binder.features);
+      }
+      hasSystemColumns |=
+          namespace.sources().stream().anyMatch(source -> source.table != null || source.isHome);
       if (firstOpaque != null && (column != null || namespace.isOpaque())) {
         binder.features.add(Feature.AMBIGUOUS_NAMES);
       } else if (column != null) {
@@ -204,7 +208,7 @@ final class ExpressionBinder {
     if (firstOpaque != null) {
       scope.block().markCorrelated(firstOpaque.block());
       addReference(reference, null, firstOpaque.block());
-    } else if (VERSION_COLUMNS.contains(reference.names().getLast())) {
+    } else if (SystemColumns.VERSION_COLUMNS.contains(reference.names().getLast())) {
       addReference(reference, null, scope.block());
     } else {
       scope.block().traits.add(Trait.INDIVISIBLE);

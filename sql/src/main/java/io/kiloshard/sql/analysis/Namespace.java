@@ -47,12 +47,18 @@ record Namespace(
 
   /** Records a star or a whole-row reference. An empty qualifier covers every source. */
   void markReadAsWhole(List<String> qualifier) {
-    for (Source source : sources) {
-      source.isReadAsWhole |=
-          qualifier.isEmpty()
-              || (source.item instanceof FromItem.TableReference table
-                  && table.getVisibleName().equals(qualifier.getLast()));
-    }
+    findSources(qualifier).forEach(source -> source.isReadAsWhole = true);
+  }
+
+  /** Returns the tables and views that {@code qualifier} names, or all sources if it is empty. */
+  List<Source> findSources(List<String> qualifier) {
+    return sources.stream()
+        .filter(
+            source ->
+                qualifier.isEmpty()
+                    || (source.item instanceof FromItem.TableReference table
+                        && table.getVisibleName().equals(qualifier.getLast())))
+        .toList();
   }
 
   Namespace appendNamespace(Namespace right) {

@@ -72,7 +72,8 @@ public record Invalidation(
         || table == null
         || columns.isEmpty()
         || !canListPartitions(analysis.root(), table, columns, description.parameterTypes())) {
-      return new Invalidation(tableScope, "", 0, EffectAnalyzer.findEffects(analysis));
+      return new Invalidation(
+          tableScope, "", 0, new EffectAnalyzer(analysis).findStatementEffects());
     }
     int visibleColumnCount = description.fields() == null ? 0 : description.fields().size();
     String qualifier = analysis.root().getSources().getFirst().getQualifier();
@@ -86,7 +87,7 @@ public record Invalidation(
             .map(column -> qualifier + '.' + SqlText.quoteIdentifier(column.name()))
             .collect(joining(", ", visibleColumnCount > 0 ? ", " : " RETURNING ", "")),
         visibleColumnCount,
-        EffectAnalyzer.findEffects(analysis));
+        new EffectAnalyzer(analysis).findStatementEffects());
   }
 
   /** Creates the statement for {@code sql}, which must not end with a semicolon or a comment. */

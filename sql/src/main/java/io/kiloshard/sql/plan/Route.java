@@ -40,7 +40,7 @@ public record Route(BucketConstraint buckets, Access access) {
     }
     for (Block write : analysis.writes()) {
       Table table = write.findWrittenTable();
-      if (table == null || table.hasDeferrableConstraints()) {
+      if (table == null || !table.canShareCommit()) {
         return Access.WRITE;
       }
     }

@@ -7,12 +7,12 @@ import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TypeOids;
-import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.PageQuery;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.sql.analysis.Analysis;
 import io.kiloshard.sql.analysis.Block;
 import io.kiloshard.sql.analysis.Comparison;
+import io.kiloshard.sql.analysis.EffectAnalyzer;
 import io.kiloshard.sql.analysis.KeyKind;
 import io.kiloshard.sql.analysis.KeyValue;
 import io.kiloshard.sql.analysis.Source;
@@ -24,6 +24,7 @@ import io.kiloshard.sql.plan.RenumberedSql;
 import io.kiloshard.sql.plan.SqlTemplate;
 import io.kiloshard.sql.syntax.Expression;
 import io.kiloshard.sql.syntax.FromItem;
+import io.kiloshard.sql.syntax.Lexer;
 import io.kiloshard.sql.syntax.Query;
 import io.kiloshard.sql.syntax.QueryBody;
 import io.kiloshard.sql.syntax.SortItem;
@@ -38,6 +39,7 @@ public final class CacheablePagePlanner {
   private final String sql;
   private final Block block;
   private final Table table;
+  private final EffectAnalyzer effects;
   private final int[] parameterTypes;
   private final List<Expression> filters = new ArrayList<>();
   private List<KeyValue> cursor = List.of();
@@ -47,6 +49,7 @@ public final class CacheablePagePlanner {
     this.sql = analysis.sql();
     this.block = analysis.root();
     this.table = table;
+    effects = new EffectAnalyzer(analysis);
     this.parameterTypes = parameterTypes;
   }
 
@@ -129,7 +132,7 @@ public final class CacheablePagePlanner {
             types,
             ShardStatement.Access.READ,
             null,
-            new Effects(List.of(table.name()), List.of(), Effects.UNKNOWN.flags())),
+            effects.findEffects(Lexer.tokenize(prefix.sql()), true)),
         prefix,
         columns.stream().skip(block.getOutputs().size()).map(Column::name).toList(),
         partitionColumn.name(),

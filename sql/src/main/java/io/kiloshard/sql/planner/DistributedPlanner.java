@@ -222,7 +222,7 @@ public final class DistributedPlanner {
             description.parameterTypes(),
             describer,
             Invalidation.findTableScope(analysis),
-            EffectAnalyzer.findEffects(analysis)),
+            new EffectAnalyzer(analysis)),
         broadcastsTables);
   }
 

@@ -5,11 +5,11 @@ import static java.util.Objects.requireNonNull;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
-import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.ShardStatement.Access;
 import io.kiloshard.core.shard.WriteScope;
 import io.kiloshard.sql.analysis.BucketConstraint;
+import io.kiloshard.sql.analysis.EffectAnalyzer;
 import io.kiloshard.sql.analysis.ObjectIdentifiers;
 import io.kiloshard.sql.plan.DistributedPlan;
 import io.kiloshard.sql.plan.Intermediate;
@@ -19,6 +19,7 @@ import io.kiloshard.sql.plan.ResultColumn;
 import io.kiloshard.sql.plan.Step;
 import io.kiloshard.sql.syntax.Lexer;
 import io.kiloshard.sql.syntax.SortItem;
+import io.kiloshard.sql.syntax.Token;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -34,14 +35,14 @@ final class PlanBuilder {
   private final ColumnDescriber describer;
   private final List<Intermediate> intermediates = new ArrayList<>();
   private final @Nullable WriteScope writeScope;
-  private final Effects effects;
+  private final EffectAnalyzer effects;
   private int[] parameterTypes;
 
   PlanBuilder(
       int[] clientParameterTypes,
       ColumnDescriber describer,
       @Nullable WriteScope writeScope,
-      Effects effects) {
+      EffectAnalyzer effects) {
     this.effects = effects;
     this.writeScope = writeScope;
     this.parameterTypes = clientParameterTypes;
@@ -54,13 +55,20 @@ final class PlanBuilder {
 
   Step createStep(
       String sql, @Nullable String filteredSql, BucketConstraint buckets, Access access) {
-    BitSet usedParameters = Lexer.findParameters(Lexer.tokenize(sql));
+    List<Token> tokens = Lexer.tokenize(sql);
+    BitSet usedParameters = Lexer.findParameters(tokens);
     // A shard cannot infer the type of a parameter that the step does not use.
     int[] types = new int[parameterTypes.length];
     Arrays.setAll(
         types, index -> usedParameters.get(index) ? parameterTypes[index] : TypeOids.TEXT);
     return new Step(
-        new ShardStatement(sql, filteredSql, types, access, writeScope, effects),
+        new ShardStatement(
+            sql,
+            filteredSql,
+            types,
+            access,
+            writeScope,
+            effects.findEffects(tokens, access == Access.READ)),
         usedParameters,
         buckets,
         null);

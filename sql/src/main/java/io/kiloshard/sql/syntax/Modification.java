@@ -18,4 +18,9 @@ public record Modification(
     @Nullable Expression where,
     int whereEnd,
     List<SelectItem> returning)
-    implements Statement {}
+    implements Statement {
+
+  public boolean mayDelete() {
+    return assignments.isEmpty();
+  }
+}

@@ -9,7 +9,10 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Types;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
@@ -33,6 +36,7 @@ class ShardLocalValuesTest {
         "CREATE SCHEMA shard_local",
         "SET search_path = shard_local",
         "CREATE TYPE level AS ENUM ('low', 'high')",
+        "CREATE TABLE units (id int PRIMARY KEY) WITH (reference = true)",
         "CREATE TYPE pair AS (x int, y int)",
         "CREATE TYPE event AS (at timestamptz)",
         "CREATE DOMAIN stamp AS timestamptz DEFAULT now()",
@@ -327,5 +331,53 @@ class ShardLocalValuesTest {
         "DO $$ BEGIN CREATE TYPE mood AS ENUM ('calm'); EXCEPTION WHEN duplicate_object THEN null; END $$";
     Sql.executeSql(connection, block, block);
     assertThat(Sql.queryRows(connection, "SELECT 'calm'::mood FROM samples")).hasSize(200);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT xmin FROM samples WHERE id = 1",
+        "SELECT s.cmin FROM samples s",
+        "SELECT (SELECT xmax) FROM samples WHERE id = 1",
+        "UPDATE samples SET note = '' WHERE id = 1 AND xmin = '7'",
+        "INSERT INTO samples (id) VALUES (0) RETURNING xmin",
+        "SELECT xmin FROM units",
+        "SELECT u.ctid FROM units u JOIN samples USING (id) WHERE samples.id = 1"
+      })
+  void refusesSystemColumnThatDiffersBetweenShards(String sql) {
+    Sql.assertSqlState("0A000", connection, sql);
+  }
+
+  @Test
+  void readsSystemColumnsOfOneShard() throws SQLException {
+    assertThat(
+            Sql.queryLong(
+                connection, "SELECT count(xmin::text) FROM pg_class WHERE oid = 'units'::regclass"))
+        .isOne();
+    assertThat(
+            Sql.queryLong(connection, "SELECT max(xmin) FROM (SELECT id AS xmin FROM samples) s"))
+        .isEqualTo(200);
+    assertThat(Sql.queryRows(connection, "EXPLAIN SELECT ctid FROM units").toString())
+        .contains("bucket=0");
+  }
+
+  @Test
+  void concurrentClientsGetTheirOwnTransactionIds() throws Exception {
+    Sql.executeSql(connection, "CREATE TABLE audits (xid bigint DEFAULT txid_current() UNIQUE)");
+    Callable<Void> client =
+        () -> {
+          try (Connection session = cluster.openConnection()) {
+            for (int index = 0; index < 100; index++) {
+              Sql.executeSql(session, "INSERT INTO shard_local.audits DEFAULT VALUES");
+            }
+          }
+          return null;
+        };
+    try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (var result : executor.invokeAll(Collections.nCopies(16, client))) {
+        result.get();
+      }
+    }
+    assertThat(Sql.queryLong(connection, "SELECT count(*) FROM audits")).isEqualTo(1600);
   }
 }

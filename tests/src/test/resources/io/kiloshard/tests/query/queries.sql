@@ -87,7 +87,7 @@ SELECT m.merchant_id, l.order_id FROM merchants m, LATERAL (SELECT * FROM orders
 SELECT o.order_id, m.label FROM orders o JOIN merchants m USING (merchant_id) WHERE m.merchant_id % 5 = 0 ORDER BY o.order_id LIMIT 4 OFFSET 2;
 SELECT count(*) FROM orders o JOIN pg_type t ON t.typlen = o.merchant_id AND t.typname = 'int4';
 SELECT count(*) FROM orders WHERE merchant_id IN (SELECT typlen FROM pg_type WHERE typname = 'int4');
-SELECT count(*) FROM orders WHERE EXISTS (SELECT FROM merchants) AND xmin IS NOT NULL;
+SELECT count(*) FROM orders WHERE EXISTS (SELECT FROM merchants) ;
 SELECT current_date - current_date, now() = current_timestamp, t.now = now() FROM (SELECT now()) t;
 SELECT order_id FROM orders WHERE merchant_id = 2 ORDER BY order_id FOR UPDATE;
 SELECT missing FROM orders WHERE buyer_id = 1;

@@ -1,0 +1,96 @@
+package io.kiloshard.sql.analysis;
+
+import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.catalog.Column;
+import io.kiloshard.core.catalog.ForeignKey;
+import io.kiloshard.core.catalog.Table;
+import io.kiloshard.core.catalog.TableName;
+import io.kiloshard.sql.syntax.Insert;
+import io.kiloshard.sql.syntax.Modification;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/** Finds the tables that a statement's writes reach through foreign key checks and actions. */
+final class ForeignKeyReach {
+  final Set<TableName> checkedTables = new LinkedHashSet<>();
+  final Set<TableName> changedTables = new LinkedHashSet<>();
+
+  /** Whether the sets are incomplete, as with a trigger. */
+  boolean hasUnknownChecks;
+
+  boolean hasUnknownChanges;
+
+  /** Whether a reached row can have another shard key than the written row. */
+  boolean crossesShardKeys;
+
+  private final Catalog catalog;
+
+  ForeignKeyReach(Analysis analysis) {
+    catalog = analysis.catalog();
+    for (Block write : analysis.writes()) {
+      Table table = write.findWrittenTable();
+      if (table == null) {
+        hasUnknownChecks = true;
+        hasUnknownChanges = true;
+        continue;
+      }
+      var assigned = new HashSet<String>();
+      write.statement.getAssignments().forEach(assignment -> assigned.addAll(assignment.columns()));
+      if (!assigned.isEmpty()) {
+        table.columns().stream()
+            .filter(column -> column.generation() == Column.Generation.COMPUTED)
+            .forEach(column -> assigned.add(column.name()));
+      }
+      Predicate<List<String>> isAssigned = columns -> !Collections.disjoint(assigned, columns);
+      boolean deletes =
+          write.statement instanceof Modification modification && modification.mayDelete();
+      addWrite(
+          table,
+          write.statement instanceof Insert ? _ -> true : isAssigned,
+          deletes ? _ -> true : isAssigned);
+    }
+    crossesShardKeys |= hasUnknownChecks;
+  }
+
+  /** The predicates tell whether the write can store, or remove, a value of the given columns. */
+  private void addWrite(
+      Table table, Predicate<List<String>> storesKey, Predicate<List<String>> removesKey) {
+    if (table.foreignKeys() == null
+        || !Collections.disjoint(
+            table.traits(),
+            List.of(Table.Trait.TRIGGERS, Table.Trait.PARTITIONED, Table.Trait.PARTITION))) {
+      hasUnknownChecks = true;
+      hasUnknownChanges |= table.hasIndirectWrites();
+      return;
+    }
+    for (ForeignKey key : table.foreignKeys()) {
+      if (storesKey.test(key.columns())) {
+        catalog.findTable(key.target()).ifPresent(target -> addCheck(target, table, key, target));
+      }
+    }
+    for (Table other : catalog.tables()) {
+      for (ForeignKey key :
+          Objects.requireNonNullElse(other.foreignKeys(), List.<ForeignKey>of())) {
+        if (key.target().equals(table.name()) && removesKey.test(key.targetColumns())) {
+          addCheck(other, other, key, table);
+          if (key.hasAction() && changedTables.add(other.name())) {
+            addWrite(other, _ -> true, _ -> true);
+          }
+        }
+      }
+    }
+  }
+
+  private void addCheck(Table checked, Table referencing, ForeignKey key, Table target) {
+    checkedTables.add(checked.name());
+    int keyIndex = referencing.isDistributed() ? key.columns().indexOf(referencing.shardKey()) : -1;
+    boolean sharesKey =
+        keyIndex >= 0 && key.targetColumns().get(keyIndex).equals(target.shardKey());
+    crossesShardKeys |= !sharesKey && checked.kind() != Table.Kind.REFERENCE;
+  }
+}
