@@ -113,6 +113,15 @@ function renderStatus(status) {
     'Prepared on': (transaction) => transaction.shard,
     'Decided by': (transaction) => transaction.decision_shard,
   });
+  renderTable('old-transactions', status.old_transactions, {
+    Transaction: (transaction) => transaction.id,
+    Shard: (transaction) => transaction.shard,
+    Seconds: (transaction) => Math.floor(transaction.age_millis / 1000),
+    User: (transaction) => transaction.user,
+    State: (transaction) => transaction.state,
+    'Blocked by': (transaction) => transaction.blocked_by.join(', '),
+    Query: (transaction) => transaction.query,
+  });
 }
 
 async function fetchJson(path) {

@@ -10,6 +10,7 @@ import io.kiloshard.agent.execution.ProxyConnection;
 import io.kiloshard.agent.execution.ShardExecutor;
 import io.kiloshard.agent.move.ShardMoves;
 import io.kiloshard.agent.pacing.BatchPacer;
+import io.kiloshard.agent.recovery.OldTransactionReporter;
 import io.kiloshard.agent.recovery.Recovery;
 import io.kiloshard.agent.replication.ReplicatedPrimary;
 import io.kiloshard.agent.runtime.AgentContext;
@@ -110,6 +111,7 @@ public final class AgentServer implements AutoCloseable {
         runtime -> ShardExecutor.install(runtime, witness, pacer, pinner, pages.getCache()));
     ReplicatedPrimary.install(context);
     ShardMoves.install(context);
+    OldTransactionReporter.install(context);
 
     closeActions.add(Recovery.install(context)::close);
   }

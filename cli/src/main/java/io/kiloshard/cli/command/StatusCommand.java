@@ -30,10 +30,11 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "status",
-    description = "Show nodes, shards, bucket moves and unresolved transactions.")
+    description = "Show nodes, shards, bucket moves, and old and unresolved transactions.")
 final class StatusCommand implements Callable<Integer> {
   private static final ClusterStatus UNKNOWN_STATUS =
-      new ClusterStatus(false, 0, List.of(), MovePlan.EMPTY, List.of(), Map.of(), List.of());
+      new ClusterStatus(
+          false, 0, List.of(), MovePlan.EMPTY, List.of(), Map.of(), List.of(), List.of());
 
   @Mixin ClusterOptions options;
 
@@ -152,6 +153,19 @@ final class StatusCommand implements Callable<Integer> {
         status.unresolvedTransactions(),
         transaction -> List.of(transaction.id(), transaction.shard(), transaction.decisionShard()));
     status.listObstacles().forEach(obstacle -> output.println("Not progressing: " + obstacle));
+    TextTable.printTable(
+        output,
+        List.of("OLD TRANSACTION", "SHARD", "AGE", "USER", "STATE", "BLOCKED BY", "QUERY"),
+        status.oldTransactions(),
+        transaction ->
+            List.of(
+                transaction.id(),
+                transaction.shard(),
+                transaction.ageMillis() / 1000 + " s",
+                transaction.user(),
+                transaction.state(),
+                transaction.blockedBy().isEmpty() ? "-" : String.join(",", transaction.blockedBy()),
+                transaction.query()));
     if (!status.shards().isEmpty()) {
       output.printf(
           "Routing version %d%s; %d buckets to move%s; %d unresolved transactions%n",

@@ -6,6 +6,7 @@ import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.core.rpc.ControlClient;
 import io.kiloshard.core.rpc.Empty;
 import io.kiloshard.core.shard.LoadReport;
+import io.kiloshard.core.shard.OldTransactions;
 import io.kiloshard.core.shard.PreparedName;
 import io.kiloshard.core.shard.PreparedTransactions;
 import java.net.InetSocketAddress;
@@ -45,6 +46,12 @@ public final class AgentClient {
         PreparedTransactions.METHOD,
         PreparedTransactions.class,
         PreparedTransactions::namesByShard);
+  }
+
+  /** Returns the old open transactions by shard ID. */
+  public Map<Integer, List<OldTransactions.Entry>> fetchOldTransactions(RoutingTable table) {
+    return fetchFromAgents(
+        table, OldTransactions.METHOD, OldTransactions.class, OldTransactions::entriesByShard);
   }
 
   /** Returns the statement counters by shard ID. */

@@ -1,6 +1,7 @@
 package io.kiloshard.controller.status;
 
 import io.kiloshard.controller.state.MovePlan;
+import io.kiloshard.core.shard.OldTransactions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +21,8 @@ public record ClusterStatus(
     MovePlan plan,
     List<Move> moves,
     Map<String, String> jobErrors,
-    List<Transaction> unresolvedTransactions) {
+    List<Transaction> unresolvedTransactions,
+    List<OldTransaction> oldTransactions) {
   public static final String METHOD = "controller.get_status";
 
   /**
@@ -84,6 +86,16 @@ public record ClusterStatus(
     }
     return obstacles;
   }
+
+  /** An {@link OldTransactions.Entry} with the name of its shard. */
+  public record OldTransaction(
+      String id,
+      String shard,
+      long ageMillis,
+      String user,
+      String state,
+      List<String> blockedBy,
+      String query) {}
 
   public Shard getShard(String name) {
     return findShard(name)

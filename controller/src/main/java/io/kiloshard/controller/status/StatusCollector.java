@@ -7,8 +7,10 @@ import io.kiloshard.core.move.BucketReport;
 import io.kiloshard.core.routing.RoutingTable;
 import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.core.routing.ShardNode;
+import io.kiloshard.core.shard.OldTransactions;
 import io.kiloshard.core.shard.PreparedName;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -46,7 +48,8 @@ public final class StatusCollector {
         plan,
         describeMoves(table, reports),
         state.getCachedJobErrors(),
-        listTransactions(table));
+        listTransactions(table),
+        listOldTransactions(table));
   }
 
   private ClusterStatus.Shard describeShard(
@@ -104,6 +107,28 @@ public final class StatusCollector {
                         getShardName(table, name.decisionShardId())));
               }
             });
+    return transactions;
+  }
+
+  private List<ClusterStatus.OldTransaction> listOldTransactions(RoutingTable table) {
+    List<ClusterStatus.OldTransaction> transactions = new ArrayList<>();
+    agents
+        .fetchOldTransactions(table)
+        .forEach(
+            (shardId, entries) -> {
+              for (OldTransactions.Entry entry : entries) {
+                transactions.add(
+                    new ClusterStatus.OldTransaction(
+                        entry.id(),
+                        getShardName(table, shardId),
+                        entry.ageMillis(),
+                        entry.user(),
+                        entry.state(),
+                        entry.blockedBy(),
+                        entry.query()));
+              }
+            });
+    transactions.sort(Comparator.comparingLong(ClusterStatus.OldTransaction::ageMillis).reversed());
     return transactions;
   }
 

@@ -1,0 +1,20 @@
+package io.kiloshard.core.shard;
+
+import java.util.List;
+import java.util.Map;
+
+/** An agent's reply to {@link #METHOD}: each shard's oldest open transactions, oldest first. */
+public record OldTransactions(Map<Integer, List<Entry>> entriesByShard) {
+  public static final String METHOD = "agent.list_old_transactions";
+
+  /**
+   * One shard's part of a transaction.
+   *
+   * @param id the same on every shard, or "pid N" for a session that the agent did not open
+   * @param state as in {@code pg_stat_activity}
+   * @param blockedBy the IDs of the transactions whose locks it waits for, or "prepared"
+   * @param query the start of its running or last statement
+   */
+  public record Entry(
+      String id, long ageMillis, String user, String state, List<String> blockedBy, String query) {}
+}
