@@ -1,5 +1,6 @@
 package io.kiloshard.tests.client;
 
+import static io.kiloshard.tests.harness.Sql.queryRows;
 import static io.kiloshard.tests.harness.Sql.assertSqlState;
 import static io.kiloshard.tests.harness.Sql.executeSql;
 import static io.kiloshard.tests.harness.Sql.queryLong;
@@ -206,6 +207,38 @@ class SecureClusterTest {
               SQLException.class,
               error ->
                   assertThat(error.getSQLState()).as("%s: %s", sql, error).isIn("42501", "0A000"));
+    }
+  }
+
+  /** Calls on the shard itself, so the result also holds for SQL that no proxy has inspected. */
+  @Test
+  void clientRolesCanWriteNoBookkeeping() throws SQLException {
+    try (Connection shard = cluster.openShardConnection("shard-0")) {
+      executeSql(shard, "SET SESSION AUTHORIZATION kiloshard");
+      assertThat(
+              queryRows(
+                  shard,
+                  """
+                  SELECT relname FROM pg_class WHERE relnamespace = 'kiloshard'::regnamespace
+                     AND CASE relkind WHEN 'S' THEN has_sequence_privilege(oid, 'USAGE, UPDATE')
+                         ELSE has_table_privilege(oid, 'INSERT, UPDATE, DELETE, TRUNCATE, TRIGGER') END
+                  """))
+          .isEmpty();
+      List<List<String>> calls =
+          queryRows(
+              shard,
+              """
+              SELECT format('kiloshard.%I(%s)', proname,
+                            (SELECT string_agg('NULL::' || type::regtype, ', ') FROM unnest(proargtypes) type))
+                FROM pg_proc
+               WHERE pronamespace = 'kiloshard'::regnamespace AND prosecdef AND provolatile = 'v'
+                 AND prorettype <> 'trigger'::regtype
+              """);
+      assertThat(calls).contains(List.of("kiloshard.mark_commit()"));
+      for (List<String> call : calls) {
+        assertSqlState("42501", shard, "SELECT " + call.getFirst());
+      }
+      assertSqlState("42501", shard, "SELECT pg_logical_emit_message(true, 'prefix', 'content')");
     }
   }
 

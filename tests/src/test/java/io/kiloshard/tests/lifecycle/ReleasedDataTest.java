@@ -1,0 +1,186 @@
+package io.kiloshard.tests.lifecycle;
+
+import static io.kiloshard.tests.harness.Sql.assertSqlState;
+import static io.kiloshard.tests.harness.Sql.executeSql;
+import static io.kiloshard.tests.harness.Sql.queryLong;
+import static io.kiloshard.tests.harness.Sql.queryRows;
+import static io.kiloshard.tests.harness.Sql.queryString;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.kiloshard.cli.local.LocalTopology;
+import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.config.ConfigFile;
+import io.kiloshard.core.config.NodeConfig;
+import io.kiloshard.core.config.Role;
+import io.kiloshard.core.json.Json;
+import io.kiloshard.core.postgres.PostgresInstallation;
+import io.kiloshard.core.testing.Polling;
+import io.kiloshard.metadata.MetadataStore;
+import io.kiloshard.tests.harness.EmptyCluster;
+import io.kiloshard.tests.harness.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** Opens the data that commit 635fd07 wrote. The fixture's README describes its state. */
+class ReleasedDataTest {
+  private static final Path FIXTURE = Path.of("src/test/resources/cluster-635fd07");
+  private static final int MOVING_BUCKET = 469;
+
+  /** The columns, functions and privileges of the bookkeeping schema. */
+  private static final String DESCRIBE_SCHEMA =
+      """
+      SELECT concat_ws(' ', c.relname, c.relacl, attname, atttypid::regtype)
+        FROM pg_class c JOIN pg_attribute ON attrelid = c.oid
+       WHERE relnamespace = 'kiloshard'::regnamespace AND attnum > 0
+       UNION ALL
+      SELECT concat_ws(' ', pg_get_functiondef(oid), proacl) FROM pg_proc
+       WHERE pronamespace = 'kiloshard'::regnamespace AND prokind <> 'a'
+       ORDER BY 1
+      """;
+
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void startCluster() throws IOException {
+    EmptyCluster empty = EmptyCluster.create();
+    cluster = empty.cluster();
+    LocalTopology topology = LocalTopology.create(empty.firstPort(), 1, 1);
+    topology.addShard(0, false);
+    topology.addShard(0, false);
+    ClusterConfig config = topology.createConfig(cluster.getDirectory());
+    ConfigFile.writeConfig(cluster.getConfigFile(), config);
+    List<NodeConfig> storageNodes =
+        config.nodes().stream()
+            .filter(node -> node.role() == Role.SHARD || node.role() == Role.METADATA)
+            .toList();
+    config.nodes().forEach(node -> cluster.stopNode(node.name()));
+    for (NodeConfig node : storageNodes) {
+      cluster.startNode(node.name());
+    }
+    cluster.waitUntilReady();
+    for (NodeConfig node : config.getNodes(Role.SHARD)) {
+      loadDump(config, node);
+    }
+    loadMetadata(config);
+    cluster.runCommand("up");
+    cluster.runCommand("moves", "throttle", "0");
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void resolvesPreparedTransactionsByTheirDecisions() throws SQLException {
+    Polling.waitUntil(
+        "no transaction is prepared",
+        () -> cluster.queryShards("SELECT gid FROM pg_prepared_xacts").isEmpty());
+    try (Connection connection = cluster.openConnection()) {
+      assertThat(
+              queryRows(
+                  connection, "SELECT balance FROM accounts WHERE account_id < 5 ORDER BY account_id"))
+          .containsExactly(List.of("90"), List.of("100"), List.of("110"), List.of("100"));
+    }
+  }
+
+  @Test
+  void finishesTheMove() throws SQLException {
+    waitForMove();
+    try (Connection connection = cluster.openConnection()) {
+      assertThat(queryLong(connection, "SELECT kiloshard.get_bucket(100)")).isEqualTo(MOVING_BUCKET);
+      assertThat(queryLong(connection, "SELECT sum(amount) FROM orders WHERE buyer_id = 100"))
+          .isEqualTo(8 + 16 + 24 + 32 + 40);
+      assertThat(queryLong(connection, "SELECT sum(amount) FROM orders WHERE buyer_id < 200"))
+          .isEqualTo(820);
+    }
+  }
+
+  @Test
+  void keepsTablesIdsAndTheGlobalIndexWorking() throws SQLException {
+    String page = "SELECT amount FROM orders WHERE merchant_id = 1 ORDER BY created_at DESC LIMIT 2";
+    try (Connection connection = cluster.openConnection()) {
+      assertThat(queryRows(connection, page)).containsExactly(List.of("37"), List.of("33"));
+      long highestId = queryLong(connection, "SELECT max(order_id) FROM orders");
+      // The fixture's clock may be ahead of this host's.
+      String insert =
+          """
+          INSERT INTO orders (buyer_id, merchant_id, amount, currency, created_at)
+          VALUES (200, 1, 5, '%s', '2200-01-01') RETURNING order_id
+          """;
+      assertThat(queryLong(connection, insert.formatted("USD"))).isGreaterThan(highestId);
+      assertSqlState("23503", connection, insert.formatted("JPY"));
+      assertThat(queryRows(connection, page)).containsExactly(List.of("5"), List.of("37"));
+      assertThat(queryLong(connection, "SELECT count(*) FROM large_orders")).isEqualTo(10);
+      assertThat(queryString(connection, "INSERT INTO notes (body) VALUES ('x') RETURNING note_id"))
+          .isEqualTo("3");
+    }
+  }
+
+  @Test
+  void newShardReplaysTheOldLogAndHasTheMigratedSchema() throws SQLException {
+    waitForMove();
+    try (Connection connection = cluster.openConnection()) {
+      executeSql(connection, "ALTER TABLE orders ADD COLUMN note text");
+      cluster.runCommand("shard", "add");
+      assertThat(queryLong(connection, "SELECT sum(amount) FROM orders WHERE buyer_id < 200"))
+          .isEqualTo(820);
+    }
+    try (Connection migrated = cluster.openShardConnection("shard-0");
+        Connection created = cluster.openShardConnection("shard-2")) {
+      assertThat(queryRows(migrated, DESCRIBE_SCHEMA))
+          .containsExactlyInAnyOrderElementsOf(queryRows(created, DESCRIBE_SCHEMA));
+    }
+  }
+
+  private static void waitForMove() {
+    Polling.waitUntil(
+        "the move has ended", () -> cluster.getStatus().at("/plan/targets_by_bucket").isEmpty());
+  }
+
+  private static void loadDump(ClusterConfig config, NodeConfig node) throws IOException {
+    var psql =
+        new ProcessBuilder(
+            PostgresInstallation.findInstallation().getProgram("psql").toString(),
+            "--no-psqlrc",
+            "--set=ON_ERROR_STOP=1",
+            "--host=" + node.host(),
+            "--port=" + node.port(),
+            "--username=" + ClusterConfig.SUPERUSER_NAME,
+            "--dbname=template1",
+            "--command=DROP DATABASE kiloshard WITH (FORCE)",
+            "--file=" + FIXTURE.resolve("schema.sql"),
+            "--command=SET session_replication_role = replica",
+            "--file=" + FIXTURE.resolve(node.name() + ".sql"));
+    psql.environment().put("PGPASSWORD", config.deriveShardPassword(ClusterConfig.SUPERUSER_NAME));
+    PostgresInstallation.runToCompletion(psql, "");
+  }
+
+  /** Stores the records as they are, except for the addresses. */
+  private static void loadMetadata(ClusterConfig config) throws IOException {
+    JsonNode records =
+        Json.decode(Files.readAllBytes(FIXTURE.resolve("metadata.json")), JsonNode.class);
+    for (JsonNode shard : records.at("/routing/shards")) {
+      NodeConfig node = config.getNode(shard.get("name").asText());
+      ((ObjectNode) shard).putPOJO("nodes", List.of(config.createShardNode(node)));
+    }
+    List<NodeConfig> idServers = config.getNodes(Role.ID_SERVER);
+    for (int number = 0; number < idServers.size(); number++) {
+      ((ObjectNode) records.get("id-ceilings/" + number).at("/holder/address"))
+          .put("port", idServers.get(number).rpcPort());
+    }
+    try (MetadataStore store = MetadataStore.connect(config)) {
+      Polling.waitUntil("ZooKeeper is connected", store::isConnected);
+      records.properties().forEach(entry -> store.createRecord(entry.getKey(), entry.getValue()));
+    }
+  }
+}
