@@ -336,7 +336,8 @@ BEGIN
              proname, pg_get_function_arguments(oid), prorettype::regtype,
              CASE pronargs WHEN 1 THEN '$2' ELSE '$2, $3' END,
              CASE prorettype WHEN 'void'::regtype THEN 'PERFORM' ELSE 'RETURN' END)
-      FROM pg_proc WHERE proname ~ '^pg_(try_)?advisory_xact_lock'
+      FROM pg_proc
+     WHERE proname ~ '^pg_(try_)?advisory_xact_lock' AND pronamespace = 'pg_catalog'::regnamespace
   LOOP
     EXECUTE definition;
   END LOOP;

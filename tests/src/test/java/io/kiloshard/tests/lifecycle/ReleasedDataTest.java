@@ -88,7 +88,8 @@ class ReleasedDataTest {
     try (Connection connection = cluster.openConnection()) {
       assertThat(
               queryRows(
-                  connection, "SELECT balance FROM accounts WHERE account_id < 5 ORDER BY account_id"))
+                  connection,
+                  "SELECT balance FROM accounts WHERE account_id < 5 ORDER BY account_id"))
           .containsExactly(List.of("90"), List.of("100"), List.of("110"), List.of("100"));
     }
   }
@@ -97,7 +98,8 @@ class ReleasedDataTest {
   void finishesTheMove() throws SQLException {
     waitForMove();
     try (Connection connection = cluster.openConnection()) {
-      assertThat(queryLong(connection, "SELECT kiloshard.get_bucket(100)")).isEqualTo(MOVING_BUCKET);
+      assertThat(queryLong(connection, "SELECT kiloshard.get_bucket(100)"))
+          .isEqualTo(MOVING_BUCKET);
       assertThat(queryLong(connection, "SELECT sum(amount) FROM orders WHERE buyer_id = 100"))
           .isEqualTo(8 + 16 + 24 + 32 + 40);
       assertThat(queryLong(connection, "SELECT sum(amount) FROM orders WHERE buyer_id < 200"))
@@ -107,7 +109,8 @@ class ReleasedDataTest {
 
   @Test
   void keepsTablesIdsAndTheGlobalIndexWorking() throws SQLException {
-    String page = "SELECT amount FROM orders WHERE merchant_id = 1 ORDER BY created_at DESC LIMIT 2";
+    String page =
+        "SELECT amount FROM orders WHERE merchant_id = 1 ORDER BY created_at DESC LIMIT 2";
     try (Connection connection = cluster.openConnection()) {
       assertThat(queryRows(connection, page)).containsExactly(List.of("37"), List.of("33"));
       long highestId = queryLong(connection, "SELECT max(order_id) FROM orders");
