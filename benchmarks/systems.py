@@ -189,6 +189,9 @@ def create_shardingsphere_server_config(password):
 
 def create_shardingsphere_database_config(password, options):
     shard_keys = {"orders": "buyer_id", "accounts": "account_id"}
+    if options.variant in ("checkout", "hot-stock", "marketplace"):
+        # Each shard's generated order IDs equal its index modulo the shard count.
+        shard_keys |= {"order_items": "order_id", "stock": "product_id"}
     data_sources = {
         f"ds_{index}": {
             "url": f"jdbc:postgresql://{HOST}:{options.port + 1 + index}/postgres?sslmode=disable",
@@ -224,7 +227,8 @@ def start_shardingsphere(directory, options):
     with start_postgresql(directory, options, options.shards) as shards:
         load_arguments = [*shards.load_arguments, "--modulo-shards", "--replace"]
         # The proxy reads the table definitions when it starts.
-        run_command(KILOSHARD, "bench", "load", "--orders=1000", *load_arguments)
+        run_command(KILOSHARD, "bench", "load", "--orders=1000", f"--variant={options.variant}",
+                    *load_arguments)
         password = (directory / "password").read_text()
         shutil.copy(project / "logback.xml", directory)
         (directory / "global.yaml").write_text(

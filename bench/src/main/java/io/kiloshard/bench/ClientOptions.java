@@ -1,6 +1,7 @@
 package io.kiloshard.bench;
 
 import io.kiloshard.bench.data.Dataset;
+import io.kiloshard.bench.data.Variant;
 import io.kiloshard.bench.run.CpuMeter;
 import io.kiloshard.bench.run.LoadRun;
 import io.kiloshard.bench.run.OperationClass;
@@ -48,6 +49,11 @@ final class ClientOptions {
 
   LoadRun createRun(
       Dataset dataset, double rate, Map<OperationClass, Double> mix, boolean audited) {
+    if (dataset.getVariant() == Variant.SMALL_POOL && connectionCount != Variant.SMALL_POOL_SIZE) {
+      throw new IllegalArgumentException(
+          "variant small-pool has %d connections, but --connections is %d"
+              .formatted(Variant.SMALL_POOL_SIZE, connectionCount));
+    }
     var options =
         new RunOptions(
             target.getEndpoints(),

@@ -9,7 +9,7 @@ import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "load", description = "Create and fill the tables orders and accounts.")
+@Command(name = "load", description = "Create and fill the workload's tables.")
 final class LoadCommand implements Callable<Integer> {
   @Mixin private EndpointOptions target;
   @Mixin private DatasetOptions data;
@@ -36,7 +36,7 @@ final class LoadCommand implements Callable<Integer> {
     var loader = new Loader(target.getEndpoints(), dataset, connectionCount);
     if (!replace && loader.hasExistingTables()) {
       throw new IllegalStateException(
-          "table orders or accounts already exists; pass --replace to drop it");
+          "one of the tables " + Loader.TABLE_NAMES + " already exists; pass --replace to drop it");
     }
     long startNanos = System.nanoTime();
     if (moduloShards) {

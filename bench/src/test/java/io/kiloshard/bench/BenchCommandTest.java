@@ -102,6 +102,42 @@ class BenchCommandTest {
     expectFailure(SHORT_RUN + " --mix=" + mix, expectedViolation);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "small-pool,--connections=64",
+    "checkout,--simple-protocol",
+    "hot-stock,--hot-products=1",
+    "long-tail,--rate=2000",
+    "marketplace,--json"
+  })
+  void acceptsCorrectAnswersOfVariants(String variant, String runOption) {
+    expectSuccess("load --replace --variant=" + variant);
+    expectSuccess("run --warm-up=0 --duration=1 --variant=" + variant + " " + runOption);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          CREATE RULE lose AS ON UPDATE TO stock DO INSTEAD NOTHING | place_order | command tag UPDATE 0
+          CREATE RULE repeat AS ON INSERT TO order_items DO ALSO UPDATE stock SET quantity = 9e8 WHERE product_id = 1 \
+          | place_order | sum(-quantity) of stock
+          CREATE RULE lose AS ON UPDATE TO stock DO ALSO DELETE FROM order_items WHERE line_number = 2 \
+          | place_order | count(*) of order_items
+          UPDATE orders SET order_number = upper(order_number) | update_status | 0 rows for order
+          UPDATE orders SET status = 0 | get_order | wrong contents
+          DELETE FROM orders WHERE status > 0 | merchant_page | missing
+          DELETE FROM orders WHERE order_id % 7 = 0 | transfer | merchant ranking
+          """)
+  void detectsFaultsOfVariants(String corruption, String operation, String expectedViolation)
+      throws SQLException {
+    expectSuccess("load --replace --variant=marketplace");
+    executeSql(corruption);
+    expectFailure(
+        SHORT_RUN + " --variant=marketplace --mix=" + operation + "=1", expectedViolation);
+  }
+
   @Test
   void detectsShiftedDeepPage() throws SQLException {
     expectSuccess("load --replace");

@@ -1,6 +1,8 @@
 package io.kiloshard.bench.check;
 
 import io.kiloshard.bench.data.Endpoint;
+import io.kiloshard.bench.data.Loader;
+import io.kiloshard.bench.data.Variant;
 import java.math.BigDecimal;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -21,6 +23,9 @@ import java.util.stream.Stream;
  * Compares the change of whole-table totals with the writes of a run, to find lost or doubled ones.
  */
 public final class Audit {
+  /** Keeps a sum of order IDs within a long. */
+  public static final long ID_MODULUS = 1_000_003;
+
   /** A total over a whole table. */
   public enum Total {
     ORDER_COUNT("orders", "count(*)"),
@@ -28,7 +33,12 @@ public final class Audit {
     STATUS_SUM("orders", "sum(status)"),
     BALANCE_SUM("accounts", "sum(balance_cents)"),
     /** Each transfer moves money to a higher account ID, so it raises this total. */
-    WEIGHTED_BALANCE_SUM("accounts", "sum(balance_cents * account_id)");
+    WEIGHTED_BALANCE_SUM("accounts", "sum(balance_cents * account_id)"),
+    ITEM_COUNT("order_items", "count(*)"),
+    ITEM_PRODUCT_SUM("order_items", "sum(product_id)"),
+    ITEM_ORDER_SUM("order_items", "sum(order_id % " + ID_MODULUS + ")"),
+    SOLD_COUNT("stock", "sum(-quantity)"),
+    WEIGHTED_SOLD_COUNT("stock", "sum(-quantity * product_id)");
 
     final String table;
     final String expression;
@@ -59,11 +69,12 @@ public final class Audit {
   }
 
   /** Tries the endpoints in turn while one of them or a shard is unavailable, as after a fault. */
-  public static Map<Total, Long> waitForTotals(List<Endpoint> endpoints) throws SQLException {
+  public static Map<Total, Long> waitForTotals(List<Endpoint> endpoints, Variant variant)
+      throws SQLException {
     long deadlineNanos = System.nanoTime() + OUTAGE_TIMEOUT.toNanos();
     for (int attempt = 0; ; attempt++) {
       try {
-        return readTotals(endpoints.get(attempt % endpoints.size()));
+        return readTotals(endpoints.get(attempt % endpoints.size()), variant);
       } catch (SQLException e) {
         if (!String.valueOf(e.getSQLState()).matches(TRANSIENT_SQLSTATES)
             || System.nanoTime() - deadlineNanos > 0) {
@@ -75,11 +86,13 @@ public final class Audit {
   }
 
   /** Reads each total modulo 2^64, which leaves differences exact. */
-  public static Map<Total, Long> readTotals(Endpoint endpoint) throws SQLException {
+  public static Map<Total, Long> readTotals(Endpoint endpoint, Variant variant)
+      throws SQLException {
     var totals = new EnumMap<Total, Long>(Total.class);
     try (Connection connection = endpoint.openConnection();
         Statement statement = connection.createStatement()) {
-      for (String table : List.of("orders", "accounts")) {
+      for (String table :
+          variant.hasCheckout() ? Loader.TABLE_NAMES : List.of("orders", "accounts")) {
         List<Total> columns =
             Stream.of(Total.values()).filter(total -> total.table.equals(table)).toList();
         // ShardingSphere merges only the first of several columns that are all named "sum".

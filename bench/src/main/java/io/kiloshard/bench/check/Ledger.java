@@ -4,6 +4,7 @@ import io.kiloshard.bench.data.Dataset;
 import java.util.Arrays;
 import java.util.LongSummaryStatistics;
 import java.util.concurrent.atomic.AtomicLongArray;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The writes that this generator has had acknowledged, which every later read must show. Placed
@@ -21,7 +22,8 @@ public final class Ledger {
   private static final int CREATED_MICROS = 2;
   private static final int PREVIOUS_OF_BUYER = 3;
   private static final int PREVIOUS_OF_MERCHANT = 4;
-  private static final int FIELD_COUNT = 5;
+  private static final int ORDER_NUMBER = 5;
+  private static final int FIELD_COUNT = 6;
 
   private final Dataset dataset;
   private final PageIndex buyerIndex;
@@ -33,6 +35,7 @@ public final class Ledger {
   /** For each order, the sequence number of its last acknowledged update, then the update count. */
   private final AtomicLongArray[] updateChunks = new AtomicLongArray[CHUNK_COUNT];
 
+  private @Nullable MerchantRanking ranking;
   private volatile int orderCount;
   private volatile long updateSequence;
 
@@ -68,6 +71,20 @@ public final class Ledger {
         : getField(orderIndex, ORDER_ID);
   }
 
+  public long getOrderNumber(int orderIndex) {
+    return orderIndex < dataset.getOrderCount()
+        ? dataset.computeOrderNumber(orderIndex)
+        : getField(orderIndex, ORDER_NUMBER);
+  }
+
+  /** Computes the ranking on the first call. */
+  public synchronized MerchantRanking getRanking() {
+    if (ranking == null) {
+      ranking = new MerchantRanking(this);
+    }
+    return ranking;
+  }
+
   long getCreatedMicros(int orderIndex) {
     return orderIndex < dataset.getOrderCount()
         ? Dataset.computeCreatedMicros(orderIndex)
@@ -99,7 +116,7 @@ public final class Ledger {
   }
 
   public synchronized void recordOrder(
-      long orderId, int buyerId, int merchantId, long createdMicros) {
+      long orderId, int buyerId, int merchantId, long createdMicros, long orderNumber) {
     int orderIndex = orderCount;
     if (placedChunks[orderIndex >> CHUNK_BITS] == null) {
       placedChunks[orderIndex >> CHUNK_BITS] = new long[CHUNK_SIZE * FIELD_COUNT];
@@ -109,7 +126,8 @@ public final class Ledger {
       buyerId,
       createdMicros,
       buyerIndex.lastPlacedOrders.get(buyerId),
-      merchantIndex.lastPlacedOrders.get(merchantId)
+      merchantIndex.lastPlacedOrders.get(merchantId),
+      orderNumber
     };
     System.arraycopy(
         fields,

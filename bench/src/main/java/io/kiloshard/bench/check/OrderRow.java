@@ -39,6 +39,8 @@ public final class OrderRow {
             && dataset
                 .getNote(amountCents)
                 .equals(new String(body, position, noteEnd - position, StandardCharsets.ISO_8859_1))
+            && (status == Dataset.CANCELLED_STATUS)
+                == (isLoaded() && dataset.isCancelled(Dataset.extractOrderIndex(orderId)))
             && (!isLoaded()
                 || createdMicros
                     == Dataset.computeCreatedMicros(Dataset.extractOrderIndex(orderId)));

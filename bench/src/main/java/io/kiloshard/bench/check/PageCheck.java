@@ -25,10 +25,17 @@ public final class PageCheck implements ReadCheck {
   private final long boundOrderId;
   private final int lastPlacedOrder;
   private final long updateSequence;
-  private long minAmountCents;
+  private final PageFilter filter;
 
   /** Creates a check for the rows below a bound, which is Long.MAX_VALUE twice for a first page. */
-  public PageCheck(Ledger ledger, PageIndex index, int key, long boundMicros, long boundOrderId) {
+  public PageCheck(
+      Ledger ledger,
+      PageIndex index,
+      int key,
+      long boundMicros,
+      long boundOrderId,
+      PageFilter filter) {
+    this.filter = filter;
     this.ledger = ledger;
     this.index = index;
     this.key = key;
@@ -36,17 +43,6 @@ public final class PageCheck implements ReadCheck {
     this.boundOrderId = boundOrderId;
     lastPlacedOrder = index.lastPlacedOrders.get(key);
     updateSequence = ledger.getUpdateSequence();
-  }
-
-  /**
-   * Creates a check for the first page of a merchant's orders of at least {@code minAmountCents}.
-   */
-  public static PageCheck createFiltered(Ledger ledger, int merchantId, long minAmountCents) {
-    var check =
-        new PageCheck(
-            ledger, ledger.getPageIndex(true), merchantId, Long.MAX_VALUE, Long.MAX_VALUE);
-    check.minAmountCents = minAmountCents;
-    return check;
   }
 
   @Override
@@ -62,7 +58,7 @@ public final class PageCheck implements ReadCheck {
     long previousOrderId = boundOrderId;
     for (OrderRow row : rows) {
       if (!row.intact
-          || row.amountCents < minAmountCents
+          || !filter.acceptsRow(row)
           || (index.byMerchant ? row.merchantId : row.buyerId) != key) {
         return "wrong contents of order " + row.orderId;
       }
@@ -102,7 +98,7 @@ public final class PageCheck implements ReadCheck {
   }
 
   private boolean isExcluded(int orderIndex) {
-    return minAmountCents > 0 && ledger.computeAmountCents(orderIndex, key) < minAmountCents;
+    return !filter.acceptsOrder(ledger, orderIndex, key);
   }
 
   private @Nullable String checkPlacedOrders(List<OrderRow> rows) {

@@ -2,6 +2,7 @@ package io.kiloshard.bench.data;
 
 import io.kiloshard.core.routing.Buckets;
 import java.time.Instant;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
@@ -17,6 +18,14 @@ public final class Dataset {
   public static final long INITIAL_BALANCE_CENTS = 1_000_000;
   public static final int NOTE_LENGTH = 60;
   public static final int DEFAULT_MERCHANT_COUNT = 10_000;
+  public static final int LONG_TAIL_MERCHANT_COUNT = 2_000_000;
+  public static final int DEFAULT_HOT_PRODUCT_COUNT = 10;
+
+  /** No product sells out, so that every guarded decrement must change its row. */
+  public static final long INITIAL_STOCK = 1_000_000_000;
+
+  /** The final status of a fifth of the long tail's loaded orders. The others count updates. */
+  public static final int CANCELLED_STATUS = 1_000_000_000;
 
   /** Orders share timestamps, so that pages have ties. */
   public static final int ORDERS_PER_TIMESTAMP = 4;
@@ -29,20 +38,37 @@ public final class Dataset {
   private static final double BUYER_EXPONENT = 0.8;
   private static final double MERCHANT_EXPONENT = 0.99;
   private static final int NOTE_COUNT = 251;
+  private static final int MAX_PRODUCT_COUNT = 1_000_000;
+  private static final double PRODUCT_EXPONENT = 0.8;
 
   private final long seed;
   private final int orderCount;
   private final int merchantCount;
   private final KeyType keyType;
+  private final Variant variant;
+  private final int hotProductCount;
+  private final ZipfDistribution products;
   private final ZipfDistribution buyers;
   private final ZipfDistribution merchants;
   private final List<String> notes;
 
   public Dataset(long seed, int orderCount) {
-    this(seed, orderCount, DEFAULT_MERCHANT_COUNT, KeyType.BIGINT);
+    this(
+        seed,
+        orderCount,
+        DEFAULT_MERCHANT_COUNT,
+        KeyType.BIGINT,
+        Variant.STANDARD,
+        DEFAULT_HOT_PRODUCT_COUNT);
   }
 
-  public Dataset(long seed, int orderCount, int maxMerchantCount, KeyType keyType) {
+  public Dataset(
+      long seed,
+      int orderCount,
+      int maxMerchantCount,
+      KeyType keyType,
+      Variant variant,
+      int hotProductCount) {
     if (orderCount < 100 || maxMerchantCount < 1) {
       throw new IllegalArgumentException(
           "a dataset needs at least 100 orders and 1 merchant, but has %d and %d"
@@ -51,7 +77,15 @@ public final class Dataset {
     this.seed = mixBits(seed);
     this.orderCount = orderCount;
     this.keyType = keyType;
-    merchantCount = Math.min(maxMerchantCount, orderCount / 50);
+    this.variant = variant;
+    if (hotProductCount < 1 || hotProductCount > getProductCount()) {
+      throw new IllegalArgumentException(
+          "the hot product count must be in 1..%d, but is %d"
+              .formatted(getProductCount(), hotProductCount));
+    }
+    this.hotProductCount = hotProductCount;
+    products = new ZipfDistribution(getProductCount(), PRODUCT_EXPONENT);
+    merchantCount = Math.min(maxMerchantCount, orderCount / (variant.hasLongTail() ? 5 : 50));
     buyers = new ZipfDistribution(getBuyerCount(), BUYER_EXPONENT);
     merchants = new ZipfDistribution(getMerchantCount(), MERCHANT_EXPONENT);
     var random = new Random(seed);
@@ -83,6 +117,42 @@ public final class Dataset {
     return buyers.drawKey(randomBits);
   }
 
+  public Variant getVariant() {
+    return variant;
+  }
+
+  public int getProductCount() {
+    return Math.min(MAX_PRODUCT_COUNT, orderCount);
+  }
+
+  public int getHotProductCount() {
+    return hotProductCount;
+  }
+
+  public int drawProductId(long randomBits) {
+    return products.drawKey(randomBits);
+  }
+
+  /** Unique, because {@link #mixBits} is a bijection. */
+  public long computeOrderNumber(int orderIndex) {
+    return mixBits(~seed + orderIndex);
+  }
+
+  public static String formatOrderNumber(long number) {
+    return "ORD-" + HexFormat.of().toHexDigits(number);
+  }
+
+  public boolean isCancelled(int orderIndex) {
+    return variant.hasLongTail()
+        && orderIndex < orderCount
+        && computeOrderNumber(orderIndex) % 5 == 0;
+  }
+
+  /** Returns the index of the first order with the creation time of {@code orderIndex}. */
+  public static int alignToTimestamp(int orderIndex) {
+    return orderIndex - orderIndex % ORDERS_PER_TIMESTAMP;
+  }
+
   public int drawMerchantId(long randomBits) {
     return merchants.drawKey(randomBits);
   }
@@ -97,7 +167,11 @@ public final class Dataset {
 
   /** A loaded ID carries its buyer's bucket, as a generated one does. */
   public long computeOrderId(int orderIndex, long buyerId) {
-    return (orderIndex + 1L) * Buckets.COUNT + keyType.computeBucket(buyerId);
+    return computeMinOrderId(orderIndex) + keyType.computeBucket(buyerId);
+  }
+
+  public static long computeMinOrderId(int orderIndex) {
+    return (orderIndex + 1L) * Buckets.COUNT;
   }
 
   public static int extractOrderIndex(long loadedOrderId) {

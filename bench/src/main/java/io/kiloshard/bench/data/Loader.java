@@ -13,11 +13,15 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.IntPredicate;
 import java.util.function.ObjIntConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.postgresql.PGConnection;
 
 /** Replaces the benchmark's tables and fills them with COPY. */
 public final class Loader {
+  public static final List<String> TABLE_NAMES =
+      List.of("orders", "accounts", "order_items", "stock");
+
   private static final int ROWS_PER_COPY = 100_000;
 
   private interface Worker {
@@ -44,9 +48,9 @@ public final class Loader {
           (workerConnection, workerIndex) -> {
             copyOrders(
                 workerConnection, index -> index / ROWS_PER_COPY % connectionCount == workerIndex);
-            copyAccounts(workerConnection, accountId -> accountId % connectionCount == workerIndex);
+            copyAccountsAndStock(workerConnection, key -> key % connectionCount == workerIndex);
           });
-      createIndexes(connection);
+      createIndexes(connection, sharded);
     }
   }
 
@@ -65,18 +69,23 @@ public final class Loader {
           createTables(
               connection,
               false,
-              "START %d INCREMENT %d".formatted(Dataset.MIN_GENERATED_ID + shardIndex, shardCount));
+              "START %d INCREMENT %d"
+                  .formatted(
+                      Math.ceilDiv(Dataset.MIN_GENERATED_ID, shardCount) * shardCount + shardIndex,
+                      shardCount));
           copyOrders(connection, index -> shardIndexes[index] == shardIndex);
-          copyAccounts(connection, accountId -> accountId % shardCount == shardIndex);
-          createIndexes(connection);
+          copyAccountsAndStock(connection, key -> key % shardCount == shardIndex);
+          createIndexes(connection, false);
         });
   }
 
   /** Whether {@link #loadDataset} would drop a table. */
   public boolean hasExistingTables() throws SQLException {
     return hasRows(
-        "SELECT 1 FROM pg_catalog.pg_class"
-            + " WHERE oid IN (to_regclass('orders'), to_regclass('accounts'))");
+        TABLE_NAMES.stream()
+            .map(name -> "to_regclass('" + name + "')")
+            .collect(
+                Collectors.joining(", ", "SELECT 1 FROM pg_catalog.pg_class WHERE oid IN (", ")")));
   }
 
   private boolean hasRows(String query) throws SQLException {
@@ -89,7 +98,7 @@ public final class Loader {
   private void createTables(Connection connection, boolean sharded, String identityOptions)
       throws SQLException {
     try (Statement statement = connection.createStatement()) {
-      statement.execute("DROP TABLE IF EXISTS orders, accounts");
+      statement.execute("DROP TABLE IF EXISTS " + String.join(", ", TABLE_NAMES));
       statement.execute(
           """
           CREATE TABLE orders (
@@ -99,24 +108,50 @@ public final class Loader {
             status       integer NOT NULL,
             amount_cents bigint NOT NULL,
             created_at   timestamptz NOT NULL DEFAULT now(),
-            note         text NOT NULL
+            note         text NOT NULL%s
           ) %s
           """
               .formatted(
                   identityOptions,
                   dataset.getKeyType(),
+                  dataset.getVariant().hasLongTail() ? ", order_number text NOT NULL" : "",
                   sharded ? "WITH (shard_key = 'buyer_id')" : ""));
       statement.execute(
           "CREATE TABLE accounts (account_id bigint PRIMARY KEY, balance_cents bigint NOT NULL)"
               + (sharded ? " WITH (shard_key = 'account_id')" : ""));
+      if (dataset.getVariant().hasCheckout()) {
+        statement.execute(
+            """
+            CREATE TABLE order_items (
+              order_id    bigint,
+              line_number integer,
+              product_id  bigint NOT NULL,
+              quantity    integer NOT NULL,
+              PRIMARY KEY (order_id, line_number)
+            )
+            """
+                + (sharded ? "WITH (shard_key = 'order_id', parent = 'orders')" : ""));
+        statement.execute(
+            "CREATE TABLE stock (product_id bigint PRIMARY KEY, quantity bigint NOT NULL)"
+                + (sharded ? " WITH (shard_key = 'product_id')" : ""));
+      }
     }
   }
 
-  private static void createIndexes(Connection connection) throws SQLException {
+  private void createIndexes(Connection connection, boolean sharded) throws SQLException {
     try (Statement statement = connection.createStatement()) {
       statement.execute("CREATE INDEX ON orders (buyer_id, created_at, order_id)");
-      statement.execute("CREATE INDEX ON orders (merchant_id, created_at, order_id)");
-      statement.execute("VACUUM ANALYZE orders, accounts");
+      boolean hasLongTail = dataset.getVariant().hasLongTail();
+      statement.execute(
+          "CREATE INDEX ON orders (merchant_id, created_at, order_id)"
+              + (sharded && hasLongTail ? " WITH (global = true)" : ""));
+      if (hasLongTail) {
+        statement.execute("ALTER TABLE orders ADD UNIQUE (order_number)");
+      }
+      // Empty statistics of order_items would be misleading.
+      statement.execute(
+          "VACUUM ANALYZE orders, accounts"
+              + (dataset.getVariant().hasCheckout() ? ", stock" : ""));
     }
   }
 
@@ -150,13 +185,20 @@ public final class Loader {
         this::appendOrder);
   }
 
-  private void copyAccounts(Connection connection, IntPredicate idFilter)
+  private void copyAccountsAndStock(Connection connection, IntPredicate idFilter)
       throws SQLException, IOException {
     copyRows(
         connection,
         "accounts",
         IntStream.rangeClosed(1, dataset.getBuyerCount()).filter(idFilter),
-        Loader::appendAccount);
+        (text, key) -> appendQuantity(text, key, Dataset.INITIAL_BALANCE_CENTS));
+    if (dataset.getVariant().hasCheckout()) {
+      copyRows(
+          connection,
+          "stock",
+          IntStream.rangeClosed(1, dataset.getProductCount()).filter(idFilter),
+          (text, key) -> appendQuantity(text, key, Dataset.INITIAL_STOCK));
+    }
   }
 
   private static void copyRows(
@@ -190,12 +232,18 @@ public final class Loader {
     text.append(dataset.getKeyType().formatKey(buyerId))
         .append('\t')
         .append(merchantId)
-        .append("\t0\t");
+        .append('\t')
+        .append(dataset.isCancelled(orderIndex) ? Dataset.CANCELLED_STATUS : 0)
+        .append('\t');
     text.append(amountCents).append('\t').append(Timestamps.formatMicros(createdMicros));
-    text.append('\t').append(dataset.getNote(amountCents)).append('\n');
+    text.append('\t').append(dataset.getNote(amountCents));
+    if (dataset.getVariant().hasLongTail()) {
+      text.append('\t').append(Dataset.formatOrderNumber(dataset.computeOrderNumber(orderIndex)));
+    }
+    text.append('\n');
   }
 
-  private static void appendAccount(StringBuilder text, int accountId) {
-    text.append(accountId).append('\t').append(Dataset.INITIAL_BALANCE_CENTS).append('\n');
+  private static void appendQuantity(StringBuilder text, int key, long quantity) {
+    text.append(key).append('\t').append(quantity).append('\n');
   }
 }

@@ -1,5 +1,6 @@
 package io.kiloshard.bench.run;
 
+import io.kiloshard.bench.data.Dataset;
 import io.kiloshard.bench.data.KeyType;
 import io.kiloshard.bench.data.Timestamps;
 import io.kiloshard.core.catalog.SqlText;
@@ -21,6 +22,10 @@ record Argument(int typeOid, String text) {
 
   static Argument ofText(String text) {
     return new Argument(TypeOids.VARCHAR, text);
+  }
+
+  static Argument ofOrderNumber(long number) {
+    return ofText(Dataset.formatOrderNumber(number));
   }
 
   String toLiteral() {

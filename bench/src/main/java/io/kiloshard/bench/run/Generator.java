@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Schedules the operations of the clients on one event loop. */
 final class Generator {
@@ -36,6 +37,11 @@ final class Generator {
   private final List<Client> clients = new ArrayList<>();
   private final ArrayDeque<Client> idleClients = new ArrayDeque<>();
   private CompletableFuture<Recorder> drained = new CompletableFuture<>();
+
+  /** Runs reports in a closed loop, outside the mix and the rate. */
+  private @Nullable Client reportClient;
+
+  private boolean isReportReconnecting;
   private boolean running;
   private double rate;
   private int busyCount;
@@ -64,6 +70,12 @@ final class Generator {
     return client.connect();
   }
 
+  CompletableFuture<Void> addReportClient(ClientConnector connector) {
+    reportClient = new Client(this, connector);
+    clients.add(reportClient);
+    return reportClient.connect();
+  }
+
   Stream<IdLog> streamIdLogs() {
     return clients.stream().map(client -> client.idLog);
   }
@@ -78,6 +90,9 @@ final class Generator {
           nextArrivalNanos = startNanos;
           measurementStartNanos = startNanos + warmUp.toNanos();
           drained = new CompletableFuture<>();
+          if (reportClient != null && !isReportReconnecting) {
+            startReport(reportClient);
+          }
           startDueOperations();
           if (rate > 0) {
             cancelWhenDrained(
@@ -119,7 +134,9 @@ final class Generator {
     long now = System.nanoTime();
     if (now - measurementStartNanos >= 0) {
       recorder.getLatencies(operation).recordNanos(now - intendedStartNanos);
-      getInterval(now).latencies.recordNanos(now - intendedStartNanos);
+      if (operation != OperationClass.REPORT) {
+        getInterval(now).latencies.recordNanos(now - intendedStartNanos);
+      }
     }
   }
 
@@ -138,8 +155,22 @@ final class Generator {
 
   void finishOperation(Client client) {
     busyCount--;
-    releaseClient(client);
+    if (client.equals(reportClient)) {
+      startReport(client);
+    } else {
+      releaseClient(client);
+    }
     checkDrained();
+  }
+
+  private void startReport(Client client) {
+    isReportReconnecting = running && !client.isOpen();
+    if (isReportReconnecting) {
+      client.reconnect(() -> startReport(client));
+    } else if (running) {
+      busyCount++;
+      client.startOperation(OperationClass.REPORT, System.nanoTime());
+    }
   }
 
   private void checkDrained() {

@@ -5,6 +5,7 @@ import io.kiloshard.bench.check.IdLog;
 import io.kiloshard.bench.check.Ledger;
 import io.kiloshard.bench.data.Dataset;
 import io.kiloshard.bench.data.Endpoint;
+import io.kiloshard.bench.data.Variant;
 import io.kiloshard.core.cpu.LoopPinner;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.net.Transport;
@@ -23,6 +24,7 @@ import java.util.stream.Stream;
 /** A workload that runs in the background until {@link #finishRun}. */
 public final class LoadRun implements AutoCloseable {
   private final RunOptions options;
+  private final Variant variant;
   private final CpuMeter cpuMeter;
   private final Audit audit = new Audit();
   private final EventLoopGroup loops;
@@ -38,7 +40,12 @@ public final class LoadRun implements AutoCloseable {
   public LoadRun(Dataset dataset, RunOptions options, CpuMeter cpuMeter) {
     this.options = options;
     this.cpuMeter = cpuMeter;
+    variant = dataset.getVariant();
     var ledger = new Ledger(dataset);
+    if (variant == Variant.MARKETPLACE) {
+      // Computing it later would stall an event loop.
+      ledger.getRanking();
+    }
     loops = Transport.createEventLoopGroup("generator", options.threadCount());
     loops.forEach(
         loop ->
@@ -59,7 +66,7 @@ public final class LoadRun implements AutoCloseable {
   public void connectClients() throws SQLException {
     List<Endpoint> endpoints = options.endpoints();
     if (options.audited()) {
-      initialTotals = Audit.readTotals(endpoints.getFirst());
+      initialTotals = Audit.readTotals(endpoints.getFirst(), variant);
     }
     List<ClientConnector> connectors = endpoints.stream().map(Endpoint::createConnector).toList();
     var connected = new CompletableFuture<?>[generators.size()];
@@ -70,6 +77,11 @@ public final class LoadRun implements AutoCloseable {
       connected[generatorIndex] =
           connected[generatorIndex].thenCompose(
               _ -> generators.get(generatorIndex).addClient(connector));
+    }
+    if (variant == Variant.MARKETPLACE) {
+      connected[0] =
+          connected[0].thenCompose(
+              _ -> generators.getFirst().addReportClient(connectors.getFirst()));
     }
     try {
       CompletableFuture.allOf(connected).join();
@@ -109,7 +121,8 @@ public final class LoadRun implements AutoCloseable {
         .ifPresent(id -> lastPhase.recorder.recordWrongAnswer("ID " + id + " was issued twice"));
     if (options.audited()) {
       lastPhase.auditEpochMillis = System.currentTimeMillis();
-      lastPhase.audit = audit.createResult(initialTotals, Audit.waitForTotals(options.endpoints()));
+      lastPhase.audit =
+          audit.createResult(initialTotals, Audit.waitForTotals(options.endpoints(), variant));
     }
     return lastPhase;
   }

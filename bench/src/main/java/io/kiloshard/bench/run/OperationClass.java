@@ -20,6 +20,8 @@ public enum OperationClass {
   FILTERED_MERCHANT_PAGE(0),
   /** The count and sum of a merchant's orders in a time range. */
   MERCHANT_TOTAL(0),
+  /** A GROUP BY over a tenth of the orders. The latency objective does not apply to it. */
+  REPORT(0),
   /** A transfer between Zipf-distributed accounts. */
   HOT_TRANSFER(0),
   /** An order of buyer 1, which times the writes to one bucket while it moves. */

@@ -1,25 +1,22 @@
 package io.kiloshard.bench.run;
 
 import io.kiloshard.bench.check.Audit;
-import io.kiloshard.bench.check.Audit.Total;
 import io.kiloshard.bench.check.IdLog;
 import io.kiloshard.bench.check.Ledger;
+import io.kiloshard.bench.check.MerchantRanking;
 import io.kiloshard.bench.check.OrderRow;
 import io.kiloshard.bench.check.PageCheck;
+import io.kiloshard.bench.check.PageFilter;
 import io.kiloshard.bench.check.PageIndex;
 import io.kiloshard.bench.check.ReadCheck;
 import io.kiloshard.bench.data.Dataset;
 import io.kiloshard.bench.data.KeyType;
 import io.kiloshard.core.error.SqlException;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +24,11 @@ import org.jspecify.annotations.Nullable;
 final class Operations {
   private static final double BUYER_CONTINUATION_SHARE = 0.25;
   private static final double MERCHANT_CONTINUATION_SHARE = 0.5;
+  // The shares of the long tail.
+  private static final double BY_NUMBER_SHARE = 0.2;
+  private static final double UNIFORM_MERCHANT_SHARE = 0.5;
+  private static final double FILTERED_PAGE_SHARE = 1.0 / 3;
+
   private static final long FILTER_MIN_AMOUNT_CENTS = 900_100;
 
   /** The orders of all merchants in the time range of an aggregate. */
@@ -35,20 +37,14 @@ final class Operations {
   /** The position after a full page. */
   private record Cursor(int key, long createdMicros, long orderId) {}
 
-  /** Records a write's effect on the audited totals. */
-  private interface PendingWrite {
-    void recordEffect(boolean acknowledged);
-  }
-
   private final ClientConnection connection;
   private final Ledger ledger;
   private final Dataset dataset;
-  private final Audit audit;
+  private final OrderWrites writes;
   private final IdLog idLog;
   private final RandomGenerator random;
   private final Consumer<@Nullable String> completionHandler;
   private final Map<OperationClass, Cursor> cursors = new HashMap<>();
-  private @Nullable PendingWrite pendingWrite;
 
   /** Creates operations whose {@code completionHandler} gets the violation, or null if none. */
   Operations(
@@ -60,7 +56,7 @@ final class Operations {
       Consumer<@Nullable String> completionHandler) {
     this.connection = connection;
     this.ledger = ledger;
-    this.audit = audit;
+    writes = new OrderWrites(connection, ledger, audit, random, completionHandler);
     this.idLog = idLog;
     this.random = random;
     this.completionHandler = completionHandler;
@@ -73,26 +69,38 @@ final class Operations {
       case GET_ORDER_BY_ID -> getOrder(true, completionHandler);
       case GET_ORDER_IN_TRANSACTION ->
           connection.execute(WorkloadStatement.BEGIN, () -> getOrder(false, this::commitRead));
-      case BUYER_PAGE, MERCHANT_PAGE -> readPage(operation);
-      case FILTERED_MERCHANT_PAGE -> readFilteredPage();
+      case BUYER_PAGE -> readPage(operation);
+      case MERCHANT_PAGE -> readMerchantPage();
+      case FILTERED_MERCHANT_PAGE ->
+          readFirstPage(
+              WorkloadStatement.FILTERED_MERCHANT_PAGE,
+              new PageFilter(FILTER_MIN_AMOUNT_CENTS, 0, false),
+              FILTER_MIN_AMOUNT_CENTS);
+      case REPORT -> readReport();
       case MERCHANT_TOTAL -> readMerchantTotal();
-      case PLACE_ORDER -> placeOrder(dataset.drawBuyerId(random.nextLong()));
-      case PLACE_HOT_ORDER -> placeOrder(1);
-      case UPDATE_STATUS -> updateStatus();
-      case TRANSFER -> transferMoney(() -> 1 + random.nextInt(dataset.getBuyerCount()));
-      case HOT_TRANSFER -> transferMoney(() -> dataset.drawBuyerId(random.nextLong()));
+      case PLACE_ORDER -> writes.placeOrder(dataset.drawBuyerId(random.nextLong()));
+      case PLACE_HOT_ORDER -> writes.placeOrder(1);
+      case UPDATE_STATUS -> writes.updateStatus(drawLongTailCase(BY_NUMBER_SHARE));
+      case TRANSFER -> writes.transferMoney(() -> 1 + random.nextInt(dataset.getBuyerCount()));
+      case HOT_TRANSFER -> writes.transferMoney(() -> dataset.drawBuyerId(random.nextLong()));
       case NEXT_ID -> fetchIds(WorkloadStatement.NEXT_ID, 1);
       case NEXT_ID_BATCH ->
           fetchIds(WorkloadStatement.NEXT_ID_BATCH, WorkloadStatement.ID_BATCH_SIZE);
     }
   }
 
-  /** Only class 08 allows that the failed write was applied. The audit holds servers to that. */
   void recordFailure(SqlException error) {
-    if (pendingWrite != null && error.getSqlState().startsWith("08")) {
-      pendingWrite.recordEffect(false);
-    }
-    pendingWrite = null;
+    writes.recordFailure(error);
+  }
+
+  private boolean drawLongTailCase(double share) {
+    return dataset.getVariant().hasLongTail() && random.nextDouble() < share;
+  }
+
+  private int drawPageMerchantId() {
+    return drawLongTailCase(UNIFORM_MERCHANT_SHARE)
+        ? 1 + random.nextInt(dataset.getMerchantCount())
+        : dataset.drawMerchantId(random.nextLong());
   }
 
   private void commitRead(@Nullable String violation) {
@@ -107,6 +115,11 @@ final class Operations {
     Runnable onSuccess = () -> onChecked.accept(check.findViolation(connection.getRows()));
     if (byIdAlone) {
       connection.execute(WorkloadStatement.GET_ORDER_BY_ID, onSuccess, Argument.ofLong(orderId));
+    } else if (drawLongTailCase(BY_NUMBER_SHARE)) {
+      connection.execute(
+          WorkloadStatement.GET_ORDER_BY_NUMBER,
+          onSuccess,
+          Argument.ofOrderNumber(ledger.getOrderNumber(orderIndex)));
     } else {
       connection.execute(
           WorkloadStatement.GET_ORDER,
@@ -130,10 +143,7 @@ final class Operations {
           Argument.ofTimestamp(cursor.createdMicros()),
           Argument.ofLong(cursor.orderId()));
     } else {
-      int key =
-          byMerchant
-              ? dataset.drawMerchantId(random.nextLong())
-              : dataset.drawBuyerId(random.nextLong());
+      int key = byMerchant ? drawPageMerchantId() : dataset.drawBuyerId(random.nextLong());
       connection.execute(
           byMerchant ? WorkloadStatement.FIRST_MERCHANT_PAGE : WorkloadStatement.FIRST_BUYER_PAGE,
           createPageHandler(operation, new Cursor(key, Long.MAX_VALUE, Long.MAX_VALUE)),
@@ -143,7 +153,9 @@ final class Operations {
 
   private Runnable createPageHandler(OperationClass operation, Cursor start) {
     PageIndex index = ledger.getPageIndex(operation == OperationClass.MERCHANT_PAGE);
-    var check = new PageCheck(ledger, index, start.key(), start.createdMicros(), start.orderId());
+    var check =
+        new PageCheck(
+            ledger, index, start.key(), start.createdMicros(), start.orderId(), PageFilter.NONE);
     return () -> {
       List<OrderRow> rows = connection.getRows();
       String violation = check.findViolation(rows);
@@ -156,14 +168,65 @@ final class Operations {
     };
   }
 
-  private void readFilteredPage() {
-    int merchantId = dataset.drawMerchantId(random.nextLong());
-    var check = PageCheck.createFiltered(ledger, merchantId, FILTER_MIN_AMOUNT_CENTS);
+  private void readMerchantPage() {
+    if (!drawLongTailCase(FILTERED_PAGE_SHARE)) {
+      readPage(OperationClass.MERCHANT_PAGE);
+    } else if (random.nextBoolean()) {
+      readFirstPage(
+          WorkloadStatement.STATUS_PAGE, new PageFilter(0, 0, true), Dataset.CANCELLED_STATUS);
+    } else {
+      readDateRangePage();
+    }
+  }
+
+  private void readFirstPage(WorkloadStatement statement, PageFilter filter, long filterValue) {
+    int merchantId = drawPageMerchantId();
     connection.execute(
-        WorkloadStatement.FILTERED_MERCHANT_PAGE,
-        () -> completionHandler.accept(check.findViolation(connection.getRows())),
+        statement,
+        createFilterHandler(new Cursor(merchantId, Long.MAX_VALUE, Long.MAX_VALUE), filter),
         Argument.ofLong(merchantId),
-        Argument.ofLong(FILTER_MIN_AMOUNT_CENTS));
+        Argument.ofLong(filterValue));
+  }
+
+  /** The range holds a tenth of the loaded orders. */
+  private void readDateRangePage() {
+    int merchantId = drawPageMerchantId();
+    int length = dataset.getOrderCount() / 10;
+    int start = random.nextInt(dataset.getOrderCount() - length);
+    int end = Dataset.alignToTimestamp(start + length);
+    long startMicros = Dataset.computeCreatedMicros(start);
+    long endMicros = Dataset.computeCreatedMicros(end);
+    connection.execute(
+        WorkloadStatement.DATE_RANGE_PAGE,
+        createFilterHandler(
+            new Cursor(merchantId, endMicros, Dataset.computeMinOrderId(end)),
+            new PageFilter(0, startMicros, false)),
+        Argument.ofLong(merchantId),
+        Argument.ofTimestamp(startMicros),
+        Argument.ofTimestamp(endMicros));
+  }
+
+  private Runnable createFilterHandler(Cursor bound, PageFilter filter) {
+    var check =
+        new PageCheck(
+            ledger,
+            ledger.getPageIndex(true),
+            bound.key(),
+            bound.createdMicros(),
+            bound.orderId(),
+            filter);
+    return () -> completionHandler.accept(check.findViolation(connection.getRows()));
+  }
+
+  private void readReport() {
+    MerchantRanking ranking = ledger.getRanking();
+    connection.execute(
+        WorkloadStatement.REPORT,
+        () ->
+            completionHandler.accept(
+                ranking.findViolation(connection.getNumbers(), connection.getNumberCount())),
+        Argument.ofTimestamp(ranking.getStartMicros()),
+        Argument.ofTimestamp(ranking.getEndMicros()));
   }
 
   private void readMerchantTotal() {
@@ -198,107 +261,5 @@ final class Operations {
                 connection.getNumberCount() == idCount
                     ? idLog.recordIds(connection.getNumbers(), idCount)
                     : connection.getNumberCount() + " IDs instead of " + idCount));
-  }
-
-  private void placeOrder(int buyerId) {
-    int merchantId = dataset.drawMerchantId(random.nextLong());
-    long createdMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
-    long amountCents = dataset.computeAmountCents(buyerId, merchantId, createdMicros);
-    pendingWrite =
-        acknowledged -> {
-          audit.recordIncrease(Total.ORDER_COUNT, 1, acknowledged);
-          audit.recordIncrease(Total.AMOUNT_SUM, amountCents, acknowledged);
-        };
-    Runnable onSuccess =
-        () -> {
-          long orderId = connection.getNumberCount() == 1 ? connection.getNumbers()[0] : 0;
-          ledger.recordOrder(orderId, buyerId, merchantId, createdMicros);
-          finishWrite(
-              orderId < Dataset.MIN_GENERATED_ID ? "invalid generated ID " + orderId : null);
-        };
-    connection.execute(
-        WorkloadStatement.PLACE_ORDER,
-        onSuccess,
-        Argument.ofKey(dataset.getKeyType(), buyerId),
-        Argument.ofLong(merchantId),
-        Argument.ofLong(amountCents),
-        Argument.ofTimestamp(createdMicros),
-        Argument.ofText(dataset.getNote(amountCents)));
-  }
-
-  private void updateStatus() {
-    // With the fourth power, half of the updates go to the newest 6% of the orders.
-    int orderCount = ledger.getOrderCount();
-    int orderIndex = orderCount - 1 - (int) (orderCount * Math.pow(random.nextDouble(), 4));
-    pendingWrite = acknowledged -> audit.recordIncrease(Total.STATUS_SUM, 1, acknowledged);
-    updateOneRow(
-        WorkloadStatement.UPDATE_STATUS,
-        Argument.ofKey(dataset.getKeyType(), ledger.getBuyerId(orderIndex)),
-        ledger.getOrderId(orderIndex),
-        () -> {
-          ledger.recordUpdate(orderIndex);
-          finishWrite(null);
-        });
-  }
-
-  /** Updates the lower account ID first, as applications do to avoid deadlocks. */
-  private void transferMoney(IntSupplier accountIds) {
-    int firstId = accountIds.getAsInt();
-    int drawnId = accountIds.getAsInt();
-    int secondId = drawnId == firstId ? 1 + firstId % dataset.getBuyerCount() : drawnId;
-    long amountCents = random.nextInt(1, 1000);
-    Runnable commit =
-        () -> {
-          pendingWrite =
-              acknowledged ->
-                  audit.recordIncrease(
-                      Total.WEIGHTED_BALANCE_SUM,
-                      amountCents * Math.abs(firstId - secondId),
-                      acknowledged);
-          connection.execute(
-              WorkloadStatement.COMMIT, () -> finishWrite(checkCommandTag("COMMIT")));
-        };
-    Runnable credit =
-        () ->
-            updateOneRow(
-                WorkloadStatement.ADD_TO_BALANCE,
-                Argument.ofLong(amountCents),
-                Math.max(firstId, secondId),
-                commit);
-    connection.execute(
-        WorkloadStatement.BEGIN,
-        () ->
-            updateOneRow(
-                WorkloadStatement.ADD_TO_BALANCE,
-                Argument.ofLong(-amountCents),
-                Math.min(firstId, secondId),
-                credit));
-  }
-
-  private void updateOneRow(
-      WorkloadStatement statement, Argument first, long second, Runnable next) {
-    Runnable onSuccess =
-        () -> {
-          String violation = checkCommandTag("UPDATE 1");
-          if (violation == null) {
-            next.run();
-          } else {
-            pendingWrite = null;
-            completionHandler.accept(violation + " for arguments " + first.text() + ", " + second);
-          }
-        };
-    connection.execute(statement, onSuccess, first, Argument.ofLong(second));
-  }
-
-  private @Nullable String checkCommandTag(String expected) {
-    return connection.getCommandTag().equals(expected)
-        ? null
-        : "command tag " + connection.getCommandTag();
-  }
-
-  private void finishWrite(@Nullable String violation) {
-    Objects.requireNonNull(pendingWrite).recordEffect(true);
-    pendingWrite = null;
-    completionHandler.accept(violation);
   }
 }

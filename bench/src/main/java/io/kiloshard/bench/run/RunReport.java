@@ -84,7 +84,11 @@ public record RunReport(
   }
 
   public double getWorstP99Millis() {
-    return classes.stream().mapToDouble(ClassReport::p99Millis).max().orElse(0);
+    return classes.stream()
+        .filter(row -> !row.operation.equals(OperationClass.REPORT.toString()))
+        .mapToDouble(ClassReport::p99Millis)
+        .max()
+        .orElse(0);
   }
 
   /** Returns this report, or throws if it has a wrong answer. */

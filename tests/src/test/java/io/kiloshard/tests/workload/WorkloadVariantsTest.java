@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.bench.check.Audit;
 import io.kiloshard.bench.data.Endpoint;
+import io.kiloshard.bench.data.Variant;
 import io.kiloshard.bench.run.OperationClass;
 import io.kiloshard.tests.harness.CommandResult;
 import io.kiloshard.tests.harness.TestCluster;
@@ -32,10 +33,16 @@ class WorkloadVariantsTest {
       assertThat(runBench(cluster, "deep-page --page=300 --explain" + DATASET))
           .contains("Shards: 3");
 
+      for (Variant variant : List.of(Variant.HOT_STOCK)) {
+        String dataset = " --orders=20000 --variant=" + variant;
+        runBench(cluster, "load --replace" + dataset);
+        assertThat(runBench(cluster, "run" + dataset + CLIENTS))
+            .contains(" 0 errors, 0 wrong answers");
+      }
       List<Endpoint> endpoints = cluster.getUrls().stream().map(Endpoint::parse).toList();
-      Map<Audit.Total, Long> totals = Audit.readTotals(endpoints.getFirst());
+      Map<Audit.Total, Long> totals = Audit.readTotals(endpoints.getFirst(), Variant.CHECKOUT);
       cluster.stopNode("proxy-0");
-      assertThat(Audit.waitForTotals(endpoints)).isEqualTo(totals);
+      assertThat(Audit.waitForTotals(endpoints, Variant.CHECKOUT)).isEqualTo(totals);
     }
   }
 
