@@ -9,6 +9,7 @@ import io.kiloshard.agent.schema.ShardRoles;
 import io.kiloshard.agent.schema.ShardSchema;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.json.FormatVersionException;
+import io.kiloshard.core.postgres.ShardLocales;
 import io.kiloshard.core.routing.ShardInfo;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -98,6 +99,7 @@ final class ShardSupervisor implements AutoCloseable {
     try (Connection connection =
         new ShardDatabase(agent.getConfig(), shard.getPrimaryNode()).openConnection()) {
       ShardSchema.checkIdentity(connection, shard);
+      ShardLocales.checkLocale(connection, agent.getConfig());
       long epoch = EpochFence.raiseEpoch(connection);
       SchemaMigrator.migrateSchema(connection);
       ShardRoles.synchronizeRoles(connection, agent.getConfig());

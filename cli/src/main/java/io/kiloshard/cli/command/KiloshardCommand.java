@@ -33,6 +33,7 @@ import picocli.CommandLine.ScopeType;
       NodeCommand.class,
       QueryCommand.class,
       MetadataCommand.class,
+      LocaleCommand.class,
       RunCommand.class,
       BenchCommand.class,
       SuperviseCommand.class,

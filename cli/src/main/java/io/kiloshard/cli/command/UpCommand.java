@@ -9,7 +9,9 @@ import io.kiloshard.cli.node.HostResources;
 import io.kiloshard.controller.status.ClusterStatus;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.ConfigFile;
+import io.kiloshard.core.config.DatabaseLocale;
 import io.kiloshard.core.config.NodeConfig;
+import io.kiloshard.core.config.Role;
 import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.routing.Buckets;
 import java.io.IOException;
@@ -77,6 +79,8 @@ final class UpCommand implements Callable<Integer> {
       description = "Store a PostgreSQL parameter in the configuration.")
   Map<String, String> postgresParameters = new HashMap<>();
 
+  @Mixin LocaleOptions localeOptions;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (options.configFile == null && Files.notExists(options.getConfigFile())) {
@@ -87,11 +91,12 @@ final class UpCommand implements Callable<Integer> {
           .println("Resuming the cluster with the nodes and ports in " + options.getConfigFile());
     }
     LocalCluster cluster = options.openCluster();
-    ClusterConfig config = cluster.getConfig().withOverrides(settings, postgresParameters);
+    ClusterConfig config =
+        applyLocale(cluster.getConfig()).withOverrides(settings, postgresParameters);
     if (!config.equals(cluster.getConfig())) {
       if (options.configFile != null) {
         throw new IllegalArgumentException(
-            "--set and --postgresql do not modify a --config file; edit it instead");
+            "--set, --postgresql and locale options do not modify a --config file; edit it instead");
       }
       cluster = cluster.updateConfig(config);
     }
@@ -102,6 +107,18 @@ final class UpCommand implements Callable<Integer> {
     }
     config.formatProxyUrls().forEach(options.getOutput()::println);
     return ExitCode.OK;
+  }
+
+  /** The locale can be corrected until a shard exists, as after a name that this host lacks. */
+  private ClusterConfig applyLocale(ClusterConfig config) {
+    ClusterConfig requested = localeOptions.findLocale().map(config::withLocale).orElse(config);
+    if (!requested.equals(config)
+        && config.getNodes(Role.SHARD).stream()
+            .anyMatch(node -> Files.exists(config.getNodeDirectory(node.name())))) {
+      throw new IllegalArgumentException(
+          "the cluster exists; 'kiloshard locale set' changes its locale");
+    }
+    return requested;
   }
 
   private void createConfig() throws IOException {
@@ -123,6 +140,7 @@ final class UpCommand implements Callable<Integer> {
     ClusterConfig config =
         topology
             .createConfig(directory)
+            .withLocale(DatabaseLocale.DEFAULT)
             .withSettings(Map.of(Setting.PROXY_EVENT_LOOPS, Integer.toString(eventLoopCount)))
             .withOverrides(settings, postgresParameters);
     if (config.nodes().stream()

@@ -5,8 +5,10 @@ import static io.kiloshard.core.config.ClusterConfig.SUPERUSER_NAME;
 
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.config.DatabaseLocale;
 import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.postgres.PostgresInstallation;
+import io.kiloshard.core.postgres.ShardLocales;
 import io.kiloshard.core.routing.Address;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -37,10 +39,6 @@ public final class ExternalShard {
              AS required (name, minimum), current_setting(name) AS actual
       WHERE actual::integer < minimum
       UNION ALL
-      SELECT 'the database must have the C locale' FROM pg_database
-      WHERE datname = current_database()
-        AND (datlocprovider, datcollate, datctype) <> ('c', 'C', 'C')
-      UNION ALL
       SELECT format('the database must be empty, but contains %s', min(oid::regclass::text))
       FROM pg_class
       WHERE relnamespace::regnamespace::text !~ '^(pg_|information_schema$)' HAVING count(*) > 0
@@ -69,6 +67,13 @@ public final class ExternalShard {
         Statement statement = connection.createStatement()) {
       List<String> violations =
           findViolations(connection, config.getInt(Setting.SHARD_MAX_CONNECTIONS));
+      DatabaseLocale locale = DatabaseLocale.readLocale(connection);
+      ShardLocales.findClusterLocale(config, List.of())
+          .filter(required -> !required.equals(locale))
+          .ifPresent(
+              required ->
+                  violations.add(
+                      "the database has %s, but must have %s".formatted(locale, required)));
       if (!violations.isEmpty()) {
         throw new IllegalArgumentException(
             "cannot attach " + address + ": " + String.join("; ", violations));

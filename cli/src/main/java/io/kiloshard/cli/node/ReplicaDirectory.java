@@ -15,7 +15,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,6 +24,7 @@ final class ReplicaDirectory {
 
   private final ClusterConfig config;
   private final PostgresInstallation installation;
+  private final SuperuserTools tools;
   private final String nodeName;
   private final Path directory;
   private final Path walDirectory;
@@ -32,6 +32,7 @@ final class ReplicaDirectory {
   ReplicaDirectory(ClusterConfig config, PostgresInstallation installation, String nodeName) {
     this.config = config;
     this.installation = installation;
+    this.tools = new SuperuserTools(config, installation);
     this.nodeName = nodeName;
     this.directory = config.getNodeDirectory(nodeName);
     this.walDirectory = directory.resolve("pg_wal");
@@ -47,7 +48,7 @@ final class ReplicaDirectory {
     installation.writePrivateFile(
         directory.resolve(Replication.PASSWORD_FILE),
         "*:*:*:*:" + config.deriveShardPassword(SUPERUSER_NAME));
-    copyCaFile(directory);
+    tools.copyCaFile(directory);
     // Slots from a term as primary would retain WAL forever.
     DurableFiles.deleteTree(directory.resolve("pg_replslot"));
     installation.createPrivateDirectory(directory.resolve("pg_replslot"));
@@ -192,21 +193,8 @@ final class ReplicaDirectory {
   }
 
   private void runTool(String program, Path dataDirectory, String... arguments) throws IOException {
-    ProcessBuilder process = installation.createProcess(program, dataDirectory, arguments);
-    process.environment().put("PGPASSWORD", config.deriveShardPassword(SUPERUSER_NAME));
-    // A base backup needs an empty data directory, so the CA file cannot be there.
-    installation.createPrivateDirectory(config.getSocketDirectory());
-    process.environment().put("PGSSLROOTCERT", copyCaFile(config.getSocketDirectory()).toString());
-    PostgresInstallation.runToCompletion(process, "");
-  }
-
-  private Path copyCaFile(Path targetDirectory) throws IOException {
-    Path copy = targetDirectory.resolve(Replication.CA_FILE);
-    if (config.tls().internal()) {
-      installation.writePrivateFile(
-          copy, Files.readString(Path.of(Objects.requireNonNull(config.tls().caFile()))));
-    }
-    return copy;
+    PostgresInstallation.runToCompletion(
+        tools.createProcess(program, dataDirectory, arguments), "");
   }
 
   /** Has the effect of ALTER SYSTEM. */

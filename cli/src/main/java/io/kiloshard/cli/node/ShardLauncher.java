@@ -5,15 +5,18 @@ import static io.kiloshard.core.config.ClusterConfig.SUPERUSER_NAME;
 import static java.util.Objects.requireNonNull;
 
 import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.config.DatabaseLocale;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.file.DurableFiles;
 import io.kiloshard.core.postgres.PostgresInstallation;
+import io.kiloshard.core.postgres.ShardLocales;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 
@@ -34,12 +37,12 @@ public final class ShardLauncher {
 
   /** Gives each of {@code nodes} that has no database an empty one, copied from a single initdb. */
   public void createMissingDirectories(List<NodeConfig> nodes) throws IOException {
-    List<Path> missingDirectories =
+    List<NodeConfig> missingNodes =
         nodes.stream()
-            .map(node -> config.getNodeDirectory(node.name()))
-            .filter(directory -> !Files.exists(directory.resolve("PG_VERSION")))
+            .filter(
+                node -> !Files.exists(config.getNodeDirectory(node.name()).resolve("PG_VERSION")))
             .toList();
-    if (missingDirectories.isEmpty()) {
+    if (missingNodes.isEmpty()) {
       return;
     }
     Path root = Files.createDirectories(Path.of(config.dataDirectory()));
@@ -51,11 +54,17 @@ public final class ShardLauncher {
           config.deriveShardPassword(SUPERUSER_NAME),
           WAL_SEGMENT_MEGABYTES);
       checkVersion(template);
-      installation.executeOffline(template, "ALTER DATABASE postgres RENAME TO " + DATABASE_NAME);
-      // Each copy syncs a thousand files. Concurrent ones would delay a running cluster's commits.
       boolean isNewCluster = nodes.stream().noneMatch(NodeConfig::added);
-      StreamSupport.stream(missingDirectories.spliterator(), /* parallel= */ isNewCluster)
-          .forEach(directory -> copyTemplate(template, directory));
+      DatabaseLocale locale =
+          (isNewCluster
+                  ? Optional.ofNullable(config.locale())
+                  : ShardLocales.findClusterLocale(config, missingNodes))
+              .orElse(DatabaseLocale.DEFAULT);
+      installation.executeOffline(
+          template, "DROP DATABASE postgres\n" + locale.formatCreateDatabase(DATABASE_NAME));
+      // Each copy syncs a thousand files. Concurrent ones would delay a running cluster's commits.
+      StreamSupport.stream(missingNodes.spliterator(), /* parallel= */ isNewCluster)
+          .forEach(node -> copyTemplate(template, config.getNodeDirectory(node.name())));
     } finally {
       DurableFiles.deleteTree(template);
     }

@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The configuration that every node of a cluster shares. Its shard nodes found the cluster; after
@@ -29,6 +30,7 @@ import java.util.stream.Collectors;
  * @param secret the root of all internal credentials
  * @param dataDirectory holds one subdirectory for each node on a host
  * @param postgresql parameters for postgresql.conf that override the computed defaults
+ * @param locale null to keep the locale of an existing cluster, and to give a new one the default
  */
 public record ClusterConfig(
     int version,
@@ -38,6 +40,7 @@ public record ClusterConfig(
     List<UserConfig> users,
     Map<Setting, String> settings,
     Map<String, String> postgresql,
+    @Nullable DatabaseLocale locale,
     List<NodeConfig> nodes) {
 
   public static final int FORMAT_VERSION = 1;
@@ -77,6 +80,19 @@ public record ClusterConfig(
     }
   }
 
+  /** Creates a configuration without a {@code locale} section. */
+  public ClusterConfig(
+      int version,
+      String secret,
+      String dataDirectory,
+      TlsConfig tls,
+      List<UserConfig> users,
+      Map<Setting, String> settings,
+      Map<String, String> postgresql,
+      List<NodeConfig> nodes) {
+    this(version, secret, dataDirectory, tls, users, settings, postgresql, null, nodes);
+  }
+
   /** Creates a configuration with default settings for nodes on loopback addresses. */
   public static ClusterConfig createLocal(
       String secret, Path dataDirectory, List<UserConfig> users, List<NodeConfig> nodes) {
@@ -93,12 +109,17 @@ public record ClusterConfig(
 
   public ClusterConfig withNodes(List<NodeConfig> newNodes) {
     return new ClusterConfig(
-        version, secret, dataDirectory, tls, users, settings, postgresql, newNodes);
+        version, secret, dataDirectory, tls, users, settings, postgresql, locale, newNodes);
+  }
+
+  public ClusterConfig withLocale(@Nullable DatabaseLocale newLocale) {
+    return new ClusterConfig(
+        version, secret, dataDirectory, tls, users, settings, postgresql, newLocale, nodes);
   }
 
   public ClusterConfig withSettings(Map<Setting, String> newSettings) {
     return new ClusterConfig(
-        version, secret, dataDirectory, tls, users, newSettings, postgresql, nodes);
+        version, secret, dataDirectory, tls, users, newSettings, postgresql, locale, nodes);
   }
 
   /** Adds entries to the sections {@code settings} and {@code postgresql}, or replaces them. */
@@ -109,7 +130,7 @@ public record ClusterConfig(
     var newParameters = new HashMap<>(postgresql);
     newParameters.putAll(postgresOverrides);
     return new ClusterConfig(
-        version, secret, dataDirectory, tls, users, newSettings, newParameters, nodes);
+        version, secret, dataDirectory, tls, users, newSettings, newParameters, locale, nodes);
   }
 
   public Optional<NodeConfig> findNode(String name) {

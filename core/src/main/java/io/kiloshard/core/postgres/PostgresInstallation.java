@@ -98,7 +98,7 @@ public final class PostgresInstallation {
     }
   }
 
-  /** Runs one line of SQL in database "template1" of a stopped server, without fsync. */
+  /** Runs each line of {@code sql} in database "template1" of a stopped server, without fsync. */
   public void executeOffline(Path dataDirectory, String sql) throws IOException {
     runToCompletion(
         createProcess(

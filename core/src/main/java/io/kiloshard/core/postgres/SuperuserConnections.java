@@ -15,11 +15,17 @@ public final class SuperuserConnections {
   /** {@code timeoutSeconds} limits connecting and each read from the socket. */
   public static Connection openConnection(ClusterConfig config, Address server, int timeoutSeconds)
       throws SQLException {
+    return openConnection(config, server, ClusterConfig.DATABASE_NAME, timeoutSeconds);
+  }
+
+  public static Connection openConnection(
+      ClusterConfig config, Address server, String databaseName, int timeoutSeconds)
+      throws SQLException {
     Properties properties = config.createSuperuserProperties();
     properties.setProperty("connectTimeout", Integer.toString(timeoutSeconds));
     properties.setProperty("socketTimeout", Integer.toString(timeoutSeconds));
     String authority = NetUtil.toSocketAddressString(server.host(), server.port());
     return DriverManager.getConnection(
-        "jdbc:postgresql://" + authority + "/" + ClusterConfig.DATABASE_NAME, properties);
+        "jdbc:postgresql://" + authority + "/" + databaseName, properties);
   }
 }

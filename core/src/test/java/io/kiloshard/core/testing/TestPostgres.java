@@ -4,6 +4,7 @@ import static io.kiloshard.core.config.ClusterConfig.DATABASE_NAME;
 import static io.kiloshard.core.config.ClusterConfig.SUPERUSER_NAME;
 
 import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.config.DatabaseLocale;
 import io.kiloshard.core.file.DurableFiles;
 import io.kiloshard.core.postgres.PostgresInstallation;
 import java.io.IOException;
@@ -116,7 +117,8 @@ public final class TestPostgres implements AutoCloseable {
 
   private void initializeDirectory(String... settings) throws IOException {
     installation.initializeDirectory(directory, SUPERUSER_NAME, PASSWORD, 4);
-    installation.executeOffline(directory, "CREATE DATABASE " + DATABASE_NAME);
+    installation.executeOffline(
+        directory, DatabaseLocale.DEFAULT.formatCreateDatabase(DATABASE_NAME));
     String configuration =
         """
         listen_addresses = '%s'

@@ -130,7 +130,12 @@ public final class MembershipService {
         access
             .createStoreCall(ShardStatement.Access.MEMBERSHIP, next)
             .withWriteScope(WriteScope.EMPTY);
-    return runByAgent(table, joiningIds, id -> ShardJoiner.copySchema(access, catalog, id))
+    return runByAgent(
+            table,
+            joiningIds,
+            id ->
+                LocaleCheck.checkShard(access, catalog.shardIds().getFirst(), id)
+                    .thenCompose(_ -> ShardJoiner.copySchema(access, catalog, id)))
         // Writes to reference tables wait from here on, so all shards copy them at once.
         .thenCompose(
             _ ->

@@ -27,8 +27,16 @@ import java.util.concurrent.Executor;
 /** Describes a plan's steps through a session's gateway, for a planner on another thread. */
 final class ShardDescriber implements ColumnDescriber {
   private static final String DEFAULT_COLLATION = "\"default\"";
-  private static final Set<String> BYTEWISE_COLLATIONS =
-      Set.of(DEFAULT_COLLATION, "\"C\"", "\"POSIX\"");
+  private static final Set<String> BYTEWISE_COLLATIONS = Set.of("\"C\"", "\"POSIX\"");
+  private static final Set<Integer> COLLATABLE_TYPES =
+      Set.of(TypeOids.TEXT, TypeOids.VARCHAR, TypeOids.BPCHAR, TypeOids.NAME);
+
+  /**
+   * Every locale of the built-in provider sorts by code point, which is the order of UTF-8 bytes.
+   */
+  private static final String IS_DEFAULT_BYTEWISE =
+      "(SELECT datlocprovider = 'b' OR datlocprovider = 'c' AND datcollate IN ('C', 'POSIX')"
+          + " FROM pg_catalog.pg_database WHERE datname = pg_catalog.current_database())";
 
   private final ShardGateway gateway;
   private final Executor eventLoop;
@@ -77,6 +85,7 @@ final class ShardDescriber implements ColumnDescriber {
               : "format_type(" + field.typeOid() + ", " + field.typeModifier() + ")");
       items.add("pg_collation_for(" + name + "::text)");
     }
+    items.add(IS_DEFAULT_BYTEWISE);
     int[] types = query.parameterTypes();
     String sql =
         "SELECT %s FROM (SELECT) one LEFT JOIN (SELECT * FROM (%s) q LIMIT 0) q(%s) ON false"
@@ -96,6 +105,7 @@ final class ShardDescriber implements ColumnDescriber {
 
   private static List<ResultColumn> createColumns(
       List<Description.Field> fields, byte[][] probeRow) {
+    boolean isDefaultBytewise = probeRow[probeRow.length - 1][0] == 't';
     var columns = new ArrayList<ResultColumn>();
     for (Description.Field field : fields) {
       String typeName = new String(probeRow[2 * columns.size()], UTF_8);
@@ -109,7 +119,9 @@ final class ShardDescriber implements ColumnDescriber {
               typeName,
               collation.equals(DEFAULT_COLLATION) ? null : collation,
               RowComparator.isComparable(field.typeOid())
-                  && BYTEWISE_COLLATIONS.contains(collation)));
+                  && (collation.equals(DEFAULT_COLLATION)
+                      ? isDefaultBytewise || !COLLATABLE_TYPES.contains(field.typeOid())
+                      : BYTEWISE_COLLATIONS.contains(collation))));
     }
     return columns;
   }
