@@ -73,7 +73,12 @@ record Admission(
   public void accept(BucketGate.Ticket ticket, boolean needsFilter) {
     ticket.setAbortHandler(statement::abort);
     statement.ticket = ticket;
-    statement.needsFilter = needsFilter;
+    statement.needsFilter =
+        needsFilter
+            || statement.cut != null && statement.cut.maySeeForeignRows()
+            || transaction != null
+                && transaction.keepsSnapshot()
+                && transaction.maySeeForeignRows();
     action.run();
   }
 

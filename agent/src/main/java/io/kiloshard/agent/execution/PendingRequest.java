@@ -55,7 +55,7 @@ sealed class PendingRequest permits PendingStatement {
       registry.completedStatementCount++;
     }
     releaseResources();
-    replySink.accept(reply);
+    replySink.accept(annotateReply(reply));
     if (finishListener != null) {
       finishListener.run();
     }
@@ -76,6 +76,11 @@ sealed class PendingRequest permits PendingStatement {
     } else if (!running) {
       completeWithError(error);
     }
+  }
+
+  /** Adds what depends on the time at which the request ends. */
+  ShardReply annotateReply(ShardReply reply) {
+    return reply;
   }
 
   /** Called once, before the reply is sent. */

@@ -4,10 +4,16 @@ import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.backend.Command;
 import io.kiloshard.agent.backend.SettingCommands;
 import io.kiloshard.agent.ownership.BucketGate;
+import io.kiloshard.agent.transaction.CommitHistory;
+import io.kiloshard.agent.transaction.Cut;
+import io.kiloshard.agent.transaction.Footprint;
+import io.kiloshard.agent.transaction.ShardIsolation;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.core.shard.ReadScope;
 import io.kiloshard.core.shard.ShardConnection;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardReply.Completed;
@@ -18,7 +24,9 @@ import io.kiloshard.core.shard.ShardReply.Reason;
 import io.kiloshard.core.shard.ShardRequest.Execute;
 import io.kiloshard.core.shard.ShardStatement.Access;
 import io.kiloshard.core.shard.StartTimes;
+import io.kiloshard.core.shard.TableSet;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +45,17 @@ final class PendingStatement extends PendingRequest {
   BucketGate.@Nullable Ticket ticket;
   boolean needsFilter;
 
+  /** The cut that the statement reads, if any. */
+  @Nullable Cut cut;
+
+  /** The commit of an autocommit write, while the statement is queued for a batch or in one. */
+  CommitHistory.@Nullable Commit batchedCommit;
+
+  /**
+   * Whether the statement took its snapshot while its cut held commits. Null until that is known.
+   */
+  private @Nullable Boolean hasCutSnapshot;
+
   /** The start of the wait that the queue timeout applies to. */
   long waitStartNanos = receivedNanos;
 
@@ -46,14 +65,17 @@ final class PendingStatement extends PendingRequest {
   /** Lets the next statement of a {@link HotBucketQueue} run. */
   @Nullable Runnable permitRelease;
 
+  private final ShardIsolation isolation;
+
   PendingStatement(
-      RequestRegistry registry,
+      ShardResources shard,
       Object origin,
       Execute request,
       StatementProfile profile,
       boolean describeOnly,
       Consumer<ShardReply> replySink) {
-    super(registry, origin, request.queryId(), replySink);
+    super(shard.requests(), origin, request.queryId(), replySink);
+    isolation = shard.isolation();
     this.request = request;
     this.profile = profile;
     this.describeOnly = describeOnly;
@@ -83,12 +105,102 @@ final class PendingStatement extends PendingRequest {
     return mayWrite() && getAccess() != Access.MAINTENANCE;
   }
 
+  /** Whether it fixes the snapshot of a transaction above READ COMMITTED. */
+  boolean takesSnapshot() {
+    return getAccess() != Access.TRANSACTION_CONTROL
+        && !profile.statement.effects().hasFlag(Effects.Flag.LOCKS_TABLES);
+  }
+
+  /** Returns the rows that the statement can read, write or lock. A table lock protects DDL. */
+  Footprint getFootprint() {
+    Access access = getAccess();
+    boolean usesRows =
+        !describeOnly
+            && (access == Access.READ || access == Access.WRITE || access == Access.BATCHED_WRITE);
+    return createFootprint(usesRows ? profile.accessedTables : TableSet.EMPTY);
+  }
+
+  Footprint getWrittenFootprint() {
+    return createFootprint(profile.writtenTables);
+  }
+
+  private Footprint createFootprint(TableSet tables) {
+    return request.buckets().isEmpty()
+        ? Footprint.ofTables(tables)
+        : new Footprint(tables, request.buckets(), request.call().keyHash());
+  }
+
+  /** Returns the snapshot that the statement's transaction must import, if any. */
+  @Nullable String getSnapshotName() {
+    return cut == null ? null : cut.getSnapshotName();
+  }
+
+  /** Whether its cut holds commits until {@link #recordSnapshot}. */
+  boolean awaitsSnapshot() {
+    return cut != null && cut.getSnapshotName() == null && hasCutSnapshot == null;
+  }
+
+  /** Called once PostgreSQL is known to have taken the statement's snapshot. */
+  void recordSnapshot() {
+    ReadScope scope = request.readScope();
+    if (cut != null && scope != null && awaitsSnapshot()) {
+      hasCutSnapshot = cut.isHolding();
+      if (scope.isLastStep()) {
+        cut.endHold();
+      }
+    }
+  }
+
+  @Override
+  ShardReply annotateReply(ShardReply reply) {
+    ReadScope scope = request.readScope();
+    return scope != null && reply instanceof Completed completed
+        ? completed.withQuietNanos(measureQuietNanos(scope))
+        : reply;
+  }
+
+  private long measureQuietNanos(ReadScope scope) {
+    if (cut == null) {
+      return isolation.measureQuietNanos(getFootprint(), scope);
+    }
+    if (cut.getSnapshotName() != null) {
+      return Long.MAX_VALUE;
+    }
+    recordSnapshot();
+    return Boolean.TRUE.equals(hasCutSnapshot) ? isolation.getNanosSinceUnknownCommits() : 0;
+  }
+
+  void finishBatchedCommit() {
+    if (batchedCommit != null) {
+      batchedCommit.finish();
+    }
+  }
+
+  /** Runs {@code action} after {@code wait}, unless the statement has finished by then. */
+  void runAfter(CompletableFuture<Void> wait, Runnable action) {
+    if (wait.isDone()) {
+      action.run();
+      return;
+    }
+    wait.thenRun(
+            () -> {
+              if (!isFinished()) {
+                action.run();
+              }
+            })
+        .exceptionally(
+            failure -> {
+              completeWithError(SqlException.from(failure));
+              return null;
+            });
+  }
+
   boolean isCopy() {
     return request.call().copyData() != null;
   }
 
   boolean isBatchable() {
-    return profile.batchable && !profile.isSlow() && !isCopy();
+    return profile.batchable && getSnapshotName() == null && !profile.isSlow() && !isCopy();
   }
 
   /**
@@ -131,6 +243,7 @@ final class PendingStatement extends PendingRequest {
 
   @Override
   void releaseResources() {
+    finishBatchedCommit();
     if (ticket != null) {
       ticket.release();
     }

@@ -7,16 +7,17 @@ import io.kiloshard.agent.backend.Command;
 import io.kiloshard.agent.backend.Outcome;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.InternalCall;
 import io.kiloshard.core.shard.Isolation;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.SessionSettings;
+import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardReply.Completed;
 import io.kiloshard.core.shard.ShardReply.Failed;
 import io.kiloshard.core.shard.ShardReply.NotExecuted;
 import io.kiloshard.core.shard.ShardReply.Reason;
-import io.kiloshard.core.shard.ShardRequest.Fetch;
 import io.kiloshard.core.shard.ShardRequest.Participation;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.ShardStatement.Access;
@@ -36,6 +37,10 @@ final class PinnedBackend {
       Arrays.stream(Isolation.values())
           .map(level -> Command.createStatement("BEGIN ISOLATION LEVEL " + level.toSql()))
           .toList();
+  private static final ShardStatement SET_REPEATABLE_READ =
+      Command.createStatement("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ");
+  private static final ShardStatement CHECK_CONSTRAINTS =
+      Command.createStatement("SET CONSTRAINTS ALL IMMEDIATE");
   private static final ShardStatement BEGIN = Command.createStatement("BEGIN");
 
   /**
@@ -52,6 +57,8 @@ final class PinnedBackend {
   private Purpose purpose = Purpose.EXCLUSIVE;
   private boolean acquiring;
   private boolean needsReset;
+  private boolean hasImportedSnapshot;
+  private boolean hasWritten;
 
   PinnedBackend(ShardResources shard) {
     this.shard = shard;
@@ -100,7 +107,7 @@ final class PinnedBackend {
               if (participation != null) {
                 commands.add(
                     new Command(BEGIN_BY_ISOLATION.get(participation.isolation().ordinal())));
-              } else if (statement.needsCommit()) {
+              } else if (statement.needsCommit() || statement.getSnapshotName() != null) {
                 commands.add(new Command(BEGIN));
               }
               return sendStatement(lease, statement, command, commands);
@@ -108,18 +115,25 @@ final class PinnedBackend {
         .thenCompose(reply -> reply);
   }
 
-  CompletableFuture<ShardReply> fetchRows(PendingRequest request, Fetch fetch) {
+  CompletableFuture<ShardReply> fetchRows(PendingRequest request, int portalId, int rowLimit) {
     Lease current = lease;
     if (current == null) {
       return createFailure(Transaction.createUnknownError());
     }
     Command command =
-        current
-            .portals()
-            .limitCommand(new Command(null, Parameters.EMPTY), fetch.portalId(), fetch.rowLimit());
+        current.portals().limitCommand(new Command(null, Parameters.EMPTY), portalId, rowLimit);
     return runCancellable(current.backend(), request, List.of(command))
-        .thenApply(
-            outcome -> createPortalReply(current, request, fetch.portalId(), command, outcome));
+        .thenApply(outcome -> createPortalReply(current, request, portalId, command, outcome));
+  }
+
+  /**
+   * Runs the deferred constraint checks, which may wait for locks. A failure fails the transaction.
+   */
+  CompletableFuture<@Nullable SqlException> checkConstraints(PendingRequest request) {
+    return lease == null || !lease.backend().isInValidTransaction()
+        ? CompletableFuture.completedFuture(null)
+        : runCancellable(lease.backend(), request, List.of(new Command(CHECK_CONSTRAINTS)))
+            .thenApply(outcome -> findError(request, outcome));
   }
 
   void closePortal(int portalId) {
@@ -163,6 +177,7 @@ final class PinnedBackend {
     }
     Backend backend = lease.backend();
     lease = null;
+    hasImportedSnapshot = false;
     if (backend.isInTransaction()) {
       idle = backend.runCommands(List.of(new Command(ROLLBACK)));
     }
@@ -192,6 +207,18 @@ final class PinnedBackend {
 
   private CompletableFuture<ShardReply> sendStatement(
       Lease current, PendingStatement statement, Command command, List<Command> commands) {
+    String snapshotName = statement.getSnapshotName();
+    if (snapshotName != null && !hasImportedSnapshot) {
+      hasImportedSnapshot = true;
+      commands.add(new Command(SET_REPEATABLE_READ));
+      commands.add(Command.ofUnprepared("SET TRANSACTION SNAPSHOT '" + snapshotName + "'"));
+    }
+    if (statement.mayWrite() && statement.awaitsSnapshot()) {
+      boolean isFirstWrite =
+          !hasWritten && !statement.profile.statement.effects().hasFlag(Effects.Flag.CALLS_NEXTVAL);
+      new SnapshotProbe(shard, statement, getPid(), isFirstWrite).scheduleProbe();
+    }
+    hasWritten |= statement.mayWrite() && statement.getAccess() != Access.TRANSACTION_CONTROL;
     if (statement.getAccess() != Access.TRANSACTION_CONTROL) {
       current.backend().recordCustomParameters(statement.request.settings());
       current.settings().appendChanges(commands, statement.request.settings());
@@ -207,9 +234,22 @@ final class PinnedBackend {
     boolean autocommit = statement.request.transaction() == null;
     if (!autocommit && !statement.describeOnly) {
       int portalId = current.portals().allocatePortalId();
-      current.portals().limitCommand(command, portalId, statement.request.call().rowLimit());
+      int rowLimit = statement.request.call().rowLimit();
+      boolean bindsFirst =
+          statement.awaitsSnapshot() && !statement.mayWrite() && rowLimit != ShardCall.NO_ROWS;
+      current.portals().limitCommand(command, portalId, bindsFirst ? ShardCall.NO_ROWS : rowLimit);
       return runCancellable(current.backend(), statement, commands)
-          .thenApply(outcome -> createPortalReply(current, statement, portalId, command, outcome));
+          .thenCompose(
+              outcome -> {
+                ShardReply reply =
+                    createPortalReply(current, statement, portalId, command, outcome);
+                if (!bindsFirst || !(reply instanceof Completed)) {
+                  return CompletableFuture.completedFuture(reply);
+                }
+                // A query takes its snapshot at Bind, so its cut holds no commit while it runs.
+                statement.recordSnapshot();
+                return fetchRows(statement, portalId, rowLimit);
+              });
     }
     command.withByteLimit(PendingStatement.MAX_REPLY_BYTES);
     return runCancellable(current.backend(), statement, commands)

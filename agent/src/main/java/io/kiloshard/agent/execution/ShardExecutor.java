@@ -6,16 +6,16 @@ import io.kiloshard.agent.backend.Command;
 import io.kiloshard.agent.cache.CommitObserver;
 import io.kiloshard.agent.cache.PageCache;
 import io.kiloshard.agent.pacing.BatchPacer;
-import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.agent.runtime.TransactionControl;
+import io.kiloshard.agent.transaction.Footprint;
+import io.kiloshard.agent.transaction.ShardIsolation;
 import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.cpu.LoopPinner;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.Parameters;
-import io.kiloshard.core.shard.PreparedName;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardReply.Completed;
@@ -29,10 +29,12 @@ import io.kiloshard.core.shard.ShardRequest.End;
 import io.kiloshard.core.shard.ShardRequest.Execute;
 import io.kiloshard.core.shard.ShardRequest.Fetch;
 import io.kiloshard.core.shard.ShardRequest.Participation;
+import io.kiloshard.core.shard.ShardRequest.ReleaseCut;
+import io.kiloshard.core.shard.ShardRequest.ReserveCut;
+import io.kiloshard.core.shard.ShardRequest.TakeCut;
 import io.kiloshard.core.shard.ShardStatement;
 import java.sql.SQLException;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -55,11 +57,14 @@ public final class ShardExecutor {
   private final Map<ShardStatement, StatementProfile> profiles = new HashMap<>();
   private final BatchQueues batchQueues;
 
+  private final IsolationCheck isolationCheck;
+
   private boolean draining;
 
   private ShardExecutor(ShardResources shard) {
     this.shard = shard;
     transactions = new TransactionTable(shard);
+    isolationCheck = new IsolationCheck(shard.isolation());
     batchQueues = new BatchQueues(shard, transactions::executeAlone);
     stallDetector = new StallDetector(shard.runtime(), shard.requests());
   }
@@ -81,13 +86,7 @@ public final class ShardExecutor {
     CommitCounter commitCounter =
         runtime.withConnection(connection -> CommitCounter.load(connection, runtime.getEpoch()));
     witness.checkShard(runtime, commitCounter);
-    List<String> preparedNames =
-        runtime.withConnection(
-            connection ->
-                Queries.queryColumn(
-                    connection,
-                    String.class,
-                    "SELECT gid FROM pg_prepared_xacts WHERE database = current_database()"));
+    InheritedTransactions inherited = runtime.withConnection(InheritedTransactions::load);
     var metrics = new ShardMetrics(runtime);
     var resources =
         new ShardResources(
@@ -101,13 +100,16 @@ public final class ShardExecutor {
             metrics,
             BatchSizer.start(runtime, metrics),
             pacer,
-            CommitObserver.create(runtime, pageCache));
+            CommitObserver.create(runtime, pageCache),
+            new ShardIsolation(new RuntimeIsolationHost(runtime, pool)),
+            new DeferrableTables());
     ShardExecutor executor =
-        runtime.callOnLoop(() -> new ShardExecutor(resources).startServing(preparedNames));
+        runtime.callOnLoop(() -> new ShardExecutor(resources).startServing(inherited));
     // The first backend stays open, so that the runtime closes as soon as the server stops.
     runtime.awaitOnLoop(
         () -> pool.runReserved(BackendPool.SUPERUSER_SETTINGS, Command.ofUnprepared("SELECT")));
     runtime.putService(TransactionControl.class, executor.transactions);
+    runtime.putService(TransactionTable.class, executor.transactions);
     runtime.putService(ShardExecutor.class, executor);
     runtime.putService(CommitCounter.class, commitCounter);
     CommitMarker.start(runtime, commitCounter);
@@ -150,6 +152,20 @@ public final class ShardExecutor {
             .findRequests(
                 pending -> pending.origin.equals(origin) && pending.queryId == cancel.queryId())
             .forEach(pending -> pending.abort(error));
+        replySink.accept(Completed.ofCommand("", 0));
+      }
+      case ReserveCut reserve ->
+          shard
+              .isolation()
+              .reserveCut(reserve, origin)
+              .thenAccept(requests.createRequest(replySink)::completeWithReply);
+      case TakeCut take ->
+          shard
+              .isolation()
+              .takeCut(take)
+              .thenAccept(requests.createRequest(replySink)::completeWithReply);
+      case ReleaseCut release -> {
+        shard.isolation().releaseCut(release.cutId());
         replySink.accept(Completed.ofCommand("", 0));
       }
       case ShardRequest.GetTopology _ -> sendTopology(requests.createRequest(replySink));
@@ -206,15 +222,16 @@ public final class ShardExecutor {
   void abortRequests(Object origin) {
     SqlException error = Transaction.createUnknownError();
     transactions.abortTransactions(origin, error);
+    shard.isolation().releaseCuts(origin);
     shard
         .requests()
         .findRequests(request -> request.origin.equals(origin))
         .forEach(request -> request.abort(error));
   }
 
-  private ShardExecutor startServing(List<String> preparedNames) {
-    preparedNames.forEach(
-        name -> PreparedName.parse(name).ifPresent(transactions::inheritPrepared));
+  private ShardExecutor startServing(InheritedTransactions inherited) {
+    inherited.names().forEach(name -> transactions.inheritPrepared(name, inherited.lockedTables()));
+    shard.runtime().getGate().setActivationListener(shard.isolation()::recordBucketActivation);
     shard.metrics().addGauge("backends", shard.pool()::getOpenCount);
     shard.metrics().addGauge("pending.requests", shard.requests()::getRequestCount);
     var sweep =
@@ -286,7 +303,7 @@ public final class ShardExecutor {
             .requests()
             .addRequest(
                 new PendingStatement(
-                    shard.requests(),
+                    shard,
                     origin,
                     request,
                     getProfile(request.call().statement()),
@@ -296,15 +313,22 @@ public final class ShardExecutor {
     if (participation != null) {
       transactions.executeStatement(statement, participation);
     } else {
-      new Admission(shard, statement, null, () -> runAutocommit(statement)).admitStatement(false);
+      var admission = new Admission(shard, statement, null, () -> runAutocommit(statement));
+      isolationCheck.admitStatement(statement, () -> admission.admitStatement(false));
     }
   }
 
   private void runAutocommit(PendingStatement statement) {
-    if (statement.isBatchable()) {
-      batchQueues.addStatement(statement);
-    } else {
+    if (!statement.isBatchable()) {
       transactions.executeAlone(statement);
+    } else if (statement.mayWrite()) {
+      Footprint written = statement.getWrittenFootprint();
+      statement.batchedCommit = shard.isolation().beginLocalCommit(written);
+      statement.runAfter(
+          shard.isolation().awaitCommitStart(written.tables()),
+          () -> batchQueues.addStatement(statement));
+    } else {
+      batchQueues.addStatement(statement);
     }
   }
 

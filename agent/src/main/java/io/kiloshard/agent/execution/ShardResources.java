@@ -4,6 +4,7 @@ import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.cache.CommitObserver;
 import io.kiloshard.agent.pacing.BatchPacer;
 import io.kiloshard.agent.runtime.ShardRuntime;
+import io.kiloshard.agent.transaction.ShardIsolation;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import java.util.concurrent.CompletableFuture;
@@ -20,7 +21,9 @@ record ShardResources(
     ShardMetrics metrics,
     BatchSizer sizer,
     BatchPacer pacer,
-    CommitObserver writes) {
+    CommitObserver writes,
+    ShardIsolation isolation,
+    DeferrableTables deferrableTables) {
 
   /** A failed step leaves requests and backends in an unknown state, which only a restart ends. */
   void restartOnFailure(CompletableFuture<?> step) {

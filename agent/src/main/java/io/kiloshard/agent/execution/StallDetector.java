@@ -7,6 +7,7 @@ import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardRequest;
 import io.kiloshard.core.shard.ShardRequest.Participation;
+import io.kiloshard.core.shard.ShardRequest.ReserveCut;
 import io.kiloshard.core.shard.ShardStatement.Access;
 import java.sql.SQLException;
 import java.util.concurrent.TimeUnit;
@@ -87,6 +88,7 @@ final class StallDetector {
         yield (transaction == null || transaction.mayBegin()) && execute.call().copyData() == null;
       }
       case ShardRequest.Describe describe -> describe.transaction() == null;
+      case ReserveCut _ -> true;
       default -> false;
     };
   }

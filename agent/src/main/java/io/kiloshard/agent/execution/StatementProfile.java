@@ -3,6 +3,7 @@ package io.kiloshard.agent.execution;
 import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.ShardStatement.Access;
+import io.kiloshard.core.shard.TableSet;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,11 @@ final class StatementProfile {
   /** Whether the backend must be reset afterwards. */
   final boolean mayChangeSession;
 
+  final TableSet accessedTables;
+
+  /** The tables that the statement writes or locks. Never empty unless it only reads. */
+  final TableSet writtenTables;
+
   final boolean batchable;
   final boolean callsNextval;
 
@@ -33,6 +39,12 @@ final class StatementProfile {
 
   StatementProfile(ShardStatement statement) {
     this.statement = statement;
+    TableSet written = TableSet.of(statement.effects().writtenTables());
+    writtenTables =
+        statement.access() == Access.READ
+            ? TableSet.EMPTY
+            : written.isEmpty() ? TableSet.OTHER_LOCKS : written;
+    accessedTables = statement.effects().getAccessedTables().union(writtenTables);
     String filteredSql = statement.filteredSql();
     filteredStatement =
         filteredSql == null

@@ -5,31 +5,40 @@ import io.kiloshard.agent.backend.Command;
 import io.kiloshard.agent.cache.ReplyFence;
 import io.kiloshard.agent.ownership.BucketGate;
 import io.kiloshard.agent.runtime.TransactionControl;
+import io.kiloshard.agent.transaction.CommitHistory;
+import io.kiloshard.agent.transaction.Fence;
+import io.kiloshard.agent.transaction.Footprint;
+import io.kiloshard.agent.transaction.WriteSet;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.error.StaleCatalogException;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.PreparedName;
+import io.kiloshard.core.shard.QueryIds;
 import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardReply.Completed;
 import io.kiloshard.core.shard.ShardReply.Failed;
 import io.kiloshard.core.shard.ShardReply.NotExecuted;
 import io.kiloshard.core.shard.ShardReply.Reason;
+import io.kiloshard.core.shard.ShardRequest.End;
 import io.kiloshard.core.shard.ShardRequest.Fetch;
 import io.kiloshard.core.shard.ShardRequest.Participation;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.ShardStatement.Access;
+import io.kiloshard.core.shard.TableSet;
 import io.kiloshard.core.shard.TransactionId;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +67,11 @@ final class Transaction {
   private final PinnedBackend backend;
   private final Consumer<Transaction> endListener;
   private final Queue<QueuedRequest> queue = new ArrayDeque<>(2);
+  private final IsolationCheck isolationCheck;
+  private final WriteSet writes = new WriteSet();
+  private @Nullable Fence fence;
+  private long sessionId;
+  private boolean isAutocommit;
   private State state = State.OPEN;
   private @Nullable PendingRequest currentRequest;
   private @Nullable SqlException abortError;
@@ -77,6 +91,7 @@ final class Transaction {
     this.origin = origin;
     this.endListener = endListener;
     backend = new PinnedBackend(shard);
+    isolationCheck = new IsolationCheck(shard.isolation());
   }
 
   static SqlException createUnknownError() {
@@ -91,12 +106,13 @@ final class Transaction {
   }
 
   /** Adopts a transaction that an earlier epoch prepared. It may have changed anything. */
-  void inheritPrepared(PreparedName name) {
+  void inheritPrepared(PreparedName name, TableSet lockedTables) {
+    writes.addRows(Footprint.ofTables(lockedTables));
     shard.writes().inheritTransaction(id);
     changesCatalog = true;
     changesSchema = true;
     registerAtGate(false, BucketSet.ALL);
-    markPrepared(name);
+    markPrepared(name, TableSet.ALL);
   }
 
   /** Runs {@code action} after the earlier requests have finished. It must finish the request. */
@@ -109,7 +125,11 @@ final class Transaction {
 
   void executeStatement(PendingStatement statement, Participation participation) {
     var admission = new Admission(shard, statement, ticket, () -> runStatement(statement));
-    Runnable admit = () -> admission.admitStatement(changesCatalog);
+    sessionId = QueryIds.getSessionId(statement.queryId);
+    Runnable admit =
+        () ->
+            isolationCheck.admitStatement(
+                statement, () -> admission.admitStatement(changesCatalog));
     enqueueOpenRequest(
         statement,
         participation.mayBegin() && !participation.usesOtherShards()
@@ -128,6 +148,9 @@ final class Transaction {
 
   /** Runs an admitted autocommit statement as the whole transaction. */
   void executeAlone(PendingStatement statement) {
+    sessionId = QueryIds.getSessionId(statement.queryId);
+    isAutocommit = true;
+    recordWrites(statement);
     enqueueRequest(
         statement,
         () -> {
@@ -145,8 +168,7 @@ final class Transaction {
                 if (statement.needsCommit() && validReply instanceof Completed result) {
                   endWithReply(
                       statement,
-                      backend
-                          .commit(List.of(new Command(COMMIT)))
+                      commitLocally()
                           .thenApply(
                               commitReply ->
                                   commitReply instanceof Completed commit
@@ -169,7 +191,9 @@ final class Transaction {
         request,
         () ->
             shard.restartOnFailure(
-                backend.fetchRows(request, fetch).thenAccept(request::completeWithReply)));
+                backend
+                    .fetchRows(request, fetch.portalId(), fetch.rowLimit())
+                    .thenAccept(request::completeWithReply)));
   }
 
   void closePortal(PendingRequest request, int portalId) {
@@ -181,38 +205,75 @@ final class Transaction {
         });
   }
 
-  /** Commits, with {@code decision} as the last statement if it is given. */
-  void commit(PendingRequest request, @Nullable Command decision) {
+  void commit(PendingRequest request) {
     enqueueOpenRequest(
         request,
         () -> {
           state = State.COMMITTING;
-          var commit = new Command(COMMIT);
-          endWithReply(
-              request,
-              decision == null
-                  ? runCommit(() -> backend.commit(List.of(commit)))
-                  : markPending()
-                      .thenCompose(
-                          _ -> runCommit(() -> backend.commit(List.of(decision, commit)))));
+          endWithReply(request, commitLocally());
         });
   }
 
-  void prepareCommit(PendingRequest request, PreparedName name) {
+  /**
+   * Commits the first part of a cross-shard transaction, with {@code decision} as its last
+   * statement.
+   */
+  void commitDecision(PendingRequest request, End end, Command decision) {
+    enqueueOpenRequest(
+        request,
+        () ->
+            runAfterConstraintChecks(
+                request,
+                () -> {
+                  state = State.COMMITTING;
+                  endWithReply(
+                      request,
+                      markPending(end)
+                          .thenCompose(
+                              _ ->
+                                  shard
+                                      .isolation()
+                                      .commitDecision(
+                                          end,
+                                          writes,
+                                          () ->
+                                              runCommit(
+                                                  () ->
+                                                      backend.commit(
+                                                          List.of(
+                                                              decision, new Command(COMMIT)))))));
+                }));
+  }
+
+  void prepareCommit(PendingRequest request, End end) {
+    PreparedName name = end.getPreparedName();
     enqueueOpenRequest(
         request,
         () -> {
           state = State.COMMITTING;
           finishSettings = backend.getSettings();
           shard.restartOnFailure(
-              backend
-                  .commit(List.of(Command.ofUnprepared("PREPARE TRANSACTION '" + name + "'")))
-                  .thenAcceptBoth(
-                      markPending(),
-                      (reply, _) -> {
-                        if (reply instanceof Completed) {
-                          markPrepared(name);
-                        } else {
+              shard
+                  .isolation()
+                  .awaitCommitStart(writes.getUnion().tables())
+                  .thenCompose(
+                      _ ->
+                          backend.commit(
+                              List.of(Command.ofUnprepared("PREPARE TRANSACTION '" + name + "'"))))
+                  .thenApply(
+                      reply ->
+                          reply instanceof Completed completed
+                              ? completed.withTimestamp(
+                                  markPrepared(name, end.remoteTables()).getTimestamp())
+                              : reply)
+                  .thenCompose(
+                      reply ->
+                          reply instanceof Completed
+                              ? markPending(end).thenApply(_ -> reply)
+                              : CompletableFuture.completedFuture(reply))
+                  .thenAccept(
+                      reply -> {
+                        if (!(reply instanceof Completed)) {
                           markEnded();
                         }
                         request.completeWithReply(
@@ -221,31 +282,93 @@ final class Transaction {
         });
   }
 
-  private CompletableFuture<Void> markPending() {
-    return shard.writes().markPending(id, _ -> true);
+  void commitPrepared(PendingRequest request, long timestamp) {
+    finishPrepared(
+        request,
+        "COMMIT PREPARED",
+        (command, name) ->
+            shard
+                .isolation()
+                .awaitPreparedCommit(Objects.requireNonNull(fence), timestamp)
+                .thenCompose(_ -> runCommit(() -> sendCommitPrepared(command, name))));
   }
 
-  void finishPrepared(PendingRequest request, boolean commit) {
+  void rollbackPrepared(PendingRequest request) {
+    String tag = "ROLLBACK PREPARED";
+    finishPrepared(
+        request,
+        tag,
+        (command, _) ->
+            runReserved(List.of(command))
+                .thenApply(_ -> Completed.ofCommand(tag, shard.commitCounter().getValue())));
+  }
+
+  private void finishPrepared(
+      PendingRequest request,
+      String tag,
+      BiFunction<Command, PreparedName, CompletableFuture<ShardReply>> sender) {
     enqueueRequest(
         request,
         () -> {
-          String tag = commit ? "COMMIT PREPARED" : "ROLLBACK PREPARED";
-          ShardReply reply = Completed.ofCommand(tag, shard.commitCounter().getValue());
           PreparedName name = preparedName;
           if (state != State.PREPARED || name == null) {
-            request.completeWithReply(reply);
-            return;
+            request.completeWithReply(Completed.ofCommand(tag, shard.commitCounter().getValue()));
+          } else {
+            endWithReply(
+                request, sender.apply(Command.ofUnprepared(tag + " '" + name + "'"), name));
           }
-          Command command = Command.ofUnprepared(tag + " '" + name + "'");
-          endWithReply(
-              request,
-              commit
-                  ? runCommit(() -> commitPrepared(command, name))
-                  : runReserved(List.of(command)).thenApply(_ -> reply));
         });
   }
 
-  private CompletableFuture<ShardReply> commitPrepared(Command commit, PreparedName name) {
+  private CompletableFuture<ShardReply> commitLocally() {
+    CommitHistory.Commit commit = shard.isolation().beginLocalCommit(writes.getUnion());
+    return shard
+        .isolation()
+        .awaitCommitStart(writes.getUnion().tables())
+        .thenCompose(_ -> runCommit(() -> backend.commit(List.of(new Command(COMMIT)))))
+        .whenComplete((_, _) -> commit.finish());
+  }
+
+  /** Other shards wait for a decision's COMMIT, which therefore must not wait for a lock itself. */
+  private void runAfterConstraintChecks(PendingRequest request, Runnable commit) {
+    if (!changesCatalog
+        && !shard
+            .deferrableTables()
+            .find(shard.runtime().getCatalog())
+            .intersects(writes.getUnion().tables())) {
+      commit.run();
+      return;
+    }
+    shard.restartOnFailure(
+        backend
+            .checkConstraints(request)
+            .thenAccept(
+                checkError -> {
+                  SqlException error = checkError != null ? checkError : abortError;
+                  if (error == null) {
+                    commit.run();
+                  } else {
+                    state = State.COMMITTING;
+                    endWithReply(request, backend.rollback().thenApply(_ -> new Failed(error)));
+                  }
+                }));
+  }
+
+  private CompletableFuture<Void> markPending(End end) {
+    return shard
+        .writes()
+        .markPending(id, table -> end.remoteTables().intersects(TableSet.of(List.of(table))));
+  }
+
+  private void recordWrites(PendingStatement statement) {
+    switch (statement.getAccess()) {
+      case WRITE, BATCHED_WRITE -> writes.addRows(statement.getWrittenFootprint());
+      case DDL -> writes.addLockedRows(Footprint.ALL);
+      case READ, TRANSACTION_CONTROL, MAINTENANCE, MEMBERSHIP -> {}
+    }
+  }
+
+  private CompletableFuture<ShardReply> sendCommitPrepared(Command commit, PreparedName name) {
     var commands = new ArrayList<>(CommitCounter.createPreparedMarkCommands());
     commands.add(commit);
     return runReserved(commands)
@@ -292,7 +415,13 @@ final class Transaction {
             : TimeUnit.NANOSECONDS.toMillis(nowNanos - currentRequest.receivedNanos);
     return Optional.of(
         new TransactionControl.BackendUse(
-            backend.getPid(), id, backend.isWaitingForPool(), statementMillis));
+            backend.getPid(),
+            id,
+            sessionId,
+            isAutocommit,
+            state != State.OPEN,
+            backend.isWaitingForPool(),
+            statementMillis));
   }
 
   Optional<TransactionControl.PreparedTransaction> describePrepared(long nowNanos) {
@@ -333,6 +462,7 @@ final class Transaction {
     changesSchema |= statement.getAccess() == Access.DDL;
     isConnectedCopy |= statement.isCopy();
     statementCount++;
+    recordWrites(statement);
     Command command = statement.createCommand();
     if (changesCatalog) {
       // A prepared statement would keep the result type of another schema version.
@@ -394,10 +524,12 @@ final class Transaction {
             }));
   }
 
-  private void markPrepared(PreparedName name) {
+  private Fence markPrepared(PreparedName name, TableSet remoteTables) {
     state = State.PREPARED;
     preparedName = name;
     preparedNanos = System.nanoTime();
+    fence = shard.isolation().installFence(name, writes, remoteTables);
+    return fence;
   }
 
   private void markEnded() {
@@ -407,6 +539,9 @@ final class Transaction {
       endListener.accept(this);
       if (ticket != null) {
         ticket.release();
+      }
+      if (fence != null) {
+        shard.isolation().removeFence(fence);
       }
     }
   }

@@ -3,6 +3,7 @@ package io.kiloshard.agent.execution;
 import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.backend.Command;
 import io.kiloshard.agent.runtime.TransactionControl;
+import io.kiloshard.agent.transaction.Decision;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.InternalCall;
@@ -20,6 +21,7 @@ import io.kiloshard.core.shard.ShardRequest.Fetch;
 import io.kiloshard.core.shard.ShardRequest.Participation;
 import io.kiloshard.core.shard.ShardRequest.Step;
 import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.core.shard.TableSet;
 import io.kiloshard.core.shard.TransactionId;
 import java.util.HashMap;
 import java.util.List;
@@ -67,9 +69,9 @@ final class TransactionTable implements TransactionControl {
             .anyMatch(transaction -> nowNanos - transaction.startNanos > LONG_TRANSACTION_NANOS);
   }
 
-  void inheritPrepared(PreparedName name) {
+  void inheritPrepared(PreparedName name, TableSet lockedTables) {
     hasLongTransaction = true;
-    createTransaction(name.transactionId(), this).inheritPrepared(name);
+    createTransaction(name.transactionId(), this).inheritPrepared(name, lockedTables);
   }
 
   void executeStatement(PendingStatement statement, Participation participation) {
@@ -92,6 +94,7 @@ final class TransactionTable implements TransactionControl {
       statement.completeWithError(statement.abortError);
       return;
     }
+    statement.finishBatchedCommit();
     shard.metrics().isolatedStatements.increment();
     var localId =
         new TransactionId(System.currentTimeMillis(), ThreadLocalRandom.current().nextLong());
@@ -123,16 +126,48 @@ final class TransactionTable implements TransactionControl {
       return;
     }
     switch (end.step()) {
-      case COMMIT -> transaction.commit(request, null);
+      case COMMIT -> transaction.commit(request);
       case COMMIT_WITH_DECISION ->
-          transaction.commit(
+          transaction.commitDecision(
               request,
+              end,
               new Command(RECORD_DECISION, Parameters.ofText(end.transactionId().toString())));
-      case PREPARE -> transaction.prepareCommit(request, end.getPreparedName());
-      case COMMIT_PREPARED -> transaction.finishPrepared(request, true);
-      case ROLLBACK_PREPARED -> transaction.finishPrepared(request, false);
+      case PREPARE -> transaction.prepareCommit(request, end);
+      case COMMIT_PREPARED -> transaction.commitPrepared(request, end.timestamp());
+      case ROLLBACK_PREPARED -> transaction.rollbackPrepared(request);
       case ROLLBACK, RESOLVE -> abortAndReply(transaction, request, end);
     }
+  }
+
+  CompletableFuture<Decision> answerInquiry(TransactionId id, long minTimestamp) {
+    return shard
+        .isolation()
+        .answerInquiry(id, minTimestamp, () -> contains(id), () -> readDecision(id));
+  }
+
+  /** Finishes a prepared part with the answer to an inquiry. */
+  void applyDecision(PreparedName name, Decision decision) {
+    Step step =
+        decision.outcome() == Decision.Outcome.COMMITTED
+            ? Step.COMMIT_PREPARED
+            : Step.ROLLBACK_PREPARED;
+    endTransaction(
+        shard.requests().createRequest(_ -> {}),
+        new End(
+            shard.runtime().getShardId(),
+            step,
+            name.transactionId(),
+            name.decisionShardId(),
+            decision.timestamp(),
+            TableSet.ALL));
+  }
+
+  private CompletableFuture<Boolean> readDecision(TransactionId id) {
+    var query = new Command(SELECT_DECISION, Parameters.ofText(id.toString()));
+    return shard
+        .pool()
+        .runReserved(BackendPool.SUPERUSER_SETTINGS, query)
+        .thenApply(_ -> query.getRows().rowCount() > 0);
   }
 
   private void abortAndReply(Transaction transaction, PendingRequest request, End end) {
@@ -229,19 +264,16 @@ final class TransactionTable implements TransactionControl {
       case COMMIT_PREPARED -> request.completeWithReply(Completed.ofCommand(COMMIT_TAG, 0));
       case ROLLBACK, ROLLBACK_PREPARED ->
           request.completeWithReply(Completed.ofCommand(ROLLBACK_TAG, 0));
-      case RESOLVE -> {
-        var query = new Command(SELECT_DECISION, Parameters.ofText(end.transactionId().toString()));
-        shard
-            .pool()
-            .runReserved(BackendPool.SUPERUSER_SETTINGS, query)
-            .whenComplete(
-                (_, failure) ->
-                    request.completeWithReply(
-                        failure != null
-                            ? new NotExecuted(Reason.UNAVAILABLE)
-                            : Completed.ofCommand(
-                                query.getRows().rowCount() > 0 ? COMMIT_TAG : ROLLBACK_TAG, 0)));
-      }
+      case RESOLVE ->
+          readDecision(end.transactionId())
+              .whenComplete(
+                  (isCommitted, failure) ->
+                      request.completeWithReply(
+                          failure != null
+                              ? new NotExecuted(Reason.UNAVAILABLE)
+                              : Completed.ofCommand(isCommitted ? COMMIT_TAG : ROLLBACK_TAG, 0)
+                                  .withTimestamp(
+                                      shard.isolation().findTimestamp(end.transactionId()))));
     }
   }
 }

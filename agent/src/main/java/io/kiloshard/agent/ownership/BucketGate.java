@@ -76,6 +76,7 @@ public final class BucketGate {
   private BucketSet present = BucketSet.EMPTY;
   private List<BucketOwner> knownOwners = List.of();
   private long sequence;
+  private Runnable activationListener = () -> {};
 
   /** The value of {@code sequence} at the end of the last state with rows of unowned buckets. */
   private long foreignRowsSequence;
@@ -95,11 +96,19 @@ public final class BucketGate {
     if (!owned.containsAll(present)) {
       foreignRowsSequence = sequence;
     }
+    if (!owned.containsAll(newOwned)) {
+      activationListener.run();
+    }
     newOwned.subtract(owned).stream().forEach(bucket -> activationSequences[bucket] = sequence);
     owned = newOwned;
     present = newPresent;
     knownOwners = List.copyOf(newOwners);
     readmitHeldRequests();
+  }
+
+  /** Sets what runs before the shard starts to serve further buckets. */
+  public void setActivationListener(Runnable listener) {
+    activationListener = listener;
   }
 
   /** Tests whether an autocommit read of {@code buckets} would be accepted at once. */
@@ -219,6 +228,10 @@ public final class BucketGate {
       return writtenBuckets;
     }
 
+    public boolean keepsSnapshot() {
+      return keepsSnapshot;
+    }
+
     /** Whether the shard may have had rows of unowned buckets since this ticket was issued. */
     public boolean maySeeForeignRows() {
       return !owned.containsAll(present) || foreignRowsSequence > ticketSequence;
@@ -256,7 +269,7 @@ public final class BucketGate {
       return writtenBuckets.intersects(hold.buckets);
     }
 
-    private boolean predatesActivation(BucketSet buckets) {
+    public boolean predatesActivation(BucketSet buckets) {
       return keepsSnapshot
           && buckets.stream().anyMatch(bucket -> activationSequences[bucket] > ticketSequence);
     }

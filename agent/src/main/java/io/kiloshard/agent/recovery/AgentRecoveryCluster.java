@@ -7,8 +7,6 @@ import io.kiloshard.agent.runtime.TransactionControl;
 import io.kiloshard.agent.runtime.TransactionControl.PreparedTransaction;
 import io.kiloshard.agent.schema.ShardSchema;
 import io.kiloshard.core.catalog.Catalog;
-import io.kiloshard.core.error.SqlException;
-import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.core.rpc.Empty;
 import io.kiloshard.core.shard.PreparedName;
@@ -42,19 +40,10 @@ final class AgentRecoveryCluster implements RecoveryCluster {
 
   @Override
   public boolean resolveOutcome(PreparedName name) {
-    ShardInfo shard =
-        agent
-            .getRoutingTable()
-            .findShard(name.decisionShardId())
-            .orElseThrow(
-                () ->
-                    new SqlException(
-                        SqlState.UNAVAILABLE,
-                        "shard " + name.decisionShardId() + " is not in the routing table"));
     return agent
         .getControlClient()
         .call(
-            shard.getPrimaryNode().agentAddress().toSocketAddress(),
+            agent.getAgentAddress(name.decisionShardId()),
             RESOLVE_METHOD,
             name,
             Boolean.class,

@@ -1,5 +1,6 @@
 package io.kiloshard.agent.recovery;
 
+import io.kiloshard.agent.recovery.Wait.Blocker;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.agent.runtime.TransactionControl;
@@ -13,6 +14,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,26 +55,25 @@ final class DeadlockDetector {
     List<Wait> waits = new ArrayList<>();
     try {
       List<BackendUse> uses = shard.getService(TransactionControl.class).listBackends();
-      Map<Integer, TransactionId> idsByPid = new HashMap<>();
+      Map<Integer, BackendUse> usesByPid = new HashMap<>();
       uses.stream()
           .filter(use -> !use.waitingForBackend())
-          .forEach(use -> idsByPid.put(use.pid(), use.transactionId()));
-      Set<TransactionId> backendHolders = Set.copyOf(idsByPid.values());
+          .forEach(use -> usesByPid.put(use.pid(), use));
       List<Integer> slowPids = new ArrayList<>();
       for (BackendUse use : uses) {
         if (use.statementMillis() < MIN_WAIT_MILLIS) {
           continue;
         }
         if (use.waitingForBackend()) {
-          waits.add(new Wait(shard.getShardId(), use.transactionId(), true, backendHolders));
+          waits.add(createWait(shard.getShardId(), use, usesByPid.values()));
         } else {
           slowPids.add(use.pid());
         }
       }
-      if (!slowPids.isEmpty() && idsByPid.size() > 1) {
+      if (!slowPids.isEmpty() && usesByPid.size() > 1) {
         waits.addAll(
             shard.withConnection(
-                connection -> queryLockWaits(connection, shard.getShardId(), slowPids, idsByPid)));
+                connection -> queryLockWaits(connection, shard.getShardId(), slowPids, usesByPid)));
       }
     } finally {
       waitsByShard.put(shard.getShardId(), waits);
@@ -114,7 +115,7 @@ final class DeadlockDetector {
 
   /** Omits blockers that end by themselves: shared commits and prepared transactions. */
   private static List<Wait> queryLockWaits(
-      Connection connection, int shardId, List<Integer> pids, Map<Integer, TransactionId> idsByPid)
+      Connection connection, int shardId, List<Integer> pids, Map<Integer, BackendUse> usesByPid)
       throws SQLException {
     List<Wait> waits = new ArrayList<>();
     try (var query =
@@ -122,22 +123,35 @@ final class DeadlockDetector {
       query.setArray(1, connection.createArrayOf("int4", pids.toArray()));
       try (var rows = query.executeQuery()) {
         while (rows.next()) {
-          Set<TransactionId> blockers =
+          List<BackendUse> blockers =
               Arrays.stream((Integer[]) rows.getArray(2).getArray())
-                  .map(idsByPid::get)
+                  .map(usesByPid::get)
                   .filter(Objects::nonNull)
-                  .collect(Collectors.toSet());
+                  .toList();
           if (!blockers.isEmpty()) {
             waits.add(
-                new Wait(
-                    shardId,
-                    Objects.requireNonNull(idsByPid.get(rows.getInt(1))),
-                    false,
-                    blockers));
+                createWait(
+                    shardId, Objects.requireNonNull(usesByPid.get(rows.getInt(1))), blockers));
           }
         }
       }
     }
     return waits;
+  }
+
+  private static Wait createWait(int shardId, BackendUse waiter, Collection<BackendUse> blockers) {
+    return new Wait(
+        shardId,
+        waiter.transactionId(),
+        waiter.sessionId(),
+        !waiter.isCommitting(),
+        waiter.waitingForBackend(),
+        blockers.stream()
+            .map(
+                use ->
+                    new Blocker(
+                        use.transactionId(),
+                        use.isAutocommit() ? Blocker.NO_SESSION : use.sessionId()))
+            .collect(Collectors.toSet()));
   }
 }

@@ -1,5 +1,6 @@
 package io.kiloshard.agent.recovery;
 
+import io.kiloshard.agent.execution.RuntimeIsolationHost;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.agent.runtime.TransactionControl;
@@ -16,6 +17,7 @@ public final class Recovery implements AutoCloseable {
 
   /** Must be called before the agent activates a shard. */
   public static Recovery install(AgentContext agent) {
+    RuntimeIsolationHost.registerControlMethods(agent);
     var cluster = new AgentRecoveryCluster(agent);
     var detector = new DeadlockDetector(agent);
     var collector = new DecisionCollector(cluster);

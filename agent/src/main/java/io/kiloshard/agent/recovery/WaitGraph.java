@@ -1,10 +1,12 @@
 package io.kiloshard.agent.recovery;
 
+import io.kiloshard.agent.recovery.Wait.Blocker;
 import io.kiloshard.core.shard.TransactionId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -12,13 +14,54 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** Finds deadlocks in the waits of all shards. Every agent picks the same victims from them. */
 final class WaitGraph {
+  private static final int NO_SHARD = -1;
+
   private final NavigableMap<TransactionId, List<Wait>> blocked = new TreeMap<>();
 
   private WaitGraph(Collection<Wait> waits) {
-    waits.forEach(wait -> blocked.computeIfAbsent(wait.waiter(), _ -> new ArrayList<>()).add(wait));
+    waits.forEach(this::addWait);
+    addSessionWaits(waits);
+  }
+
+  private void addWait(Wait wait) {
+    blocked.computeIfAbsent(wait.waiter(), _ -> new ArrayList<>()).add(wait);
+  }
+
+  /**
+   * A session ends none of its transactions while one of its requests waits. That request may be a
+   * batched read or an advisory lock, which run under other transaction IDs.
+   */
+  private void addSessionWaits(Collection<Wait> waits) {
+    Map<Long, List<Wait>> waitsBySession =
+        waits.stream().collect(Collectors.groupingBy(Wait::sessionId));
+    waits.stream()
+        .flatMap(wait -> wait.blockers().stream())
+        .distinct()
+        .filter(blocker -> blocker.sessionId() != Blocker.NO_SESSION)
+        .forEach(
+            blocker -> {
+              for (Wait request : waitsBySession.getOrDefault(blocker.sessionId(), List.of())) {
+                if (!request.waiter().equals(blocker.id())) {
+                  var waiter = new Blocker(request.waiter(), Blocker.NO_SESSION);
+                  addWait(
+                      new Wait(
+                          NO_SHARD,
+                          blocker.id(),
+                          blocker.sessionId(),
+                          false,
+                          false,
+                          Set.of(waiter)));
+                }
+              }
+            });
+  }
+
+  private boolean canAbort(TransactionId id) {
+    return blocked.getOrDefault(id, List.of()).stream().anyMatch(Wait::canAbort);
   }
 
   /** Returns the youngest transaction of each deadlock that no single PostgreSQL can detect. */
@@ -27,7 +70,10 @@ final class WaitGraph {
     Set<TransactionId> victims = new HashSet<>();
     while (graph.removeRunnableTransactions()) {
       Set<TransactionId> deadlock = graph.findSinkComponent();
-      TransactionId victim = Collections.max(deadlock);
+      TransactionId victim =
+          Collections.max(
+              deadlock,
+              Comparator.comparing(graph::canAbort).thenComparing(Comparator.naturalOrder()));
       if (!graph.isVisibleToOneShard(deadlock)) {
         victims.add(victim);
       }
@@ -46,7 +92,7 @@ final class WaitGraph {
   }
 
   private boolean canEnd(Wait wait) {
-    long blockedCount = wait.blockers().stream().filter(blocked::containsKey).count();
+    long blockedCount = wait.listBlockerIds().stream().filter(blocked::containsKey).count();
     return blockedCount == 0 || (wait.forBackend() && blockedCount < wait.blockers().size());
   }
 
@@ -55,7 +101,7 @@ final class WaitGraph {
     Map<TransactionId, List<TransactionId>> forward = new HashMap<>();
     Map<TransactionId, List<TransactionId>> backward = new HashMap<>();
     for (Wait wait : blocked.values().stream().flatMap(List::stream).toList()) {
-      for (TransactionId blocker : wait.blockers()) {
+      for (TransactionId blocker : wait.listBlockerIds()) {
         if (blocked.containsKey(blocker)) {
           forward.computeIfAbsent(wait.waiter(), _ -> new ArrayList<>()).add(blocker);
           backward.computeIfAbsent(blocker, _ -> new ArrayList<>()).add(wait.waiter());
@@ -78,7 +124,7 @@ final class WaitGraph {
     List<Wait> waits =
         deadlock.stream()
             .flatMap(id -> blocked.getOrDefault(id, List.of()).stream())
-            .filter(wait -> !Collections.disjoint(wait.blockers(), deadlock))
+            .filter(wait -> !Collections.disjoint(wait.listBlockerIds(), deadlock))
             .toList();
     return waits.stream()
         .allMatch(wait -> !wait.forBackend() && wait.shardId() == waits.getFirst().shardId());

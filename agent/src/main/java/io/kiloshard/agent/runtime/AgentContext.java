@@ -9,6 +9,7 @@ import io.kiloshard.core.rpc.ControlMethods;
 import io.kiloshard.metadata.MetadataStore;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.EventLoop;
+import java.net.InetSocketAddress;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -131,5 +132,20 @@ public final class AgentContext {
     }
     activeShards.put(runtime.getShardId(), runtime);
     runtime.addCloseHook(() -> activeShards.remove(runtime.getShardId(), runtime));
+  }
+
+  /**
+   * Returns the address of the agent that serves {@code shardId}, according to the routing table.
+   */
+  public InetSocketAddress getAgentAddress(int shardId) {
+    return getRoutingTable()
+        .findShard(shardId)
+        .orElseThrow(
+            () ->
+                new SqlException(
+                    SqlState.UNAVAILABLE, "shard " + shardId + " is not in the routing table"))
+        .getPrimaryNode()
+        .agentAddress()
+        .toSocketAddress();
   }
 }

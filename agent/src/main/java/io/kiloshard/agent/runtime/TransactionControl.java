@@ -16,7 +16,13 @@ public interface TransactionControl {
    * @param statementMillis how long the current statement has been running, or 0 when idle
    */
   record BackendUse(
-      int pid, TransactionId transactionId, boolean waitingForBackend, long statementMillis) {}
+      int pid,
+      TransactionId transactionId,
+      long sessionId,
+      boolean isAutocommit,
+      boolean isCommitting,
+      boolean waitingForBackend,
+      long statementMillis) {}
 
   /**
    * A prepared transaction. The age of an inherited one counts from the activation.

@@ -34,10 +34,29 @@ class WaitGraphTest {
 
   @Test
   void countsPoolWaitOnlyWhenEveryBackendHolderIsBlocked() {
-    var poolWait = new Wait(0, new TransactionId(5, 0), true, createIds(1, 2));
+    var poolWait = new Wait(0, new TransactionId(5, 0), 5, true, true, createBlockers(1, 2));
     assertThat(findVictims(poolWait, createLockWait(1, 1, 5))).isEmpty();
     assertThat(findVictims(poolWait, createLockWait(1, 1, 5), createLockWait(1, 2, 5)))
         .containsExactly(5L);
+  }
+
+  @Test
+  void followsSessionFromItsIdleTransactionToItsWaitingStatement() {
+    var readOfSession1 = new Wait(0, new TransactionId(7, 0), 1, true, false, createBlockers(2));
+    assertThat(findVictims(readOfSession1, createLockWait(0, 2, 1))).containsExactly(7L);
+  }
+
+  @Test
+  void ignoresSessionOfBlockerThatEndsByItself() {
+    var runningRead = new Wait.Blocker(new TransactionId(8, 0), Wait.Blocker.NO_SESSION);
+    var lockTable = new Wait(1, new TransactionId(2, 0), 2, true, false, Set.of(runningRead));
+    assertThat(findVictims(createLockWait(0, 1, 2), lockTable)).isEmpty();
+  }
+
+  @Test
+  void sparesTransactionWhoseCommitHasBegun() {
+    var committing = new Wait(1, new TransactionId(2, 0), 2, false, false, createBlockers(1));
+    assertThat(findVictims(createLockWait(0, 1, 2), committing)).containsExactly(1L);
   }
 
   private static List<Long> findVictims(Wait... waits) {
@@ -48,12 +67,13 @@ class WaitGraphTest {
   }
 
   private static Wait createLockWait(int shardId, long waiter, long... blockers) {
-    return new Wait(shardId, new TransactionId(waiter, 0), false, createIds(blockers));
+    return new Wait(
+        shardId, new TransactionId(waiter, 0), waiter, true, false, createBlockers(blockers));
   }
 
-  private static Set<TransactionId> createIds(long... startMillis) {
+  private static Set<Wait.Blocker> createBlockers(long... startMillis) {
     return LongStream.of(startMillis)
-        .mapToObj(millis -> new TransactionId(millis, 0))
+        .mapToObj(millis -> new Wait.Blocker(new TransactionId(millis, 0), millis))
         .collect(Collectors.toSet());
   }
 }

@@ -85,4 +85,9 @@ public record Effects(
     allFlags.addAll(List.of(addedFlags));
     return new Effects(readTables, writtenTables, allFlags);
   }
+
+  /** Returns the tables that the statement can read, write or lock. */
+  public TableSet getAccessedTables() {
+    return TableSet.of(readTables).union(TableSet.of(writtenTables));
+  }
 }

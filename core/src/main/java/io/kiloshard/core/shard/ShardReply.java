@@ -34,14 +34,39 @@ public sealed interface ShardReply {
    * @param commandTag empty while the portal is suspended
    * @param portalId the portal that has more rows, or 0 at the end of the result
    * @param commitCounter the shard's commit counter after a durable write, or 0
+   * @param timestamp the shard's clock after PREPARE or a cut's reservation, or the commit
+   *     timestamp from a decision shard
+   * @param quietNanos for a request with a {@link ReadScope}, the time since the last commit that
+   *     the statement could see only partly
    */
   record Completed(
       RowBatch rows,
       String commandTag,
       int portalId,
       List<SqlException> notices,
-      long commitCounter)
+      long commitCounter,
+      long timestamp,
+      long quietNanos)
       implements ShardReply {
+    public Completed(
+        RowBatch rows,
+        String commandTag,
+        int portalId,
+        List<SqlException> notices,
+        long commitCounter) {
+      this(rows, commandTag, portalId, notices, commitCounter, 0, 0);
+    }
+
+    public Completed withTimestamp(long newTimestamp) {
+      return new Completed(
+          rows, commandTag, portalId, notices, commitCounter, newTimestamp, quietNanos);
+    }
+
+    public Completed withQuietNanos(long newQuietNanos) {
+      return new Completed(
+          rows, commandTag, portalId, notices, commitCounter, timestamp, newQuietNanos);
+    }
+
     public static Completed ofCommand(String commandTag, long commitCounter) {
       return new Completed(RowBatch.EMPTY, commandTag, 0, List.of(), commitCounter);
     }
@@ -98,6 +123,8 @@ public sealed interface ShardReply {
     UNAVAILABLE,
 
     /** The result of a request without a transaction is too large for one reply. */
-    NEEDS_PORTAL
+    NEEDS_PORTAL,
+    /** The shard does not have the request's cut, or the snapshot lacks the request's rows. */
+    SNAPSHOT_LOST
   }
 }

@@ -34,6 +34,7 @@ public final class ShardReplyCodec {
         output.writeInt(completed.portalId());
         WireValues.writeList(output, completed.notices(), ErrorCodec::writeError);
         output.writeLong(completed.commitCounter());
+        output.writeLong(completed.timestamp()).writeLong(completed.quietNanos());
       }
       case Described(Description description) -> {
         WireValues.writeInts(output.writeByte(DESCRIBED), description.parameterTypes());
@@ -68,6 +69,8 @@ public final class ShardReplyCodec {
               WireValues.readString(input),
               input.readInt(),
               WireValues.readList(input, ErrorCodec::readError),
+              input.readLong(),
+              input.readLong(),
               input.readLong());
       case DESCRIBED ->
           new Described(

@@ -19,18 +19,29 @@ public sealed interface ShardRequest {
    * @param mayBegin true until the proxy knows that the shard has begun the transaction. When it is
    *     false and the agent does not know the transaction, the request fails with 40001
    * @param usesOtherShards whether the transaction may hold backends or locks on other shards
+   * @param cutId the cut that is the transaction's snapshot, or 0
    */
   record Participation(
-      TransactionId id, Isolation isolation, boolean mayBegin, boolean usesOtherShards) {}
+      TransactionId id,
+      Isolation isolation,
+      boolean mayBegin,
+      boolean usesOtherShards,
+      long cutId) {
+    public Participation(
+        TransactionId id, Isolation isolation, boolean mayBegin, boolean usesOtherShards) {
+      this(id, isolation, mayBegin, usesOtherShards, 0);
+    }
+  }
 
   /**
    * Runs a statement. Without a transaction the reply is the whole result, after the commit.
    *
    * @param startTimes null unless the statement may evaluate a CHECK that reads the time
    * @param buckets must all be owned by the shard. If empty, the shard must be a catalog member
-   * @param queryId names the statement for {@link Cancel}, within this connection
+   * @param queryId names the statement for {@link Cancel}, and its session: see {@link QueryIds}
    * @param holdBudgetMillis how much longer cutovers may hold this request
    * @param commitCounter the highest value that the proxy has had from this shard, or 0
+   * @param readScope null unless the reply is combined with others
    */
   record Execute(
       int shardId,
@@ -42,8 +53,34 @@ public sealed interface ShardRequest {
       @Nullable Participation transaction,
       long queryId,
       int holdBudgetMillis,
-      long commitCounter)
+      long commitCounter,
+      @Nullable ReadScope readScope)
       implements ShardRequest {
+    public Execute(
+        int shardId,
+        ShardCall call,
+        SessionSettings settings,
+        @Nullable StartTimes startTimes,
+        BucketSet buckets,
+        long catalogVersion,
+        @Nullable Participation transaction,
+        long queryId,
+        int holdBudgetMillis,
+        long commitCounter) {
+      this(
+          shardId,
+          call,
+          settings,
+          startTimes,
+          buckets,
+          catalogVersion,
+          transaction,
+          queryId,
+          holdBudgetMillis,
+          commitCounter,
+          null);
+    }
+
     public Execute withCall(ShardCall newCall) {
       return new Execute(
           shardId,
@@ -55,7 +92,8 @@ public sealed interface ShardRequest {
           transaction,
           queryId,
           holdBudgetMillis,
-          commitCounter);
+          commitCounter,
+          readScope);
     }
   }
 
@@ -123,13 +161,55 @@ public sealed interface ShardRequest {
   /**
    * One step of ending a transaction. {@link ShardReply.Completed} means that the step is durable.
    * {@link ShardReply.Failed} with class 08 means that its outcome is unknown.
+   *
+   * @param timestamp the commit timestamp for COMMIT_PREPARED, and its lower bound for
+   *     COMMIT_WITH_DECISION
+   * @param remoteTables those that the transaction wrote on its other shards
    */
-  record End(int shardId, Step step, TransactionId transactionId, int decisionShardId)
+  record End(
+      int shardId,
+      Step step,
+      TransactionId transactionId,
+      int decisionShardId,
+      long timestamp,
+      TableSet remoteTables)
       implements ShardRequest {
+    /** The decision shard has restarted or forgotten the timestamp. */
+    public static final long UNKNOWN_TIMESTAMP = -1;
+
+    /** Creates a step that assumes nothing about the transaction's other parts. */
+    public End(int shardId, Step step, TransactionId transactionId, int decisionShardId) {
+      this(shardId, step, transactionId, decisionShardId, UNKNOWN_TIMESTAMP, TableSet.ALL);
+    }
+
     public PreparedName getPreparedName() {
       return new PreparedName(transactionId, decisionShardId);
     }
   }
+
+  /**
+   * The first round of a cut. The reply has the shard's clock as its timestamp. Until the cut is
+   * taken, the shard holds the cross-shard commits that it may have to exclude.
+   *
+   * @param holdsAllCommits whether it holds every new commit that wrote {@code tables}
+   * @param exportsSnapshot if false, commits stay held until the cut's statements have their
+   *     snapshots
+   * @param timeoutMillis after which the shard gives up a cut that still holds commits
+   */
+  record ReserveCut(
+      int shardId,
+      long cutId,
+      TableSet tables,
+      boolean holdsAllCommits,
+      boolean exportsSnapshot,
+      int timeoutMillis)
+      implements ShardRequest {}
+
+  /** The second round: the cut gets exactly the cross-shard commits below {@code timestamp}. */
+  record TakeCut(int shardId, long cutId, long timestamp) implements ShardRequest {}
+
+  /** Ends a cut. An unknown cut is no error. */
+  record ReleaseCut(int shardId, long cutId) implements ShardRequest {}
 
   /** The steps of {@link End}. */
   enum Step {

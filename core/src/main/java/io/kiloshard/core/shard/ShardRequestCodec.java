@@ -11,7 +11,10 @@ import io.kiloshard.core.shard.ShardRequest.Execute;
 import io.kiloshard.core.shard.ShardRequest.Fetch;
 import io.kiloshard.core.shard.ShardRequest.GetTopology;
 import io.kiloshard.core.shard.ShardRequest.Participation;
+import io.kiloshard.core.shard.ShardRequest.ReleaseCut;
+import io.kiloshard.core.shard.ShardRequest.ReserveCut;
 import io.kiloshard.core.shard.ShardRequest.Step;
+import io.kiloshard.core.shard.ShardRequest.TakeCut;
 import io.netty.buffer.ByteBuf;
 import java.util.HashMap;
 import java.util.List;
@@ -32,6 +35,9 @@ public final class ShardRequestCodec {
   private static final int END = 6;
   private static final int READ_PAGE = 7;
   private static final int READ_SHARED_PAGE = 8;
+  private static final int RESERVE_CUT = 9;
+  private static final int TAKE_CUT = 10;
+  private static final int RELEASE_CUT = 11;
 
   private static final Isolation[] ISOLATIONS = Isolation.values();
   private static final Step[] STEPS = Step.values();
@@ -56,6 +62,7 @@ public final class ShardRequestCodec {
         writeParticipation(output.writeLong(execute.catalogVersion()), execute.transaction());
         output.writeLong(execute.queryId()).writeInt(execute.holdBudgetMillis());
         output.writeLong(execute.commitCounter());
+        WireValues.writeOptional(output, execute.readScope(), ShardRequestCodec::writeReadScope);
       }
       case ShardRequest.ReadPage read -> pages.encodeRequest(output.writeByte(READ_PAGE), read);
       case ShardRequest.ReadSharedPage read ->
@@ -80,8 +87,19 @@ public final class ShardRequestCodec {
       case End end -> {
         writeTransactionId(
             output.writeByte(END).writeByte(end.step().ordinal()), end.transactionId());
-        output.writeInt(end.decisionShardId());
+        writeTableSet(
+            output.writeInt(end.decisionShardId()).writeLong(end.timestamp()), end.remoteTables());
       }
+      case ReserveCut reserve -> {
+        writeTableSet(output.writeByte(RESERVE_CUT).writeLong(reserve.cutId()), reserve.tables());
+        output
+            .writeBoolean(reserve.holdsAllCommits())
+            .writeBoolean(reserve.exportsSnapshot())
+            .writeInt(reserve.timeoutMillis());
+      }
+      case TakeCut take ->
+          output.writeByte(TAKE_CUT).writeLong(take.cutId()).writeLong(take.timestamp());
+      case ReleaseCut release -> output.writeByte(RELEASE_CUT).writeLong(release.cutId());
     }
   }
 
@@ -100,7 +118,8 @@ public final class ShardRequestCodec {
               readParticipation(input),
               input.readLong(),
               input.readInt(),
-              input.readLong());
+              input.readLong(),
+              WireValues.readOptional(input, ShardRequestCodec::readReadScope));
       case READ_PAGE -> pages.decodeRequest(input);
       case READ_SHARED_PAGE -> new ShardRequest.ReadSharedPage(shardId, pages.decodeRequest(input));
       case DESCRIBE ->
@@ -123,7 +142,23 @@ public final class ShardRequestCodec {
       case CANCEL -> new Cancel(shardId, input.readLong());
       case GET_TOPOLOGY -> new GetTopology(shardId);
       case END ->
-          new End(shardId, STEPS[input.readByte()], readTransactionId(input), input.readInt());
+          new End(
+              shardId,
+              STEPS[input.readByte()],
+              readTransactionId(input),
+              input.readInt(),
+              input.readLong(),
+              readTableSet(input));
+      case RESERVE_CUT ->
+          new ReserveCut(
+              shardId,
+              input.readLong(),
+              readTableSet(input),
+              input.readBoolean(),
+              input.readBoolean(),
+              input.readInt());
+      case TAKE_CUT -> new TakeCut(shardId, input.readLong(), input.readLong());
+      case RELEASE_CUT -> new ReleaseCut(shardId, input.readLong());
       default -> throw new IllegalArgumentException("unknown shard request kind " + kind);
     };
   }
@@ -257,7 +292,8 @@ public final class ShardRequestCodec {
       output
           .writeByte(participation.isolation().ordinal())
           .writeBoolean(participation.mayBegin())
-          .writeBoolean(participation.usesOtherShards());
+          .writeBoolean(participation.usesOtherShards())
+          .writeLong(participation.cutId());
     }
   }
 
@@ -267,7 +303,8 @@ public final class ShardRequestCodec {
             readTransactionId(input),
             ISOLATIONS[input.readByte()],
             input.readBoolean(),
-            input.readBoolean())
+            input.readBoolean(),
+            input.readLong())
         : null;
   }
 
@@ -277,5 +314,24 @@ public final class ShardRequestCodec {
 
   private static TransactionId readTransactionId(ByteBuf input) {
     return new TransactionId(input.readLong(), input.readLong());
+  }
+
+  private static void writeReadScope(ByteBuf output, ReadScope scope) {
+    writeTableSet(output, scope.tables());
+    writeTableSet(output, scope.earlierTables());
+    output.writeLong(scope.cutId()).writeBoolean(scope.isLastStep());
+  }
+
+  private static ReadScope readReadScope(ByteBuf input) {
+    return new ReadScope(
+        readTableSet(input), readTableSet(input), input.readLong(), input.readBoolean());
+  }
+
+  private static void writeTableSet(ByteBuf output, TableSet tables) {
+    WireValues.writeOptional(output, tables.getHashes(), WireValues::writeInts);
+  }
+
+  private static TableSet readTableSet(ByteBuf input) {
+    return TableSet.fromHashes(WireValues.readOptional(input, WireValues::readInts));
   }
 }

@@ -5,9 +5,12 @@ import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardRequest;
 import io.kiloshard.core.shard.ShardRequest.Step;
+import io.kiloshard.core.shard.TableSet;
 import io.kiloshard.core.shard.TransactionId;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -21,13 +24,24 @@ public final class CommitCoordinator {
 
   private final ShardTransport transport;
   private final TransactionId transactionId;
+  private final Map<Integer, TableSet> tablesByShard;
   private final int decisionShardId;
   private final List<Integer> preparedShardIds;
   private @Nullable CompletableFuture<Void> retryTimeout;
 
-  /** Creates a coordinator. The first of {@code writtenShardIds} is the decision shard. */
+  /** The highest clock among the prepared parts, and then the commit timestamp. */
+  private long timestamp;
+
+  /**
+   * Creates a coordinator. {@code tablesByShard} has the written tables, with the decision shard
+   * first.
+   */
   public CommitCoordinator(
-      ShardTransport transport, TransactionId transactionId, List<Integer> writtenShardIds) {
+      ShardTransport transport,
+      TransactionId transactionId,
+      SequencedMap<Integer, TableSet> tablesByShard) {
+    this.tablesByShard = tablesByShard;
+    List<Integer> writtenShardIds = List.copyOf(tablesByShard.keySet());
     this.transport = transport;
     this.transactionId = transactionId;
     decisionShardId = writtenShardIds.getFirst();
@@ -42,13 +56,24 @@ public final class CommitCoordinator {
     if (preparedShardIds.isEmpty()) {
       return sendStep(decisionShardId, Step.COMMIT).thenCompose(this::finishLocalCommit);
     }
-    return sendToPreparedShards(shardId -> sendStep(shardId, Step.PREPARE))
+    return sendToPreparedShards(this::prepareShard)
         .thenCompose(
             failure ->
                 failure.isPresent()
                     ? abortTransaction(failure.get())
                     : sendStep(decisionShardId, Step.COMMIT_WITH_DECISION)
                         .thenCompose(this::applyDecision));
+  }
+
+  private CompletableFuture<ShardReply> prepareShard(int shardId) {
+    return sendStep(shardId, Step.PREPARE)
+        .thenApply(
+            reply -> {
+              if (reply instanceof ShardReply.Completed completed) {
+                timestamp = Math.max(timestamp, completed.timestamp());
+              }
+              return reply;
+            });
   }
 
   private CompletableFuture<Void> finishLocalCommit(ShardReply reply) {
@@ -61,8 +86,8 @@ public final class CommitCoordinator {
   }
 
   private CompletableFuture<Void> applyDecision(ShardReply reply) {
-    if (reply instanceof ShardReply.Completed) {
-      return commitPreparedShards();
+    if (reply instanceof ShardReply.Completed completed) {
+      return commitPreparedShards(completed);
     }
     return reply.isOutcomeUnknown() ? resolveDecision() : abortTransaction(reply);
   }
@@ -73,7 +98,7 @@ public final class CommitCoordinator {
             reply -> {
               if (reply instanceof ShardReply.Completed completed
                   && completed.commandTag().equals("COMMIT")) {
-                return commitPreparedShards();
+                return commitPreparedShards(completed);
               }
               // A missing decision row proves nothing here: while this proxy was paused, the agents
               // may have committed every part and collected the row.
@@ -81,7 +106,8 @@ public final class CommitCoordinator {
             });
   }
 
-  private CompletableFuture<Void> commitPreparedShards() {
+  private CompletableFuture<Void> commitPreparedShards(ShardReply.Completed decision) {
+    timestamp = decision.timestamp();
     return sendToPreparedShards(shardId -> sendUntilCompleted(shardId, Step.COMMIT_PREPARED))
         .thenAccept(
             failure -> {
@@ -139,7 +165,16 @@ public final class CommitCoordinator {
 
   private CompletableFuture<ShardReply> sendStep(int shardId, Step step) {
     return transport.sendRequest(
-        new ShardRequest.End(shardId, step, transactionId, decisionShardId));
+        new ShardRequest.End(
+            shardId, step, transactionId, decisionShardId, timestamp, findRemoteTables(shardId)));
+  }
+
+  private TableSet findRemoteTables(int shardId) {
+    TableSet tables = TableSet.EMPTY;
+    for (Map.Entry<Integer, TableSet> part : tablesByShard.entrySet()) {
+      tables = part.getKey() == shardId ? tables : tables.union(part.getValue());
+    }
+    return tables;
   }
 
   private SqlException createUnknownOutcomeError() {

@@ -1,6 +1,7 @@
 package io.kiloshard.proxy.gateway;
 
 import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.error.ReadConflictException;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.error.StaleCatalogException;
@@ -10,6 +11,7 @@ import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.Isolation;
 import io.kiloshard.core.shard.PageCall;
+import io.kiloshard.core.shard.ReadScope;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.core.shard.ShardCall;
@@ -40,34 +42,67 @@ final class Dispatcher {
   private final StatementState statement;
   private final @Nullable Transaction transaction;
   private final SessionSettings settings;
+  private final ReadValidator.Round round;
   private final RetryState retryState = new RetryState();
+  private @Nullable ReadScope readScope;
   private @Nullable ShardCall lastCall;
   private @Nullable Catalog compatibleCatalog;
 
-  Dispatcher(SessionGateway session, @Nullable Transaction transaction, SessionSettings settings) {
+  Dispatcher(
+      SessionGateway session,
+      @Nullable Transaction transaction,
+      SessionSettings settings,
+      @Nullable Object readKey) {
     this.session = session;
+    round = new ReadValidator.Round(readKey, transaction);
     this.transaction = transaction;
     this.settings = settings;
     client = session.getClient();
     statement = session.getStatement();
   }
 
+  /** Announces the parts of a scatter, and later those that replace a redirected one. */
+  void recordParts(List<Assignment> parts) {
+    round.recordParts(parts);
+  }
+
+  /** Must be called when the gateway call has ended. */
+  void finishRound() {
+    round.end.complete(null);
+  }
+
   CompletableFuture<Optional<Result>> tryExecute(int shardId, BucketSet buckets, ShardCall call) {
+    CompletableFuture<ReadScope> admitted = statement.reads.admitCall(round, call);
+    return admitted == null
+        ? executeCall(shardId, buckets, call)
+        : admitted.thenCompose(
+            scope -> {
+              readScope = scope;
+              return executeCall(shardId, buckets, call);
+            });
+  }
+
+  private CompletableFuture<Optional<Result>> executeCall(
+      int shardId, BucketSet buckets, ShardCall call) {
     if (call.rowLimit() != 0) {
       return executeWithPortal(shardId, buckets, call);
     }
-    boolean pinned =
-        transaction != null
-            && (call.statement().access() != Access.READ || transaction.affectsReads(shardId));
-    return executeIn(pinned ? transaction : null, shardId, buckets, call);
+    return executeIn(needsTransaction(shardId, call) ? transaction : null, shardId, buckets, call);
+  }
+
+  private boolean needsTransaction(int shardId, ShardCall call) {
+    return transaction != null
+        && (call.statement().access() != Access.READ || transaction.affectsReads(shardId));
   }
 
   private CompletableFuture<Optional<Result>> executeWithPortal(
       int shardId, BucketSet buckets, ShardCall call) {
-    if (transaction != null) {
+    // A backend that imports a cut's snapshot cannot run the transaction's later statements.
+    boolean readsCut = readScope != null && readScope.cutId() != 0;
+    if (readsCut ? needsTransaction(shardId, call) : transaction != null) {
       return executeIn(transaction, shardId, buckets, call);
     }
-    var implicit = new Transaction(client, settings, Isolation.READ_COMMITTED);
+    var implicit = new Transaction(session, settings, Isolation.READ_COMMITTED);
     CompletableFuture<Optional<Result>> attempt = executeIn(implicit, shardId, buckets, call);
     return attempt
         .handle((result, failure) -> failure == null && result.isEmpty())
@@ -87,6 +122,7 @@ final class Dispatcher {
     return sendRequest(
             owner,
             shardId,
+            call.statement(),
             writes,
             participation ->
                 new ShardRequest.Execute(
@@ -99,14 +135,15 @@ final class Dispatcher {
                     participation,
                     statement.queryId,
                     retryState.getHoldBudgetMillis(),
-                    client.getCommitCounter(shardId)))
+                    client.getCommitCounter(shardId),
+                    readScope))
         .thenCompose(
             reply ->
                 switch (reply) {
                   case ShardReply.Completed completed ->
-                      CompletableFuture.completedFuture(
-                          Optional.of(
-                              session.convertReply(owner, shardId, call.rowLimit(), completed)));
+                      validateResult(
+                          session.convertReply(owner, shardId, call.rowLimit(), completed),
+                          completed.quietNanos());
                   case NotExecuted refusal
                       when refusal.reason() == Reason.NEEDS_PORTAL && owner == null ->
                       executeWithPortal(shardId, buckets, call);
@@ -136,7 +173,7 @@ final class Dispatcher {
 
   /** A redirect updates the routing. Outages are left to the requests for single shards. */
   CompletableFuture<ShardReply> sendPageRequest(ShardGroup group, ShardRequest request) {
-    return sendRequest(null, request.shardId(), false, _ -> request)
+    return sendAutocommit(request)
         .thenCompose(
             reply ->
                 reply.isStaleCatalog()
@@ -157,6 +194,15 @@ final class Dispatcher {
             });
   }
 
+  private CompletableFuture<Optional<Result>> validateResult(Result result, long quietNanos) {
+    if (readScope == null || statement.reads.acceptsReply(round, quietNanos)) {
+      return CompletableFuture.completedFuture(Optional.of(result));
+    }
+    Result.Continuation portal = result.continuation();
+    return (portal == null ? CompletableFuture.allOf() : portal.close())
+        .thenCompose(_ -> CompletableFuture.failedFuture(new ReadConflictException()));
+  }
+
   CompletableFuture<Optional<Description>> tryDescribe(int shardId, ShardStatement described) {
     // Parsing must see the transaction's own DDL, and would otherwise wait for its own table locks.
     Transaction owner =
@@ -167,6 +213,7 @@ final class Dispatcher {
     return sendRequest(
             owner,
             shardId,
+            described,
             false,
             participation ->
                 new ShardRequest.Describe(
@@ -188,27 +235,41 @@ final class Dispatcher {
   private CompletableFuture<ShardReply> sendRequest(
       @Nullable Transaction owner,
       int shardId,
+      ShardStatement shardStatement,
       boolean writes,
       Function<@Nullable Participation, ShardRequest> requestFactory) {
-    if (isRejectable() && !client.admitsStatement(shardId)) {
-      rejectStatement(shardId);
+    if (owner == null) {
+      return sendAutocommit(requestFactory.apply(null));
     }
+    admitRequest(shardId);
     if (statement.cancellation != null) {
       return CompletableFuture.failedFuture(statement.cancellation);
-    }
-    statement.contactedShardIds.set(shardId);
-    if (owner == null) {
-      return client.sendRequest(requestFactory.apply(null));
     }
     int writeCount = writes ? 1 : 0;
     statement.transactionWriteCount += writeCount;
     return owner
-        .sendRequest(shardId, writes, settings, requestFactory)
+        .sendRequest(shardId, shardStatement, writes, settings, requestFactory)
         .thenApply(
             reply -> {
               statement.transactionWriteCount -= reply instanceof NotExecuted ? writeCount : 0;
               return reply;
             });
+  }
+
+  private CompletableFuture<ShardReply> sendAutocommit(ShardRequest request) {
+    admitRequest(request.shardId());
+    return statement.cancellation != null
+        ? CompletableFuture.failedFuture(statement.cancellation)
+        : client.sendRequest(request);
+  }
+
+  private void admitRequest(int shardId) {
+    if (isRejectable() && !client.admitsStatement(shardId)) {
+      rejectStatement(shardId);
+    }
+    if (statement.cancellation == null) {
+      statement.contactedShardIds.set(shardId);
+    }
   }
 
   /** Fails all parts of a scatter before they are sent if one of their shards is overloaded. */
@@ -251,6 +312,12 @@ final class Dispatcher {
           followRedirect(shardId, buckets, refusal.owners());
       case NotExecuted refusal when refusal.reason() == Reason.STALE_CATALOG ->
           reloadCatalog(shardId, buckets);
+      case NotExecuted refusal when refusal.reason() == Reason.SNAPSHOT_LOST ->
+          throw readScope != null
+              ? new ReadConflictException()
+              : new SqlException(
+                  SqlState.SERIALIZATION_FAILURE,
+                  "the transaction's snapshot lacks these rows, because their bucket moved or a shard was unavailable");
       default -> waitForShard(shardId, buckets);
     };
   }

@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.gateway;
 
+import io.kiloshard.core.shard.TableSet;
 import java.util.concurrent.CompletableFuture;
 
 /** One shard's part of a {@link Transaction}. */
@@ -11,6 +12,7 @@ final class Participant {
 
   boolean begun;
   boolean written;
+  TableSet writtenTables = TableSet.EMPTY;
 
   /** Statements that were executed or are in flight. */
   int statementCount;

@@ -35,6 +35,16 @@ abstract class RoutingGateway implements ShardGateway {
 
   abstract SessionSettings getSettings();
 
+  /** Returns what identifies the calls of one {@link #asOneRead} gateway, or null. */
+  @Nullable Object getReadKey() {
+    return null;
+  }
+
+  @Override
+  public ScatterGateway asOneRead() {
+    return new ScopedGateway(getSession(), getTransaction(), getSettings(), new Object());
+  }
+
   @Override
   public Catalog getCatalog() {
     return findStagedCatalog(getSession().getStatement().catalogs.newest());
@@ -142,7 +152,8 @@ abstract class RoutingGateway implements ShardGateway {
   private CompletableFuture<Result> executeOn(
       IntSupplier router, BucketSet buckets, ShardCall call) {
     Dispatcher dispatcher = createDispatcher();
-    return repeatUntilExecuted(() -> dispatcher.tryExecute(router.getAsInt(), buckets, call));
+    return repeatUntilExecuted(() -> dispatcher.tryExecute(router.getAsInt(), buckets, call))
+        .whenComplete((_, _) -> dispatcher.finishRound());
   }
 
   private static <T> CompletableFuture<T> repeatUntilExecuted(
@@ -166,6 +177,7 @@ abstract class RoutingGateway implements ShardGateway {
   public CompletableFuture<Optional<RowBatch>> tryReadAgentPage(
       BucketSet buckets, PageCall call, PageMerge merge) {
     return needsShardRequests(call.query())
+            || !getSession().getStatement().reads.admitPage(getReadKey(), call.query().statement())
         ? CompletableFuture.completedFuture(Optional.empty())
         : AgentPageReader.tryReadPage(
             getClient().getView(), createDispatcher(), buckets, call, merge);
@@ -187,7 +199,7 @@ abstract class RoutingGateway implements ShardGateway {
   public CompletableFuture<Result> runAtomically(
       Function<ShardGateway, CompletableFuture<Result>> body) {
     if (getTransaction() == null) {
-      var implicit = new Transaction(getClient(), getSettings(), Isolation.READ_COMMITTED);
+      var implicit = new Transaction(getSession(), getSettings(), Isolation.READ_COMMITTED);
       var scope = new ScopedGateway(getSession(), implicit, getSettings());
       return implicit.endAfter(
           Futures.callSafely(() -> body.apply(scope)), getSession().getStatement());
@@ -238,6 +250,6 @@ abstract class RoutingGateway implements ShardGateway {
   }
 
   private Dispatcher createDispatcher() {
-    return new Dispatcher(getSession(), getTransaction(), getSettings());
+    return new Dispatcher(getSession(), getTransaction(), getSettings(), getReadKey());
   }
 }

@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.gateway;
 
+import io.kiloshard.core.error.ReadConflictException;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.StaleCatalogException;
 import io.kiloshard.core.routing.BucketSet;
@@ -45,7 +46,9 @@ final class Scatter {
   }
 
   private void sendParts(BucketSet buckets) {
-    for (Assignment part : view.getRouting().assignBuckets(buckets)) {
+    List<Assignment> parts = view.getRouting().assignBuckets(buckets);
+    dispatcher.recordParts(parts);
+    for (Assignment part : parts) {
       sendPart(
           part,
           () ->
@@ -77,8 +80,10 @@ final class Scatter {
 
   private void recordError(Assignment part, SqlException partError) {
     dispatcher.recordPartError(part.shardId(), partError);
-    // A stale catalog leads to a retry, which must not hide another part's error.
-    if (error == null || error instanceof StaleCatalogException) {
+    // An error that leads to a retry must not hide another part's error.
+    if (error == null
+        || error instanceof StaleCatalogException
+        || error instanceof ReadConflictException) {
       error = partError;
     }
   }
@@ -87,6 +92,7 @@ final class Scatter {
     if (--pendingCount > 0) {
       return;
     }
+    dispatcher.finishRound();
     SqlException failure = error;
     if (failure == null) {
       completion.complete(results);

@@ -48,4 +48,9 @@ public interface ScatterGateway {
 
   /** Whether the statement runs at an isolation level above READ COMMITTED. */
   boolean hasSingleSnapshot();
+
+  /**
+   * Returns a gateway whose calls replace each other's rows, so they need not agree on one shard.
+   */
+  ScatterGateway asOneRead();
 }

@@ -8,10 +8,20 @@ final class ScopedGateway extends RoutingGateway {
   private final SessionGateway session;
   private final @Nullable Transaction transaction;
   private final SessionSettings settings;
+  private final @Nullable Object readKey;
 
   ScopedGateway(
       SessionGateway session, @Nullable Transaction transaction, SessionSettings settings) {
+    this(session, transaction, settings, null);
+  }
+
+  ScopedGateway(
+      SessionGateway session,
+      @Nullable Transaction transaction,
+      SessionSettings settings,
+      @Nullable Object readKey) {
     this.session = session;
+    this.readKey = readKey;
     this.transaction = transaction;
     this.settings = settings;
   }
@@ -29,5 +39,10 @@ final class ScopedGateway extends RoutingGateway {
   @Override
   SessionSettings getSettings() {
     return settings;
+  }
+
+  @Override
+  @Nullable Object getReadKey() {
+    return readKey;
   }
 }

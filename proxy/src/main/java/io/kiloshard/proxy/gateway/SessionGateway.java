@@ -3,6 +3,7 @@ package io.kiloshard.proxy.gateway;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.Isolation;
+import io.kiloshard.core.shard.QueryIds;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.core.shard.ShardReply;
@@ -21,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SessionGateway extends RoutingGateway {
   private final ShardClient client;
+  private final long sessionId;
+  private long statementCount;
   private final Consumer<SqlException> noticeConsumer;
   private SessionSettings settings;
   private StatementState statement;
@@ -31,10 +34,26 @@ public final class SessionGateway extends RoutingGateway {
 
   public SessionGateway(
       ShardClient client, SessionSettings settings, Consumer<SqlException> noticeConsumer) {
+    this(client, settings, noticeConsumer, QueryIds.createSessionId());
+  }
+
+  private SessionGateway(
+      ShardClient client,
+      SessionSettings settings,
+      Consumer<SqlException> noticeConsumer,
+      long sessionId) {
     this.client = client;
+    this.sessionId = sessionId;
     this.settings = settings;
     this.noticeConsumer = noticeConsumer;
-    statement = new StatementState(client);
+    statement = new StatementState(this, null);
+  }
+
+  /**
+   * Returns a gateway for another transaction of the same client, such as that of an advisory lock.
+   */
+  public SessionGateway createSibling(SessionSettings siblingSettings) {
+    return new SessionGateway(client, siblingSettings, noticeConsumer, sessionId);
   }
 
   public void setClock(Supplier<StartTimes> clock) {
@@ -50,7 +69,30 @@ public final class SessionGateway extends RoutingGateway {
    * attempt to plan or run a statement.
    */
   public void startStatement() {
-    statement = new StatementState(client);
+    statement = new StatementState(this, null);
+  }
+
+  /** Starts a statement and runs {@code attempt}, again while its reads conflict with commits. */
+  public <T> CompletableFuture<T> runStatement(Supplier<CompletableFuture<T>> attempt) {
+    return StatementRetry.runAttempts(this, attempt);
+  }
+
+  /** Fixes the snapshot of a REPEATABLE READ transaction whose first query has used no shard. */
+  public CompletableFuture<?> takeSnapshot() {
+    return transaction == null ? CompletableFuture.allOf() : transaction.takeSnapshot();
+  }
+
+  StatementState startAttempt(@Nullable ReadPlan readPlan) {
+    statement = new StatementState(this, readPlan);
+    return statement;
+  }
+
+  long allocateQueryId() {
+    return QueryIds.createQueryId(sessionId, statementCount++);
+  }
+
+  long getSessionId() {
+    return sessionId;
   }
 
   /** Fails the current statement with {@code reason}, unless it finishes first. */
@@ -75,7 +117,7 @@ public final class SessionGateway extends RoutingGateway {
     if (transaction != null) {
       throw new IllegalStateException("a transaction is already open");
     }
-    transaction = new Transaction(client, settings, isolation);
+    transaction = new Transaction(this, settings, isolation);
   }
 
   public void setIsolation(Isolation isolation) {

@@ -11,6 +11,8 @@ import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.ShardGroup.Assignment;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardRequest;
+import io.kiloshard.core.shard.ShardRequest.ReleaseCut;
+import io.kiloshard.core.shard.ShardRequest.TakeCut;
 import io.netty.channel.EventLoop;
 import io.netty.util.collection.IntObjectHashMap;
 import java.util.HashMap;
@@ -45,9 +47,10 @@ public final class ShardClient implements ShardTransport {
   /** Its owner takes the Describes that this event loop diverts from the home shard. */
   private final int alternateBucket = ThreadLocalRandom.current().nextInt(Buckets.COUNT);
 
+  private final CutCoordinator cutCoordinator = new CutCoordinator(this);
+  private final CutHints cutHints = new CutHints();
   private final LoadShedder loadShedder;
   private long nextRefreshNanos = System.nanoTime();
-  private long lastQueryId;
 
   public ShardClient(EventLoop loop, ClusterView view, RpcSecurity security) {
     this.loop = loop;
@@ -85,6 +88,11 @@ public final class ShardClient implements ShardTransport {
     var elapsed = new CompletableFuture<Void>();
     loop.schedule(() -> elapsed.complete(null), delayMillis, TimeUnit.MILLISECONDS);
     return elapsed;
+  }
+
+  @Override
+  public long getNanos() {
+    return System.nanoTime();
   }
 
   public ClusterView getView() {
@@ -128,8 +136,18 @@ public final class ShardClient implements ShardTransport {
             statement, endpoint.getOutageNanos(), endpoint.getExpectedOutageNanos());
   }
 
-  long allocateQueryId() {
-    return ++lastQueryId;
+  CutCoordinator getCutCoordinator() {
+    return cutCoordinator;
+  }
+
+  CutHints getCutHints() {
+    return cutHints;
+  }
+
+  List<Integer> listOwnerShardIds() {
+    return view.getRouting().assignBuckets(BucketSet.ALL).stream()
+        .map(Assignment::shardId)
+        .toList();
   }
 
   long getCommitCounter(int shardId) {
@@ -283,7 +301,7 @@ public final class ShardClient implements ShardTransport {
     return switch (request) {
       case ShardRequest.Execute execute ->
           execute.transaction() != null && !execute.transaction().mayBegin();
-      case ShardRequest.Fetch _, ShardRequest.ClosePortal _ -> true;
+      case ShardRequest.Fetch _, ShardRequest.ClosePortal _, TakeCut _ -> true;
       case ShardRequest.End end ->
           switch (end.step()) {
             case COMMIT, COMMIT_WITH_DECISION, PREPARE, ROLLBACK -> true;
@@ -296,6 +314,7 @@ public final class ShardClient implements ShardTransport {
 
   private static boolean abortsWork(ShardRequest request) {
     return request instanceof ShardRequest.Cancel
+        || request instanceof ReleaseCut
         || request instanceof ShardRequest.End end && end.step() == ShardRequest.Step.ROLLBACK;
   }
 

@@ -4,7 +4,7 @@ import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardRequest;
 import java.util.concurrent.CompletableFuture;
 
-/** The network and the timer of the commit coordinator, which a simulation can replace. */
+/** The network and the timer of the commit and cut coordinators, which a simulation can replace. */
 public interface ShardTransport {
   /**
    * Sends a request. The future never fails: a request that was not sent gets {@code NotExecuted}
@@ -13,4 +13,7 @@ public interface ShardTransport {
   CompletableFuture<ShardReply> sendRequest(ShardRequest request);
 
   CompletableFuture<Void> scheduleDelay(long delayMillis);
+
+  /** Reads a monotonic clock. */
+  long getNanos();
 }

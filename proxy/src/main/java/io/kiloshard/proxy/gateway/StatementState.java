@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** What the gateway tracks for one client statement. */
 final class StatementState {
   final long queryId;
+  final ReadValidator reads;
 
   /** The committed catalog at the start, whose version every request carries. */
   ClusterView.Catalogs catalogs;
@@ -30,9 +31,10 @@ final class StatementState {
 
   private List<SqlException> previousNotices = List.of();
 
-  StatementState(ShardClient client) {
-    queryId = client.allocateQueryId();
-    catalogs = client.getView().getCatalogs();
+  StatementState(SessionGateway session, @Nullable ReadPlan readPlan) {
+    queryId = session.allocateQueryId();
+    reads = new ReadValidator(session, readPlan);
+    catalogs = session.getClient().getView().getCatalogs();
   }
 
   /** Forwards notices unless another shard has just sent the same ones, as happens with DDL. */

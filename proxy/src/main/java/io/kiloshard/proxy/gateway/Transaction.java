@@ -14,6 +14,7 @@ import io.kiloshard.core.shard.ShardRequest;
 import io.kiloshard.core.shard.ShardRequest.Participation;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.ShardStatement.Access;
+import io.kiloshard.core.shard.TableSet;
 import io.kiloshard.core.shard.TransactionId;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -30,6 +31,7 @@ final class Transaction {
   private record Savepoint(@Nullable Catalog stagedCatalog) {}
 
   private final ShardClient client;
+  private final long sessionId;
   private final TransactionId id =
       new TransactionId(System.currentTimeMillis(), ThreadLocalRandom.current().nextLong());
   private final Map<Integer, Participant> participants = new LinkedHashMap<>();
@@ -37,6 +39,10 @@ final class Transaction {
 
   private SessionSettings settings;
   private Isolation isolation;
+
+  /** Null under READ COMMITTED. */
+  private @Nullable TransactionSnapshot snapshot;
+
   private @Nullable Catalog stagedCatalog;
 
   /** Once set, no further statement is sent and the transaction cannot commit. */
@@ -44,10 +50,22 @@ final class Transaction {
 
   private boolean ended;
 
-  Transaction(ShardClient client, SessionSettings settings, Isolation isolation) {
-    this.client = client;
+  Transaction(SessionGateway session, SessionSettings settings, Isolation isolation) {
+    client = session.getClient();
+    sessionId = session.getSessionId();
     this.settings = settings;
     this.isolation = isolation;
+    snapshot = createSnapshot();
+  }
+
+  private @Nullable TransactionSnapshot createSnapshot() {
+    return isolation == Isolation.READ_COMMITTED
+        ? null
+        : new TransactionSnapshot(client, isolation);
+  }
+
+  CompletableFuture<?> takeSnapshot() {
+    return snapshot == null ? CompletableFuture.allOf() : snapshot.takeCut();
   }
 
   TransactionId getId() {
@@ -64,7 +82,10 @@ final class Transaction {
           SqlState.ACTIVE_TRANSACTION,
           "SET TRANSACTION ISOLATION LEVEL must be called before any query");
     }
-    isolation = newIsolation;
+    if (newIsolation != isolation) {
+      isolation = newIsolation;
+      snapshot = createSnapshot();
+    }
   }
 
   @Nullable Catalog getStagedCatalog() {
@@ -96,12 +117,17 @@ final class Transaction {
   /** Returns a shard that has the transaction's snapshot or writes, and so its reference rows. */
   Optional<Integer> findPinnedShard() {
     return participants.values().stream()
-        .filter(this::needsCommit)
+        .filter(this::isPinned)
         .map(participant -> participant.shardId)
         .findFirst();
   }
 
+  /** A SERIALIZABLE transaction that only reads can still fail at its commit. */
   private boolean needsCommit(Participant participant) {
+    return isolation == Isolation.SERIALIZABLE ? isPinned(participant) : participant.written;
+  }
+
+  private boolean isPinned(Participant participant) {
     return participant.written || hasSingleSnapshot() && participant.statementCount > 0;
   }
 
@@ -112,16 +138,27 @@ final class Transaction {
   /** Sends a request in this transaction, after the savepoints that the shard lacks. */
   CompletableFuture<ShardReply> sendRequest(
       int shardId,
+      ShardStatement statement,
       boolean writes,
       SessionSettings currentSettings,
       Function<Participation, ShardRequest> requestFactory) {
-    if (hasSingleSnapshot() && findPinnedShard().orElse(shardId) != shardId) {
-      return CompletableFuture.completedFuture(
-          new ShardReply.Failed(
-              SqlException.unsupported(
-                  "isolation level " + isolation.toSql() + " is not supported across shards",
-                  "Use READ COMMITTED, or keep the transaction within one shard key.")));
-    }
+    TransactionSnapshot current = snapshot;
+    return current == null
+        ? enqueueRequest(shardId, statement, writes, currentSettings, requestFactory)
+        : Futures.callSafely(
+                () ->
+                    Futures.discardValue(
+                        current.admitStatement(shardId, statement, !savepoints.isEmpty())))
+            .thenCompose(
+                _ -> enqueueRequest(shardId, statement, writes, currentSettings, requestFactory));
+  }
+
+  private CompletableFuture<ShardReply> enqueueRequest(
+      int shardId,
+      ShardStatement statement,
+      boolean writes,
+      SessionSettings currentSettings,
+      Function<Participation, ShardRequest> requestFactory) {
     settings = currentSettings;
     Participant participant = participants.computeIfAbsent(shardId, Participant::new);
     participant.statementCount++;
@@ -133,8 +170,16 @@ final class Transaction {
                 received -> {
                   if (received instanceof ShardReply.NotExecuted) {
                     participant.statementCount--;
-                  } else {
-                    participant.written |= writes;
+                    if (snapshot != null && !hasSnapshot()) {
+                      snapshot.forgetLocalShard();
+                    }
+                  } else if (writes) {
+                    participant.written = true;
+                    participant.writtenTables =
+                        participant.writtenTables.union(
+                            statement.access() == Access.DDL
+                                ? TableSet.ALL
+                                : TableSet.of(statement.effects().writtenTables()));
                   }
                   return received;
                 });
@@ -176,7 +221,7 @@ final class Transaction {
                 BucketSet.EMPTY,
                 catalogVersion,
                 participation,
-                client.allocateQueryId(),
+                sessionId,
                 0,
                 0));
   }
@@ -201,7 +246,12 @@ final class Transaction {
     return client
         .sendRequest(
             requestFactory.apply(
-                new Participation(id, isolation, !participant.begun, participants.size() > 1)))
+                new Participation(
+                    id,
+                    isolation,
+                    !participant.begun,
+                    participants.size() > 1,
+                    snapshot == null ? 0 : snapshot.getCutId())))
         .thenApply(
             reply -> {
               participant.begun |= !(reply instanceof ShardReply.NotExecuted);
@@ -220,8 +270,10 @@ final class Transaction {
     return terminalError;
   }
 
-  void createSavepoint() {
+  /** Returns the savepoint's index. */
+  int createSavepoint() {
     savepoints.add(new Savepoint(stagedCatalog));
+    return savepoints.size() - 1;
   }
 
   CompletableFuture<Void> releaseSavepoint(int index) {
@@ -271,28 +323,35 @@ final class Transaction {
     if (error != null) {
       return rollback().thenCompose(_ -> CompletableFuture.failedFuture(error));
     }
-    ended = true;
-    var writtenShardIds = new ArrayList<Integer>();
+    markEnded();
+    var tablesByShard = new LinkedHashMap<Integer, TableSet>();
     for (Participant participant : participants.values()) {
       if (needsCommit(participant)) {
-        writtenShardIds.add(participant.shardId);
+        tablesByShard.put(participant.shardId, participant.writtenTables);
       } else {
         sendRollback(participant);
       }
     }
-    if (writtenShardIds.isEmpty()) {
+    if (tablesByShard.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
-    CompletableFuture<Void> commit = new CommitCoordinator(client, id, writtenShardIds).commit();
+    CompletableFuture<Void> commit = new CommitCoordinator(client, id, tablesByShard).commit();
     Catalog catalog = stagedCatalog;
     return catalog == null ? commit : commit.thenRun(() -> client.getView().updateCatalog(catalog));
   }
 
   /** Never fails: an agent that misses the request rolls back when the connection closes. */
   CompletableFuture<Void> rollback() {
-    ended = true;
+    markEnded();
     return Futures.discardValue(
         Futures.mapConcurrently(List.copyOf(participants.values()), this::sendRollback));
+  }
+
+  private void markEnded() {
+    ended = true;
+    if (snapshot != null) {
+      snapshot.release(participants.size());
+    }
   }
 
   private CompletableFuture<ShardReply> sendRollback(Participant participant) {

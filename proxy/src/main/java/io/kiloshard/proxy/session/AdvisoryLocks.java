@@ -106,8 +106,7 @@ final class AdvisoryLocks {
   private CompletableFuture<Boolean> acquireNewLock(LockKey key, boolean waits, Session session) {
     // Nothing would release a lock that is acquired after the session has closed.
     session.checkNotCancelled();
-    var lock =
-        new HeldLock(new SessionGateway(shardClient, session.getSettings(), client::sendNotice));
+    var lock = new HeldLock(session.getGateway().createSibling(session.getSettings()));
     heldLocks.put(key, lock);
     acquiringGateway = lock.gateway;
     lock.gateway.begin(Isolation.READ_COMMITTED);

@@ -126,9 +126,21 @@ public final class ClientStatement {
     return session.runStatement(
         () ->
             plan != null && isPlanCurrent(session)
-                ? plan.execute(session, parameters)
+                ? executePlan(plan, session, parameters)
                 : refreshPlan(session)
-                    .thenCompose(newPlan -> newPlan.execute(session, parameters)));
+                    .thenCompose(newPlan -> executePlan(newPlan, session, parameters)));
+  }
+
+  /** As in PostgreSQL, a query fixes its transaction's snapshot even if it reads no table. */
+  private CompletableFuture<Result> executePlan(
+      PreparedQuery current, Session session, Parameters parameters) {
+    CompletableFuture<Result> result = current.execute(session, parameters);
+    return session.getGateway().hasSingleSnapshot()
+            && session.isInTransactionBlock()
+            && text.command() == null
+            && !text.isDdl()
+        ? result.thenCompose(rows -> session.getGateway().takeSnapshot().thenApply(_ -> rows))
+        : result;
   }
 
   /** Rejects rows that do not match the description, as after DDL that bypassed the proxies. */

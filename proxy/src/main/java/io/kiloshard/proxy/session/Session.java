@@ -265,8 +265,7 @@ public final class Session implements QueryContext {
       throw new SqlException(SqlState.SERIALIZATION_FAILURE, "the schema changed during COPY");
     }
     gateway.setSettings(getSettings());
-    gateway.startStatement();
-    return attempt.get();
+    return gateway.runStatement(attempt);
   }
 
   SessionServices getServices() {

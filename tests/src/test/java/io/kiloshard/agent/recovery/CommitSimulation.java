@@ -5,6 +5,7 @@ import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.PreparedName;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardRequest;
+import io.kiloshard.core.shard.TableSet;
 import io.kiloshard.core.shard.TransactionId;
 import io.kiloshard.proxy.gateway.CommitCoordinator;
 import io.kiloshard.proxy.gateway.ShardTransport;
@@ -12,6 +13,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -103,7 +105,9 @@ final class CommitSimulation implements ShardTransport, RecoveryCluster {
     List<Integer> shardIds = shuffled.subList(0, random.nextInt(shuffled.size()) + 1);
     participants.put(id, shardIds);
     shardIds.forEach(shardId -> shards.get(shardId).open.add(id));
-    new CommitCoordinator(this, id, shardIds)
+    var tablesByShard = new LinkedHashMap<Integer, TableSet>();
+    shardIds.forEach(shardId -> tablesByShard.put(shardId, TableSet.ALL));
+    new CommitCoordinator(this, id, tablesByShard)
         .commit()
         .whenComplete(
             (_, failure) -> {
@@ -154,6 +158,11 @@ final class CommitSimulation implements ShardTransport, RecoveryCluster {
   @Override
   public CompletableFuture<Void> scheduleDelay(long delayMillis) {
     return CompletableFuture.runAsync(() -> {}, events::add);
+  }
+
+  @Override
+  public long getNanos() {
+    return 0;
   }
 
   @Override

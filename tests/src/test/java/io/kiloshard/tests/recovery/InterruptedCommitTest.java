@@ -15,6 +15,7 @@ import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardRequest;
 import io.kiloshard.core.shard.ShardRequest.Step;
 import io.kiloshard.core.shard.ShardStatement.Access;
+import io.kiloshard.core.shard.TableSet;
 import io.kiloshard.core.shard.TransactionId;
 import io.kiloshard.metadata.MetadataStore;
 import io.kiloshard.proxy.gateway.ClusterView;
@@ -28,6 +29,7 @@ import io.netty.channel.EventLoopGroup;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -83,6 +85,7 @@ class InterruptedCommitTest {
   @Test
   void reportsRollbackWhenRecoveryOvertakesPausedCoordinator() throws SQLException {
     CompletableFuture<Void> commit = commitUntil(Step.COMMIT_WITH_DECISION);
+    assertThat(countHeldRows()).isZero();
     assertThat(countHeldRowsAfterRecovery()).isZero();
     resumed.complete(null);
     assertThat(commit.handle((_, failure) -> SqlException.from(failure).getSqlState()).join())
@@ -91,9 +94,9 @@ class InterruptedCommitTest {
   }
 
   @Test
-  void acknowledgesOnlyAfterEveryPartIsVisible() throws SQLException {
+  void showsAllPartsOnceDecisionIsVisible() throws SQLException {
     CompletableFuture<Void> commit = commitUntil(Step.COMMIT_PREPARED);
-    assertThat(countHeldRows()).as("rows of the decision shard").isPositive();
+    assertThat(countHeldRows()).isEqualTo(ROW_COUNT);
     assertThat(commit).isNotDone();
     resumed.complete(null);
     commit.join();
@@ -131,7 +134,10 @@ class InterruptedCommitTest {
           "the shard runs the update",
           () -> runOnLoop(() -> client.sendRequest(update)).join() instanceof ShardReply.Completed);
     }
-    var commit = runOnLoop(new CommitCoordinator(new PausingTransport(step), id, shardIds)::commit);
+    var tablesByShard = new LinkedHashMap<Integer, TableSet>();
+    shardIds.forEach(shardId -> tablesByShard.put(shardId, TableSet.ALL));
+    var commit =
+        runOnLoop(new CommitCoordinator(new PausingTransport(step), id, tablesByShard)::commit);
     CompletableFuture.anyOf(paused, commit).join();
     return commit;
   }
@@ -174,6 +180,11 @@ class InterruptedCommitTest {
     @Override
     public CompletableFuture<Void> scheduleDelay(long delayMillis) {
       return client.scheduleDelay(delayMillis);
+    }
+
+    @Override
+    public long getNanos() {
+      return client.getNanos();
     }
   }
 }

@@ -73,7 +73,7 @@ public final class ScatterPlan {
     if (!canSearchPage(range)) {
       return streamRows(gateway, buckets, arguments, range);
     }
-    return findPage(gateway, buckets, arguments, range)
+    return findPage(gateway.asOneRead(), buckets, arguments, range)
         .thenCompose(
             page ->
                 page.isPresent()

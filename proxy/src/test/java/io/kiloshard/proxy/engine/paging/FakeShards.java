@@ -206,4 +206,9 @@ final class FakeShards implements ScatterGateway {
           }
         });
   }
+
+  @Override
+  public ScatterGateway asOneRead() {
+    return this;
+  }
 }

@@ -1,0 +1,26 @@
+package io.kiloshard.core.shard;
+
+/**
+ * Makes a call one of several that must together see every transaction whole. Its reply has {@link
+ * ShardReply.Completed#quietNanos}.
+ *
+ * @param tables all that the client's statement has read so far, with this call
+ * @param earlierTables those that its other steps read, possibly on the same shard
+ * @param cutId the cut to read, or 0 to read the current state
+ * @param isLastStep whether the shard may release the commits that the cut holds as soon as this
+ *     call has its snapshot
+ */
+public record ReadScope(TableSet tables, TableSet earlierTables, long cutId, boolean isLastStep) {
+  /** Monotonic clocks may differ in rate by this fraction. */
+  private static final int CLOCK_RATE_TOLERANCE_DIVISOR = 32;
+
+  /**
+   * Tests whether an event precedes a proxy's operation.
+   *
+   * @param quietNanos the event's age when an agent replied
+   * @param elapsedNanos the operation's age when the proxy received that reply
+   */
+  public static boolean precedesStart(long quietNanos, long elapsedNanos) {
+    return quietNanos > elapsedNanos + elapsedNanos / CLOCK_RATE_TOLERANCE_DIVISOR;
+  }
+}

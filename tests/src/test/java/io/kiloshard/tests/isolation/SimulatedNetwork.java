@@ -1,0 +1,78 @@
+package io.kiloshard.tests.isolation;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** Seeded virtual time, with ordered links and nodes that can pause. */
+final class SimulatedNetwork {
+  private record Event(long nanos, long sequence, int node, Runnable task) {}
+
+  private record Link(int source, int target) {}
+
+  final SplittableRandom random;
+
+  private final PriorityQueue<Event> events =
+      new PriorityQueue<>(
+          Comparator.comparingLong(Event::nanos).thenComparingLong(Event::sequence));
+  private final Map<Integer, Long> resumeNanosByNode = new HashMap<>();
+  private final Map<Link, Long> lastDeliveryNanos = new HashMap<>();
+  private long nanos;
+  private long sequence;
+
+  SimulatedNetwork(long seed) {
+    random = new SplittableRandom(seed);
+  }
+
+  long getNanos() {
+    return nanos;
+  }
+
+  void scheduleTask(int node, long delayMillis, Runnable task) {
+    addEvent(node, nanos + TimeUnit.MILLISECONDS.toNanos(delayMillis), task);
+  }
+
+  /** Completes on {@code node} after the duration of one step of its database. */
+  CompletableFuture<Void> awaitDatabase(int node) {
+    return CompletableFuture.runAsync(() -> {}, task -> addEvent(node, nanos + drawDelay(), task));
+  }
+
+  void sendMessage(int source, int target, Runnable handler) {
+    addEvent(
+        target,
+        lastDeliveryNanos.merge(new Link(source, target), nanos + drawDelay(), Math::max),
+        handler);
+  }
+
+  void pauseNode(int node, long millis) {
+    resumeNanosByNode.merge(node, nanos + TimeUnit.MILLISECONDS.toNanos(millis), Math::max);
+  }
+
+  void runFor(long millis) {
+    long endNanos = nanos + TimeUnit.MILLISECONDS.toNanos(millis);
+    while (!events.isEmpty() && events.element().nanos() <= endNanos) {
+      Event event = events.remove();
+      nanos = event.nanos();
+      long resumeNanos = resumeNanosByNode.getOrDefault(event.node(), 0L);
+      if (resumeNanos > nanos) {
+        events.add(new Event(resumeNanos, event.sequence(), event.node(), event.task()));
+      } else {
+        event.task().run();
+      }
+    }
+    nanos = endNanos;
+  }
+
+  /** Mostly a fraction of a millisecond, with a tail of up to 20 ms. */
+  private long drawDelay() {
+    return 1 + random.nextLong(random.nextInt(10) == 0 ? 20_000_000 : 600_000);
+  }
+
+  private void addEvent(int node, long dueNanos, Runnable task) {
+    events.add(new Event(dueNanos, sequence++, node, task));
+  }
+}
