@@ -18,7 +18,7 @@ import io.kiloshard.proxy.ddl.MembershipService;
 import io.kiloshard.proxy.engine.QueryEngine;
 import io.kiloshard.proxy.gateway.ClusterView;
 import io.kiloshard.proxy.gateway.ShardClient;
-import io.kiloshard.proxy.protocol.SqlListener;
+import io.kiloshard.proxy.frontend.SqlListener;
 import io.kiloshard.proxy.session.SessionServices;
 import io.kiloshard.proxy.setting.SettingResolver;
 import io.netty.channel.EventLoop;

@@ -7,7 +7,7 @@ import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.rpc.ControlClient;
 import io.kiloshard.core.rpc.Empty;
 import io.kiloshard.core.rpc.RpcSecurity;
-import io.kiloshard.proxy.protocol.SessionActivity;
+import io.kiloshard.proxy.frontend.SessionActivity;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;

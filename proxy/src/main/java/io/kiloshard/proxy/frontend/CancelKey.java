@@ -1,4 +1,4 @@
-package io.kiloshard.proxy.protocol;
+package io.kiloshard.proxy.frontend;
 
 /**
  * The BackendKeyData of a session. The high bits of {@code processId} are the index of its proxy,

@@ -1,4 +1,4 @@
-package io.kiloshard.proxy.protocol;
+package io.kiloshard.proxy.frontend;
 
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.UserConfig;

@@ -1,4 +1,4 @@
-package io.kiloshard.proxy.protocol;
+package io.kiloshard.proxy.frontend;
 
 import static java.util.Objects.requireNonNullElse;
 

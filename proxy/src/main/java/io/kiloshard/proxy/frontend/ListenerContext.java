@@ -1,4 +1,4 @@
-package io.kiloshard.proxy.protocol;
+package io.kiloshard.proxy.frontend;
 
 import io.netty.handler.ssl.SslContext;
 import org.jspecify.annotations.Nullable;

@@ -1,4 +1,4 @@
-package io.kiloshard.proxy.protocol;
+package io.kiloshard.proxy.frontend;
 
 import static io.kiloshard.pgwire.MessageFraming.CANCEL_REQUEST_CODE;
 import static io.kiloshard.pgwire.MessageFraming.GSS_REQUEST_CODE;
