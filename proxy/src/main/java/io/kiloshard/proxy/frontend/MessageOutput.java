@@ -2,7 +2,7 @@ package io.kiloshard.proxy.frontend;
 
 import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.proxy.session.SessionClient;
-import io.kiloshard.proxy.setting.SettingValues;
+import io.kiloshard.proxy.session.setting.SettingValues;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;

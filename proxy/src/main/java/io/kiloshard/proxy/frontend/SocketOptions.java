@@ -1,6 +1,6 @@
 package io.kiloshard.proxy.frontend;
 
-import io.kiloshard.proxy.setting.SettingValues;
+import io.kiloshard.proxy.session.setting.SettingValues;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.epoll.EpollChannelOption;

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
-import io.kiloshard.proxy.setting.SettingSyntax;
+import io.kiloshard.proxy.session.setting.SettingSyntax;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

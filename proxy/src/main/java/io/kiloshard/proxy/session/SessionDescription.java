@@ -1,6 +1,6 @@
 package io.kiloshard.proxy.session;
 
-import io.kiloshard.proxy.setting.SettingValues;
+import io.kiloshard.proxy.session.setting.SettingValues;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

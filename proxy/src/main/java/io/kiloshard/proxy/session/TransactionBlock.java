@@ -6,7 +6,7 @@ import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.Isolation;
 import io.kiloshard.proxy.gateway.SessionGateway;
-import io.kiloshard.proxy.setting.TransactionalSettings;
+import io.kiloshard.proxy.session.setting.TransactionalSettings;
 import io.kiloshard.sql.command.Command;
 import io.kiloshard.sql.command.TransactionModes;
 import java.time.Instant;

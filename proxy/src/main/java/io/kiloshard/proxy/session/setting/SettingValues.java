@@ -1,4 +1,4 @@
-package io.kiloshard.proxy.setting;
+package io.kiloshard.proxy.session.setting;
 
 import com.github.benmanes.caffeine.cache.Interner;
 import io.kiloshard.core.error.SqlException;

@@ -1,4 +1,4 @@
-package io.kiloshard.proxy.setting;
+package io.kiloshard.proxy.session.setting;
 
 import io.kiloshard.proxy.gateway.ShardGateway;
 import java.util.concurrent.CompletableFuture;

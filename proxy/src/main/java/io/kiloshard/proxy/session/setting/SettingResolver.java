@@ -1,4 +1,4 @@
-package io.kiloshard.proxy.setting;
+package io.kiloshard.proxy.session.setting;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;

@@ -1,4 +1,4 @@
-package io.kiloshard.proxy.setting;
+package io.kiloshard.proxy.session.setting;
 
 import static io.kiloshard.core.config.SessionParameters.FIXED_VALUES;
 import static io.kiloshard.core.config.SessionParameters.PROXY_DEFAULTS;

@@ -1,4 +1,4 @@
-package io.kiloshard.proxy.setting;
+package io.kiloshard.proxy.session.setting;
 
 import com.google.common.primitives.Ints;
 import io.kiloshard.core.error.SqlException;
