@@ -32,7 +32,20 @@ WITH RECURSIVE user_check AS MATERIALIZED (
          -- True for the leading columns that are ordered as ORDER BY orders them.
          bool_and(a.attname IS NOT NULL AND o.opcdefault
                   AND i.indcollation[k.position - 1] = a.attcollation)
-           OVER (PARTITION BY i.indexrelid ORDER BY k.position) AS is_plain
+           OVER (PARTITION BY i.indexrelid ORDER BY k.position) AS is_plain,
+         CASE WHEN i.indisunique THEN (
+           SELECT json_build_object(
+                    'column', a.attname,
+                    'type_name', t.typnamespace::regnamespace || '.' || quote_ident(t.typname),
+                    'operand_type', json_build_object('schema', nspname, 'name', ot.typname),
+                    'deterministic', coalesce(l.collisdeterministic, true),
+                    'enum_labels', ARRAY(SELECT enumlabel FROM pg_catalog.pg_enum WHERE enumtypid = t.oid))
+             FROM pg_catalog.pg_attribute ia
+             JOIN pg_catalog.pg_type t ON t.oid = coalesce(a.atttypid, ia.atttypid)
+             JOIN pg_catalog.pg_type ot ON ot.oid = o.opcintype
+             JOIN pg_catalog.pg_namespace n ON n.oid = ot.typnamespace
+             LEFT JOIN pg_catalog.pg_collation l ON l.oid = ia.attcollation
+            WHERE ia.attrelid = i.indexrelid AND ia.attnum = k.position) END AS part
     FROM pg_catalog.pg_index i
    CROSS JOIN LATERAL generate_series(1, i.indnkeyatts) k(position)
     JOIN pg_catalog.pg_opclass o ON o.oid = i.indclass[k.position - 1]
@@ -40,11 +53,11 @@ WITH RECURSIVE user_check AS MATERIALIZED (
            ON a.attrelid = i.indrelid AND a.attnum = i.indkey[k.position - 1]
    WHERE i.indrelid >= 16384
 ), user_index AS (
-  SELECT i.*, c.relname, c.relam, k.*
+  SELECT i.*, c.relname, c.relam, c.relfilenode, k.*
     FROM pg_catalog.pg_index i
     JOIN pg_catalog.pg_class c ON c.oid = i.indexrelid
     JOIN (SELECT indexrelid AS key_index, bool_and(is_plain) AS is_plain,
-                 json_agg(attname ORDER BY position) FILTER (WHERE attname IS NOT NULL) AS columns,
+                 json_agg(part ORDER BY position) AS parts,
                  json_agg(json_build_object('column', attname, 'descending', option & 1 <> 0,
                                             'nulls_first', option & 2 <> 0) ORDER BY position)
                    FILTER (WHERE is_plain) AS keys
@@ -55,15 +68,15 @@ WITH RECURSIVE user_check AS MATERIALIZED (
          json_build_object('schema', n.nspname, 'name', c.relname) AS name,
          CASE WHEN c.relkind = 'm' THEN 'a materialized view'
               WHEN c.relkind = 'f' THEN 'a foreign table'
-              WHEN c.relkind = 'p' THEN 'a partitioned table'
-              WHEN c.relhassubclass THEN 'table inheritance'
+              WHEN c.relkind = 'r' AND c.relhassubclass THEN 'table inheritance'
               WHEN c.relpersistence <> 'p' THEN 'an unlogged table'
               WHEN c.relrowsecurity THEN 'row-level security'
               WHEN EXISTS (SELECT FROM pg_catalog.pg_trigger WHERE tgrelid = c.oid AND NOT tgisinternal)
                 THEN 'a trigger'
          END AS unsupported_feature,
-         c.relreplident = 'f' AS has_full_identity,
-         c.relreplident = 'd' AS has_default_identity,
+         c.relkind = 'p' AS is_partitioned,
+         CASE WHEN c.relispartition THEN pg_partition_root(c.oid)::oid::int8 ELSE 0 END AS root_oid,
+         c.relreplident AS replica_identity,
          EXISTS (SELECT FROM pg_catalog.pg_index
                   WHERE indrelid = c.oid AND indisprimary AND indimmediate) AS has_immediate_primary_key,
          EXISTS (SELECT FROM pg_catalog.pg_trigger
@@ -83,6 +96,18 @@ WITH RECURSIVE user_check AS MATERIALIZED (
            SELECT json_build_object(
                     'number', a.attnum,
                     'uses_sequence', coalesce(e.sql LIKE '%nextval(%', false),
+                    'sequence', (
+                      SELECT json_build_object(
+                               'oid', seqrelid::int8,
+                               'name', s.relnamespace::regnamespace || '.' || quote_ident(s.relname),
+                               'file_node', s.relfilenode::int8,
+                               'options', concat_ws(' ', seqstart, seqincrement, seqmin, seqmax, seqcycle))
+                        FROM pg_catalog.pg_sequence JOIN pg_catalog.pg_class s ON s.oid = seqrelid
+                       WHERE seqrelid = CASE
+                         WHEN a.attidentity <> '' THEN pg_get_serial_sequence(
+                           coalesce(pg_partition_root(c.oid), c.oid)::text, a.attname)::regclass
+                         WHEN e.sql ~ '^nextval\(''[^'']*''::regclass\)$'
+                         THEN substring(e.sql FROM '''(.*)''')::regclass END),
                     'deterministic', coalesce(l.collisdeterministic, true),
                     'virtual', a.attgenerated = 'v',
                     'holds_oid', (a.atttypid >= 16384 OR t.typname ~ '^_?(oid|reg)')
@@ -122,7 +147,12 @@ WITH RECURSIVE user_check AS MATERIALIZED (
               AND relam = (SELECT oid FROM pg_catalog.pg_am WHERE amname = 'btree')
             ORDER BY relname) AS indexes,
          ARRAY(
-           SELECT json_build_object('name', relname, 'columns', coalesce(columns, '[]'))
+           SELECT json_build_object(
+                    'oid', indexrelid::int8, 'name', relname, 'file_node', relfilenode::int8,
+                    'is_primary', indisprimary, 'is_immediate', indimmediate, 'nulls_distinct', NOT indnullsnotdistinct,
+                    'expressions', kiloshard.format_expression(indexprs, c.oid),
+                    'predicate', kiloshard.format_expression(indpred, c.oid),
+                    'parts', parts)
              FROM user_index WHERE indrelid = c.oid AND indisunique ORDER BY relname) AS unique_keys,
          ARRAY(
            SELECT json_build_object(
@@ -184,5 +214,6 @@ SELECT json_build_object('relations', coalesce(json_agg(relation), '[]'),
                                            UNION ALL SELECT ARRAY[typname] WHERE pg_type_is_visible(t.oid)) s(name)
                             WHERE t.oid >= 16384 AND typdefaultbin IS NOT NULL),
                          'target_oid', coalesce(to_regclass($1)::oid::int8, 0),
-                         'parent_oid', coalesce(to_regclass($2)::oid::int8, 0))
+                         'parent_oid', coalesce(to_regclass($2)::oid::int8, 0),
+                         'is_restoring_dump', NOT current_setting('check_function_bodies')::boolean)
   FROM relation

@@ -1,10 +1,11 @@
 -- A stored row can violate a CHECK constraint that reads the time, a NOT VALID constraint or, through
--- an outer join or an empty subquery, the NOT NULL of a domain.
+-- an outer join or an empty subquery, the NOT NULL of a domain. An outdated copy can also have the
+-- global unique key that a row of another bucket has taken since.
 -- PostgreSQL has no setting that skips these, so a transaction that copies rows from another shard
 -- changes them in the system catalogs and undoes that as it commits. Other sessions never see the
 -- change, and no table is locked. journal/copied-row-checks.md has the alternatives.
 
--- With is_enforced, restores a constraint; without, suspends it. expression is null for NOT NULL.
+-- With is_enforced, restores a constraint; without, suspends it. Only a CHECK has an expression.
 CREATE OR REPLACE FUNCTION kiloshard.replace_check(catalog regclass, object_oid oid, expression pg_node_tree,
                                                    is_enforced boolean) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
@@ -13,6 +14,10 @@ DECLARE
 BEGIN
   IF catalog = 'pg_type'::regclass THEN
     UPDATE pg_type SET typnotnull = is_enforced WHERE oid = object_oid;
+    RETURN;
+  END IF;
+  IF catalog = 'pg_index'::regclass THEN
+    UPDATE pg_index SET indisunique = is_enforced WHERE indexrelid = object_oid;
     RETURN;
   END IF;
   UPDATE pg_constraint SET conbin = expression WHERE oid = object_oid
@@ -39,6 +44,9 @@ LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
        AND (contype = 'c' OR contype = 'n' AND NOT convalidated)
      UNION ALL
     SELECT tableoid, oid, NULL FROM pg_type WHERE oid >= 16384 AND typnotnull
+     UNION ALL
+    SELECT 'pg_index'::regclass, format('%I.%I', table_schema, index_name)::regclass, NULL
+      FROM kiloshard.tables, unnest(global_unique_keys) index_name
         ON CONFLICT DO NOTHING
     RETURNING *)
   SELECT count(kiloshard.replace_check(

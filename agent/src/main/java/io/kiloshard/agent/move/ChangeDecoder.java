@@ -205,7 +205,7 @@ final class ChangeDecoder {
     var assignments = new ArrayList<String>();
     var condition = new StringBuilder(formatRowCondition(relation, oldRow));
     for (Column column : relation.getTable().columns()) {
-      if (column.generation() == Column.Generation.IDENTITY_ALWAYS) {
+      if (column.isAlwaysIdentity()) {
         // It cannot be assigned. If its value changed, no row matches and the attempt restarts.
         condition.append(" AND ").append(formatEquality(column.name(), newRow));
       } else if (newRow.containsKey(column.name())) {

@@ -26,8 +26,8 @@ final class ImportWriter implements AutoCloseable {
   /** Bounds both the wait for a silent target and the locks that a silent source holds there. */
   static final int TIMEOUT_SECONDS = 30;
 
-  /** A NOT NULL or CHECK violation, which a row that the source stores can cause. */
-  private static final Set<String> VIOLATION_SQL_STATES = Set.of("23502", "23514");
+  /** A NOT NULL, global UNIQUE or CHECK violation, which a row that the source stores can cause. */
+  private static final Set<String> VIOLATION_SQL_STATES = Set.of("23502", "23505", "23514");
 
   private static final String CHANGE_BATCH_KIND = "changes";
   private static final String SUSPEND_CHECKS_SQL = createSuperuserCall("suspend_checks()");

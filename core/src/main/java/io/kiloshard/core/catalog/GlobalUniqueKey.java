@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param name the index, which every shard also has
  * @param predicate the condition of a partial index, as SQL
  * @param columns every column that {@code parts} and {@code predicate} read
+ * @param isAssignedImplicitly whether a trigger or a generation expression sets one of the columns
  */
 public record GlobalUniqueKey(
     String name,
@@ -17,17 +18,17 @@ public record GlobalUniqueKey(
     List<Part> parts,
     @Nullable String predicate,
     List<String> columns,
-    boolean nullsDistinct) {
-  public static final String CLAIM_TABLE_PREFIX = "kiloshard_claims_";
+    boolean nullsDistinct,
+    boolean isAssignedImplicitly) {
+  public static final String CLAIM_SCHEMA = "kiloshard_claims";
 
   /**
    * One column or expression of the key.
    *
    * @param column null for an expression
    * @param expression SQL with unqualified column names
-   * @param canonicalFormat a format string that turns the SQL of a value into that of a text which
-   *     is identical exactly for equal values
+   * @param operandType the input type of the index's operator class, whose schema has its operators
    */
   public record Part(
-      @Nullable String column, String expression, String typeName, String canonicalFormat) {}
+      @Nullable String column, String expression, String typeName, TableName operandType) {}
 }

@@ -57,6 +57,12 @@ public record Table(
     return traits.contains(trait);
   }
 
+  /** Tests for a table of a global index or of a global unique key, which clients must not name. */
+  public boolean isInternal() {
+    return name.schema().equals(GlobalUniqueKey.CLAIM_SCHEMA)
+        || name.name().startsWith(GlobalIndex.ENTRY_TABLE_PREFIX);
+  }
+
   /** Tests whether a write can change a table that the statement does not name. */
   public boolean hasIndirectWrites() {
     return hasCascades

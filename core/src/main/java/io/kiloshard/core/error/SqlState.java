@@ -8,11 +8,14 @@ public final class SqlState {
   public static final String FEATURE_NOT_SUPPORTED = "0A000";
   public static final String NULL_VALUE_NOT_ALLOWED = "22004";
   public static final String INVALID_BYTE_SEQUENCE = "22021";
+  public static final String INVALID_ESCAPE_SEQUENCE = "22025";
   public static final String INVALID_PARAMETER_VALUE = "22023";
   public static final String INVALID_TEXT_REPRESENTATION = "22P02";
   public static final String INVALID_BINARY_REPRESENTATION = "22P03";
   public static final String BAD_COPY_FILE_FORMAT = "22P04";
   public static final String NOT_NULL_VIOLATION = "23502";
+  public static final String FOREIGN_KEY_VIOLATION = "23503";
+  public static final String UNIQUE_VIOLATION = "23505";
   public static final String CHECK_VIOLATION = "23514";
   public static final String ACTIVE_TRANSACTION = "25001";
   public static final String READ_ONLY_TRANSACTION = "25006";
@@ -31,6 +34,8 @@ public final class SqlState {
   public static final String SYNTAX_ERROR = "42601";
   public static final String UNDEFINED_COLUMN = "42703";
   public static final String UNDEFINED_OBJECT = "42704";
+  public static final String WRONG_OBJECT_TYPE = "42809";
+  public static final String INVALID_COLUMN_REFERENCE = "42P10";
   public static final String UNDEFINED_FUNCTION = "42883";
   public static final String UNDEFINED_TABLE = "42P01";
   public static final String UNDEFINED_PARAMETER = "42P02";

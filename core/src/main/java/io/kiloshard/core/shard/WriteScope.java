@@ -36,10 +36,10 @@ public record WriteScope(
 
   /**
    * Creates the scope of a statement that may change any row of {@code tables}. Returns null if a
-   * foreign key action can reach other tables.
+   * write can reach other tables.
    */
   public static @Nullable WriteScope ofTables(List<Table> tables) {
-    return tables.stream().anyMatch(Table::hasCascades)
+    return tables.stream().anyMatch(Table::hasIndirectWrites)
         ? null
         : new WriteScope(tables.stream().map(Table::name).toList(), List.of(), true, null);
   }

@@ -61,6 +61,11 @@ final class BinaryCodec implements CopyCodec {
   }
 
   @Override
+  public boolean hasExtraFields(byte[] data, int start, int end, int fieldCount) {
+    return DataRows.getShort(data, start) > fieldCount;
+  }
+
+  @Override
   public void writeSignature(ByteBuf output) {
     output.writeBytes(SIGNATURE).writeZero(FIXED_HEADER_BYTES - SIGNATURE.length);
   }

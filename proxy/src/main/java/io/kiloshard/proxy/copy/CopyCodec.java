@@ -42,6 +42,9 @@ interface CopyCodec {
   /** Returns the decoded value of one field of a row, or null for NULL. */
   byte @Nullable [] readField(byte[] data, int start, int end, int fieldIndex);
 
+  /** Tests whether a row has more than {@code fieldCount} fields. */
+  boolean hasExtraFields(byte[] data, int start, int end, int fieldCount);
+
   /** Writes what precedes the first row of a stream. */
   default void writeSignature(ByteBuf output) {}
 

@@ -79,6 +79,13 @@ final class CopyDistributor {
     if (batch.getRowCount() == 0) {
       return CompletableFuture.completedFuture(0L);
     }
+    if (!table.globalUniqueKeys().isEmpty()) {
+      return new CopyAsInsert(plan, context)
+          .insertRows(
+              IntStream.range(0, batch.getRowCount())
+                  .mapToObj(rowIndex -> readRow(batch, rowIndex))
+                  .toList());
+    }
     return supplied
         .generateValues(plan.engine(), context, batch.getRowCount())
         .thenCompose(values -> sendRows(batch, values));
@@ -226,6 +233,22 @@ final class CopyDistributor {
       router.checkIdBucket(checkDecoded(idBucket, plan.columns().get(idFieldIndex), id), bucket);
     }
     return bucket;
+  }
+
+  private byte[][] readRow(Batch batch, int rowIndex) {
+    int width = plan.columns().size();
+    try {
+      if (codec.hasExtraFields(
+          batch.data(), batch.getStart(rowIndex), batch.getEnd(rowIndex), width)) {
+        throw CopyCodec.createFormatError("extra data after last expected column");
+      }
+      return IntStream.range(0, width)
+          .mapToObj(index -> readField(batch, rowIndex, index))
+          .toArray(byte[][]::new);
+    } catch (SqlException error) {
+      throw CopyErrors.addLine(
+          findMissingField(batch, rowIndex).orElse(error), table, batch.lineNumbers()[rowIndex]);
+    }
   }
 
   private byte @Nullable [] readField(Batch batch, int rowIndex, int fieldIndex) {

@@ -1,6 +1,7 @@
 package io.kiloshard.proxy.copy;
 
 import io.kiloshard.core.catalog.Table;
+import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
@@ -89,7 +90,17 @@ record CopyIn(QueryEngine engine, Table table, List<String> columns, CopyOptions
       CompletableFuture<Void> loaded =
           resolveTimes(batch.sliceRows(0, endRow))
               .thenCompose(distributor::loadRows)
-              .thenAccept(count -> rowCount += count);
+              .thenAccept(count -> rowCount += count)
+              .exceptionally(
+                  failure -> {
+                    boolean hasMoreRows =
+                        !batch.isLast()
+                            || endRow < batch.getRowCount()
+                            || !plan.table.globalUniqueKeys().isEmpty();
+                    throw hasMoreRows
+                        ? CopyErrors.translateSelfReference(SqlException.from(failure), plan.table)
+                        : SqlException.from(failure);
+                  });
       if (endRow < batch.getRowCount()) {
         forwardFailure(
             loaded.thenRun(() -> loadBatch(batch.sliceRows(endRow, batch.getRowCount()))));

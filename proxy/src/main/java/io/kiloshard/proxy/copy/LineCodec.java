@@ -76,6 +76,11 @@ abstract sealed class LineCodec implements CopyCodec permits TextCodec, CsvCodec
     return isNull(data, fieldStart, fieldEnd) ? null : decodeValue(data, fieldStart, fieldEnd);
   }
 
+  @Override
+  public boolean hasExtraFields(byte[] data, int start, int end, int fieldCount) {
+    return findFieldStart(data, start, end, fieldCount) <= end;
+  }
+
   /** Returns an offset beyond {@code end} if the row has too few fields. */
   int findFieldStart(byte[] data, int start, int end, int fieldIndex) {
     int offset = start;

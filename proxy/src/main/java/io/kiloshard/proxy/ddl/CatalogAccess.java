@@ -1,6 +1,7 @@
 package io.kiloshard.proxy.ddl;
 
 import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.json.Json;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.InternalCall;
@@ -14,6 +15,7 @@ import io.kiloshard.proxy.gateway.ShardResult;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -26,6 +28,25 @@ record CatalogAccess(ShardGateway gateway) {
   CompletableFuture<Result> execute(int shardId, String sql, @Nullable String... arguments) {
     return gateway.executeOnShard(
         shardId, ShardCall.ofText(Access.DDL, sql, arguments).withWriteScope(WriteScope.EMPTY));
+  }
+
+  /** Runs {@code sql} in a savepoint that is then rolled back, and returns its error, if any. */
+  CompletableFuture<Optional<SqlException>> executeAndRollBack(int shardId, String sql) {
+    return sendSavepointCommand(shardId, "SAVEPOINT")
+        .thenCompose(
+            _ ->
+                execute(shardId, sql)
+                    .handle((_, failure) -> Optional.ofNullable(failure).map(SqlException::from)))
+        .thenCompose(
+            error ->
+                sendSavepointCommand(shardId, "ROLLBACK TO")
+                    .thenCompose(_ -> sendSavepointCommand(shardId, "RELEASE"))
+                    .thenApply(_ -> error));
+  }
+
+  CompletableFuture<Result> sendSavepointCommand(int shardId, String command) {
+    return gateway.executeOnShard(
+        shardId, ShardCall.ofText(Access.TRANSACTION_CONTROL, command + " schema_change"));
   }
 
   /** Returns the single value of a query, as text. */

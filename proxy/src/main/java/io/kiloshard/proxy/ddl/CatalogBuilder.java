@@ -2,21 +2,20 @@ package io.kiloshard.proxy.ddl;
 
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.Column;
-import io.kiloshard.core.catalog.SqlText;
+import io.kiloshard.core.catalog.GlobalUniqueKey;
 import io.kiloshard.core.catalog.Table;
-import io.kiloshard.core.catalog.Table.Kind;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.error.SqlException;
-import io.kiloshard.core.error.SqlState;
-import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.sql.ddl.DdlStatement;
 import io.kiloshard.sql.ddl.Placement;
+import io.kiloshard.sql.ddl.StatementRules;
 import io.kiloshard.sql.rewrite.ViewExpander;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -27,28 +26,43 @@ final class CatalogBuilder {
   private final ShardSchema before;
   private final ShardSchema after;
   private final DdlStatement.SchemaChange change;
+  private final Set<TableName> tablesWithForeignIds;
+  private final boolean hasRestart;
+  private final Map<Long, Table> tablesByOid = new HashMap<>();
   private final List<RowCheck> rowChecks = new ArrayList<>();
+  private final List<Table> tablesWithNewRoutingId = new ArrayList<>();
+  private final Set<TableName> outdatedClaims = new HashSet<>();
 
+  /** {@code tablesWithForeignIds} have IDs that do not carry their row's bucket. */
   CatalogBuilder(
-      Catalog catalog, ShardSchema before, ShardSchema after, DdlStatement.SchemaChange change) {
+      Catalog catalog,
+      ShardSchema before,
+      ShardSchema after,
+      DdlStatement.SchemaChange change,
+      Set<TableName> tablesWithForeignIds) {
     this.catalog = catalog;
     this.before = before;
     this.after = after;
     this.change = change;
+    this.tablesWithForeignIds = tablesWithForeignIds;
+    hasRestart = StatementRules.hasRestart(change.sql());
   }
 
-  /** Returns the next catalog, which is valid if {@link #getRowChecks} pass. */
+  /**
+   * Returns the next catalog. It is valid if {@link #getRowChecks} pass, and if the rows of {@link
+   * #listTablesWithNewRoutingId} fit their routing IDs.
+   */
   Catalog buildCatalog() {
     Catalog next =
         catalog
-            .changeSchema(after.relations().stream().map(this::buildTable).toList())
+            .changeSchema(after.relations().stream().map(this::getTable).toList())
             .withViews(after.views())
             .withTimeTypeNames(after.timeTypeNames())
             .withTimeChecks(after.timeChecks());
     ClockRules.requireClientTime(after);
     next.views().forEach(view -> ViewExpander.checkSupported(view, next));
     after.relations().forEach(relation -> PlacementRules.checkRelation(next, relation));
-    ClockRules.createLiteralCheck(change.sql()).ifPresent(rowChecks::add);
+    ClockRules.createCastCheck(change.sql()).ifPresent(rowChecks::add);
     if (change.sql().toLowerCase(Locale.ROOT).contains("cache")) {
       rowChecks.add(OptionRules.createSequenceCacheCheck());
     }
@@ -62,130 +76,278 @@ final class CatalogBuilder {
     return rowChecks;
   }
 
+  List<Table> listTablesWithNewRoutingId() {
+    after.relations().forEach(this::getTable);
+    return tablesWithNewRoutingId;
+  }
+
+  /** Returns the claim tables that must be created or emptied, and then filled. */
+  Set<TableName> getOutdatedClaims() {
+    return outdatedClaims;
+  }
+
   /** Returns statements that give each table the replica identity that bucket moves need. */
   List<String> listIdentityStatements() {
     return after.relations().stream()
-        .filter(
-            relation ->
-                !(relation.needsFullIdentity()
-                    ? relation.hasFullIdentity()
-                    : relation.hasDefaultIdentity()))
+        .filter(relation -> !relation.hasRequiredIdentity(getTable(relation)))
         .map(
             relation ->
                 "ALTER TABLE "
                     + relation.name().toSql()
                     + " REPLICA IDENTITY "
-                    + (relation.needsFullIdentity() ? "FULL" : "DEFAULT"))
+                    + (relation.needsFullIdentity(getTable(relation)) ? "FULL" : "DEFAULT"))
         .toList();
   }
 
-  private Table buildTable(Relation relation) {
-    Placement placement = relation.oid() == after.targetOid() ? change.placement() : null;
-    Relation previous = before.findRelation(relation.oid()).orElse(null);
-    Table previousTable = previous == null ? null : catalog.findTable(previous.name()).orElse(null);
-    if (previous == null || previousTable == null) {
-      return placement == null
-          ? createTable(relation, Kind.UNSHARDED, null, null, null)
-          : applyPlacement(relation, placement);
+  private Table getTable(Relation relation) {
+    Table table = tablesByOid.get(relation.oid());
+    if (table == null) {
+      table = buildTable(relation);
+      tablesByOid.put(relation.oid(), table);
     }
-    Set<String> convertedColumns =
-        relation.oid() == after.targetOid() ? change.convertedColumns() : Set.of();
-    Table table =
-        updateTable(previousTable, previous, relation)
-            .withGlobalIndexes(
-                previousTable.globalIndexes().stream()
-                    .flatMap(
-                        index ->
-                            GlobalIndexRules.followIndex(
-                                index, previous, relation, after, convertedColumns)
-                                .stream())
-                    .toList());
-    if (placement == null || !placement.replacesExisting()) {
-      return table;
-    }
-    Table placed = applyPlacement(relation, placement);
-    if (placed.kind() == table.kind()
-        && Objects.equals(placed.shardKey(), table.shardKey())
-        && Objects.equals(placed.parent(), table.parent())) {
-      return table;
-    }
-    requireEmpty(table, "changing the placement");
-    return placed;
+    return table;
   }
 
-  private Table applyPlacement(Relation relation, Placement placement) {
-    String requestedKey = placement.shardKey();
-    if (requestedKey == null) {
-      return createTable(
-          relation, placement.reference() ? Kind.REFERENCE : Kind.UNSHARDED, null, null, null);
+  /** A table before the statement. */
+  private record Previous(Relation relation, Table table) {
+    Relation.@Nullable Attribute findAttribute(int number) {
+      return relation.findAttribute(number).orElse(null);
     }
-    String shardKey =
-        relation
-            .findAttribute(requestedKey)
-            .or(() -> relation.findAttribute(requestedKey.strip().toLowerCase(Locale.ROOT)))
-            .orElseThrow(
-                () ->
-                    new SqlException(
-                        SqlState.UNDEFINED_COLUMN,
-                        "shard_key column \""
-                            + requestedKey
-                            + "\" does not exist in "
-                            + relation.name()))
-            .column()
-            .name();
-    if (placement.parent() == null) {
-      return createTable(relation, Kind.SHARDED, shardKey, null, null);
+  }
+
+  private Table buildTable(Relation relation) {
+    Previous previous =
+        before
+            .findRelation(relation.oid())
+            .flatMap(old -> catalog.findTable(old.name()).map(table -> new Previous(old, table)))
+            .orElse(null);
+    Table root = after.findRelation(relation.rootOid()).map(this::getTable).orElse(null);
+    TablePlacement current =
+        previous == null ? TablePlacement.UNSHARDED : followPlacement(previous, relation);
+    TablePlacement placement = choosePlacement(relation, previous == null, current, root);
+    if (previous == null) {
+      return createTable(relation, placement, root, null);
     }
-    Table parent =
-        after
-            .findRelation(after.parentOid())
-            .flatMap(found -> catalog.findTable(found.name()))
-            .orElseThrow(
-                () ->
-                    new SqlException(
-                        SqlState.UNDEFINED_TABLE,
-                        "parent table \"" + placement.parent() + "\" does not exist"));
-    if (parent.routingId() != null) {
-      return createTable(relation, Kind.CHILD, shardKey, null, parent.name());
+
+    if (!placement.hasSameBuckets(current)) {
+      Table table = createTable(relation, placement, root, null);
+      requireEmpty(table, "changing the placement");
+      return table;
     }
-    if (parent
-        .findPrimaryKey()
-        .filter(key -> key.getColumnNames().equals(Collections.singletonList(parent.shardKey())))
-        .isPresent()) {
-      // The parent's ID is its shard key, so the same placement co-locates the rows.
-      return createTable(relation, parent.kind(), shardKey, null, parent.parent());
+    Table table = createTable(relation, placement, root, previous);
+    OptionRules.checkReplicaIdentity(previous.relation(), relation, table);
+    addRowChecks(table, relation, previous);
+    return table.withGlobalIndexes(
+        previous.table().globalIndexes().stream()
+            .flatMap(
+                index ->
+                    GlobalIndexRules.followIndex(
+                        index, previous.relation(), relation, after, getConvertedColumns(relation))
+                        .stream())
+            .toList());
+  }
+
+  private TablePlacement choosePlacement(
+      Relation relation, boolean isNew, TablePlacement current, @Nullable Table root) {
+    Placement options = relation.oid() == after.targetOid() ? change.placement() : null;
+    boolean hasOptions = options != null && (isNew || options.replacesExisting());
+    TablePlacement requested =
+        options != null && hasOptions
+            ? TablePlacement.resolveOptions(
+                relation,
+                options,
+                after
+                    .findRelation(after.parentOid())
+                    .flatMap(found -> catalog.findTable(found.name()))
+                    .orElse(null),
+                after.isRestoringDump())
+            : current;
+    if (root == null) {
+      return tablesWithForeignIds.contains(relation.name()) ? requested.withKeptIds() : requested;
     }
-    throw SqlException.unsupported(
-        "the IDs of parent table " + parent.name() + " do not carry a bucket",
-        "Give the parent a shard_key and a bigint identity column as its primary key.");
+    TablePlacement inherited = TablePlacement.ofTable(root);
+    if (hasOptions && !requested.hasSameBuckets(inherited)) {
+      throw SqlException.unsupported(
+          "partition " + relation.name() + " cannot have another placement than " + root.name(),
+          "Omit the option, or set it on the partitioned table.");
+    }
+    return inherited;
   }
 
   /** Carries a table's placement over renames, and refuses changes that would misplace rows. */
-  private Table updateTable(Table previousTable, Relation previous, Relation relation) {
-    String shardKey = followColumn(previous, relation, previousTable.shardKey());
-    if (previousTable.isDistributed() && shardKey == null) {
+  private TablePlacement followPlacement(Previous previous, Relation relation) {
+    Table table = previous.table();
+    String shardKey = followColumn(previous, relation, table.shardKey());
+    if (table.isDistributed() && shardKey == null) {
       throw SqlException.unsupported(
           "dropping the shard key of " + relation.name() + " is not supported",
           "Copy the rows to a new table.");
     }
-    String routingId = followColumn(previous, relation, previousTable.routingId());
     TableName parent =
         before
-            .findRelation(previousTable.parent())
+            .findRelation(table.parent())
             .flatMap(found -> after.findRelation(found.oid()))
             .map(Relation::name)
-            .orElse(null);
-    Table table = createTable(relation, previousTable.kind(), shardKey, routingId, parent);
-    if (table.routingId() != null && !table.routingId().equals(routingId)) {
-      requireRoutingIds(table, table.routingId());
+            .orElse(table.parent());
+    return new TablePlacement(
+        table.kind(), shardKey, parent, table.hasTrait(Table.Trait.KEEPS_IDS));
+  }
+
+  /** Returns the present name of a column that decides placement, or null if it is gone. */
+  private @Nullable String followColumn(
+      Previous previous, Relation relation, @Nullable String columnName) {
+    Relation.Attribute old = previous.relation().findAttribute(columnName).orElse(null);
+    Column column =
+        old == null
+            ? null
+            : relation.findAttribute(old.number()).map(Relation.Attribute::column).orElse(null);
+    if (old == null || column == null) {
+      return null;
     }
+    if (!PlacementRules.preservesHash(old.column(), column)
+        || getConvertedColumns(relation).contains(columnName)) {
+      throw SqlException.unsupported(
+          "converting column \"" + columnName + "\" could move rows to another bucket",
+          "Only a change between integer types or to text is possible, without USING.");
+    }
+    return column.name();
+  }
+
+  private Set<String> getConvertedColumns(Relation relation) {
+    return relation.oid() == after.targetOid()
+            || relation.rootOid() != 0 && relation.rootOid() == after.targetOid()
+        ? change.convertedColumns()
+        : Set.of();
+  }
+
+  /** {@code previous} is null unless the table had the same placement before the statement. */
+  private Table createTable(
+      Relation relation,
+      TablePlacement placement,
+      @Nullable Table root,
+      @Nullable Previous previous) {
+    String shardKey = placement.shardKey();
+    List<Column> columns =
+        relation.attributes().stream()
+            .map(
+                attribute ->
+                    shardKey == null ? attribute.column() : defineColumn(attribute, root, previous))
+            .toList();
+    String previousRoutingId =
+        previous == null ? null : followColumn(previous, relation, previous.table().routingId());
+    String routingId =
+        root != null
+            ? root.routingId()
+            : shardKey == null || placement.keepsIds()
+                ? null
+                : chooseRoutingId(relation, columns, shardKey, previousRoutingId);
+    List<GlobalUniqueKey> globalKeys =
+        relation.uniqueKeys().stream()
+            .filter(
+                key ->
+                    shardKey != null
+                        && key.listExactColumns().stream()
+                            .noneMatch(name -> name.equals(shardKey) || name.equals(routingId)))
+            .map(key -> UniqueKeyRules.defineKey(relation, key, chooseClaims(key, previous)))
+            .toList();
+    var table =
+        new Table(
+            relation.name(),
+            placement.kind(),
+            shardKey,
+            routingId,
+            placement.parent(),
+            columns,
+            relation.indexes(),
+            relation.hasDeferrableConstraints(),
+            relation.hasCascades(),
+            List.of(),
+            relation.foreignKeys(),
+            globalKeys,
+            listTraits(relation, placement));
+    if (previous != null && routingId != null && !routingId.equals(previousRoutingId)) {
+      tablesWithNewRoutingId.add(table);
+    }
+    return table;
+  }
+
+  private Column defineColumn(
+      Relation.Attribute attribute, @Nullable Table root, @Nullable Previous previous) {
+    if (root != null) {
+      return SequenceRules.definePartitionColumn(
+          attribute, root.findColumn(attribute.column().name()).orElseThrow());
+    }
+    Relation.Attribute old = previous == null ? null : previous.findAttribute(attribute.number());
+    return SequenceRules.defineColumn(
+        attribute,
+        previous == null || old == null
+            ? null
+            : old.withColumn(previous.table().findColumn(old.column().name()).orElseThrow()),
+        hasRestart);
+  }
+
+  private static List<Table.Trait> listTraits(Relation relation, TablePlacement placement) {
+    return Stream.of(Table.Trait.values())
+        .filter(
+            trait ->
+                switch (trait) {
+                  case KEEPS_IDS -> placement.keepsIds();
+                  case PARTITIONED -> relation.isPartitioned();
+                  case PARTITION -> relation.rootOid() != 0;
+                  case TRIGGERS -> false;
+                })
+        .toList();
+  }
+
+  private static @Nullable String chooseRoutingId(
+      Relation relation,
+      List<Column> columns,
+      String shardKey,
+      @Nullable String previousRoutingId) {
+    Stream<String> uniqueColumns =
+        relation.uniqueKeys().stream()
+            .map(Relation.UniqueKey::listExactColumns)
+            .filter(names -> !names.contains(shardKey))
+            .flatMap(List::stream);
+    return Stream.concat(Stream.ofNullable(previousRoutingId), uniqueColumns)
+        .filter(
+            name ->
+                columns.stream()
+                    .anyMatch(column -> column.name().equals(name) && column.isIdentity()))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Keeps the claim table of an index that was already global, and names a new one otherwise. */
+  private TableName chooseClaims(Relation.UniqueKey key, @Nullable Previous previous) {
+    if (previous != null) {
+      for (Relation.UniqueKey old : previous.relation().uniqueKeys()) {
+        for (GlobalUniqueKey oldGlobal : previous.table().globalUniqueKeys()) {
+          if (old.oid() == key.oid() && oldGlobal.name().equals(old.name())) {
+            if (!UniqueKeyRules.keepsClaims(old, key)) {
+              outdatedClaims.add(oldGlobal.claims());
+            }
+            return oldGlobal.claims();
+          }
+        }
+      }
+    }
+    var claims =
+        new TableName(
+            GlobalUniqueKey.CLAIM_SCHEMA,
+            "claims_" + catalog.version() + "_" + outdatedClaims.size());
+    outdatedClaims.add(claims);
+    return claims;
+  }
+
+  private void addRowChecks(Table table, Relation relation, Previous previous) {
     if (table.isDistributed()
         && relation.attributes().stream()
-            .filter(attribute -> attribute.column().isIdentity())
-            .anyMatch(attribute -> previous.findAttribute(attribute.number()).isEmpty())) {
-      requireEmpty(table, "adding an identity column");
+            .filter(attribute -> attribute.usesSequence() || attribute.sequence() != null)
+            .anyMatch(attribute -> previous.findAttribute(attribute.number()) == null)) {
+      requireEmpty(table, "adding a column with an identity or a sequence");
     }
-    if (table.kind() == Kind.REFERENCE && relation.oid() == after.targetOid()) {
+    if (table.kind() == Table.Kind.REFERENCE && relation.oid() == after.targetOid()) {
       rowChecks.add(
           RowCheck.requireEqualCopies(
               table,
@@ -195,64 +357,6 @@ final class CatalogBuilder {
                       + " different rows",
                   "Add the column without a default, then fill it with UPDATE.")));
     }
-    return table;
-  }
-
-  /** Returns the present name of a column that decides placement, or null if it is gone. */
-  private @Nullable String followColumn(
-      Relation previous, Relation relation, @Nullable String columnName) {
-    Relation.Attribute old = previous.findAttribute(columnName).orElse(null);
-    Column column =
-        old == null
-            ? null
-            : relation.findAttribute(old.number()).map(Relation.Attribute::column).orElse(null);
-    if (old == null || column == null) {
-      return null;
-    }
-    if (!PlacementRules.preservesHash(old.column(), column)
-        || relation.oid() == after.targetOid() && change.convertedColumns().contains(columnName)) {
-      throw SqlException.unsupported(
-          "converting column \"" + columnName + "\" could move rows to another bucket",
-          "Only a change between integer types or to text is possible, without USING.");
-    }
-    return column.name();
-  }
-
-  private static Table createTable(
-      Relation relation,
-      Kind kind,
-      @Nullable String shardKey,
-      @Nullable String previousRoutingId,
-      @Nullable TableName parent) {
-    List<Column> columns = relation.attributes().stream().map(Relation.Attribute::column).toList();
-    String routingId =
-        shardKey == null ? null : chooseRoutingId(relation, shardKey, previousRoutingId);
-    return new Table(
-        relation.name(),
-        kind,
-        shardKey,
-        routingId,
-        parent,
-        columns,
-        relation.indexes(),
-        relation.hasDeferrableConstraints(),
-        relation.hasCascades(),
-        List.of(),
-        relation.foreignKeys(),
-        List.of(),
-        List.of());
-  }
-
-  private static @Nullable String chooseRoutingId(
-      Relation relation, String shardKey, @Nullable String previousRoutingId) {
-    Stream<String> uniqueColumns =
-        relation.uniqueKeys().stream()
-            .filter(key -> !key.columns().contains(shardKey))
-            .flatMap(key -> key.columns().stream());
-    return Stream.concat(Stream.ofNullable(previousRoutingId), uniqueColumns)
-        .filter(name -> relation.findAttribute(name).orElseThrow().column().isIdentity())
-        .findFirst()
-        .orElse(null);
   }
 
   private void requireEmpty(Table table, String operation) {
@@ -263,22 +367,5 @@ final class CatalogBuilder {
             SqlException.unsupported(
                 operation + " is supported only while table " + table.name() + " is empty",
                 "Create a new table and copy the rows, or TRUNCATE this one first.")));
-  }
-
-  private void requireRoutingIds(Table table, String routingId) {
-    String predicate =
-        "t."
-            + SqlText.quoteIdentifier(routingId)
-            + " & "
-            + Buckets.MASK
-            + " <> "
-            + table.formatBucketExpression("t");
-    rowChecks.add(
-        RowCheck.requireNoRow(
-            table,
-            predicate,
-            SqlException.unsupported(
-                "column \"" + routingId + "\" has values that do not carry their row's bucket",
-                "Add shard key \"" + table.shardKey() + "\" to the unique constraint.")));
   }
 }

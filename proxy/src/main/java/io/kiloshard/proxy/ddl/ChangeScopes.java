@@ -34,6 +34,8 @@ final class ChangeScopes {
                 table ->
                     names.contains(table.name().name())
                         || !before.findTable(table.name()).equals(after.findTable(table.name()))
+                        || table.hasTrait(Table.Trait.PARTITIONED)
+                        || table.hasTrait(Table.Trait.PARTITION)
                         || hasUserDefinedType(table))
             .map(Table::name)
             .distinct()

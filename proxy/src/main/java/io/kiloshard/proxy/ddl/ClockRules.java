@@ -1,30 +1,29 @@
 package io.kiloshard.proxy.ddl;
 
 import io.kiloshard.core.error.SqlException;
+import io.kiloshard.proxy.gateway.Futures;
 import io.kiloshard.sql.ddl.CheckTime;
+import io.kiloshard.sql.rewrite.RelativeWords;
 import io.kiloshard.sql.syntax.Lexer;
-import io.kiloshard.sql.syntax.TokenKind;
+import java.util.Map;
 import java.util.Optional;
-import java.util.regex.Pattern;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /** Finds schema changes in which each shard would use the time of its own clock. */
 final class ClockRules {
-  private static final Pattern RELATIVE_TIME =
-      Pattern.compile("(?i)[^a-z]*(now|today|tomorrow|yesterday)([^a-z].{0,40})?");
+  private static final String INVALID_DATETIME_FORMAT = "22007";
 
-  /**
-   * Finds a date or time constant, or a conversion to one, in the expressions that this transaction
-   * has stored.
-   */
-  private static final String STORED_CONSTANT_QUERY =
+  /** Finds a text constant such as 'today' that a stored expression casts to a date or time. */
+  private static final String STORED_CAST_QUERY =
       """
       SELECT EXISTS (
-        SELECT FROM (SELECT xmin, adbin::text FROM pg_catalog.pg_attrdef
-           UNION ALL SELECT xmin, conbin::text FROM pg_catalog.pg_constraint
-           UNION ALL SELECT xmin, ev_action::text FROM pg_catalog.pg_rewrite
-                     UNION ALL SELECT xmin, typdefaultbin::text FROM pg_catalog.pg_type
-           UNION ALL SELECT xmin, concat(indexprs, indpred) FROM pg_catalog.pg_index) e(writer, tree)
-         WHERE age(writer) <= 0 AND tree ~ ':(const|result)type (1082|1083|1114|1184|1266|3908|3910|3912) ')
+        SELECT FROM (SELECT xmin, adbin::text, pg_get_expr(adbin, adrelid) FROM pg_catalog.pg_attrdef
+           UNION ALL SELECT xmin, ev_action::text, pg_get_ruledef(oid) FROM pg_catalog.pg_rewrite WHERE oid >= 16384
+           UNION ALL SELECT xmin, typdefaultbin::text, typdefault FROM pg_catalog.pg_type) e(writer, tree, definition)
+         WHERE age(writer) <= 0
+           AND tree ~ ':resulttype (1082|1083|1114|1184|1266|3908|3910|3912) :resultcollid 0 :coerceformat'
+           AND definition ~* '''[^'']*\\m(now|today|tomorrow|yesterday)\\M')
       """;
 
   private ClockRules() {}
@@ -49,22 +48,46 @@ final class ClockRules {
     }
   }
 
-  /** PostgreSQL converts a literal such as 'today' once, and a new shard would convert it later. */
-  static Optional<RowCheck> createLiteralCheck(String sql) {
-    return Lexer.tokenize(sql).stream()
-        .filter(
-            token ->
-                token.kind() == TokenKind.STRING && RELATIVE_TIME.matcher(token.value()).matches())
-        .findFirst()
-        .map(
-            token ->
-                new RowCheck(
-                    STORED_CONSTANT_QUERY,
-                    "f",
-                    SqlException.unsupported(
-                        "the relative time '"
-                            + token.value()
-                            + "' in a schema definition is not supported across shards",
-                        "Use now(), CURRENT_DATE or a fixed time.")));
+  static Optional<RowCheck> createCastCheck(String sql) {
+    return new RelativeWords(sql, Lexer.tokenize(sql)).countWords() == 0
+        ? Optional.empty()
+        : Optional.of(new RowCheck(STORED_CAST_QUERY, "f", createRelativeTimeError()));
+  }
+
+  /**
+   * PostgreSQL converts a literal such as 'today' once, and a new shard would convert it later.
+   * Only PostgreSQL knows which text is a time, so one shard tries {@code sql} with each such word
+   * misspelled, and rolls that back.
+   */
+  static CompletableFuture<Void> refuseRelativeLiterals(
+      CatalogAccess access, int shardId, String sql) {
+    var words = new RelativeWords(sql, Lexer.tokenize(sql));
+    var probing =
+        new CatalogAccess(access.gateway().withSettings(Map.of("client_min_messages", "warning")));
+    return Futures.runSequentially(
+        IntStream.range(0, words.countWords()).boxed().toList(),
+        invalidIndex -> {
+          String probe =
+              words.replaceWords((index, word) -> index.equals(invalidIndex) ? "kiloshard" : word);
+          return probing
+              .executeAndRollBack(shardId, probe)
+              .thenAccept(
+                  error -> {
+                    if (error
+                        .filter(
+                            found ->
+                                found.hasSqlState(INVALID_DATETIME_FORMAT)
+                                    && found.getMessage().contains("kiloshard"))
+                        .isPresent()) {
+                      throw createRelativeTimeError();
+                    }
+                  });
+        });
+  }
+
+  private static SqlException createRelativeTimeError() {
+    return SqlException.unsupported(
+        "a relative time such as 'now' or 'today' in a schema definition is not supported across shards",
+        "Use now(), CURRENT_DATE or a fixed time.");
   }
 }

@@ -19,8 +19,8 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * The transaction that returns shards to service after {@code node accept-data-loss}. It replaces
- * their reference rows and their catalog, advances their sequences, and marks every global index as
- * not ready.
+ * their reference rows and their catalog, advances their sequences, rebuilds the claims of unique
+ * keys, and marks every global index as not ready.
  */
 final class DataLossRepair {
   /** If every member lost commits, proxies may cache catalog versions that no shard stores. */
@@ -82,7 +82,8 @@ final class DataLossRepair {
             isIntact ->
                 isIntact ? CompletableFuture.allOf() : advanceSequences(memberIds, targetIds))
         .thenCompose(_ -> access.storeCatalog(memberIds, newest.withVersion(version), null))
-        .thenCompose(_ -> GlobalIndexBuilder.invalidateIndexes(access));
+        .thenCompose(_ -> GlobalIndexBuilder.invalidateIndexes(access))
+        .thenCompose(_ -> new ClaimTables(access).refillTables(_ -> true));
   }
 
   private CompletableFuture<Void> repairShard(Catalog catalog, int sourceId, int targetId) {

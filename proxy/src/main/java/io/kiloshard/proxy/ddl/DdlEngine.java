@@ -1,10 +1,12 @@
 package io.kiloshard.proxy.ddl;
 
 import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.catalog.GlobalUniqueKey;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.Description;
+import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.SessionSettings;
@@ -26,6 +28,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** Runs schema statements on all shards, inside the client's transaction if it has one. */
 public final class DdlEngine {
@@ -62,18 +65,44 @@ public final class DdlEngine {
       case DdlStatement.SchemaChange change -> changeSchema(context, change, List.of(change.sql()));
       case DdlStatement.Truncate(String sql) ->
           changeSchema(context, new DdlStatement.SchemaChange(sql, ObjectKind.OTHER), List.of());
+      case DdlStatement.ConcurrentDrop(DdlStatement.SchemaChange drop) -> {
+        requireAutocommit(context, "DROP INDEX CONCURRENTLY");
+        yield executeStatement(context, drop);
+      }
       case DdlStatement.Lock(String sql) -> lockTables(context, sql);
       case DdlStatement.Maintenance maintenance -> runMaintenance(context, maintenance);
       case DdlStatement.GlobalIndex index -> createGlobalIndex(context, index);
       case DdlStatement.Reindex(String sql, List<String> indexName) ->
           runMaintenance(context, new DdlStatement.Maintenance(sql, "REINDEX"))
               .thenCompose(
-                  result -> new GlobalIndexBuilder(this, context).rebuildIndex(indexName, result));
+                  result -> new GlobalIndexBuilder(this, context).rebuildIndex(indexName, result))
+              .thenCompose(result -> rebuildClaims(context, indexName.getLast(), result));
       case DdlStatement.ConcurrentIndex index -> {
         requireAutocommit(context, "CREATE INDEX CONCURRENTLY");
         yield new IndexBuilder(this, context, index).createIndex();
       }
     };
+  }
+
+  /** Removes the claims that have no row, which UPDATE and foreign key actions leave behind. */
+  private CompletableFuture<Result> rebuildClaims(
+      QueryContext context, String indexName, Result result) {
+    Predicate<GlobalUniqueKey> isNamed = key -> key.name().equals(indexName);
+    if (context.getGateway().getCatalog().tables().stream()
+        .flatMap(table -> table.globalUniqueKeys().stream())
+        .noneMatch(isNamed)) {
+      return CompletableFuture.completedFuture(result);
+    }
+    // The new catalog version ends the bucket moves that have copied the old claims.
+    return changeCatalog(
+        context.getGateway(),
+        context.getSettings(),
+        (access, catalog) ->
+            access
+                .storeCatalog(
+                    catalog.shardIds(), catalog.changeSchema(catalog.tables()), WriteScope.EMPTY)
+                .thenCompose(_ -> new ClaimTables(access).refillTables(isNamed))
+                .thenApply(_ -> result));
   }
 
   /** The description reveals a stale catalog, in which older indexes would look new. */
@@ -129,7 +158,10 @@ public final class DdlEngine {
       throw new SqlException(
           SqlState.NO_ACTIVE_TRANSACTION, "LOCK TABLE can only be used in transaction blocks");
     }
-    ShardCall call = ShardCall.ofText(Access.WRITE, sql).withWriteScope(WriteScope.EMPTY);
+    ShardCall call =
+        ShardCall.ofText(Access.WRITE, sql)
+            .withWriteScope(WriteScope.EMPTY)
+            .withEffects(Effects.UNKNOWN.withFlags(Effects.Flag.LOCKS_TABLES));
     return context
         .getGateway()
         .runAtomically(

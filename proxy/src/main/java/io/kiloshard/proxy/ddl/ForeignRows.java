@@ -6,8 +6,6 @@ import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.Result;
-import io.kiloshard.core.shard.ShardCall;
-import io.kiloshard.core.shard.ShardStatement.Access;
 import io.kiloshard.proxy.gateway.Futures;
 import io.kiloshard.sql.ddl.ObjectKind;
 import java.util.HashSet;
@@ -77,11 +75,13 @@ final class ForeignRows {
 
   private CompletableFuture<Result> executeInSavepoint(
       int shardId, String sql, Set<TableName> cleanedTables) {
-    return sendSavepointCommand(shardId, "SAVEPOINT")
+    return access
+        .sendSavepointCommand(shardId, "SAVEPOINT")
         .thenCompose(_ -> access.execute(shardId, sql))
         .exceptionallyCompose(
             failure -> retryChange(shardId, sql, cleanedTables, SqlException.from(failure)))
-        .thenCompose(result -> sendSavepointCommand(shardId, "RELEASE").thenApply(_ -> result));
+        .thenCompose(
+            result -> access.sendSavepointCommand(shardId, "RELEASE").thenApply(_ -> result));
   }
 
   private CompletableFuture<Result> retryChange(
@@ -95,16 +95,10 @@ final class ForeignRows {
     if (findMovableTable(name).isEmpty() || !cleanedTables.add(name)) {
       throw error;
     }
-    return sendSavepointCommand(shardId, "ROLLBACK TO")
+    return access
+        .sendSavepointCommand(shardId, "ROLLBACK TO")
         .thenCompose(_ -> deleteRows(shardId, findMovableTable(name).orElseThrow()))
         .thenCompose(_ -> executeInSavepoint(shardId, sql, cleanedTables));
-  }
-
-  private CompletableFuture<Result> sendSavepointCommand(int shardId, String command) {
-    return access
-        .gateway()
-        .executeOnShard(
-            shardId, ShardCall.ofText(Access.TRANSACTION_CONTROL, command + " foreign_rows"));
   }
 
   /** Returns a condition that excludes the foreign rows of a table with the alias {@code t}. */

@@ -109,7 +109,7 @@ record GlobalIndexBuilder(DdlEngine engine, QueryContext context) {
             entryTable.formatCreateTable(),
             ObjectKind.TABLE,
             index.entries().toSql(),
-            new Placement(EntryTable.SHARD_KEY, null, false, false),
+            Placement.ofShardKey(EntryTable.SHARD_KEY),
             Set.of());
     return AtomicContext.runAtomically(
         context,

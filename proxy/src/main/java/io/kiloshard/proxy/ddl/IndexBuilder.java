@@ -1,7 +1,6 @@
 package io.kiloshard.proxy.ddl;
 
 import io.kiloshard.core.catalog.SqlText;
-import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
@@ -87,16 +86,6 @@ final class IndexBuilder {
   }
 
   private CompletableFuture<Result> buildAndPublish(TableName table, String name) {
-    if (index.unique()) {
-      gateway
-          .getCatalog()
-          .findTable(table)
-          .filter(Table::isDistributed)
-          .ifPresent(
-              found ->
-                  PlacementRules.checkUniqueKey(
-                      found, new Relation.UniqueKey(name, index.columns())));
-    }
     String finalSql = formatCreate(SqlText.quoteIdentifier(name), table);
     var buildName =
         new TableName(

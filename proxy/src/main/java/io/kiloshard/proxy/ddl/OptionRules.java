@@ -1,8 +1,9 @@
 package io.kiloshard.proxy.ddl;
 
+import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.error.SqlException;
 
-/** Refuses the options of views and sequences that cannot behave as in one PostgreSQL. */
+/** Refuses the options of tables, views and sequences that cannot behave as in one PostgreSQL. */
 final class OptionRules {
   private OptionRules() {}
 
@@ -26,5 +27,18 @@ final class OptionRules {
         "f",
         SqlException.unsupported(
             "a sequence with CACHE above 1 is not supported", "Remove the CACHE option."));
+  }
+
+  /** Bucket moves decide the replica identity, so another choice would not last. */
+  static void checkReplicaIdentity(Relation previous, Relation relation, Table table) {
+    if (!relation.replicaIdentity().equals(previous.replicaIdentity())
+        && !relation.hasRequiredIdentity(table)) {
+      throw SqlException.unsupported(
+          "this REPLICA IDENTITY of table "
+              + relation.name()
+              + " is not supported, because bucket moves need "
+              + (relation.needsFullIdentity(table) ? "FULL" : "DEFAULT"),
+          "Remove the clause.");
+    }
   }
 }

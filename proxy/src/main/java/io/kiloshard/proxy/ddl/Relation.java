@@ -3,8 +3,10 @@ package io.kiloshard.proxy.ddl;
 import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.catalog.ForeignKey;
 import io.kiloshard.core.catalog.Index;
+import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TableName;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -13,33 +15,83 @@ import org.jspecify.annotations.Nullable;
  * rename, so they connect the descriptions from before and after a statement.
  *
  * @param unsupportedFeature why the relation cannot be distributed or moved, if so
- * @param exclusionKeys the columns that each exclusion constraint compares by equality
+ * @param rootOid the top-level table of a partition, or 0
+ * @param replicaIdentity as in {@code pg_class.relreplident}
  */
 record Relation(
     long oid,
     TableName name,
     @Nullable String unsupportedFeature,
-    boolean hasFullIdentity,
-    boolean hasDefaultIdentity,
+    boolean isPartitioned,
+    long rootOid,
+    String replicaIdentity,
     boolean hasImmediatePrimaryKey,
     boolean hasDeferrableConstraints,
     boolean hasCascades,
-    List<UniqueKey> exclusionKeys,
+    List<ExclusionKey> exclusionKeys,
     List<Attribute> attributes,
     List<Index> indexes,
     List<UniqueKey> uniqueKeys,
     List<ForeignKey> foreignKeys) {
-
-  /** With {@code holdsOid}, the type is or contains {@code oid}, {@code regclass} or a relative. */
+  /**
+   * One column.
+   *
+   * @param usesSequence whether the default calls {@code nextval}
+   * @param sequence that of an identity column, or of a default that is only a {@code nextval} call
+   * @param holdsOid whether the type is or contains {@code oid}, {@code regclass} or a relative
+   */
   record Attribute(
       int number,
       Column column,
       boolean usesSequence,
+      @Nullable Sequence sequence,
       boolean deterministic,
       boolean virtual,
-      boolean holdsOid) {}
+      boolean holdsOid) {
+    Attribute withColumn(Column newColumn) {
+      return new Attribute(
+          number, newColumn, usesSequence, sequence, deterministic, virtual, holdsOid);
+    }
+  }
 
-  record UniqueKey(String name, List<String> columns) {}
+  /** {@code fileNode} changes with each RESTART. {@code name} is SQL. */
+  record Sequence(long oid, String name, long fileNode, String options) {}
+
+  /** {@code columns} are those that the constraint compares by equality. */
+  record ExclusionKey(String name, List<String> columns) {}
+
+  /**
+   * A unique index.
+   *
+   * @param fileNode changes when the index is built again, as by TRUNCATE or a table rewrite
+   * @param expressions the comma-separated SQL of the parts that are not columns
+   */
+  record UniqueKey(
+      long oid,
+      String name,
+      long fileNode,
+      boolean isPrimary,
+      boolean isImmediate,
+      boolean nullsDistinct,
+      @Nullable String expressions,
+      @Nullable String predicate,
+      List<KeyPart> parts) {
+    /** Returns the columns whose values are identical in any two rows with equal keys. */
+    List<String> listExactColumns() {
+      return parts.stream()
+          .filter(KeyPart::deterministic)
+          .map(KeyPart::column)
+          .filter(Objects::nonNull)
+          .toList();
+    }
+  }
+
+  record KeyPart(
+      @Nullable String column,
+      String typeName,
+      TableName operandType,
+      boolean deterministic,
+      List<String> enumLabels) {}
 
   Optional<Attribute> findAttribute(@Nullable String columnName) {
     return attributes.stream()
@@ -47,19 +99,34 @@ record Relation(
         .findAny();
   }
 
-  /** Tests whether moves identify a row by all its columns. They replicate no computed column. */
-  boolean needsFullIdentity() {
+  Optional<Attribute> findAttribute(int number) {
+    return attributes.stream().filter(attribute -> attribute.number() == number).findAny();
+  }
+
+  /**
+   * Tests whether moves identify a row by all its columns. They replicate no computed column, and a
+   * global primary key does not give the bucket.
+   */
+  boolean needsFullIdentity(Table table) {
     return !hasImmediatePrimaryKey
+        || uniqueKeys.stream()
+            .anyMatch(
+                key ->
+                    key.isPrimary()
+                        && table.globalUniqueKeys().stream()
+                            .anyMatch(global -> global.name().equals(key.name())))
         || indexes.stream()
             .filter(Index::primary)
             .flatMap(key -> key.getColumnNames().stream())
-            .anyMatch(
-                name ->
-                    findAttribute(name).orElseThrow().column().generation()
-                        == Column.Generation.COMPUTED);
+            .anyMatch(this::isComputed);
   }
 
-  Optional<Attribute> findAttribute(int number) {
-    return attributes.stream().filter(attribute -> attribute.number() == number).findAny();
+  boolean isComputed(String columnName) {
+    return findAttribute(columnName).orElseThrow().column().generation()
+        == Column.Generation.COMPUTED;
+  }
+
+  boolean hasRequiredIdentity(Table table) {
+    return isPartitioned || replicaIdentity.equals(needsFullIdentity(table) ? "f" : "d");
   }
 }

@@ -1,8 +1,10 @@
 package io.kiloshard.proxy.ddl;
 
+import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.proxy.gateway.Futures;
 import java.util.List;
 import java.util.Objects;
@@ -37,20 +39,47 @@ record RowCheck(
         error);
   }
 
+  /** Requires that the routing ID of each row carries the row's bucket. */
+  static RowCheck requireRoutingIds(Table table) {
+    String routingId = Objects.requireNonNull(table.routingId());
+    return requireNoRow(
+        table,
+        "t.%s & %d <> %s"
+            .formatted(
+                SqlText.quoteIdentifier(routingId),
+                Buckets.MASK,
+                table.formatBucketExpression("t")),
+        SqlException.unsupported(
+            "column \""
+                + routingId
+                + "\" of "
+                + table.name()
+                + " has values that do not carry their row's bucket",
+            "Add shard key \"" + table.shardKey() + "\" to the unique constraint."));
+  }
+
   /** Foreign rows cannot fail the check. They are deleted, because the change relies on it. */
   CompletableFuture<Void> verifyRows(
       CatalogAccess access, List<Integer> shardIds, ForeignRows foreignRows) {
-    return Futures.mapConcurrently(
-            shardIds, shardId -> access.queryValue(shardId, formatQuery(shardId, foreignRows)))
-        .thenAccept(
-            values -> {
-              if (!values.stream()
-                  .allMatch(Objects.requireNonNullElse(expectedValue, values.getFirst())::equals)) {
+    return testRows(access, shardIds, foreignRows)
+        .thenCompose(
+            passes -> {
+              if (!passes) {
                 throw error;
               }
-            })
-        .thenCompose(
-            _ -> table == null ? CompletableFuture.allOf() : foreignRows.deleteRows(table));
+              return table == null ? CompletableFuture.allOf() : foreignRows.deleteRows(table);
+            });
+  }
+
+  CompletableFuture<Boolean> testRows(
+      CatalogAccess access, List<Integer> shardIds, ForeignRows foreignRows) {
+    return Futures.mapConcurrently(
+            shardIds, shardId -> access.queryValue(shardId, formatQuery(shardId, foreignRows)))
+        .thenApply(
+            values ->
+                values.stream()
+                    .allMatch(
+                        Objects.requireNonNullElse(expectedValue, values.getFirst())::equals));
   }
 
   private String formatQuery(int shardId, ForeignRows foreignRows) {

@@ -2,6 +2,8 @@ package io.kiloshard.proxy.ddl;
 
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.GlobalIndex;
+import io.kiloshard.core.catalog.GlobalUniqueKey;
+import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
@@ -16,8 +18,10 @@ import io.kiloshard.sql.ddl.DdlStatement;
 import io.kiloshard.sql.ddl.ObjectKind;
 import io.kiloshard.sql.ddl.SequenceRestarts;
 import io.kiloshard.sql.syntax.StatementSplitter;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
@@ -38,6 +42,7 @@ final class SchemaChanger {
   private final QueryContext context;
   private final Catalog catalog;
   private final ForeignRows foreignRows;
+  private final Set<TableName> verifiedIdTables = new HashSet<>();
 
   /** Creates a changer for a transaction that has locked {@code catalog}. */
   SchemaChanger(CatalogAccess access, QueryContext context, Catalog catalog) {
@@ -54,10 +59,34 @@ final class SchemaChanger {
    */
   CompletableFuture<Result> applyChange(
       DdlStatement.SchemaChange change, List<String> replayStatements) {
+    var outdatedClaims = new HashSet<TableName>();
+    return applyStatement(change, replayStatements, outdatedClaims)
+        .thenCompose(
+            result ->
+                dropUnusedTables()
+                    .thenCompose(
+                        _ ->
+                            new ClaimTables(access)
+                                .rebuildTables(outdatedClaims, this::applyInternalChange))
+                    .thenApply(_ -> result));
+  }
+
+  /** Creates or drops an internal table, under the newest catalog of the transaction. */
+  private CompletableFuture<Result> applyInternalChange(DdlStatement.SchemaChange change) {
+    return new SchemaChanger(access, context, access.gateway().getCatalog())
+        .applyStatement(change, List.of(change.sql()), new HashSet<>());
+  }
+
+  /** Adds to {@code outdatedClaims} the claim tables that the caller must fill. */
+  private CompletableFuture<Result> applyStatement(
+      DdlStatement.SchemaChange change,
+      List<String> replayStatements,
+      Set<TableName> outdatedClaims) {
     int firstShardId = catalog.shardIds().getFirst();
     CompletableFuture<ShardSchema> before =
         access
             .lockShardCatalogs(catalog.shardIds())
+            .thenCompose(_ -> ClockRules.refuseRelativeLiterals(access, firstShardId, change.sql()))
             .thenCompose(_ -> ShardSchema.readSchema(access, firstShardId, change))
             .thenCompose(
                 schema ->
@@ -68,12 +97,36 @@ final class SchemaChanger {
         .thenCompose(_ -> ShardSchema.readSchema(access, firstShardId, change))
         .thenCompose(
             after ->
-                storeNextCatalog(
-                    change,
-                    new CatalogBuilder(catalog, before.join(), after, change),
-                    replayStatements))
-        .thenCompose(_ -> dropUnusedEntryTables())
+                findTablesWithForeignIds(
+                        new CatalogBuilder(catalog, before.join(), after, change, Set.of()))
+                    .thenApply(
+                        names -> new CatalogBuilder(catalog, before.join(), after, change, names)))
+        .thenCompose(
+            builder ->
+                storeNextCatalog(change, builder, replayStatements)
+                    .thenRun(() -> outdatedClaims.addAll(builder.getOutdatedClaims())))
         .thenApply(_ -> result.join());
+  }
+
+  /**
+   * Such a table gets a global unique key instead of the routing ID that {@code builder} chooses.
+   */
+  private CompletableFuture<Set<TableName>> findTablesWithForeignIds(CatalogBuilder builder) {
+    var names = new HashSet<TableName>();
+    return Futures.runSequentially(
+            builder.listTablesWithNewRoutingId(),
+            table ->
+                RowCheck.requireRoutingIds(table)
+                    .testRows(access, catalog.shardIds(), foreignRows)
+                    .thenAccept(
+                        passes -> {
+                          if (passes) {
+                            verifiedIdTables.add(table.name());
+                          } else {
+                            names.add(table.name());
+                          }
+                        }))
+        .thenApply(_ -> names);
   }
 
   private String substituteTime(String sql, ShardSchema before) {
@@ -86,27 +139,30 @@ final class SchemaChanger {
         before.domainDefaults());
   }
 
-  private CompletableFuture<?> dropUnusedEntryTables() {
+  private CompletableFuture<?> dropUnusedTables() {
     Catalog next = access.gateway().getCatalog();
     List<String> names =
-        listEntryTables(catalog)
+        listInternalTables(catalog)
             .filter(
                 name ->
                     next.findTable(name).isPresent()
-                        && listEntryTables(next).noneMatch(name::equals))
+                        && listInternalTables(next).noneMatch(name::equals))
             .map(TableName::toSql)
             .toList();
-    String sql = "DROP TABLE " + String.join(", ", names);
     return names.isEmpty()
         ? CompletableFuture.allOf()
-        : new SchemaChanger(access, context, next)
-            .applyChange(new DdlStatement.SchemaChange(sql, ObjectKind.TABLE), List.of(sql));
+        : applyInternalChange(
+            new DdlStatement.SchemaChange(
+                "DROP TABLE " + String.join(", ", names), ObjectKind.TABLE));
   }
 
-  private static Stream<TableName> listEntryTables(Catalog catalog) {
+  private static Stream<TableName> listInternalTables(Catalog catalog) {
     return catalog.tables().stream()
-        .flatMap(table -> table.globalIndexes().stream())
-        .map(GlobalIndex::entries);
+        .flatMap(
+            table ->
+                Stream.concat(
+                    table.globalIndexes().stream().map(GlobalIndex::entries),
+                    table.globalUniqueKeys().stream().map(GlobalUniqueKey::claims)));
   }
 
   private CompletableFuture<Void> storeNextCatalog(
@@ -119,6 +175,10 @@ final class SchemaChanger {
     List<Integer> loggingShardIds = statements.isEmpty() ? List.of() : next.shardIds();
     // A row check deletes foreign rows, which requires a replica identity.
     return Futures.runSequentially(identityStatements, this::executeOnMembers)
+        .thenCompose(
+            _ ->
+                Futures.runSequentially(
+                    builder.listTablesWithNewRoutingId(), this::requireRoutingIds))
         .thenCompose(
             _ ->
                 Futures.runSequentially(
@@ -139,6 +199,12 @@ final class SchemaChanger {
                     next.shardIds(), next, ChangeScopes.findScope(change, catalog, next)));
   }
 
+  private CompletableFuture<Void> requireRoutingIds(Table table) {
+    return verifiedIdTables.contains(table.name())
+        ? foreignRows.deleteRows(table.name())
+        : RowCheck.requireRoutingIds(table).verifyRows(access, catalog.shardIds(), foreignRows);
+  }
+
   /** Runs the statements that replace {@code sql}, and returns the result of the first. */
   private CompletableFuture<Result> executeWithClientTime(String sql, ShardSchema before) {
     String timedSql = substituteTime(CheckTime.rewriteChecks(sql), before);
@@ -153,6 +219,15 @@ final class SchemaChanger {
         .exceptionally(
             failure -> {
               SqlException error = SqlException.from(failure);
+              if (error.hasSqlState(SqlState.FOREIGN_KEY_VIOLATION)) {
+                before
+                    .findRelation(before.targetOid())
+                    .flatMap(relation -> catalog.findTable(relation.name()))
+                    .ifPresent(
+                        table ->
+                            PlacementRules.checkAddedForeignKeys(
+                                sql, table, catalog, context.getSearchPath()));
+              }
               throw sql.startsWith(timedSql) ? error : error.withoutPosition();
             });
   }

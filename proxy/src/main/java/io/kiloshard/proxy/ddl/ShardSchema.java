@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param timeParsingCheckNames the CHECK constraints that convert text to a date or time
  * @param targetOid the table that the statement names, or 0
  * @param parentOid the table that its parent option names, or 0
+ * @param isRestoringDump whether {@code check_function_bodies} is off, as pg_dump sets it
  */
 record ShardSchema(
     List<Relation> relations,
@@ -32,7 +33,8 @@ record ShardSchema(
     TimeChecks timeChecks,
     List<BackfillTime.DomainDefault> domainDefaults,
     long targetOid,
-    long parentOid) {
+    long parentOid,
+    boolean isRestoringDump) {
   private static final String QUERY = loadQuery();
 
   static CompletableFuture<ShardSchema> readSchema(

@@ -8,11 +8,15 @@ import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.proxy.copy.CopyEngine;
 import io.kiloshard.proxy.index.IndexedWrite;
+import io.kiloshard.proxy.unique.UniqueLookup;
+import io.kiloshard.proxy.unique.UniqueWrite;
+import io.kiloshard.proxy.unique.WritePlanner;
 import io.kiloshard.sql.analysis.Analysis;
 import io.kiloshard.sql.planner.ReadHoister;
 import io.kiloshard.sql.planner.StagedWritePlanner;
 import io.kiloshard.sql.rewrite.DeclaredChecks;
 import io.kiloshard.sql.rewrite.InsertDefaults;
+import io.kiloshard.sql.rewrite.InternalObjects;
 import io.kiloshard.sql.rewrite.KeysetRewrite;
 import io.kiloshard.sql.rewrite.LiteralTemplate;
 import io.kiloshard.sql.rewrite.NowLiterals;
@@ -110,6 +114,10 @@ final class StatementRewriter {
     if (!expansion.views().isEmpty()) {
       return () -> prepareExpansion(analysis, expansion);
     }
+    String filteredSql = InternalObjects.hideObjects(analysis, parsed.tokens);
+    if (filteredSql != null) {
+      return () -> prepareRewritten(filteredSql, types);
+    }
     String sessionSql = SessionRelations.replaceReferences(analysis, parsed.parameterCount + 1);
     if (sessionSql != null) {
       return () -> prepareRewritten(sessionSql, types).thenApply(BoundQuery::bindSession);
@@ -134,7 +142,7 @@ final class StatementRewriter {
   private static boolean referencesSystemObject(List<Token> tokens) {
     for (Token token : tokens) {
       if (token.isIdentifier()
-          && (token.value().startsWith("pg_") || token.value().equals("check_constraints"))) {
+          && (token.value().startsWith("pg_") || InternalObjects.isFiltered(token.value()))) {
         return true;
       }
     }
@@ -157,6 +165,10 @@ final class StatementRewriter {
   }
 
   private NextStep rewriteValues(Parsed parsed) {
+    String guardedSql = RedirectedFunctions.replaceSetvalCalls(sql, parsed.tokens);
+    if (guardedSql != null) {
+      return () -> prepareRewritten(guardedSql, types);
+    }
     String sizedSql =
         RedirectedFunctions.replaceSizeCalls(sql, parsed.tokens, parsed.parameterCount + 1);
     if (sizedSql != null) {
@@ -264,6 +276,36 @@ final class StatementRewriter {
     if (expandedSql != null) {
       return () -> prepareRewritten(expandedSql, types);
     }
+    NextStep planning =
+        UniqueWrite.isNeeded(original)
+            ? () ->
+                UniqueWrite.prepareWrite(
+                    engine, createWritePlanner(engine), context, original, types)
+            : guardWrites(original);
+    UniqueLookup.Match match = UniqueLookup.findMatch(original);
+    return () ->
+        planning
+            .start()
+            .thenCompose(
+                query ->
+                    match == null
+                        ? completedFuture(query)
+                        : UniqueLookup.prepareLookup(engine, context, original, match, query))
+            .thenApply(query -> TextParameterQuery.wrapQuery(query, timeGuard.getParameterCasts()));
+  }
+
+  /** The result is part of a cached plan, so it must not refer to a session. */
+  private static WritePlanner createWritePlanner(QueryEngine engine) {
+    return (session, text, parameterTypes) -> {
+      var rewriter =
+          new StatementRewriter(
+              engine, session, PlanCache.createKey(session, text, parameterTypes));
+      return rewriter.runStage(
+          () -> rewriter.guardWrites(rewriter.analyzeStatement(text, Parser.parseStatement(text))));
+    };
+  }
+
+  private NextStep guardWrites(Analysis original) {
     String guardedSql = WriteGuard.guardWrites(original);
     Analysis analysis =
         guardedSql.equals(sql)
@@ -272,8 +314,7 @@ final class StatementRewriter {
     return () ->
         engine
             .planQuery(context, analysis, types)
-            .thenCompose(query -> IndexedWrite.addMaintenance(engine, context, analysis, query))
-            .thenApply(query -> TextParameterQuery.wrapQuery(query, timeGuard.getParameterCasts()));
+            .thenCompose(query -> IndexedWrite.addMaintenance(engine, context, analysis, query));
   }
 
   private Analysis analyzeStatement(String text, Statement statement) {

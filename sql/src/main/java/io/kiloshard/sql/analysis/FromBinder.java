@@ -3,7 +3,6 @@ package io.kiloshard.sql.analysis;
 import static io.kiloshard.core.catalog.SqlText.quoteIdentifier;
 
 import io.kiloshard.core.catalog.Column;
-import io.kiloshard.core.catalog.GlobalIndex;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.sql.analysis.Block.Trait;
@@ -49,7 +48,7 @@ final class FromBinder {
     List<String> names = reference.names();
     Table table = binder.catalog.resolveTable(names, binder.searchPath).orElse(null);
     // Entries repeat column values, but do not share the privileges of the indexed table.
-    if (table != null && table.name().name().startsWith(GlobalIndex.ENTRY_TABLE_PREFIX)) {
+    if (table != null && table.isInternal()) {
       throw SqlException.unsupported(
           "table " + table.name() + " belongs to a global index", "Use the indexed table.");
     }

@@ -73,8 +73,11 @@ public final class Functions {
 
   /** Tests for a call whose result can differ between two evaluations in one statement. */
   public static boolean isVolatile(Expression expression) {
-    return expression instanceof FunctionCall call
-        && (VOLATILE.matcher(call.getName()).matches() || writesHome(call));
+    return expression instanceof FunctionCall call && isVolatileName(call.getName());
+  }
+
+  public static boolean isVolatileName(String name) {
+    return VOLATILE.matcher(name).matches() || isHomeWriterName(name);
   }
 
   /** Tests for a call of a set-returning function. */

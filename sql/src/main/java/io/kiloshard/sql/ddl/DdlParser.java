@@ -1,10 +1,8 @@
 package io.kiloshard.sql.ddl;
 
-import io.kiloshard.core.catalog.GlobalIndex;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.sql.ddl.DdlStatement.SchemaChange;
-import io.kiloshard.sql.syntax.Lexer;
 import io.kiloshard.sql.syntax.Token;
 import io.kiloshard.sql.syntax.TokenCursor;
 import io.kiloshard.sql.syntax.TokenKind;
@@ -33,7 +31,8 @@ public final class DdlParser {
           "analyze",
           "analyse",
           "reindex");
-  private static final Set<String> TABLE_OPTIONS = Set.of("shard_key", "parent", "reference");
+  private static final Set<String> TABLE_OPTIONS =
+      Set.of("shard_key", "parent", "reference", "keep_ids");
 
   private final String sql;
   private final TokenCursor cursor;
@@ -55,18 +54,7 @@ public final class DdlParser {
 
   private DdlStatement parseStatement() {
     String command = cursor.next().value().toUpperCase(Locale.ROOT);
-    if (!command.matches("DROP|VACUUM|ANALY[SZ]E")
-        && Lexer.tokenize(sql).stream()
-            .anyMatch(
-                token ->
-                    token.isIdentifier()
-                        && token.value().startsWith(GlobalIndex.ENTRY_TABLE_PREFIX))) {
-      throw SqlException.unsupported(
-          "names that start with "
-              + GlobalIndex.ENTRY_TABLE_PREFIX
-              + " are reserved for global indexes",
-          "Use CREATE INDEX, REINDEX INDEX or DROP INDEX.");
-    }
+    StatementRules.checkStatement(sql);
     return switch (command) {
       case "CREATE" -> parseCreate();
       case "ALTER" -> cursor.acceptTokens("table") ? parseAlterTable() : parseOtherObject(command);
@@ -135,7 +123,9 @@ public final class DdlParser {
   private DdlStatement parseDrop() {
     // A plain drop is atomic across shards, and its lock wait is bounded.
     return cursor.acceptTokens("index", "concurrently")
-        ? new SchemaChange("DROP INDEX" + sql.substring(cursor.getPreviousEnd()), ObjectKind.INDEX)
+        ? new DdlStatement.ConcurrentDrop(
+            new SchemaChange(
+                "DROP INDEX" + sql.substring(cursor.getPreviousEnd()), ObjectKind.INDEX))
         : parseOtherObject("DROP");
   }
 
@@ -184,7 +174,9 @@ public final class DdlParser {
       int clauseStart = cursor.peek().start();
       if (cursor.acceptTokens("with")) {
         StorageOptions options = StorageOptions.parse(cursor, TABLE_OPTIONS);
-
+        if (options.extracted().isEmpty()) {
+          continue;
+        }
         String shardSql =
             sql.substring(0, clauseStart)
                 + options.formatRemainingClause()
@@ -283,6 +275,7 @@ public final class DdlParser {
         options.extracted().get("shard_key"),
         options.extracted().get("parent"),
         options.getBoolean("reference"),
+        options.getBoolean("keep_ids"),
         replacesExisting);
   }
 }

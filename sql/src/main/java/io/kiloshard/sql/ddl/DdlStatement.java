@@ -40,6 +40,9 @@ public sealed interface DdlStatement {
   /** {@code REINDEX INDEX}, which also cleans a global index. */
   record Reindex(String sql, List<String> indexName) implements DdlStatement {}
 
+  /** {@code DROP INDEX CONCURRENTLY}, where {@code drop} lacks that keyword. */
+  record ConcurrentDrop(SchemaChange drop) implements DdlStatement {}
+
   /** Takes table locks on every shard. */
   record Lock(String sql) implements DdlStatement {}
 

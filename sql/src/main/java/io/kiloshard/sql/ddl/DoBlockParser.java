@@ -63,6 +63,17 @@ final class DoBlockParser {
             "BEGIN " + rewrite.apply(statement.getText(body)) + body.substring(statement.end()));
   }
 
+  /** Returns {@code sql} or, if that is an accepted DO block, its statement. */
+  static String extractStatement(String sql) {
+    var outer = new TokenCursor(sql);
+    if (!outer.acceptTokens("do")) {
+      return sql;
+    }
+    var cursor = new TokenCursor(outer.expectValue(TokenKind.STRING));
+    cursor.expectTokens("begin");
+    return skipStatement(cursor).getText(cursor.getSql());
+  }
+
   private static Span skipStatement(TokenCursor cursor) {
     int start = cursor.peek().start();
     while (!cursor.isAtEnd() && !cursor.isAt(";")) {

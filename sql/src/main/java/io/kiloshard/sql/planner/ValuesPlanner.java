@@ -98,6 +98,11 @@ public final class ValuesPlanner {
         }
         value = new KeyValue.Parameter(nextIdIndex++);
         cellSql = "$" + nextIdIndex;
+      } else if (columns.get(index).isSequenceIdentity() && takesDefault(row, index)) {
+        evaluatedCells.add(new SqlTemplate(requireNonNull(columns.get(index).defaultExpression())));
+        cellParameterIndexes[index] = -1;
+        value = new KeyValue.Parameter(nextEvaluatedIndex++);
+        cellSql = "$" + nextEvaluatedIndex;
       } else if (kind != null && value == null || cell.containsMatch(this::needsOtherShard)) {
         evaluatedCells.add(
             new SqlTemplate(
@@ -123,10 +128,12 @@ public final class ValuesPlanner {
   }
 
   private boolean isGeneratedId(ValuesRow row, int index) {
-    return table.isDistributed()
-        && columns.get(index).isIdentity()
-        && (row.cells().get(index) instanceof Expression.DefaultValue
-            || "user".equals(insert.overriding()));
+    return table.isDistributed() && columns.get(index).isIdentity() && takesDefault(row, index);
+  }
+
+  private boolean takesDefault(ValuesRow row, int index) {
+    return row.cells().get(index) instanceof Expression.DefaultValue
+        || "user".equals(insert.overriding());
   }
 
   private boolean needsOtherShard(Expression expression) {

@@ -5,9 +5,11 @@ import static java.util.stream.Collectors.joining;
 import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.Table;
+import io.kiloshard.core.error.SqlException;
 import io.kiloshard.sql.analysis.Analysis;
 import io.kiloshard.sql.analysis.Block;
 import io.kiloshard.sql.analysis.Functions;
+import io.kiloshard.sql.syntax.Assignment;
 import io.kiloshard.sql.syntax.Expression;
 import io.kiloshard.sql.syntax.Insert;
 import io.kiloshard.sql.syntax.Lexer;
@@ -16,7 +18,7 @@ import io.kiloshard.sql.syntax.QueryBody;
 import io.kiloshard.sql.syntax.QueryBody.ValuesRow;
 import io.kiloshard.sql.syntax.Span;
 import io.kiloshard.sql.syntax.Splicer;
-import io.kiloshard.sql.syntax.Token;
+import io.kiloshard.sql.syntax.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -40,17 +42,44 @@ public final class InsertDefaults {
             .anyMatch(index -> index.columns().contains(column.name()))) {
       return table.kind() != Table.Kind.UNSHARDED;
     }
+    return column.defaultExpression() != null && table.kind() == Table.Kind.REFERENCE
+        || needsWrittenDefault(table, column);
+  }
+
+  /** Tests whether the default reads a clock or a sequence that the row's shard does not have. */
+  public static boolean needsWrittenDefault(Table table, Column column) {
     String expression = column.defaultExpression();
-    if (expression == null) {
-      return false;
-    }
-    List<Token> tokens = Lexer.tokenize(expression);
-    return table.kind() == Table.Kind.REFERENCE
+    return TransactionTime.hasTimeDefault(column)
         || table.isDistributed()
-            && tokens.stream()
-                .anyMatch(
-                    token -> token.isIdentifier() && Functions.isHomeWriterName(token.value()))
-        || TransactionTime.hasTimeDefault(column);
+            && (column.isIdentity()
+                || expression != null
+                    && Lexer.tokenize(expression).stream()
+                        .anyMatch(
+                            token ->
+                                token.isIdentifier() && Functions.isHomeWriterName(token.value())));
+  }
+
+  /** Writes out each SET column = DEFAULT that needs it. Returns null if none does. */
+  private static @Nullable String expandAssignedDefaults(String sql, Statement write, Table table) {
+    var splicer = new Splicer(sql);
+    for (Assignment assignment : write.getAssignments()) {
+      for (int index = 0; index < assignment.columns().size(); index++) {
+        Column column = table.findColumn(assignment.columns().get(index)).orElse(null);
+        if (assignment.findValue(index) instanceof Expression.DefaultValue value
+            && column != null
+            && needsWrittenDefault(table, column)) {
+          if (column.generation() != Column.Generation.NONE) {
+            throw SqlException.unsupported(
+                "assigning DEFAULT to generated column \"%s\" is not supported across shards"
+                    .formatted(column.name()),
+                "Assign a value from kiloshard.next_id(key) or nextval.");
+          }
+          splicer.replaceSpan(value.span(), formatDefault(column));
+        }
+      }
+    }
+    String expanded = splicer.renderSpan(new Span(0, sql.length()));
+    return expanded.equals(sql) ? null : expanded;
   }
 
   /** Returns the rows of a plain VALUES list, or null for any other source. */
@@ -72,8 +101,7 @@ public final class InsertDefaults {
       if (table == null) {
         continue;
       }
-      String expandedSql =
-          TransactionTime.expandAssignedDefaults(analysis.sql(), write.getStatement(), table);
+      String expandedSql = expandAssignedDefaults(analysis.sql(), write.getStatement(), table);
       if (expandedSql == null && write.getStatement() instanceof Insert insert) {
         expandedSql =
             insert.source() == null || findValuesRows(insert) != null
@@ -89,7 +117,7 @@ public final class InsertDefaults {
 
   /**
    * Returns an equivalent INSERT ... VALUES whose column list has every column that the proxy
-   * supplies, or null if there is nothing to change. A global ID remains DEFAULT.
+   * supplies, or null if there is nothing to change. An identity remains DEFAULT.
    */
   private static @Nullable String expandValues(String sql, Insert insert, Table table) {
     List<ValuesRow> rows = insert.source() == null ? List.of() : findValuesRows(insert);
@@ -146,7 +174,7 @@ public final class InsertDefaults {
   }
 
   private static String formatDefault(Column column) {
-    if (column.isIdentity()) {
+    if (column.generation() != Column.Generation.NONE) {
       return "DEFAULT";
     }
     return column.defaultExpression() == null ? "NULL" : column.defaultExpression();

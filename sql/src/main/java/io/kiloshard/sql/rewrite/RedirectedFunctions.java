@@ -44,6 +44,11 @@ public final class RedirectedFunctions {
     return replaceCalls(ADVISORY_LOCK_NAMES, sql, tokens, "$" + parameterNumber + ", ");
   }
 
+  /** Returns the rewritten text, or null if the statement does not call setval. */
+  public static @Nullable String replaceSetvalCalls(String sql, List<Token> tokens) {
+    return replaceCalls(Set.of("setval"), sql, tokens, "");
+  }
+
   /** Returns the rewritten text, or null if no call can print a CHECK constraint. */
   static @Nullable String replaceDefinitionCalls(String sql, List<Token> tokens) {
     return replaceCalls(DEFINITION_NAMES, sql, tokens, "");

@@ -1,17 +1,10 @@
 package io.kiloshard.sql.rewrite;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.kiloshard.core.catalog.Column;
-import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.shard.StartTimes;
-import io.kiloshard.sql.syntax.Assignment;
-import io.kiloshard.sql.syntax.Expression;
 import io.kiloshard.sql.syntax.Lexer;
-import io.kiloshard.sql.syntax.Span;
-import io.kiloshard.sql.syntax.Splicer;
-import io.kiloshard.sql.syntax.Statement;
 import io.kiloshard.sql.syntax.Token;
 import io.kiloshard.sql.syntax.TokenCursor;
 import io.kiloshard.sql.syntax.TokenKind;
@@ -34,25 +27,6 @@ public final class TransactionTime {
           "localtime", "time");
 
   private TransactionTime() {}
-
-  /**
-   * Writes out each SET column = DEFAULT whose default uses the time. Returns null if none does.
-   */
-  public static @Nullable String expandAssignedDefaults(String sql, Statement write, Table table) {
-    var splicer = new Splicer(sql);
-    for (Assignment assignment : write.getAssignments()) {
-      for (int index = 0; index < assignment.columns().size(); index++) {
-        Column column = table.findColumn(assignment.columns().get(index)).orElse(null);
-        if (assignment.findValue(index) instanceof Expression.DefaultValue value
-            && column != null
-            && hasTimeDefault(column)) {
-          splicer.replaceSpan(value.span(), requireNonNull(column.defaultExpression()));
-        }
-      }
-    }
-    String expanded = splicer.renderSpan(new Span(0, sql.length()));
-    return expanded.equals(sql) ? null : expanded;
-  }
 
   /** Tests whether the column's default may read the start time of the transaction or statement. */
   public static boolean hasTimeDefault(Column column) {

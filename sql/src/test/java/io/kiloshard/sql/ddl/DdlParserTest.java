@@ -21,7 +21,7 @@ class DdlParserTest {
                 "CREATE TABLE s.T (a int, UNIQUE (a) WITH (fillfactor = 50)) WITH (fillfactor=90)",
                 ObjectKind.TABLE,
                 "\"s\".\"t\"",
-                new Placement("a", null, false, false),
+                new Placement("a", null, false, false, false),
                 Set.of()));
   }
 
@@ -39,7 +39,7 @@ class DdlParserTest {
     "/* comment */ alter table t ADD a int, TABLE",
     "DROP TABLE t, TABLE",
     "CREATE UNIQUE INDEX ON t (a), INDEX",
-    "DROP INDEX CONCURRENTLY i, INDEX",
+    "DROP INDEX i, INDEX",
     "ALTER DOMAIN d SET NOT NULL, DOMAIN",
     "DO $$BEGIN ALTER TABLE t ADD a int; EXCEPTION WHEN duplicate_column THEN NULL; END$$, TABLE",
     "DROP SCHEMA s CASCADE, OTHER",

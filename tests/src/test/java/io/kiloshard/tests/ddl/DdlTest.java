@@ -48,11 +48,7 @@ class DdlTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "CREATE UNIQUE INDEX ON orders (code)",
-        "CREATE UNIQUE INDEX ON orders (code) INCLUDE (buyer)",
-        "CREATE UNIQUE INDEX ON orders ((buyer % 2), code)",
-        "CREATE UNIQUE INDEX CONCURRENTLY ON orders (code)",
-        "ALTER TABLE orders ADD UNIQUE (id)",
+        "ALTER TABLE orders ADD UNIQUE (code) DEFERRABLE",
         "ALTER TABLE orders DROP buyer",
         "ALTER TABLE orders ALTER buyer TYPE text",
         "ALTER TABLE orders ALTER buyer TYPE int8 USING buyer + 1000",
@@ -61,12 +57,10 @@ class DdlTest {
         "ALTER TABLE orders ADD link int REFERENCES plain",
         "ALTER TABLE plain SET (shard_key = 'id')",
         "ALTER TABLE countries ADD weight float8 DEFAULT random()",
-        "CREATE TABLE t (id serial, k int) WITH (shard_key = 'k')",
         "CREATE TABLE t (k numeric) WITH (shard_key = 'k')",
         "CREATE TABLE t (k int REFERENCES countries ON UPDATE CASCADE) WITH (shard_key = 'k')",
         "CREATE TABLE t (k int) WITH (reference = true)",
         "CREATE TABLE t (k int8) WITH (shard_key = 'k', parent = 'orders')",
-        "CREATE TABLE t (k int) PARTITION BY RANGE (k)",
         "CREATE TABLE t () INHERITS (plain)",
         "CREATE MATERIALIZED VIEW v AS SELECT 1",
         "DO 'BEGIN DELETE FROM orders; END'",

@@ -1,0 +1,70 @@
+package io.kiloshard.proxy.ddl;
+
+import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.catalog.GlobalUniqueKey;
+import io.kiloshard.core.catalog.Table;
+import io.kiloshard.core.catalog.TableName;
+import io.kiloshard.core.shard.Result;
+import io.kiloshard.proxy.gateway.Futures;
+import io.kiloshard.proxy.unique.ClaimStore;
+import io.kiloshard.sql.ddl.DdlStatement;
+import io.kiloshard.sql.ddl.ObjectKind;
+import io.kiloshard.sql.ddl.Placement;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/**
+ * Creates and fills the claim tables of global unique keys, in a transaction that changes the
+ * catalog.
+ */
+record ClaimTables(CatalogAccess access) {
+  /**
+   * Creates each of {@code names} that does not exist by {@code applyChange}, and fills them all.
+   */
+  CompletableFuture<Void> rebuildTables(
+      Set<TableName> names,
+      Function<DdlStatement.SchemaChange, CompletableFuture<Result>> applyChange) {
+    List<TableName> missingNames =
+        names.stream().filter(name -> getCatalog().findTable(name).isEmpty()).toList();
+    return Futures.runSequentially(
+            missingNames,
+            name ->
+                applyChange.apply(
+                    new DdlStatement.SchemaChange(
+                        ClaimStore.formatCreateTable(name),
+                        ObjectKind.TABLE,
+                        name.toSql(),
+                        Placement.ofShardKey(ClaimStore.SHARD_KEY),
+                        Set.of())))
+        .thenCompose(_ -> refillTables(key -> names.contains(key.claims())));
+  }
+
+  /** Replaces the claims of the keys that match {@code filter}. Writes of their tables wait. */
+  CompletableFuture<Void> refillTables(Predicate<GlobalUniqueKey> filter) {
+    return Futures.runSequentially(
+        getCatalog().tables(),
+        table ->
+            Futures.runSequentially(
+                table.globalUniqueKeys().stream().filter(filter).toList(),
+                key -> refillTable(table, key)));
+  }
+
+  private CompletableFuture<?> refillTable(Table table, GlobalUniqueKey key) {
+    return executeOnMembers("LOCK TABLE " + table.name().toSql() + " IN SHARE MODE")
+        .thenCompose(_ -> executeOnMembers("TRUNCATE " + key.claims().toSql()))
+        .thenCompose(
+            _ -> new ClaimStore(getCatalog(), table, key).claimExistingRows(access.gateway()));
+  }
+
+  private CompletableFuture<?> executeOnMembers(String sql) {
+    return Futures.mapConcurrently(
+        getCatalog().shardIds(), shardId -> access.execute(shardId, sql));
+  }
+
+  private Catalog getCatalog() {
+    return access.gateway().getCatalog();
+  }
+}

@@ -1,0 +1,202 @@
+package io.kiloshard.tests.ddl;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kiloshard.core.testing.Polling;
+import io.kiloshard.tests.harness.Sql;
+import io.kiloshard.tests.harness.TestCluster;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class GlobalUniqueKeyTest {
+  private static final int KEY_COUNT = 12;
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void startCluster() {
+    cluster = TestCluster.builder().withShards(4).withProxies(2).start();
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "inserted_committed, '', 'INSERT INTO %s VALUES (1, 7)', COMMIT, 23505",
+    "inserted_aborted, '', 'INSERT INTO %s VALUES (1, 7)', ROLLBACK, success",
+    "deleted_committed, 'INSERT INTO %s VALUES (1, 7)', 'DELETE FROM %s', COMMIT, success",
+    "deleted_aborted, 'INSERT INTO %s VALUES (1, 7)', 'DELETE FROM %s', ROLLBACK, 23505",
+    "updated_committed, 'INSERT INTO %s VALUES (1, 7)', 'UPDATE %s SET code = 8', COMMIT, success",
+    "updated_aborted, 'INSERT INTO %s VALUES (1, 7)', 'UPDATE %s SET code = 8', ROLLBACK, 23505"
+  })
+  void insertWaitsForTheWriterOfItsKey(
+      String table, String setup, String write, String ending, String expected) throws Exception {
+    try (Connection first = cluster.openConnection(0);
+        Connection second = cluster.openConnection(1)) {
+      Sql.executeSql(
+          first, formatCreateTable(table), setup.formatted(table), "BEGIN", write.formatted(table));
+      var outcome =
+          CompletableFuture.supplyAsync(
+              () -> trySql(second, "INSERT INTO " + table + " VALUES (2, 7)"));
+      Polling.waitUntil(
+          "the second insert waits",
+          () ->
+              cluster.queryShards("SELECT count(*) FROM pg_locks WHERE NOT granted").stream()
+                  .anyMatch(row -> !row.contains("0")));
+      Sql.executeSql(first, ending);
+      assertThat(outcome.get()).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void statementsByKeyReachTwoShardsAtMost() throws SQLException {
+    try (Connection connection = cluster.openConnection()) {
+      Sql.executeSql(
+          connection,
+          formatCreateTable("routed"),
+          "INSERT INTO routed SELECT n, -n FROM generate_series(1, 100) n");
+      for (String statement :
+          List.of("SELECT * FROM routed", "UPDATE routed SET amount = 1", "DELETE FROM routed")) {
+        assertThat(
+                Sql.queryRows(connection, "EXPLAIN ANALYZE " + statement + " WHERE code = -50")
+                    .stream()
+                    .map(List::getFirst))
+            .containsAnyOf("Shards: 1", "Shards: 2");
+      }
+      assertThat(Sql.queryLong(connection, "SELECT count(*) FROM routed")).isEqualTo(99);
+    }
+  }
+
+  /** Each client has its own keys, so it knows the outcome of each of its statements. */
+  @Test
+  void reusedKeysGetExactAnswersWhileBucketsMove() throws Exception {
+    try (Connection connection = cluster.openConnection();
+        var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      Sql.executeSql(connection, formatCreateTable("reused"), formatCreateTable("contended"));
+      Future<?> moves =
+          executor.submit(
+              () -> {
+                cluster.runCommand("shard", "add");
+                cluster.runCommand("shard", "remove", "shard-1");
+              });
+      var clients = new ArrayList<Future<Long>>();
+      for (int seed = 0; seed < 3; seed++) {
+        int clientIndex = seed;
+        clients.add(executor.submit(() -> runClient(clientIndex, moves)));
+      }
+      moves.get();
+      long expectedCount = 0;
+      for (Future<Long> client : clients) {
+        expectedCount += client.get();
+      }
+      assertThat(Sql.queryRows(connection, "SELECT count(*), count(DISTINCT code) FROM contended"))
+          .containsExactly(List.of("" + expectedCount, "" + expectedCount));
+    }
+  }
+
+  /** Returns the number of rows that the client has added to the table that all clients write. */
+  private static long runClient(int clientIndex, Future<?> moves) throws SQLException {
+    var random = new Random(clientIndex);
+    var ownersByCode = new HashMap<Integer, Integer>();
+    long addedCount = 0;
+    try (Connection connection = cluster.openConnection(clientIndex % 2)) {
+      while (!moves.isDone()) {
+        int code = clientIndex * KEY_COUNT + random.nextInt(KEY_COUNT);
+        int owner = random.nextInt(1000);
+        try {
+          checkStatement(connection, random.nextInt(5), owner, code, ownersByCode);
+          addedCount +=
+              random.nextBoolean()
+                  ? Sql.executeUpdate(
+                      connection,
+                      "INSERT INTO contended VALUES (?, ?) ON CONFLICT DO NOTHING",
+                      owner,
+                      code % 3)
+                  : -Sql.executeUpdate(
+                      connection, "DELETE FROM contended WHERE code = ?", code % 3);
+        } catch (SQLException error) {
+          assertThat(error.getSQLState()).as("%s", error).isEqualTo("40001");
+        }
+      }
+    }
+    return addedCount;
+  }
+
+  private static void checkStatement(
+      Connection connection, int kind, int owner, int code, Map<Integer, Integer> ownersByCode)
+      throws SQLException {
+    Integer holder = ownersByCode.get(code);
+    List<List<String>> holderRows =
+        holder == null ? List.of() : List.of(List.of(holder.toString()));
+    switch (kind) {
+      case 0 ->
+          assertThat(Sql.queryRows(connection, "SELECT owner FROM reused WHERE code = ?", code))
+              .isEqualTo(holderRows);
+      case 1 -> {
+        String outcome =
+            trySql(connection, "INSERT INTO reused VALUES (%d, %d)".formatted(owner, code));
+        assertThat(outcome).isIn(holder == null ? List.of("success", "40001") : List.of("23505"));
+        if (outcome.equals("success")) {
+          ownersByCode.put(code, owner);
+        }
+      }
+      case 2 -> {
+        long stored =
+            Sql.queryLong(
+                connection,
+                "INSERT INTO reused VALUES (?, ?) ON CONFLICT (code) DO UPDATE SET amount = 1 RETURNING owner",
+                owner,
+                code);
+        ownersByCode.putIfAbsent(code, owner);
+        assertThat(ownersByCode).containsEntry(code, (int) stored);
+      }
+      case 3 -> {
+        assertThat(
+                Sql.executeUpdate(
+                    connection,
+                    "INSERT INTO reused VALUES (?, ?) ON CONFLICT DO NOTHING",
+                    owner,
+                    code))
+            .isEqualTo(1 - holderRows.size());
+        ownersByCode.putIfAbsent(code, owner);
+      }
+      default -> {
+        assertThat(
+                Sql.queryRows(
+                    connection, "DELETE FROM reused WHERE code = ? RETURNING owner", code))
+            .isEqualTo(holderRows);
+        ownersByCode.remove(code);
+      }
+    }
+  }
+
+  private static String formatCreateTable(String name) {
+    return "CREATE TABLE "
+        + name
+        + " (owner int, code int PRIMARY KEY, amount int) WITH (shard_key = 'owner')";
+  }
+
+  private static String trySql(Connection connection, String sql) {
+    try {
+      Sql.executeSql(connection, sql);
+      return "success";
+    } catch (SQLException error) {
+      return error.getSQLState();
+    }
+  }
+}
