@@ -68,6 +68,9 @@ function renderLoad(status, sample) {
     Primary: (shard) => shard.primary,
     Buckets: (shard) => shard.buckets.length,
     'Statements/s': (shard) => computeRate(sample, shard, (load) => load.statement_count),
+    Capacity: (shard) => Number(shard.load.capacity.toFixed(2)),
+    'Relative load': (shard) => Number(shard.load.relative_load.toFixed(2)),
+    'Data, MB': (shard) => Math.round(shard.load.data_bytes / 2 ** 20),
   }).forEach((row, index) => {
     row.cells[0].style.borderLeft = `12px solid ${getShardColor(status.shards[index])}`;
   });

@@ -8,6 +8,7 @@ import io.kiloshard.agent.execution.AgentLoad;
 import io.kiloshard.agent.execution.CommitWitness;
 import io.kiloshard.agent.execution.ProxyConnection;
 import io.kiloshard.agent.execution.ShardExecutor;
+import io.kiloshard.agent.move.CapacityProbe;
 import io.kiloshard.agent.move.ShardMoves;
 import io.kiloshard.agent.pacing.BatchPacer;
 import io.kiloshard.agent.recovery.OldTransactionReporter;
@@ -111,6 +112,7 @@ public final class AgentServer implements AutoCloseable {
         runtime -> ShardExecutor.install(runtime, witness, pacer, pinner, pages.getCache()));
     ReplicatedPrimary.install(context);
     ShardMoves.install(context);
+    closeActions.add(CapacityProbe.install(context)::interrupt);
     OldTransactionReporter.install(context);
 
     closeActions.add(Recovery.install(context)::close);

@@ -2,6 +2,7 @@ package io.kiloshard.controller;
 
 import io.kiloshard.controller.admin.AdminService;
 import io.kiloshard.controller.move.MoveScheduler;
+import io.kiloshard.controller.placement.LoadMonitor;
 import io.kiloshard.controller.replication.PrimaryChange;
 import io.kiloshard.controller.replication.ReplicationManager;
 import io.kiloshard.controller.replication.StandbyRemoval;
@@ -43,6 +44,8 @@ public final class ControllerServer implements AutoCloseable {
   private final ControlClient client;
   private final ClusterState state;
   private final ReplicationManager replication;
+  private final LoadMonitor loadMonitor;
+  private final Thread loadSampler;
   private @Nullable Election election;
 
   private ControllerServer(ClusterConfig config, String nodeName) {
@@ -51,6 +54,10 @@ public final class ControllerServer implements AutoCloseable {
     store = MetadataStore.connect(config);
     client = new ControlClient(RpcSecurity.from(config));
     state = new ClusterState(store);
+    loadMonitor = new LoadMonitor(state, new AgentClient(client));
+    loadSampler =
+        new PeriodicTask(LoadMonitor.SAMPLE_INTERVAL, loadMonitor::sampleLoad)
+            .startThread("load-sampler");
     replication = new ReplicationManager(config, store, client);
   }
 
@@ -67,6 +74,7 @@ public final class ControllerServer implements AutoCloseable {
 
   @Override
   public void close() {
+    loadSampler.interrupt();
     Transport.stopEventLoopGroup(group);
     if (election != null) {
       election.close();
@@ -78,12 +86,12 @@ public final class ControllerServer implements AutoCloseable {
 
   private void startServing(NodeConfig node) {
     var agents = new AgentClient(client);
-    var collector = new StatusCollector(state, agents);
+    var collector = new StatusCollector(state, agents, loadMonitor);
     StatusPage.install(metrics, state, agents, collector);
     methods.registerMethod(ClusterStatus.METHOD, Empty.class, _ -> collector.collectStatus());
     methods.registerMethod(PrimaryChange.METHOD, PrimaryChange.class, replication::changePrimary);
     methods.registerMethod(StandbyRemoval.METHOD, StandbyRemoval.class, replication::removeStandby);
-    new AdminService(state).registerMethods(methods);
+    new AdminService(state, loadMonitor).registerMethods(methods);
     RpcServer.start(
         group, node.getListenAddress(node.rpcPort()), RpcSecurity.from(config), methods);
     // This process owns the address now, so any other candidate with it has exited.
@@ -102,7 +110,7 @@ public final class ControllerServer implements AutoCloseable {
     state.createRecords(config.createInitialRoutingTable());
     var agents = new AgentClient(client);
     var lifecycle = new ShardLifecycle(config, state, agents, client);
-    var scheduler = new MoveScheduler(config, state, agents);
+    var scheduler = new MoveScheduler(config, state, agents, loadMonitor);
     List<Thread> threads =
         List.of(
             Thread.ofVirtual().name("replication").start(replication::runAsLeader),

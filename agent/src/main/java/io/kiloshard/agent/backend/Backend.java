@@ -26,6 +26,8 @@ public final class Backend {
 
   private static final long MIN_IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
 
+  private static final int MAX_PROFILE_STATEMENT_COUNT = 24;
+
   long idleSinceNanos;
   boolean hasBeenLeased;
   final BackendAffinity affinity;
@@ -164,6 +166,13 @@ public final class Backend {
                   ? applySettings(target)
                   : CompletableFuture.failedFuture(error);
             });
+  }
+
+  BackendProfile createProfile() {
+    return new BackendProfile(
+        settings.getUser(),
+        settings.getValues(),
+        encoder.listRecentStatements(MAX_PROFILE_STATEMENT_COUNT));
   }
 
   boolean hasIdleTimedOut(long nowNanos) {

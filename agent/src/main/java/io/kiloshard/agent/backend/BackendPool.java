@@ -7,6 +7,7 @@ import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.SessionSettings;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * The backends of one shard runtime. Any backend can serve any {@link Purpose}, but each purpose
@@ -177,6 +179,50 @@ public final class BackendPool {
 
   public int getOpenCount() {
     return openBackends.size();
+  }
+
+  /** Describes the clients' backends that were last released. */
+  public List<BackendProfile> describeRecentBackends() {
+    return openBackends.stream()
+        .sorted(Comparator.comparingLong(backend -> -backend.idleSinceNanos))
+        .map(Backend::createProfile)
+        .filter(
+            profile ->
+                !profile.statements().isEmpty()
+                    && !profile.user().equals(ClusterConfig.SUPERUSER_NAME))
+        .limit(MAX_SHARED_COUNT)
+        .toList();
+  }
+
+  /**
+   * Opens a backend with the last of {@code profiles}, unless the pool already has as many with
+   * that role and those settings as they have. The result tells whether it did.
+   */
+  public CompletableFuture<Boolean> warmBackend(List<BackendProfile> profiles) {
+    BackendProfile profile = profiles.getLast();
+    Predicate<BackendProfile> isAlike =
+        other -> other.user().equals(profile.user()) && other.settings().equals(profile.settings());
+    if (closed
+        || openBackends.size() + connectingCount >= maxOpenCount / 2
+        || openBackends.stream().map(Backend::createProfile).filter(isAlike).count()
+            >= profiles.stream().filter(isAlike).count()) {
+      return CompletableFuture.completedFuture(false);
+    }
+    return connector
+        .apply(profile.user())
+        .thenCompose(
+            backend -> {
+              if (closed || openBackends.size() + connectingCount >= maxOpenCount) {
+                backend.close();
+                return CompletableFuture.completedFuture(false);
+              }
+              openBackends.add(backend);
+              return profile
+                  .warmBackend(backend)
+                  .thenRun(() -> addIdle(backend))
+                  .thenApply(_ -> true);
+            })
+        .exceptionally(_ -> false);
   }
 
   /** Makes every backend prepare its statements again, as their result types may have changed. */

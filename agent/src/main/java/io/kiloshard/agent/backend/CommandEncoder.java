@@ -8,11 +8,19 @@ import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes the exchanges of one backend, and tracks which statements it has prepared. */
 final class CommandEncoder {
   private static final int MAX_PREPARED_COUNT = 256;
+
+  private static final Set<ShardStatement.Access> PLANNED_ACCESSES =
+      Set.of(
+          ShardStatement.Access.READ,
+          ShardStatement.Access.BATCHED_WRITE,
+          ShardStatement.Access.WRITE);
 
   private record StatementKey(
       @Nullable ShardStatement statement, @Nullable SessionSettings parseSettings) {}
@@ -51,6 +59,17 @@ final class CommandEncoder {
       }
     }
     parsingCommands.clear();
+  }
+
+  /** Returns the last used statements that are planned, and do not depend on settings at Parse. */
+  List<ShardStatement> listRecentStatements(int maxCount) {
+    return preparedNames.sequencedKeySet().reversed().stream()
+        .filter(key -> key.parseSettings() == null)
+        .map(StatementKey::statement)
+        .filter(Objects::nonNull)
+        .filter(statement -> PLANNED_ACCESSES.contains(statement.access()))
+        .limit(maxCount)
+        .toList();
   }
 
   void closePortalLater(int portalId) {

@@ -1,7 +1,9 @@
 package io.kiloshard.agent.execution;
 
+import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.pacing.BatchPacer;
 import io.kiloshard.agent.runtime.AgentContext;
+import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.shard.LoadReport;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -52,6 +54,11 @@ public final class AgentLoad {
             .mapToLong(shard -> shard.metrics().getStatementCount())
             .average()
             .orElse(0));
+  }
+
+  /** Returns the shard's backends, which only the event loop may use. */
+  public static BackendPool getPool(ShardRuntime runtime) {
+    return runtime.getService(ShardExecutor.class).getResources().pool();
   }
 
   private static List<ShardResources> listResources(AgentContext agent) {

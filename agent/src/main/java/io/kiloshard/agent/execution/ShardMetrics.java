@@ -1,5 +1,6 @@
 package io.kiloshard.agent.execution;
 
+import io.kiloshard.agent.move.CapacityProbe;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.routing.BucketSet;
@@ -72,7 +73,8 @@ final class ShardMetrics {
         counts.put(bucket, countsByBucket[bucket]);
       }
     }
-    return new LoadReport.ShardLoad(getStatementCount(), counts);
+    return new LoadReport.ShardLoad(
+        getStatementCount(), counts, runtime.getService(CapacityProbe.class).getCapacity());
   }
 
   /** Registers a gauge until the runtime closes. {@code value} is read on an HTTP thread. */

@@ -18,6 +18,7 @@ import io.kiloshard.core.shard.MoveAttempt;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -143,10 +144,13 @@ final class Export {
         throw createSchemaChangeError();
       }
       phase = Phase.COPYING;
-      copier.copyTables(source, tables, "true", writer);
+      Map<MovingTable, Long> copiedRowCounts = copier.copyTables(source, tables, "true", writer);
       phase = Phase.VERIFYING;
       var checksums = new TableChecksums(tables, attempt.buckets(), copier::sampleStreamCount);
       verifyCopy(changes, decoder, () -> checksums.findDifferences(source, writer));
+      phase = Phase.WARMING;
+      TargetWarmer.analyzeTables(writer, copiedRowCounts);
+      peers.warmTarget(attempt, TargetWarmer.describeBackends(runtime));
       phase = Phase.STREAMING;
       Cutover.run(new CutoverSteps(changes, writer));
     }

@@ -33,7 +33,7 @@ final class ImportWriter implements AutoCloseable {
   private static final String SUSPEND_CHECKS_SQL = createSuperuserCall("suspend_checks()");
 
   /** For a statement that may scan a whole table. */
-  private static final int SCAN_TIMEOUT_MILLIS = 600_000;
+  static final int SCAN_TIMEOUT_MILLIS = 600_000;
 
   private final PGSimpleDataSource target;
   private final String recordBatchSql;

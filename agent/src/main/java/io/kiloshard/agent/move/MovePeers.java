@@ -1,5 +1,6 @@
 package io.kiloshard.agent.move;
 
+import io.kiloshard.agent.backend.BackendProfile;
 import io.kiloshard.agent.move.Ownership.Release;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.ShardDatabase;
@@ -10,15 +11,20 @@ import io.kiloshard.core.routing.ShardNode;
 import io.kiloshard.core.rpc.Empty;
 import io.kiloshard.core.shard.MoveAttempt;
 import java.time.Duration;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The calls between the two agents of a move. */
 final class MovePeers {
   static final String BEGIN_IMPORT = "move.begin_import";
   static final String CHECK_IMPORT = "move.check_import";
   static final String GET_STREAM_COUNT = "move.get_stream_count";
+  static final String WARM_TARGET = "move.warm_target";
   static final String ACTIVATE = "move.activate";
   static final String IS_ABANDONED = "move.is_abandoned";
 
+  private static final Logger LOG = LoggerFactory.getLogger(MovePeers.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   /** For calls that are made while requests are held, or that are repeated anyway. */
@@ -27,6 +33,8 @@ final class MovePeers {
   record BeginImport(MoveAttempt attempt, long catalogVersion, RoutingTable routingTable) {}
 
   record CheckImport(MoveAttempt attempt, long batchCount) {}
+
+  record WarmTarget(int shardId, List<BackendProfile> profiles) {}
 
   private final AgentContext agent;
 
@@ -50,6 +58,16 @@ final class MovePeers {
   /** Returns the copy streams that the target's host allows each import. */
   double fetchStreamCount(MoveAttempt attempt) {
     return callAgent(attempt.targetShardId(), GET_STREAM_COUNT, new Empty(), Double.class, TIMEOUT);
+  }
+
+  /** A failure leaves the target cold, and the next step detects a lost one. */
+  void warmTarget(MoveAttempt attempt, List<BackendProfile> profiles) {
+    int shardId = attempt.targetShardId();
+    try {
+      callAgent(shardId, WARM_TARGET, new WarmTarget(shardId, profiles), TIMEOUT);
+    } catch (SqlException e) {
+      LOG.warn("Cannot warm the backends of shard {}: {}", shardId, e.getMessage());
+    }
   }
 
   void checkImport(MoveAttempt attempt, long batchCount) {

@@ -81,6 +81,13 @@ public final class ShardMoves {
                     .apply(request.attempt().targetShardId())
                     .checkImport(request.attempt(), request.batchCount()))
         .registerMethod(
+            MovePeers.WARM_TARGET,
+            MovePeers.WarmTarget.class,
+            request -> {
+              TargetWarmer.openBackends(agent.getShard(request.shardId()), request.profiles());
+              return true;
+            })
+        .registerMethod(
             MovePeers.ACTIVATE,
             Release.class,
             release -> shards.apply(release.attempt().targetShardId()).activateBuckets(release))

@@ -5,7 +5,9 @@ import io.kiloshard.core.routing.BucketSet;
 import java.io.ByteArrayOutputStream;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ExecutionException;
@@ -58,17 +60,21 @@ final class SnapshotCopier {
     this.maxRowsPerSecond = maxRowsPerSecond;
   }
 
-  /** Copies the rows that the transaction on {@code source} sees. */
-  void copyTables(
+  /** Copies the rows that the transaction on {@code source} sees, and returns their counts. */
+  Map<MovingTable, Long> copyTables(
       Connection source, List<MovingTable> tables, String condition, ImportWriter writer)
       throws SQLException, InterruptedException, ExecutionException {
+    Map<MovingTable, Long> rowCounts = new HashMap<>();
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       for (MovingTable moving : tables) {
+        long initialCount = copiedRowCount.get();
         copyTable(source, moving, condition, writer, executor);
+        rowCounts.put(moving, copiedRowCount.get() - initialCount);
       }
       waitForBatches(0);
     }
     writer.flushCommits();
+    return rowCounts;
   }
 
   /** Replaces the target's rows that match {@code condition} by those of the source. */

@@ -76,14 +76,27 @@ final class ShardAddCommand implements Callable<Integer> {
       List<List<ShardNode>> nodeLists = prepareShards(job.getInitialStatus());
       List<String> names = nodeLists.stream().map(nodes -> nodes.getFirst().name()).toList();
       job.getController().sendRequest(AddShards.METHOD, new AddShards(nodeLists, !skipRebalance));
-      job.waitUntil(
-          status ->
-              (skipRebalance || !status.plan().hasWork())
-                  && status.shards().stream()
-                      .noneMatch(
-                          shard ->
-                              names.contains(shard.name()) && shard.state().equals("creating")));
+      ClusterStatus finalStatus =
+          job.waitUntil(
+              status ->
+                  (skipRebalance || !status.plan().hasWork())
+                      && status.shards().stream()
+                          .noneMatch(
+                              shard ->
+                                  names.contains(shard.name())
+                                      && shard.state().equals("creating")));
       names.forEach(options.getOutput()::println);
+      for (String name : skipRebalance ? List.<String>of() : names) {
+        int bucketCount =
+            finalStatus.findShard(name).map(shard -> shard.buckets().size()).orElse(0);
+        if (bucketCount < Buckets.COUNT / finalStatus.shards().size() / 2) {
+          options
+              .getProgressOutput()
+              .printf(
+                  "warning: %s has only %d buckets; 'kiloshard status' shows its load and free space%n",
+                  name, bucketCount);
+        }
+      }
     }
     return ExitCode.OK;
   }

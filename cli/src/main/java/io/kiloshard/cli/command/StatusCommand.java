@@ -125,7 +125,17 @@ final class StatusCommand implements Callable<Integer> {
     PrintWriter output = options.getOutput();
     TextTable.printTable(
         output,
-        List.of("SHARD", "STATE", "PRIMARY", "BUCKETS", "LAST MOVE ERROR"),
+        List.of(
+            "SHARD",
+            "STATE",
+            "PRIMARY",
+            "BUCKETS",
+            "STATEMENTS/S",
+            "CAPACITY",
+            "LOAD",
+            "DATA MB",
+            "FREE MB",
+            "LAST MOVE ERROR"),
         status.shards(),
         shard ->
             List.of(
@@ -135,6 +145,11 @@ final class StatusCommand implements Callable<Integer> {
                     + (shard.degraded() ? ", degraded" : ""),
                 shard.primary(),
                 shard.buckets().size(),
+                Math.round(shard.load().statementsPerSecond()),
+                "%.2f".formatted(shard.load().capacity()),
+                "%.2f".formatted(shard.load().relativeLoad()),
+                shard.load().dataBytes() >> 20,
+                shard.load().freeBytes() == null ? "-" : shard.load().freeBytes() >> 20,
                 Objects.toString(shard.lastMoveError(), "-")));
     TextTable.printTable(
         output,

@@ -1,7 +1,9 @@
 package io.kiloshard.controller.admin;
 
+import io.kiloshard.controller.placement.PlacementPlanner.Criterion;
 import io.kiloshard.core.routing.ShardNode;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The requests of the admin API. Each is idempotent, and is answered once it is recorded. */
 public final class AdminRequests {
@@ -27,10 +29,14 @@ public final class AdminRequests {
     public static final String METHOD = "controller.move_bucket";
   }
 
-  /** Evens out the bucket counts. The reply is an array of {@link PlannedMove}. */
-  public record Rebalance(boolean dryRun) {
+  /** Evens out the shards. A null criterion means the load, or the count while there is none. */
+  public record Rebalance(boolean dryRun, @Nullable Criterion criterion) {
     public static final String METHOD = "controller.rebalance";
   }
+
+  /** The reply to {@link Rebalance}, with the moves from the busiest shard first. */
+  public record RebalancePlan(
+      List<PlannedMove> moves, Criterion criterion, boolean isDiskLimited) {}
 
   /** One move of a rebalance. */
   public record PlannedMove(int bucket, String source, String target) {}

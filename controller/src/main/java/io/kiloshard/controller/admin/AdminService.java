@@ -7,9 +7,13 @@ import io.kiloshard.controller.admin.AdminRequests.MoveBucket;
 import io.kiloshard.controller.admin.AdminRequests.PauseMoves;
 import io.kiloshard.controller.admin.AdminRequests.PlannedMove;
 import io.kiloshard.controller.admin.AdminRequests.Rebalance;
+import io.kiloshard.controller.admin.AdminRequests.RebalancePlan;
 import io.kiloshard.controller.admin.AdminRequests.RemoveShard;
 import io.kiloshard.controller.admin.AdminRequests.ThrottleMoves;
-import io.kiloshard.controller.move.Rebalancer;
+import io.kiloshard.controller.placement.ClusterLoad;
+import io.kiloshard.controller.placement.LoadMonitor;
+import io.kiloshard.controller.placement.PlacementPlanner;
+import io.kiloshard.controller.placement.PlacementPlanner.Placement;
 import io.kiloshard.controller.state.ClusterState;
 import io.kiloshard.controller.state.MovePlan;
 import io.kiloshard.core.error.SqlException;
@@ -20,6 +24,7 @@ import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.core.routing.ShardNode;
 import io.kiloshard.core.rpc.ControlMethods;
 import io.kiloshard.core.rpc.Empty;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -29,8 +34,10 @@ import java.util.function.UnaryOperator;
 /** Validates admin requests and records them by compare-and-set, so it needs no leadership. */
 public final class AdminService {
   private final ClusterState state;
+  private final LoadMonitor loadMonitor;
 
-  public AdminService(ClusterState state) {
+  public AdminService(ClusterState state, LoadMonitor loadMonitor) {
+    this.loadMonitor = loadMonitor;
     this.state = state;
   }
 
@@ -111,20 +118,34 @@ public final class AdminService {
     return updatePlan(plan -> plan.withMoves(Map.of(bucket, target.id())));
   }
 
-  private List<PlannedMove> rebalanceBuckets(Rebalance request) {
+  private RebalancePlan rebalanceBuckets(Rebalance request) {
     MovePlan plan = state.readPlan();
     RoutingTable table = state.readFoundedTable();
+    ClusterLoad load = loadMonitor.sampleLoad();
+    Placement placement =
+        new PlacementPlanner(table, plan, load).planRebalance(request.criterion());
     if (!request.dryRun()) {
-      updatePlan(current -> current.withRebalanceRequested(true));
+      boolean isCreating = !ClusterState.listShards(table, ShardInfo.State.CREATING).isEmpty();
+      updatePlan(
+          current ->
+              current
+                  .withMoves(placement.targetsByBucket())
+                  .withRebalanceRequested(isCreating || current.rebalanceRequested()));
     }
-    return Rebalancer.planRebalance(table, plan).entrySet().stream()
-        .map(
-            move ->
-                new PlannedMove(
-                    move.getKey(),
-                    table.findShard(table.owners()[move.getKey()]).orElseThrow().name(),
-                    table.findShard(move.getValue()).orElseThrow().name()))
-        .toList();
+    Map<Integer, Double> loads = load.computeRelativeLoads(table);
+    List<PlannedMove> moves =
+        placement.targetsByBucket().entrySet().stream()
+            .sorted(
+                Comparator.comparingDouble(
+                    move -> -loads.getOrDefault(table.owners()[move.getKey()], 0.0)))
+            .map(
+                move ->
+                    new PlannedMove(
+                        move.getKey(),
+                        table.findShard(table.owners()[move.getKey()]).orElseThrow().name(),
+                        table.findShard(move.getValue()).orElseThrow().name()))
+            .toList();
+    return new RebalancePlan(moves, placement.criterion(), placement.isDiskLimited());
   }
 
   private Empty cancelMoves() {

@@ -6,6 +6,7 @@ import io.kiloshard.core.routing.BucketOwner;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.RoutingTable;
 import io.kiloshard.core.routing.ShardInfo;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -47,9 +48,11 @@ record MoveRound(RoutingTable table, MovePlan plan, Map<Integer, BucketReport> r
 
   /**
    * Returns the buckets to request for each pair: running pairs, and up to {@code maxNewPairCount}
-   * new ones while neither shard takes part in {@code maxPairsPerShard}.
+   * new ones while neither shard takes part in {@code maxPairsPerShard}. The busiest sources come
+   * first.
    */
-  Map<ShardPair, BucketSet> selectAttempts(int maxPairsPerShard, int maxNewPairCount) {
+  Map<ShardPair, BucketSet> selectAttempts(
+      int maxPairsPerShard, int maxNewPairCount, Map<Integer, Double> loadsByShard) {
     if (plan.paused()) {
       return Map.of();
     }
@@ -62,7 +65,7 @@ record MoveRound(RoutingTable table, MovePlan plan, Map<Integer, BucketReport> r
                     attempt -> runningPairs.add(new ShardPair(sourceId, attempt.targetShardId()))));
     int oldPairCount = runningPairs.size();
     Map<ShardPair, BucketSet> selected = new LinkedHashMap<>();
-    groupPendingBuckets()
+    groupPendingBuckets(loadsByShard)
         .forEach(
             (pair, buckets) -> {
               if (runningPairs.contains(pair)
@@ -89,22 +92,27 @@ record MoveRound(RoutingTable table, MovePlan plan, Map<Integer, BucketReport> r
                         && attempt.maxRowsPerSecond() == maxRowsPerSecond);
   }
 
-  private Map<ShardPair, BucketSet> groupPendingBuckets() {
+  private Map<ShardPair, BucketSet> groupPendingBuckets(Map<Integer, Double> loadsByShard) {
     Set<Integer> cancelledSourceIds = findSourcesToCancel();
     Map<ShardPair, BucketSet> bucketsByPair = new LinkedHashMap<>();
-    new TreeMap<>(plan.targetsByBucket())
-        .forEach(
-            (bucket, targetId) -> {
-              int sourceId = table.owners()[bucket];
-              if (sourceId != targetId
-                  && isActive(targetId)
-                  && reports.containsKey(sourceId)
-                  && reports.containsKey(targetId)
-                  && !cancelledSourceIds.contains(sourceId)) {
-                bucketsByPair.merge(
-                    new ShardPair(sourceId, targetId), BucketSet.of(bucket), BucketSet::union);
-              }
-            });
+    Map<Integer, Integer> targets =
+        new TreeMap<>(
+            Comparator.<Integer>comparingDouble(
+                    bucket -> -loadsByShard.getOrDefault(table.owners()[bucket], 0.0))
+                .thenComparing(Comparator.naturalOrder()));
+    targets.putAll(plan.targetsByBucket());
+    targets.forEach(
+        (bucket, targetId) -> {
+          int sourceId = table.owners()[bucket];
+          if (sourceId != targetId
+              && isActive(targetId)
+              && reports.containsKey(sourceId)
+              && reports.containsKey(targetId)
+              && !cancelledSourceIds.contains(sourceId)) {
+            bucketsByPair.merge(
+                new ShardPair(sourceId, targetId), BucketSet.of(bucket), BucketSet::union);
+          }
+        });
     return bucketsByPair;
   }
 

@@ -1,5 +1,8 @@
 package io.kiloshard.controller.move;
 
+import io.kiloshard.controller.placement.LoadMonitor;
+import io.kiloshard.controller.placement.PlacementPlanner;
+import io.kiloshard.controller.placement.PlacementPlanner.Placement;
 import io.kiloshard.controller.state.AgentClient;
 import io.kiloshard.controller.state.ClusterState;
 import io.kiloshard.controller.state.MovePlan;
@@ -14,6 +17,7 @@ import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.RoutingTable;
 import io.kiloshard.core.routing.ShardInfo;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +46,7 @@ public final class MoveScheduler {
 
   private final ClusterState state;
   private final AgentClient agents;
+  private final LoadMonitor loadMonitor;
   private final int maxPairsPerShard;
   private final int defaultRowsPerSecond;
   private final int sharedCacheMinAgentCount;
@@ -49,7 +54,9 @@ public final class MoveScheduler {
   private long nextPollNanos = System.nanoTime();
   private long nextIdlePollNanos = System.nanoTime();
 
-  public MoveScheduler(ClusterConfig config, ClusterState state, AgentClient agents) {
+  public MoveScheduler(
+      ClusterConfig config, ClusterState state, AgentClient agents, LoadMonitor loadMonitor) {
+    this.loadMonitor = loadMonitor;
     this.state = state;
     this.agents = agents;
     maxPairsPerShard = config.getInt(Setting.MOVE_MAX_PAIRS_PER_SHARD);
@@ -93,14 +100,34 @@ public final class MoveScheduler {
         : state.updateTable(current -> current.withOwners(newClaims));
   }
 
-  private static MovePlan advancePlan(MoveRound round) {
+  private MovePlan advancePlan(MoveRound round) {
     RoutingTable table = round.table();
     MovePlan plan = round.plan().withoutMoves(round.findObsoleteMoves());
     if (plan.rebalanceRequested()
         && ClusterState.listShards(table, ShardInfo.State.CREATING).isEmpty()) {
-      plan = plan.withMoves(Rebalancer.planRebalance(table, plan)).withRebalanceRequested(false);
+      Placement placement =
+          new PlacementPlanner(table, plan, loadMonitor.sampleLoad()).planRebalance(null);
+      plan = plan.withMoves(placement.targetsByBucket()).withRebalanceRequested(false);
     }
-    return plan.withMoves(Rebalancer.planDrain(table, plan));
+    if (hasBucketsToDrain(table, plan)) {
+      plan =
+          plan.withMoves(
+              new PlacementPlanner(table, plan, loadMonitor.getLoad())
+                  .planDrain()
+                  .targetsByBucket());
+    }
+    state.storeJobError(
+        "shard-draining",
+        hasBucketsToDrain(table, plan)
+            ? "no active shard has the disk space for all buckets"
+            : null);
+    return plan;
+  }
+
+  private static boolean hasBucketsToDrain(RoutingTable table, MovePlan plan) {
+    return Arrays.stream(plan.computeFinalOwners(table))
+        .distinct()
+        .anyMatch(id -> table.findShard(id).orElseThrow().state() != ShardInfo.State.ACTIVE);
   }
 
   private void sendCommands(MoveRound round) {
@@ -111,7 +138,11 @@ public final class MoveScheduler {
     int rowsPerSecond =
         Objects.requireNonNullElse(round.plan().maxRowsPerSecond(), defaultRowsPerSecond);
     Map<MoveRound.ShardPair, BucketSet> attempts =
-        new LinkedHashMap<>(round.selectAttempts(maxPairsPerShard, takeStartPermits(table)));
+        new LinkedHashMap<>(
+            round.selectAttempts(
+                maxPairsPerShard,
+                takeStartPermits(table),
+                loadMonitor.getLoad().computeRelativeLoads(table)));
     // Each request carries the routing table, and a running attempt only needs it for a new rate.
     attempts
         .entrySet()

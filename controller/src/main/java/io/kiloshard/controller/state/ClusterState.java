@@ -77,7 +77,8 @@ public final class ClusterState {
     }
   }
 
-  private void storeJobError(String jobName, @Nullable String message) {
+  /** A null {@code message} clears the job's error. */
+  public void storeJobError(String jobName, @Nullable String message) {
     if (isConnected() && !Objects.equals(message, getCachedJobErrors().get(jobName))) {
       store.updateRecord(
           JOB_ERRORS_PATH, JobErrors.class, errors -> errors.withMessage(jobName, message));

@@ -44,7 +44,22 @@ public record ClusterStatus(
       boolean degraded,
       List<Integer> buckets,
       int foreignBucketCount,
-      @Nullable String lastMoveError) {}
+      @Nullable String lastMoveError,
+      Load load) {}
+
+  /**
+   * A shard's measurements. The capacity and the relative load are 1 for an average shard.
+   *
+   * @param statementsPerSecond those on single buckets, over about the last minute
+   * @param relativeLoad the statements for the capacity
+   * @param freeBytes null unless the agent can see the server's volume
+   */
+  public record Load(
+      double statementsPerSecond,
+      double capacity,
+      double relativeLoad,
+      long dataBytes,
+      @Nullable Long freeBytes) {}
 
   /** One running attempt to move buckets. */
   public record Move(

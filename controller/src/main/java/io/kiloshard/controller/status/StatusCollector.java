@@ -1,5 +1,7 @@
 package io.kiloshard.controller.status;
 
+import io.kiloshard.controller.placement.ClusterLoad;
+import io.kiloshard.controller.placement.LoadMonitor;
 import io.kiloshard.controller.state.AgentClient;
 import io.kiloshard.controller.state.ClusterState;
 import io.kiloshard.controller.state.MovePlan;
@@ -9,11 +11,14 @@ import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.core.routing.ShardNode;
 import io.kiloshard.core.shard.OldTransactions;
 import io.kiloshard.core.shard.PreparedName;
+import io.kiloshard.core.shard.ShardCapacity;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Combines the stored state with the agents' live reports. */
@@ -23,8 +28,10 @@ public final class StatusCollector {
 
   private final ClusterState state;
   private final AgentClient agents;
+  private final LoadMonitor loadMonitor;
 
-  public StatusCollector(ClusterState state, AgentClient agents) {
+  public StatusCollector(ClusterState state, AgentClient agents, LoadMonitor loadMonitor) {
+    this.loadMonitor = loadMonitor;
     this.state = state;
     this.agents = agents;
   }
@@ -39,11 +46,18 @@ public final class StatusCollector {
     RoutingTable table =
         storedTable.withOwners(
             reports.values().stream().flatMap(report -> report.owned().stream()).toList());
+    Map<Integer, ClusterStatus.Load> loads = describeLoads(table);
     return new ClusterStatus(
         isConnected,
         table.version(),
         table.shards().stream()
-            .map(shard -> describeShard(table, shard, reports.get(shard.id())))
+            .map(
+                shard ->
+                    describeShard(
+                        table,
+                        shard,
+                        reports.get(shard.id()),
+                        Objects.requireNonNull(loads.get(shard.id()))))
             .toList(),
         plan,
         describeMoves(table, reports),
@@ -53,7 +67,7 @@ public final class StatusCollector {
   }
 
   private ClusterStatus.Shard describeShard(
-      RoutingTable table, ShardInfo shard, @Nullable BucketReport report) {
+      RoutingTable table, ShardInfo shard, @Nullable BucketReport report, ClusterStatus.Load load) {
     List<String> promotable = state.readPromotableStandbys(shard);
     return new ClusterStatus.Shard(
         shard.id(),
@@ -67,7 +81,30 @@ public final class StatusCollector {
         promotable.size() < shard.nodes().size() - 1,
         table.getBuckets(shard.id()).stream().boxed().toList(),
         report == null ? 0 : report.foreign().size(),
-        report == null ? null : report.lastError());
+        report == null ? null : report.lastError(),
+        load);
+  }
+
+  private Map<Integer, ClusterStatus.Load> describeLoads(RoutingTable table) {
+    ClusterLoad load = loadMonitor.getLoad();
+    Map<Integer, Double> relativeLoads = load.computeRelativeLoads(table);
+    Map<Integer, ClusterStatus.Load> loads = new HashMap<>();
+    load.computeCapacities(table)
+        .forEach(
+            (id, capacity) -> {
+              ShardCapacity report = load.reports().get(id);
+              loads.put(
+                  id,
+                  new ClusterStatus.Load(
+                      load.computeRate(table.getBuckets(id)),
+                      capacity,
+                      relativeLoads.getOrDefault(id, 0.0),
+                      report == null ? 0 : report.dataBytes(),
+                      report == null || report.volume() == null
+                          ? null
+                          : report.volume().freeBytes()));
+            });
+    return loads;
   }
 
   private static List<ClusterStatus.Move> describeMoves(

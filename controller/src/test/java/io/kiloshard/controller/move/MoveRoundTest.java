@@ -3,6 +3,7 @@ package io.kiloshard.controller.move;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.controller.move.MoveRound.ShardPair;
+import io.kiloshard.controller.placement.CountBalancerTest;
 import io.kiloshard.controller.state.MovePlan;
 import io.kiloshard.core.move.BucketReport;
 import io.kiloshard.core.routing.BucketOwner;
@@ -15,7 +16,7 @@ import org.junit.jupiter.api.Test;
 
 class MoveRoundTest {
   /** Shard {@code bucket % 4} owns each bucket. */
-  private static final RoutingTable TABLE = RebalancerTest.createTable(4, 0);
+  private static final RoutingTable TABLE = CountBalancerTest.createTable(4, 0);
 
   private final Map<Integer, BucketReport> reports = new HashMap<>();
 
@@ -27,15 +28,25 @@ class MoveRoundTest {
   void limitsNewPairs() {
     MoveRound round = createRound(Map.of(4, 3, 5, 3, 10, 3));
 
-    assertThat(round.selectAttempts(4, 0)).isEmpty();
-    assertThat(round.selectAttempts(4, 1)).hasSize(1);
+    assertThat(round.selectAttempts(4, 0, Map.of())).isEmpty();
+    assertThat(round.selectAttempts(4, 1, Map.of())).hasSize(1);
+  }
+
+  @Test
+  void startsWithTheBusiestSource() {
+    MoveRound round = createRound(Map.of(4, 3, 5, 3, 10, 3));
+
+    assertThat(round.selectAttempts(1, 1, Map.of(0, 0.9, 1, 1.7, 2, 1.0)))
+        .containsOnlyKeys(new ShardPair(1, 3));
   }
 
   @Test
   void countsRunningAttemptsTowardPairLimit() {
     reportAttempt(2, 3, 10);
 
-    assertThat(createRound(Map.of(4, 3, 8, 3, 5, 3, 10, 3)).selectAttempts(2, Integer.MAX_VALUE))
+    assertThat(
+            createRound(Map.of(4, 3, 8, 3, 5, 3, 10, 3))
+                .selectAttempts(2, Integer.MAX_VALUE, Map.of()))
         .isEqualTo(
             Map.of(new ShardPair(0, 3), BucketSet.of(4, 8), new ShardPair(2, 3), BucketSet.of(10)));
   }
@@ -65,7 +76,7 @@ class MoveRoundTest {
 
     assertThat(round.findSourcesToCancel()).containsExactly(0);
     assertThat(round.findObsoleteMoves()).isEmpty();
-    assertThat(round.selectAttempts(4, Integer.MAX_VALUE)).isEmpty();
+    assertThat(round.selectAttempts(4, Integer.MAX_VALUE, Map.of())).isEmpty();
   }
 
   @Test
@@ -83,7 +94,7 @@ class MoveRoundTest {
             TABLE, MovePlan.EMPTY.withMoves(Map.of(4, 1, 6, 3)).withPaused(true), reports);
 
     assertThat(round.findSourcesToCancel()).containsExactly(0);
-    assertThat(round.selectAttempts(4, Integer.MAX_VALUE)).isEmpty();
+    assertThat(round.selectAttempts(4, Integer.MAX_VALUE, Map.of())).isEmpty();
     assertThat(round.findObsoleteMoves()).isEmpty();
   }
 

@@ -26,6 +26,7 @@ public record BucketReport(
     COPYING,
     STREAMING,
     VERIFYING,
+    WARMING,
     CUTOVER
   }
 

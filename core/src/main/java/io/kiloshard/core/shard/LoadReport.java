@@ -11,5 +11,10 @@ public record LoadReport(Map<Integer, ShardLoad> loadByShard) {
    *
    * @param countsByBucket counts only the statements confined to one bucket
    */
-  public record ShardLoad(long statementCount, Map<Integer, Long> countsByBucket) {}
+  public record ShardLoad(
+      long statementCount, Map<Integer, Long> countsByBucket, ShardCapacity capacity) {
+    public long getCount(int bucket) {
+      return countsByBucket.getOrDefault(bucket, 0L);
+    }
+  }
 }

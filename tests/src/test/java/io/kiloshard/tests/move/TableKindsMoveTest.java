@@ -82,6 +82,7 @@ class TableKindsMoveTest {
       for (String sql : QUERIES) {
         assertThat(readSortedRows(actual, sql)).as(sql).isEqualTo(readSortedRows(expected, sql));
       }
+      cluster.runCommand("rebalance", "--by", "count");
       for (JsonNode shard : cluster.getStatus().get("shards")) {
         assertThat(shard.get("buckets")).hasSize(Buckets.COUNT / 2);
       }

@@ -1,4 +1,4 @@
-package io.kiloshard.controller.move;
+package io.kiloshard.controller.placement;
 
 import static java.util.Objects.requireNonNull;
 
@@ -19,7 +19,7 @@ import java.util.TreeMap;
  * Plans the fewest bucket moves that even out the active shards' bucket counts. Among such plans it
  * prefers moves within an agent, which use no network and leave the agent's cached pages valid.
  */
-public final class Rebalancer {
+final class CountBalancer {
   private final int[] owners;
   private final Map<Integer, String> agentNames = new HashMap<>();
   private final Map<Integer, Integer> bucketCounts = new HashMap<>();
@@ -27,7 +27,7 @@ public final class Rebalancer {
   /** The bucket count that each active shard has after the moves. */
   private final Map<Integer, Integer> quotas = new TreeMap<>();
 
-  private Rebalancer(RoutingTable table, MovePlan plan) {
+  private CountBalancer(RoutingTable table, MovePlan plan) {
     owners = plan.computeFinalOwners(table);
     table.shards().forEach(shard -> agentNames.put(shard.id(), shard.getPrimaryNode().agentName()));
     for (int owner : owners) {
@@ -39,15 +39,15 @@ public final class Rebalancer {
   }
 
   /** Returns the target of each bucket that must move after the moves of {@code plan}. */
-  public static Map<Integer, Integer> planRebalance(RoutingTable table, MovePlan plan) {
-    var rebalancer = new Rebalancer(table, plan);
-    rebalancer.quotas.replaceAll((_, _) -> Buckets.COUNT / rebalancer.quotas.size());
-    return rebalancer.planMoves();
+  static Map<Integer, Integer> planRebalance(RoutingTable table, MovePlan plan) {
+    var balancer = new CountBalancer(table, plan);
+    balancer.quotas.replaceAll((_, _) -> Buckets.COUNT / balancer.quotas.size());
+    return balancer.planMoves();
   }
 
   /** Like {@link #planRebalance}, but moves only the buckets of shards that are not active. */
   static Map<Integer, Integer> planDrain(RoutingTable table, MovePlan plan) {
-    return new Rebalancer(table, plan).planMoves();
+    return new CountBalancer(table, plan).planMoves();
   }
 
   /** Each shard keeps its lowest buckets, so bucket 0 and its unsharded tables move last. */

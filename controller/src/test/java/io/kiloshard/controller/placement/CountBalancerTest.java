@@ -1,4 +1,4 @@
-package io.kiloshard.controller.move;
+package io.kiloshard.controller.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,7 +19,7 @@ import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
 
-class RebalancerTest {
+public class CountBalancerTest {
   private static final int AGENT_COUNT = 2;
 
   @Property(tries = 200, seed = "1")
@@ -36,7 +36,7 @@ class RebalancerTest {
                                 bucket, random.nextInt(1 + random.nextInt(shardCount)), 2))
                     .toList());
 
-    Map<Integer, Integer> moves = Rebalancer.planRebalance(table, MovePlan.EMPTY);
+    Map<Integer, Integer> moves = CountBalancer.planRebalance(table, MovePlan.EMPTY);
 
     int floor = Buckets.COUNT / shardCount;
     assertThat(countBuckets(table, moves)).allMatch(count -> count == floor || count == floor + 1);
@@ -47,14 +47,14 @@ class RebalancerTest {
     assertThat(moves)
         .hasSize(Math.max(missingCount, excessCount))
         .doesNotContainKey(Buckets.HOME_BUCKET);
-    assertThat(Rebalancer.planRebalance(table, MovePlan.EMPTY.withMoves(moves))).isEmpty();
+    assertThat(CountBalancer.planRebalance(table, MovePlan.EMPTY.withMoves(moves))).isEmpty();
   }
 
   @Test
   void movesEachSourceToOneTargetWhenGrowingFrom64To72() {
     RoutingTable table = createTable(64, 8);
 
-    Map<Integer, Integer> moves = Rebalancer.planRebalance(table, MovePlan.EMPTY);
+    Map<Integer, Integer> moves = CountBalancer.planRebalance(table, MovePlan.EMPTY);
 
     assertThat(moves.values()).hasSize(8 * 14).allMatch(target -> target >= 64);
     assertThat(
@@ -72,12 +72,14 @@ class RebalancerTest {
     RoutingTable draining =
         initial.withShard(initial.shards().getLast().withState(ShardInfo.State.DRAINING));
 
-    assertThat(countAgentChanges(evenGrowth, Rebalancer.planRebalance(evenGrowth, MovePlan.EMPTY)))
+    assertThat(
+            countAgentChanges(evenGrowth, CountBalancer.planRebalance(evenGrowth, MovePlan.EMPTY)))
         .isZero();
     assertThat(
-            countAgentChanges(unevenGrowth, Rebalancer.planRebalance(unevenGrowth, MovePlan.EMPTY)))
+            countAgentChanges(
+                unevenGrowth, CountBalancer.planRebalance(unevenGrowth, MovePlan.EMPTY)))
         .isEqualTo(512 - 2 * 205);
-    assertThat(countAgentChanges(draining, Rebalancer.planDrain(draining, MovePlan.EMPTY)))
+    assertThat(countAgentChanges(draining, CountBalancer.planDrain(draining, MovePlan.EMPTY)))
         .isZero();
   }
 
@@ -87,16 +89,16 @@ class RebalancerTest {
     RoutingTable table =
         initial.withShard(initial.shards().getFirst().withState(ShardInfo.State.DRAINING));
 
-    assertThat(Rebalancer.planDrain(initial, MovePlan.EMPTY)).isEmpty();
-    assertThat(countBuckets(table, Rebalancer.planDrain(table, MovePlan.EMPTY)))
+    assertThat(CountBalancer.planDrain(initial, MovePlan.EMPTY)).isEmpty();
+    assertThat(countBuckets(table, CountBalancer.planDrain(table, MovePlan.EMPTY)))
         .containsExactly(0, 256, 256, 256, 128, 128);
   }
 
   /** Creates active shards, of which the last {@code emptyShardCount} own no bucket. */
-  static RoutingTable createTable(int owningShardCount, int emptyShardCount) {
+  public static RoutingTable createTable(int owningShardCount, int emptyShardCount) {
     RoutingTable table =
         RoutingTable.createInitial(
-            IntStream.range(0, owningShardCount).mapToObj(RebalancerTest::createShard).toList());
+            IntStream.range(0, owningShardCount).mapToObj(CountBalancerTest::createShard).toList());
     for (int index = 0; index < emptyShardCount; index++) {
       table = table.withShard(createShard(table.nextShardId()));
     }

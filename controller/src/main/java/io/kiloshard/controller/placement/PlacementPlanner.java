@@ -1,0 +1,311 @@
+package io.kiloshard.controller.placement;
+
+import io.kiloshard.controller.state.ClusterState;
+import io.kiloshard.controller.state.MovePlan;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.routing.Buckets;
+import io.kiloshard.core.routing.RoutingTable;
+import io.kiloshard.core.routing.ShardInfo;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Plans the moves that follow those of a {@link MovePlan}. A shard's utilization is the weight of
+ * its buckets for its capacity, and 1 on average. See journal/placement-by-load.md.
+ */
+public final class PlacementPlanner {
+  /** What a rebalance evens out. */
+  public enum Criterion {
+    LOAD,
+    COUNT
+  }
+
+  /**
+   * The target of each bucket to move.
+   *
+   * @param isDiskLimited whether a bucket stays because its target lacks space
+   */
+  public record Placement(
+      Map<Integer, Integer> targetsByBucket, Criterion criterion, boolean isDiskLimited) {}
+
+  // The recent statements that planning by load needs by default, and on request.
+  private static final int DEFAULT_MIN_STATEMENT_COUNT = 10_000;
+  private static final int MIN_STATEMENT_COUNT = 1000;
+
+  /** The weight of an idle bucket, which still has rows, as a share of the mean. */
+  private static final double IDLE_WEIGHT = 0.1;
+
+  // A shard is relieved from the first factor down to the second. The gap prevents oscillation.
+  private static final double START_TOLERANCE = 1.1;
+  private static final double STOP_TOLERANCE = 1.03;
+
+  /** A move must gain this share of a mean bucket's weight. */
+  private static final double MIN_GAIN = 0.25;
+
+  private final RoutingTable table;
+  private final MovePlan plan;
+  private final ClusterLoad load;
+  private final int[] initialOwners;
+  private final int[] owners;
+  private final List<Integer> activeIds;
+  private final DiskBudget disks;
+  private final double[] weights = new double[Buckets.COUNT];
+  private final Map<Integer, Double> capacities;
+  private final Map<Integer, Double> weightsByShard = new HashMap<>();
+  private final Map<Integer, String> agentNames = new HashMap<>();
+  private boolean isDiskLimited;
+
+  public PlacementPlanner(RoutingTable table, MovePlan plan, ClusterLoad load) {
+    this.table = table;
+    this.plan = plan;
+    this.load = load;
+    initialOwners = plan.computeFinalOwners(table);
+    owners = table.owners().clone();
+    activeIds =
+        ClusterState.listShards(table, ShardInfo.State.ACTIVE).stream().map(ShardInfo::id).toList();
+    disks = new DiskBudget(table, load);
+    capacities = load.computeCapacities(table);
+    table.shards().forEach(shard -> agentNames.put(shard.id(), shard.getPrimaryNode().agentName()));
+    double totalCapacity = activeIds.stream().mapToDouble(this::getCapacity).sum();
+    double totalCount = Math.max(1, load.getTotalCount());
+    for (int bucket = 0; bucket < Buckets.COUNT; bucket++) {
+      double share = load.statementCounts()[bucket] / totalCount + IDLE_WEIGHT / Buckets.COUNT;
+      weights[bucket] = share / (1 + IDLE_WEIGHT) * totalCapacity;
+      weightsByShard.merge(owners[bucket], weights[bucket], Double::sum);
+    }
+    plan.targetsByBucket().forEach(this::assignBucket);
+  }
+
+  /** A null {@code criterion} selects the load if enough has been measured, otherwise the count. */
+  public Placement planRebalance(@Nullable Criterion criterion) {
+    if (criterion == Criterion.LOAD && load.getTotalCount() < MIN_STATEMENT_COUNT) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "planning by load needs %d recent statements on single buckets, but %.0f were measured"
+              .formatted(MIN_STATEMENT_COUNT, load.getTotalCount()));
+    }
+    Map<Integer, Integer> countMoves = CountBalancer.planRebalance(table, plan);
+    if (Objects.requireNonNullElseGet(criterion, this::selectCriterion) == Criterion.COUNT) {
+      return finishByCount(countMoves);
+    }
+    drainShards();
+    // A new shard takes its share of the data too, so only the choice of buckets follows the load.
+    List<Integer> emptyIds =
+        activeIds.stream().filter(id -> listBuckets(id).findAny().isEmpty()).toList();
+    countMoves.forEach(
+        (bucket, targetId) -> {
+          if (emptyIds.contains(targetId) && !isMoved(bucket)) {
+            tryAssignBucket(bucket, targetId);
+          }
+        });
+    while (exchangeMovedBuckets()) {}
+    emptyIds.forEach(this::fillShard);
+    while (relieveBusiestShards()) {}
+    return createPlacement(Criterion.LOAD);
+  }
+
+  /** Moves only the buckets of shards that are not active. */
+  public Placement planDrain() {
+    if (selectCriterion() == Criterion.COUNT) {
+      return finishByCount(CountBalancer.planDrain(table, plan));
+    }
+    drainShards();
+    return createPlacement(Criterion.LOAD);
+  }
+
+  private Criterion selectCriterion() {
+    return load.getTotalCount() < DEFAULT_MIN_STATEMENT_COUNT ? Criterion.COUNT : Criterion.LOAD;
+  }
+
+  private Placement finishByCount(Map<Integer, Integer> countMoves) {
+    countMoves.forEach(this::tryAssignBucket);
+    drainShards();
+    return createPlacement(Criterion.COUNT);
+  }
+
+  private Placement createPlacement(Criterion criterion) {
+    var targets = new TreeMap<Integer, Integer>();
+    IntStream.range(0, Buckets.COUNT)
+        .filter(this::isMoved)
+        .forEach(bucket -> targets.put(bucket, owners[bucket]));
+    return new Placement(targets, criterion, isDiskLimited);
+  }
+
+  /** Places the heaviest bucket first, where it gives the lowest utilization. */
+  private void drainShards() {
+    IntStream.range(0, Buckets.COUNT)
+        .filter(bucket -> !activeIds.contains(owners[bucket]))
+        .boxed()
+        .sorted(Comparator.comparingDouble(bucket -> -weights[bucket]))
+        .toList()
+        .forEach(
+            bucket -> findTarget(bucket).ifPresent(targetId -> assignBucket(bucket, targetId)));
+  }
+
+  /** Lets another bucket of the same source take a move's place, if that evens the two shards. */
+  private boolean exchangeMovedBuckets() {
+    boolean hasChanged = false;
+    for (int bucket = 0; bucket < Buckets.COUNT; bucket++) {
+      int sourceId = initialOwners[bucket];
+      int targetId = owners[bucket];
+      if (sourceId == targetId || !activeIds.contains(sourceId)) {
+        continue;
+      }
+      double idealWeight = weights[bucket] + computeEveningWeight(sourceId, targetId);
+      int best = bucket;
+      double bestDistance = Math.abs(weights[bucket] - idealWeight) - computeMinGain();
+      for (int other : listBuckets(sourceId).toArray()) {
+        double distance = Math.abs(weights[other] - idealWeight);
+        if (distance < bestDistance && other != Buckets.HOME_BUCKET && !isMoved(other)) {
+          best = other;
+          bestDistance = distance;
+        }
+      }
+      if (best != bucket) {
+        assignBucket(bucket, sourceId);
+        hasChanged |= tryAssignBucket(best, targetId);
+      }
+    }
+    return hasChanged;
+  }
+
+  /** Gives a new shard with spare capacity further buckets of the busiest shards. */
+  private void fillShard(int shardId) {
+    while (getUtilization(shardId) * STOP_TOLERANCE < 1
+        && listBusiestFirst().stream()
+            .filter(sourceId -> getUtilization(sourceId) > 1)
+            .anyMatch(sourceId -> tryBestMove(sourceId, Optional.of(shardId)))) {}
+  }
+
+  private boolean relieveBusiestShards() {
+    boolean hasChanged = false;
+    double maxCapacity = activeIds.stream().mapToDouble(this::getCapacity).max().orElse(1);
+    for (int shardId : listBusiestFirst()) {
+      // No placement is better than the shard's heaviest bucket alone on the fastest shard.
+      double bound =
+          Math.max(
+              1,
+              listBuckets(shardId).mapToDouble(bucket -> weights[bucket]).max().orElse(0)
+                  / maxCapacity);
+      // Statements arrive by chance, so this is three standard deviations of the measurement.
+      double noise = 3 / Math.sqrt(Math.max(1, load.getTotalCount() / activeIds.size()));
+      // A shard that this plan has loaded must not end close to the first factor either.
+      if (getUtilization(shardId) > bound * (START_TOLERANCE + noise)
+          || listBuckets(shardId).anyMatch(this::isMoved)) {
+        while (getUtilization(shardId) > bound * STOP_TOLERANCE
+            && tryBestMove(shardId, Optional.empty())) {
+          hasChanged = true;
+        }
+      }
+    }
+    return hasChanged;
+  }
+
+  /** Makes the move from {@code sourceId} that leaves the busier of its two shards lowest. */
+  private boolean tryBestMove(int sourceId, Optional<Integer> requiredTargetId) {
+    int bestBucket = -1;
+    int bestTargetId = -1;
+    double bestUtilization = getUtilization(sourceId) - computeMinGain() / getCapacity(sourceId);
+    for (int bucket : listBuckets(sourceId).toArray()) {
+      int targetId =
+          requiredTargetId.isEmpty()
+              ? findTarget(bucket).orElse(sourceId)
+              : requiredTargetId.filter(id -> hasSpace(bucket, id)).orElse(sourceId);
+      double utilization =
+          Math.max(
+              predictUtilization(sourceId, -weights[bucket]),
+              predictUtilization(targetId, weights[bucket]));
+      if (utilization < bestUtilization) {
+        bestBucket = bucket;
+        bestTargetId = targetId;
+        bestUtilization = utilization;
+      }
+    }
+    return bestBucket >= 0 && tryAssignBucket(bestBucket, bestTargetId);
+  }
+
+  /**
+   * Returns the shard with space on which the bucket gives the lowest utilization. It prefers no
+   * move at all, then a move within an agent, which keeps the agent's cached pages valid.
+   */
+  private Optional<Integer> findTarget(int bucket) {
+    int sourceId = initialOwners[bucket];
+    return activeIds.stream()
+        .filter(id -> id != owners[bucket] && hasSpace(bucket, id))
+        .min(
+            Comparator.comparingDouble(
+                id -> {
+                  double utilization = predictUtilization(id, weights[bucket]);
+                  boolean isSameAgent =
+                      Objects.equals(agentNames.get(id), agentNames.get(sourceId));
+                  double preference = id == sourceId ? 1 : isSameAgent ? STOP_TOLERANCE - 1 : 0;
+                  return utilization <= STOP_TOLERANCE ? utilization - preference : utilization;
+                }));
+  }
+
+  /** Returns the weight whose move would give both shards the same utilization. */
+  private double computeEveningWeight(int sourceId, int targetId) {
+    return (getUtilization(sourceId) - getUtilization(targetId))
+        / (1 / getCapacity(sourceId) + 1 / getCapacity(targetId));
+  }
+
+  private double computeMinGain() {
+    return MIN_GAIN * activeIds.size() / Buckets.COUNT;
+  }
+
+  private boolean hasSpace(int bucket, int shardId) {
+    boolean hasSpace = disks.hasSpace(bucket, shardId);
+    isDiskLimited |= !hasSpace && getUtilization(shardId) < 1;
+    return hasSpace;
+  }
+
+  private boolean tryAssignBucket(int bucket, int shardId) {
+    if (!disks.hasSpace(bucket, shardId)) {
+      isDiskLimited = true;
+      return false;
+    }
+    assignBucket(bucket, shardId);
+    return true;
+  }
+
+  private void assignBucket(int bucket, int shardId) {
+    disks.recordMove(bucket, owners[bucket], shardId);
+    weightsByShard.merge(owners[bucket], -weights[bucket], Double::sum);
+    weightsByShard.merge(shardId, weights[bucket], Double::sum);
+    owners[bucket] = shardId;
+  }
+
+  private boolean isMoved(int bucket) {
+    return owners[bucket] != initialOwners[bucket];
+  }
+
+  private IntStream listBuckets(int shardId) {
+    return IntStream.range(0, Buckets.COUNT).filter(bucket -> owners[bucket] == shardId);
+  }
+
+  private List<Integer> listBusiestFirst() {
+    return activeIds.stream()
+        .sorted(Comparator.comparingDouble(id -> -getUtilization(id)))
+        .toList();
+  }
+
+  private double getUtilization(int shardId) {
+    return predictUtilization(shardId, 0);
+  }
+
+  private double predictUtilization(int shardId, double addedWeight) {
+    return (weightsByShard.getOrDefault(shardId, 0.0) + addedWeight) / getCapacity(shardId);
+  }
+
+  private double getCapacity(int shardId) {
+    return capacities.getOrDefault(shardId, 1.0);
+  }
+}
