@@ -5,11 +5,13 @@ import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;
+import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardRequest.Execute;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.ShardStatement.Access;
 import io.kiloshard.core.shard.TransactionId;
+import io.kiloshard.core.shard.WriteScope;
 import io.kiloshard.core.shard.WrittenRow;
 import java.util.HashMap;
 import java.util.List;
@@ -196,8 +198,13 @@ public final class CommitObserver {
     }
   }
 
+  /**
+   * The lock that precedes a write to a reference table has that write's scope, and allows reads.
+   */
   private static boolean mayLockTables(ShardStatement statement) {
-    return statement.access() == Access.DDL;
+    return statement.access() == Access.DDL
+        || statement.effects().hasFlag(Effects.Flag.LOCKS_TABLES)
+            && WriteScope.EMPTY.equals(statement.writeScope());
   }
 
   /** Pages then query the shard, and so wait for the locks as they would without a cache. */

@@ -4,8 +4,11 @@ import static io.kiloshard.agent.cache.PageSimulation.NO_CURSOR;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.shard.Isolation;
 import io.kiloshard.core.shard.MoveAttempt;
 import io.kiloshard.core.shard.ShardReply;
+import io.kiloshard.core.shard.ShardRequest;
+import io.kiloshard.core.shard.TransactionId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -287,6 +290,58 @@ class SharedPageServiceTest {
     simulation.startWrite(0, false, false);
     simulation.runAllEvents();
     assertThat(simulation.countPendingWrites()).isZero();
+  }
+
+  @Example
+  void pageThatSharesAFirstRefreshWaitsForTheWritesThatWereAlreadyPending() {
+    SharedPageSimulation simulation = createWarmSimulation();
+    var transaction =
+        new ShardRequest.Participation(
+            new TransactionId(0, 1), Isolation.READ_COMMITTED, true, true);
+    CommitObserver observer = simulation.observers.getFirst();
+    observer.observeStatement(
+        PageSimulation.createWrite(
+            0, BucketSet.of(0), PageSimulation.createRowScope(true), transaction),
+        _ -> {},
+        (_, sink) -> sink.accept(simulation.createWriteReply(1, 1, false)));
+    assertThat(observer.markPending(transaction.id(), _ -> false)).isDone();
+    simulation.delayRepliesFromLastAgent();
+    simulation.countQueriesOfRead(1, NO_CURSOR);
+    simulation.startRead(1, NO_CURSOR, 20);
+    simulation.resumeConnections();
+    simulation.runAllEvents();
+    assertThat(simulation.pendingReadCount).isOne();
+    observer.endTransaction(transaction.id());
+    simulation.runAllEvents();
+    assertThat(simulation.pendingReadCount).isZero();
+  }
+
+  @Property
+  void pageIsRejectedIfALeaseLapsesDuringItsQueries(@ForAll boolean isRenewedFirst) {
+    SharedPageSimulation simulation = createWarmSimulation();
+    simulation.advanceTime(400);
+    simulation.runAllEvents();
+    var heldQueries = new ArrayList<Runnable>();
+    simulation.queryFence = (_, query) -> heldQueries.add(query);
+    var replies = new ArrayList<ShardReply>();
+    simulation.readPage(simulation.createPageRequest(1, NO_CURSOR, 1), replies::add);
+    simulation.runAllEvents();
+    simulation.queryFence = (_, query) -> query.run();
+    simulation.delayRepliesFromLastAgent();
+    if (!isRenewedFirst) {
+      heldQueries.forEach(Runnable::run);
+      heldQueries.clear();
+      simulation.runAllEvents();
+    }
+    simulation.advanceTime(1_200);
+    simulation.resumeConnections();
+    simulation.runAllEvents();
+    heldQueries.forEach(Runnable::run);
+    simulation.runAllEvents();
+    assertThat(replies)
+        .singleElement()
+        .isInstanceOfSatisfying(
+            ShardReply.Page.class, page -> assertThat(page.crossShardAgeNanos()).isZero());
   }
 
   /** Returns one agent with two shards, whose subscriber caches partition 0. */

@@ -70,6 +70,10 @@ final class SharedPageSimulation extends PageSimulation implements ChangeSubscri
     connections.getLast().setDelayedQueue(connections.getLast().requests);
   }
 
+  void delayRepliesFromLastAgent() {
+    connections.getLast().setDelayedQueue(connections.getLast().replies);
+  }
+
   void resumeConnections() {
     connections.forEach(connection -> connection.setDelayedQueue(null));
   }

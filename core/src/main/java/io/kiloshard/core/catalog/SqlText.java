@@ -23,4 +23,11 @@ public final class SqlText {
     String list = names.map(SqlText::quoteIdentifier).collect(joining(", "));
     return list.isEmpty() ? "" : '(' + list + ')';
   }
+
+  /** Returns the text form of a one-dimensional array, to be passed as a parameter. */
+  public static String formatArray(Stream<String> elements) {
+    return elements
+        .map(element -> '"' + element.replace("\\", "\\\\").replace("\"", "\\\"") + '"')
+        .collect(joining(",", "{", "}"));
+  }
 }

@@ -5,7 +5,9 @@ import io.kiloshard.core.catalog.GlobalIndex;
 import io.kiloshard.core.catalog.Index;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TableName;
+import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.move.ExactText;
 import io.kiloshard.sql.plan.Invalidation;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -30,7 +32,9 @@ final class GlobalIndexRules {
     if (primaryKey.isEmpty()
         || Invalidation.listPartitionColumns(table).stream()
             .noneMatch(column -> column.name().equals(columns.getFirst()))
-        || !columns.stream().allMatch(name -> isIndexable(table.findColumn(name).orElseThrow()))) {
+        || !columns.stream()
+            .map(name -> table.findColumn(name).orElseThrow())
+            .allMatch(column -> isIndexable(column) && isTransferable(column))) {
       throw createDefinitionError();
     }
     return new GlobalIndex(
@@ -45,7 +49,7 @@ final class GlobalIndexRules {
     return SqlException.unsupported(
         "this index cannot be global",
         "The table must be sharded and have a primary key. The index needs two or more stored NOT NULL columns with the default collation, "
-            + "and no predicate. Its first column must be an integer, text or uuid other than the shard key.");
+            + "and no predicate. Its first column must be an integer, text or uuid other than the shard key, and no column may be a tsquery or regconfig.");
   }
 
   /** Returns the index after a schema change, or nothing if it or its entry table was dropped. */
@@ -55,7 +59,7 @@ final class GlobalIndexRules {
       Relation relation,
       ShardSchema after,
       Set<String> convertedColumns) {
-    Optional<String> name = followName(index.name(), previous, relation);
+    Optional<String> name = findCurrentName(index.name(), previous, relation);
     if (name.isEmpty() || after.findRelation(index.entries()).isEmpty()) {
       return Optional.empty();
     }
@@ -90,6 +94,12 @@ final class GlobalIndexRules {
         new GlobalIndex(name.get(), index.entries(), columns, index.isReady(), index.epoch()));
   }
 
+  /** Entries travel in binary, which changes or rejects some values of a few built-in types. */
+  private static boolean isTransferable(Column column) {
+    return TypeOids.isUserDefined(column.typeOid())
+        || ExactText.hasExactBinaryForm(column.typeOid());
+  }
+
   private static boolean isIndexable(Column column) {
     return column.notNull()
         && column.collation() == null
@@ -97,7 +107,8 @@ final class GlobalIndexRules {
   }
 
   /** An index was renamed if a name that did not exist before now has its keys. */
-  private static Optional<String> followName(String name, Relation previous, Relation relation) {
+  private static Optional<String> findCurrentName(
+      String name, Relation previous, Relation relation) {
     return relation.indexes().stream()
         .filter(
             index ->

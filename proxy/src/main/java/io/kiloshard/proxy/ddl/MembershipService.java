@@ -2,39 +2,32 @@ package io.kiloshard.proxy.ddl;
 
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.MembershipChange;
-import io.kiloshard.core.config.AccessLevel;
 import io.kiloshard.core.config.ClusterConfig;
-import io.kiloshard.core.config.UserConfig;
-import io.kiloshard.core.error.SqlException;
-import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.RoutingTable;
 import io.kiloshard.core.rpc.ControlMethods;
 import io.kiloshard.core.shard.AcceptDataLoss;
 import io.kiloshard.core.shard.Result;
-import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.WriteScope;
 import io.kiloshard.proxy.gateway.Futures;
-import io.kiloshard.proxy.gateway.SessionGateway;
 import io.kiloshard.proxy.gateway.ShardClient;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Serves the control requests that add, remove or repair the catalog's member shards. */
 public final class MembershipService {
-  private final ClusterConfig config;
+  private final OwnerSession session;
   private final DdlEngine engine;
   private final ShardClient client;
 
   private MembershipService(ClusterConfig config, ShardClient client) {
-    this.config = config;
+    session = new OwnerSession(config, client);
     this.client = client;
     engine = new DdlEngine();
   }
@@ -56,7 +49,7 @@ public final class MembershipService {
 
   private MembershipChange.Reply setMembership(MembershipChange change, boolean member) {
     client.getView().updateRouting(change.routingTable());
-    runAsOwner(
+    session.runAction(
         (gateway, settings) ->
             engine.changeCatalog(
                 gateway,
@@ -69,7 +62,7 @@ public final class MembershipService {
 
   /** Each step finds its remaining work in the shards' catalogs, so a repeated call resumes. */
   private AcceptDataLoss.RepairReply repairDataLoss(AcceptDataLoss request) {
-    runAsOwner(
+    session.runAction(
         (gateway, settings) ->
             engine.runCatalogTransaction(
                 gateway,
@@ -80,36 +73,16 @@ public final class MembershipService {
                         .thenApply(_ -> Result.ofCommand(""))));
     // If this proxy's catalog is stale, the description reloads it and fails, and the caller
     // retries.
-    runAsOwner(
+    session.runAction(
         (gateway, _) ->
             gateway.describeStatement(ShardStatement.of(ShardStatement.Access.READ, "SELECT")));
-    runAsOwner(
+    session.runAction(
         (gateway, settings) -> GlobalIndexBuilder.completeIndexes(engine, gateway, settings));
     return new AcceptDataLoss.RepairReply(
-        runAsOwner(
+        session.runAction(
             (gateway, _) ->
                 DataLossReport.listWarnings(
                     gateway, client.getView().getRoutingTable(), request.nodeName())));
-  }
-
-  /** Runs {@code action} on the event loop as a migration user, and blocks until it completes. */
-  private <T> T runAsOwner(
-      BiFunction<SessionGateway, SessionSettings, CompletableFuture<T>> action) {
-    UserConfig owner =
-        config.users().stream()
-            .filter(user -> user.access() == AccessLevel.MIGRATION)
-            .findFirst()
-            .orElseThrow(
-                () ->
-                    new SqlException(
-                        SqlState.INSUFFICIENT_PRIVILEGE,
-                        "changing the shards requires a user with access level migration"));
-    var settings = new SessionSettings(owner.name(), Map.of());
-    return CompletableFuture.supplyAsync(
-            () -> action.apply(new SessionGateway(client, settings, _ -> {}), settings),
-            client.getEventLoop())
-        .join()
-        .join();
   }
 
   /** All shards of {@code change} join or leave with one catalog version. */

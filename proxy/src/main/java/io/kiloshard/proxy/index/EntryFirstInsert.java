@@ -23,7 +23,7 @@ import java.util.concurrent.CompletableFuture;
 record EntryFirstInsert(ValuesInsert insert, List<int[]> parameterIndexes, IndexedWrite general)
     implements PreparedQuery {
   /** Returns {@code general} unless {@code plain} is such an INSERT. */
-  static PreparedQuery shortenWrite(PreparedQuery plain, IndexedWrite general) {
+  static PreparedQuery planInsert(PreparedQuery plain, IndexedWrite general) {
     if (!(plain instanceof ValuesInsert insert)) {
       return general;
     }

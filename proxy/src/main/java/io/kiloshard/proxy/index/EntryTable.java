@@ -49,6 +49,33 @@ public record EntryTable(Table table, GlobalIndex index) {
     return formatRowKeys(qualifier) + ", " + table.formatBucketExpression(qualifier);
   }
 
+  /** Selects the entry of each row {@code t} in the layout of the entry table. */
+  String formatExpectedEntries() {
+    return "SELECT %s, %s AS bucket, 0 AS epoch FROM %s t WHERE true"
+        .formatted(
+            formatList(
+                getKeyCount(),
+                key -> "t." + SqlText.quoteIdentifier(index.columns().get(key)) + " AS key_" + key),
+            table.formatBucketExpression("t"),
+            table.name().toSql());
+  }
+
+  String formatStoredEntries() {
+    return "SELECT * FROM %s t WHERE true".formatted(getName());
+  }
+
+  /** Tests whether the row of the entry {@code e} exists. */
+  String formatRowTest() {
+    return "EXISTS (SELECT FROM %s t WHERE (%s) = (%s, e.bucket))"
+        .formatted(table.name().toSql(), formatRowEntry("t"), formatKeys(getKeyCount(), "e."));
+  }
+
+  /** Tests whether the entry {@code e} is stored. */
+  String formatEntryTest() {
+    return "EXISTS (SELECT FROM %s t WHERE (%s, t.bucket) = (%s, e.bucket))"
+        .formatted(getName(), formatKeys(getKeyCount(), "t."), formatKeys(getKeyCount(), "e."));
+  }
+
   String formatOldEntries() {
     return "SELECT %s, bucket FROM %s t WHERE epoch < %s"
         .formatted(formatKeys(getKeyCount(), ""), getName(), index.epoch());

@@ -74,7 +74,7 @@ public record IndexedWrite(
         .prepareWithoutRewrites(context, sql, description.parameterTypes())
         .thenApply(
             write ->
-                EntryFirstInsert.shortenWrite(
+                EntryFirstInsert.planInsert(
                     plain,
                     new IndexedWrite(
                         description, write, stores, engine.getMaxIntermediateBytes())));

@@ -4,6 +4,7 @@ import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.core.shard.WriteScope;
 import io.kiloshard.proxy.engine.PreparedQuery;
 import io.kiloshard.proxy.gateway.ShardGateway;
 import io.kiloshard.sql.command.Command;
@@ -40,7 +41,8 @@ final class CommandPlanner {
               "SET CONSTRAINTS can only be used in transaction blocks");
     }
     ShardGateway gateway = session.getGateway();
-    ShardCall call = ShardCall.ofText(ShardStatement.Access.WRITE, sql);
+    ShardCall call =
+        ShardCall.ofText(ShardStatement.Access.WRITE, sql).withWriteScope(WriteScope.EMPTY);
     return gateway.executeOnShards(gateway.getCatalog().shardIds(), call);
   }
 

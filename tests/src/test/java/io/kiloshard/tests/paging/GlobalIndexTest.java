@@ -107,6 +107,7 @@ class GlobalIndexTest {
             "DELETE FROM online.events WHERE buyer % 3 = 0",
             "REINDEX INDEX CONCURRENTLY online.by_kind",
             "REINDEX INDEX CONCURRENTLY online.by_kind");
+
       } finally {
         isWriting.set(false);
       }
@@ -120,16 +121,13 @@ class GlobalIndexTest {
         "ALTER TABLE online.events RENAME kind TO type",
         "REINDEX INDEX online.renamed");
 
-    String listEntryTables =
-        "SELECT tablename FROM pg_tables WHERE schemaname = 'online' AND tablename <> 'events'";
-    String listEntries =
-        "SELECT key_0, key_1 FROM online." + Sql.queryString(connection, listEntryTables);
+    String listEntries = "SELECT key_0, key_1 FROM online." + listEntryTables("online").getFirst();
     var entries = new ArrayList<>(cluster.queryShards(listEntries));
     entries.sort(Comparator.comparingLong(entry -> Long.parseLong(entry.getLast())));
     assertThat(entries)
         .isEqualTo(Sql.queryRows(connection, "SELECT type, id FROM online.events ORDER BY 2"));
     Sql.executeSql(connection, "DROP INDEX online.renamed");
-    assertThat(Sql.queryRows(connection, listEntryTables)).isEmpty();
+    assertThat(listEntryTables("online")).isEmpty();
   }
 
   @Test
@@ -148,10 +146,7 @@ class GlobalIndexTest {
   @Test
   void clientsReadNeitherEntriesNorTheirStatistics() throws SQLException {
     Sql.executeSql(connection, "ANALYZE");
-    String name =
-        Sql.queryString(
-            connection,
-            "SELECT tablename FROM pg_tables WHERE schemaname = 'indexed' AND tablename ~ '^kiloshard_index_'");
+    String name = listEntryTables("indexed").getFirst();
 
     Sql.assertSqlState("0A000", connection, "SELECT * FROM " + name);
     List<List<String>> analyzedColumns =
@@ -161,10 +156,7 @@ class GlobalIndexTest {
 
   @Test
   void refusesWhatWouldLeaveARowWithoutAnEntry() throws SQLException {
-    String entries =
-        Sql.queryString(
-            connection,
-            "SELECT tablename FROM pg_tables WHERE schemaname = 'indexed' AND tablename <> 'orders'");
+    String entries = listEntryTables("indexed").getFirst();
     for (String sql :
         List.of(
             "DELETE FROM " + entries,
@@ -176,6 +168,17 @@ class GlobalIndexTest {
             "CREATE INDEX ON orders (note, id) WITH (global = true)")) {
       Sql.assertSqlState("0A000", connection, sql);
     }
+  }
+
+  private List<String> listEntryTables(String schemaName) throws SQLException {
+    return cluster
+        .queryShards(
+            "SELECT tablename FROM pg_tables WHERE schemaname = ? AND tablename ~ '^kiloshard_index_'",
+            schemaName)
+        .stream()
+        .map(List::getFirst)
+        .distinct()
+        .toList();
   }
 
   private int insertEvents(String rows, AtomicBoolean isWriting) throws SQLException {

@@ -131,6 +131,24 @@ class PageCacheTest {
     assertPagesAreCurrent();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SET CONSTRAINTS ALL DEFERRED",
+        "SELECT pg_advisory_xact_lock(1)",
+        "LOCK pages.orders IN EXCLUSIVE MODE",
+        "SELECT FROM pages.orders WHERE buyer = 1 FOR UPDATE"
+      })
+  void pagesStayCachedAcrossStatementsThatChangeNoRow(String statement) throws SQLException {
+    warmCache();
+    try (Connection writer = cluster.openConnection()) {
+      Sql.executeSql(writer, "BEGIN", statement);
+      assertThat(countRowsFromShards(FIRST_PAGE)).isZero();
+      Sql.executeSql(writer, "COMMIT");
+    }
+    assertThat(countRowsFromShards(FIRST_PAGE)).isZero();
+  }
+
   @Test
   void cachedPageReflectsEachSchemaChangeThatAffectsIt() throws SQLException {
     String create =
