@@ -1,5 +1,6 @@
 package io.kiloshard.core.rpc;
 
+import io.kiloshard.core.routing.LoopAddress;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.net.Transport;
@@ -50,13 +51,27 @@ public final class RpcConnection {
   /** Connects and authenticates, from any thread. Fails with an unsent {@link RpcException}. */
   public static CompletableFuture<RpcConnection> connect(
       EventLoop loop, InetSocketAddress address, RpcSecurity security) {
+    return connect(loop, address, 0, security);
+  }
+
+  /** Connects to one event loop of an agent. */
+  public static CompletableFuture<RpcConnection> connect(
+      EventLoop loop, LoopAddress address, RpcSecurity security) {
+    return connect(loop, address.agent().toSocketAddress(), address.loopIndex(), security);
+  }
+
+  private static CompletableFuture<RpcConnection> connect(
+      EventLoop loop, InetSocketAddress address, int peerLoopIndex, RpcSecurity security) {
     var connected = new CompletableFuture<RpcConnection>();
     String peerName = address.getHostString() + ":" + address.getPort();
     var initializer =
         new ChannelInitializer<Channel>() {
           @Override
           protected void initChannel(Channel socket) {
-            SslContext tls = security.clientTls();
+            if (peerLoopIndex > 0) {
+socket.pipeline().addLast(LoopSelector.createRequester(peerLoopIndex));
+}
+SslContext tls = security.clientTls();
             if (tls != null) {
               socket
                   .pipeline()

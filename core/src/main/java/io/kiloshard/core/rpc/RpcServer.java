@@ -1,5 +1,8 @@
 package io.kiloshard.core.rpc;
 
+import java.util.List;
+import java.util.function.Consumer;
+import io.netty.channel.EventLoop;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.net.Transport;
@@ -44,19 +47,48 @@ public final class RpcServer implements AutoCloseable {
       RpcSecurity security,
       ControlMethods methods,
       Function<RpcPeer, RpcHandler> handlerFactory) {
+    return start(group, List.of(), address, security, methods, handlerFactory);
+  }
+
+  /** Starts a server whose clients choose one of {@code loops}. Control calls may use any. */
+  public static RpcServer start(
+      List<EventLoop> loops,
+      InetSocketAddress address,
+      RpcSecurity security,
+      ControlMethods methods,
+      Function<RpcPeer, RpcHandler> handlerFactory) {
+    return start(loops.getFirst(), loops, address, security, methods, handlerFactory);
+  }
+
+  private static RpcServer start(
+      EventLoopGroup group,
+      List<EventLoop> loops,
+      InetSocketAddress address,
+      RpcSecurity security,
+      ControlMethods methods,
+      Function<RpcPeer, RpcHandler> handlerFactory) {
     var channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
+    Consumer<Channel> addHandlers =
+        socket -> {
+          SslContext tls = security.serverTls();
+          if (tls != null) {
+            socket.pipeline().addLast(tls.newHandler(socket.alloc()));
+          }
+          socket
+              .pipeline()
+              .addLast(new RpcPeer(socket, security, methods, handlerFactory).getChannel());
+        };
     var initializer =
         new ChannelInitializer<Channel>() {
           @Override
           protected void initChannel(Channel socket) {
             channels.add(socket);
-            SslContext tls = security.serverTls();
-            if (tls != null) {
-              socket.pipeline().addLast(tls.newHandler(socket.alloc()));
+            if (loops.size() > 1) {
+              socket.config().setAutoRead(false);
+              socket.pipeline().addLast(new LoopSelector(loops, addHandlers));
+            } else {
+              addHandlers.accept(socket);
             }
-            socket
-                .pipeline()
-                .addLast(new RpcPeer(socket, security, methods, handlerFactory).getChannel());
           }
         };
     Channel serverChannel =

@@ -1,0 +1,95 @@
+package io.kiloshard.core.rpc;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoop;
+import io.netty.util.concurrent.Future;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves an accepted connection to the event loop that its client asks for, so that no request
+ * crosses threads. A first byte of 128 + N selects loop N. Neither TLS nor a frame starts with such
+ * a byte, and without it the connection stays on loop 0.
+ */
+final class LoopSelector extends ChannelInboundHandlerAdapter {
+  private static final int MARKER = 0x80;
+  private static final long TIMEOUT_SECONDS = 10;
+
+  private final List<EventLoop> loops;
+  private final Consumer<Channel> initializer;
+  private @Nullable Future<?> timeout;
+
+  LoopSelector(List<EventLoop> loops, Consumer<Channel> initializer) {
+    this.loops = loops;
+    this.initializer = initializer;
+  }
+
+  /** Returns the handler that a client puts before all others. */
+  static ChannelHandler createRequester(int loopIndex) {
+    return new ChannelInboundHandlerAdapter() {
+      @Override
+      public void channelActive(ChannelHandlerContext context) {
+        context.writeAndFlush(context.alloc().buffer(1).writeByte(MARKER + loopIndex));
+        context.fireChannelActive();
+        context.pipeline().remove(this);
+      }
+    };
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    timeout = context.executor().schedule(() -> context.close(), TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    context.read();
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    if (timeout != null) {
+      timeout.cancel(false);
+    }
+    var bytes = (ByteBuf) message;
+    boolean hasMarker = bytes.getUnsignedByte(bytes.readerIndex()) >= MARKER;
+    int loopIndex = hasMarker ? bytes.readUnsignedByte() - MARKER : 0;
+    Channel channel = context.channel();
+    channel.pipeline().remove(this);
+    Runnable start =
+        () -> {
+          initializer.accept(channel);
+          channel.pipeline().fireChannelActive().fireChannelRead(bytes).fireChannelReadComplete();
+          channel.config().setAutoRead(true);
+        };
+    if (loopIndex == 0) {
+      start.run();
+    } else if (loopIndex >= loops.size()) {
+      bytes.release();
+      channel.close();
+    } else {
+      channel
+          .deregister()
+          .addListener(
+              _ ->
+                  loops
+                      .get(loopIndex)
+                      .register(channel)
+                      .addListener(
+                          registration -> {
+                            if (registration.isSuccess()) {
+                              start.run();
+                            } else {
+                              bytes.release();
+                            }
+                          }));
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+    context.close();
+  }
+}
