@@ -16,6 +16,7 @@
 
   <modules>
     <module>core</module>
+    <module>protocol</module>
     <module>pgwire</module>
     <module>sql</module>
     <module>metadata</module>
@@ -260,7 +261,7 @@
       <properties>
         <!-- Disabled checks: every Netty write returns a future, wire messages are records of byte
              arrays with enums encoded by ordinal, and the formatter decides on parentheses' layout. -->
-        <errorprone.options>-Xplugin:ErrorProne -XepOpt:NullAway:AnnotatedPackages=io.kiloshard -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.Option,picocli.CommandLine.Parameters,picocli.CommandLine.Mixin,picocli.CommandLine.Spec,picocli.CommandLine.ParentCommand -Xep:FutureReturnValueIgnored:OFF -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:OperatorPrecedence:OFF</errorprone.options>
+        <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-sources/.* -XepOpt:NullAway:AnnotatedPackages=io.kiloshard -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.Option,picocli.CommandLine.Parameters,picocli.CommandLine.Mixin,picocli.CommandLine.Spec,picocli.CommandLine.ParentCommand -Xep:FutureReturnValueIgnored:OFF -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:OperatorPrecedence:OFF</errorprone.options>
       </properties>
     </profile>
   </profiles>

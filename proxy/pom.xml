@@ -16,6 +16,11 @@
     </dependency>
     <dependency>
       <groupId>io.kiloshard</groupId>
+      <artifactId>kiloshard-protocol</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.kiloshard</groupId>
       <artifactId>kiloshard-pgwire</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -22,12 +22,13 @@ class ModuleDependencyTest {
   @ParameterizedTest
   @CsvSource({
     "core, core",
+    "protocol, core",
     "pgwire, core",
     "sql, core",
     "metadata, core",
     "id, core metadata",
-    "agent, core pgwire metadata",
-    "proxy, core pgwire sql metadata id",
+    "agent, core protocol pgwire metadata",
+    "proxy, core protocol pgwire sql metadata id",
     "controller, core sql metadata",
     "bench, core pgwire",
   })

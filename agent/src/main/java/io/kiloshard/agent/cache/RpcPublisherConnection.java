@@ -2,12 +2,13 @@ package io.kiloshard.agent.cache;
 
 import io.kiloshard.core.rpc.RpcConnection;
 import io.kiloshard.core.shard.ChangeBatch;
-import io.kiloshard.core.shard.ChangeCodec;
 import io.kiloshard.core.shard.ChangePoll;
 import io.kiloshard.core.shard.ShardReply;
-import io.kiloshard.core.shard.ShardReplyCodec;
 import io.kiloshard.core.shard.ShardRequest;
-import io.kiloshard.core.shard.ShardRequestCodec;
+import io.kiloshard.protocol.ChangeCodec;
+import io.kiloshard.protocol.FrameTypes;
+import io.kiloshard.protocol.ShardReplyCodec;
+import io.kiloshard.protocol.ShardRequestCodec;
 import java.util.concurrent.CompletableFuture;
 
 /** A {@link PublisherConnection} over the network. Confined to the event loop. */
@@ -23,23 +24,21 @@ final class RpcPublisherConnection implements PublisherConnection {
   @Override
   public void watchPartition(long partitionHash, int tableSlot) {
     connection.sendFrame(
-        ChangeCodec.WATCH_FRAME_TYPE,
-        output -> output.writeLong(partitionHash).writeInt(tableSlot));
+        FrameTypes.WATCH,
+        output -> ChangeCodec.encodeWatch(output, new ChangeCodec.Watch(partitionHash, tableSlot)));
   }
 
   @Override
   public CompletableFuture<ChangeBatch> pollChanges(ChangePoll poll) {
     return connection.call(
-        ChangeCodec.POLL_FRAME_TYPE,
-        output -> changeCodec.encodePoll(output, poll),
-        changeCodec::decodeBatch);
+        FrameTypes.POLL, output -> changeCodec.encodePoll(output, poll), changeCodec::decodeBatch);
   }
 
   @Override
   public CompletableFuture<ShardReply> sendRequest(ShardRequest request) {
     return connection
         .call(
-            ShardRequest.FRAME_TYPE,
+            FrameTypes.REQUEST,
             output -> requestCodec.encodeRequest(output, request),
             ShardReplyCodec::decodeReply)
         .exceptionally(
@@ -52,7 +51,7 @@ final class RpcPublisherConnection implements PublisherConnection {
 
   @Override
   public void unsubscribe() {
-    connection.sendFrame(ChangeCodec.UNSUBSCRIBE_FRAME_TYPE, _ -> {});
+    connection.sendFrame(FrameTypes.UNSUBSCRIBE, _ -> {});
     connection.close();
   }
 }

@@ -4,7 +4,8 @@ import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.rpc.RpcHandler;
 import io.kiloshard.core.rpc.RpcPeer;
-import io.kiloshard.core.shard.ChangeCodec;
+import io.kiloshard.protocol.ChangeCodec;
+import io.kiloshard.protocol.FrameTypes;
 import io.netty.buffer.ByteBuf;
 
 /** Serves the subscription messages of one connection from another agent. */
@@ -23,14 +24,16 @@ public final class SubscriberConnection implements RpcHandler {
   @Override
   public void handleRequest(byte type, int requestId, ByteBuf payload) {
     switch (type) {
-      case ChangeCodec.POLL_FRAME_TYPE ->
+      case FrameTypes.POLL ->
           publisher.handlePoll(
               subscription,
               codec.decodePoll(payload),
               batch -> peer.sendReply(requestId, output -> codec.encodeBatch(output, batch)));
-      case ChangeCodec.WATCH_FRAME_TYPE ->
-          publisher.watchPartition(subscription, payload.readLong(), payload.readInt());
-      case ChangeCodec.UNSUBSCRIBE_FRAME_TYPE -> subscription.unsubscribe();
+      case FrameTypes.WATCH -> {
+        ChangeCodec.Watch watch = ChangeCodec.decodeWatch(payload);
+        publisher.watchPartition(subscription, watch.partitionHash(), watch.tableSlot());
+      }
+      case FrameTypes.UNSUBSCRIBE -> subscription.unsubscribe();
       default -> throw new SqlException(SqlState.INTERNAL_ERROR, "unexpected RPC type " + type);
     }
   }

@@ -14,15 +14,16 @@ import io.kiloshard.core.net.BusyPoller;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.rpc.RpcHandler;
 import io.kiloshard.core.rpc.RpcPeer;
-import io.kiloshard.core.shard.ShardConnection;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardReply.NotExecuted;
 import io.kiloshard.core.shard.ShardReply.Reason;
-import io.kiloshard.core.shard.ShardReplyCodec;
 import io.kiloshard.core.shard.ShardRequest;
 import io.kiloshard.core.shard.ShardRequest.Execute;
-import io.kiloshard.core.shard.ShardRequestCodec;
 import io.kiloshard.core.shard.ShardStatement.Access;
+import io.kiloshard.protocol.FrameTypes;
+import io.kiloshard.protocol.ShardConnection;
+import io.kiloshard.protocol.ShardReplyCodec;
+import io.kiloshard.protocol.ShardRequestCodec;
 import io.netty.buffer.ByteBuf;
 import io.netty.util.collection.IntObjectHashMap;
 import java.util.function.Consumer;
@@ -59,8 +60,8 @@ public final class ProxyConnection implements RpcHandler, PageSource {
 
   @Override
   public void handleRequest(byte type, int requestId, ByteBuf payload) {
-    boolean isLarge = type == ShardConnection.LARGE_FRAME_TYPE;
-    if (type != ShardRequest.FRAME_TYPE && !isLarge) {
+    boolean isLarge = type == FrameTypes.LARGE_REQUEST;
+    if (type != FrameTypes.REQUEST && !isLarge) {
       if (subscriber == null) {
         subscriber = new SubscriberConnection(publisher, peer);
       }

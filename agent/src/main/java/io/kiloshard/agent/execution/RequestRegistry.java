@@ -1,7 +1,7 @@
 package io.kiloshard.agent.execution;
 
-import io.kiloshard.core.shard.ShardConnection;
 import io.kiloshard.core.shard.ShardReply;
+import io.kiloshard.protocol.ShardConnection;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

@@ -2,10 +2,10 @@ package io.kiloshard.agent.cache;
 
 import io.kiloshard.core.routing.Address;
 import io.kiloshard.core.shard.ChangeBatch;
-import io.kiloshard.core.shard.ChangeCodec;
 import io.kiloshard.core.shard.ChangePoll;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardRequest;
+import io.kiloshard.protocol.ChangeCodec;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;

@@ -2,7 +2,6 @@ package io.kiloshard.core.routing;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
-import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
@@ -16,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 /** An immutable set of buckets. In JSON it is an ascending array. */
 public final class BucketSet {
   private static final int WORD_COUNT = Buckets.COUNT / Long.SIZE;
-  private static final int BITMAP_MARKER = -1;
 
   public static final BucketSet EMPTY = fromPredicate(bucket -> false);
   public static final BucketSet ALL = fromPredicate(bucket -> true);
@@ -134,29 +132,6 @@ public final class BucketSet {
     var bitmap = ByteBuffer.allocate(Buckets.COUNT / Byte.SIZE).order(ByteOrder.LITTLE_ENDIAN);
     bitmap.asLongBuffer().put(words);
     return bitmap.array();
-  }
-
-  public void writeTo(ByteBuf output) {
-    if (size == 1) {
-      output.writeShort(findNext(0));
-      return;
-    }
-    output.writeShort(BITMAP_MARKER);
-    for (long word : words) {
-      output.writeLongLE(word);
-    }
-  }
-
-  public static BucketSet readFrom(ByteBuf input) {
-    int bucket = input.readShort();
-    if (bucket != BITMAP_MARKER) {
-      return of(bucket);
-    }
-    long[] words = new long[WORD_COUNT];
-    for (int index = 0; index < WORD_COUNT; index++) {
-      words[index] = input.readLongLE();
-    }
-    return new BucketSet(words);
   }
 
   @Override

@@ -7,10 +7,10 @@ import io.netty.buffer.ByteBuf;
 import java.util.LinkedHashMap;
 
 /** Encodes a {@link SqlException} with all of its fields. */
-public final class ErrorCodec {
+final class ErrorCodec {
   private ErrorCodec() {}
 
-  public static void writeError(ByteBuf out, SqlException error) {
+  static void writeError(ByteBuf out, SqlException error) {
     out.writeByte(error.getFields().size());
     error
         .getFields()
@@ -21,7 +21,7 @@ public final class ErrorCodec {
             });
   }
 
-  public static SqlException readError(ByteBuf in) {
+  static SqlException readError(ByteBuf in) {
     var fields = new LinkedHashMap<Character, String>();
     for (int remaining = in.readUnsignedByte(); remaining > 0; remaining--) {
       fields.put((char) in.readUnsignedByte(), in.readString(in.readInt(), UTF_8));

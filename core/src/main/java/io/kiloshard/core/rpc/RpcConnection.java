@@ -1,9 +1,9 @@
 package io.kiloshard.core.rpc;
 
-import io.kiloshard.core.routing.LoopAddress;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.net.Transport;
+import io.kiloshard.core.routing.LoopAddress;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
@@ -69,9 +69,9 @@ public final class RpcConnection {
           @Override
           protected void initChannel(Channel socket) {
             if (peerLoopIndex > 0) {
-socket.pipeline().addLast(LoopSelector.createRequester(peerLoopIndex));
-}
-SslContext tls = security.clientTls();
+              socket.pipeline().addLast(LoopSelector.createRequester(peerLoopIndex));
+            }
+            SslContext tls = security.clientTls();
             if (tls != null) {
               socket
                   .pipeline()

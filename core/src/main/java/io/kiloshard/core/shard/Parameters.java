@@ -72,6 +72,12 @@ public record Parameters(short[] formats, byte[] @Nullable [] values, short[] re
     WireValues.writeShorts(output, resultFormats);
   }
 
+  /** The inverse of {@link #writeTo}. */
+  public static Parameters readFrom(ByteBuf input) {
+    return new Parameters(
+        WireValues.readShorts(input), WireValues.readValues(input), WireValues.readShorts(input));
+  }
+
   public Parameters withResultFormats(short... newResultFormats) {
     return new Parameters(formats, values, newResultFormats);
   }

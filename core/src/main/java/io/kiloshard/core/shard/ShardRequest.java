@@ -8,9 +8,6 @@ import org.jspecify.annotations.Nullable;
  * connection closes, the agent rolls back its transactions that are not prepared.
  */
 public sealed interface ShardRequest {
-  /** The RPC frame type of all shard requests. */
-  byte FRAME_TYPE = 32;
-
   int shardId();
 
   /**

@@ -1,9 +1,12 @@
-package io.kiloshard.core.shard;
+package io.kiloshard.protocol;
 
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.rpc.RpcConnection;
 import io.kiloshard.core.rpc.RpcException;
+import io.kiloshard.core.shard.ShardCall;
+import io.kiloshard.core.shard.ShardReply;
+import io.kiloshard.core.shard.ShardRequest;
 import io.kiloshard.core.shard.ShardRequest.Cancel;
 import io.kiloshard.core.shard.ShardRequest.ClosePortal;
 import io.kiloshard.core.shard.ShardRequest.Describe;
@@ -11,6 +14,7 @@ import io.kiloshard.core.shard.ShardRequest.End;
 import io.kiloshard.core.shard.ShardRequest.Execute;
 import io.kiloshard.core.shard.ShardRequest.Fetch;
 import io.kiloshard.core.shard.ShardRequest.Participation;
+import io.kiloshard.core.shard.TransactionId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,9 +29,6 @@ import org.jspecify.annotations.Nullable;
  * connection's event loop. See journal/flow-control.md.
  */
 public final class ShardConnection {
-  /** The frame type of a large request. It uses no dictionary, because it can be overtaken. */
-  public static final byte LARGE_FRAME_TYPE = 31;
-
   private static final int LARGE_REQUEST_BYTES = 64 * 1024;
 
   /** Requests of this size share the window. */
@@ -102,7 +103,7 @@ public final class ShardConnection {
   private CompletableFuture<ShardReply> sendSmallRequest(ShardRequest request) {
     return connection
         .call(
-            ShardRequest.FRAME_TYPE,
+            FrameTypes.REQUEST,
             output -> codec.encodeRequest(output, request),
             ShardReplyCodec::decodeReply)
         .exceptionally(this::convertFailure);
@@ -128,7 +129,7 @@ public final class ShardConnection {
   private void sendLargeRequest(UnsentRequest unsent, CompletableFuture<ShardReply> reply) {
     connection
         .callUnordered(
-            LARGE_FRAME_TYPE,
+            FrameTypes.LARGE_REQUEST,
             output -> new ShardRequestCodec().encodeRequest(output, unsent.request()),
             ShardReplyCodec::decodeReply,
             () -> unsent.sent().complete(null))

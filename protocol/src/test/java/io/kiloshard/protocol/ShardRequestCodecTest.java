@@ -1,4 +1,4 @@
-package io.kiloshard.core.shard;
+package io.kiloshard.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatRuntimeException;
@@ -8,7 +8,16 @@ import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.json.Json;
 import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.shard.Description;
+import io.kiloshard.core.shard.Isolation;
+import io.kiloshard.core.shard.SessionSettings;
+import io.kiloshard.core.shard.ShardCall;
+import io.kiloshard.core.shard.ShardReply;
+import io.kiloshard.core.shard.ShardRequest;
 import io.kiloshard.core.shard.ShardRequest.Execute;
+import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.core.shard.StartTimes;
+import io.kiloshard.core.shard.TransactionId;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;

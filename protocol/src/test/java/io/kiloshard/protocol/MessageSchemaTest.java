@@ -1,0 +1,103 @@
+package io.kiloshard.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.UnknownFieldSet;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.shard.ChangeBatch;
+import io.kiloshard.core.shard.ChangePoll;
+import io.kiloshard.core.shard.RowBatch;
+import io.kiloshard.core.shard.ShardReply;
+import io.kiloshard.core.shard.ShardRequest;
+import io.kiloshard.core.shard.TableSet;
+import io.kiloshard.core.shard.TransactionId;
+import io.kiloshard.protocol.wire.Requests;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+
+class MessageSchemaTest {
+  private final RandomMessages messages = new RandomMessages();
+  private final ShardRequestCodec requestEncoder = new ShardRequestCodec();
+  private final ShardRequestCodec requestDecoder = new ShardRequestCodec();
+
+  @Test
+  void carriesEveryComponentOfEveryMessage() {
+    var subscriber = new ChangeCodec();
+    var publisher = new ChangeCodec();
+    checkRoundTrips(
+        ShardRequest.class, requestEncoder::encodeRequest, requestDecoder::decodeRequest);
+    checkRoundTrips(ShardReply.class, ShardReplyCodec::encodeReply, ShardReplyCodec::decodeReply);
+    checkRoundTrips(ChangePoll.class, subscriber::encodePoll, publisher::decodePoll);
+    checkRoundTrips(ChangeBatch.class, publisher::encodeBatch, subscriber::decodeBatch);
+    checkRoundTrips(ChangeCodec.Watch.class, ChangeCodec::encodeWatch, ChangeCodec::decodeWatch);
+    checkRoundTrips(
+        IdleTransaction.class, (output, idle) -> idle.writeTo(output), IdleTransaction::readFrom);
+  }
+
+  @Test
+  void ignoresTheFieldsOfANewerPeer() {
+    UnknownFieldSet newFields =
+        UnknownFieldSet.newBuilder()
+            .addField(1000, UnknownFieldSet.Field.newBuilder().addVarint(7).build())
+            .build();
+    checkRoundTrips(
+        ShardRequest.Execute.class,
+        (output, request) -> {
+          ByteBuf current = Unpooled.buffer();
+          requestEncoder.encodeRequest(current, request);
+          var newer = Payloads.readMessage(current, Requests.Request.parser()).toBuilder();
+          newer.setUnknownFields(newFields).getExecuteBuilder().setUnknownFields(newFields);
+          Payloads.writeMessage(output, newer.build());
+          output.writeBytes(current);
+        },
+        requestDecoder::decodeRequest);
+  }
+
+  /** These bytes were written under RPC version 3, and must stay valid while it is supported. */
+  @Test
+  void readsTheMessagesOfAnOlderPeer() {
+    assertThat(
+            requestDecoder.decodeRequest(
+                parseHex("00000017080342130803120b08051106000000000000001802200e")))
+        .isEqualTo(
+            new ShardRequest.End(
+                3, ShardRequest.Step.PREPARE, new TransactionId(5, 6), 2, 7, TableSet.ALL));
+    assertThat(
+            ShardReplyCodec.decodeReply(parseHex("000000130a111206434f4d4d4954290900000000000000")))
+        .usingRecursiveComparison()
+        .isEqualTo(new ShardReply.Completed(RowBatch.EMPTY, "COMMIT", 0, List.of(), 9));
+  }
+
+  private static ByteBuf parseHex(String hex) {
+    return Unpooled.wrappedBuffer(ByteBufUtil.decodeHexDump(hex));
+  }
+
+  private <T> void checkRoundTrips(
+      Class<T> type, BiConsumer<ByteBuf, T> encoder, Function<ByteBuf, Object> decoder) {
+    for (int index = 0; index < 500; index++) {
+      T expected = messages.createMessage(type);
+      // The second message refers to the dictionary entries of the first.
+      for (int repetition = 0; repetition < 2; repetition++) {
+        ByteBuf buffer = Unpooled.buffer();
+        encoder.accept(buffer, expected);
+        assertThat(decoder.apply(buffer))
+            .usingRecursiveComparison()
+            .withEqualsForType(
+                (left, right) -> left.getFields().equals(right.getFields()), SqlException.class)
+            .withEqualsForType(
+                (left, right) ->
+                    Arrays.deepEquals(left.decodeRows().toArray(), right.decodeRows().toArray())
+                        && left.rowCount() == right.rowCount(),
+                RowBatch.class)
+            .isEqualTo(expected);
+        assertThat(buffer.isReadable()).isFalse();
+      }
+    }
+  }
+}
