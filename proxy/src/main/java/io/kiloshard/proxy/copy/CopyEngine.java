@@ -2,18 +2,23 @@ package io.kiloshard.proxy.copy;
 
 import static java.util.stream.Collectors.joining;
 
+import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.proxy.engine.PreparedQuery;
 import io.kiloshard.proxy.engine.QueryContext;
 import io.kiloshard.proxy.engine.QueryEngine;
+import io.kiloshard.sql.copy.CopyOptions;
 import io.kiloshard.sql.copy.CopyParser;
 import io.kiloshard.sql.copy.CopyStatement;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** Plans COPY FROM STDIN and COPY TO STDOUT. */
 public final class CopyEngine {
@@ -45,15 +50,21 @@ public final class CopyEngine {
             + " FROM "
             + quoteNames(name, ".");
     if (!copy.isInput()) {
-      return prepareOutput(engine, context, copy, query);
+      return prepareOutput(engine, context, copy, query)
+          .thenApply(
+              output -> {
+                checkRelation(context, copy, columns);
+                return output;
+              });
     }
     // The shard rejects unknown names, and reveals a stale catalog before the client sends data.
     return context
         .getGateway()
         .describeStatement(ShardStatement.of(ShardStatement.Access.READ, query))
         .thenApply(
-            _ ->
-                new CopyIn(
+            _ -> {
+                checkRelation(context, copy, columns);
+                return new CopyIn(
                     engine,
                     table.orElseThrow(
                         () ->
@@ -61,7 +72,43 @@ public final class CopyEngine {
                                 "COPY FROM into " + quoteNames(name, ".") + " is not supported",
                                 "Copy into a user table.")),
                     columns,
-                    copy.options()));
+                    copy.options());
+            });
+  }
+
+  /** Applies the rules that COPY has beyond those of a SELECT of the same {@code columns}. */
+  private static void checkRelation(QueryContext context, CopyStatement copy, List<String> columns) {
+    Catalog catalog = context.getGateway().getCatalog();
+    List<String> name = copy.tableName();
+    if (catalog.resolveView(name, context.getSearchPath()).isPresent()) {
+      throw new SqlException(
+              SqlState.WRONG_OBJECT_TYPE,
+              "cannot copy %s view \"%s\"".formatted(copy.isInput() ? "to" : "from", name.getLast()))
+          .withHint("Copy the view's tables, or use COPY (SELECT ...) TO.");
+    }
+    Table table = catalog.resolveTable(name, context.getSearchPath()).orElse(null);
+    if (table == null) {
+      return;
+    }
+    CopyOptions options = copy.options();
+    for (String columnName :
+        Stream.of(columns, options.forceNotNull(), options.forceNull(), options.forceQuote())
+            .flatMap(List::stream)
+            .toList()) {
+      Column column = table.findColumn(columnName).orElse(null);
+      String subject = "column \"" + columnName + "\" ";
+      if (column == null) {
+        throw new SqlException(SqlState.UNDEFINED_COLUMN, subject + "does not exist");
+      }
+      if (column.generation() == Column.Generation.COMPUTED) {
+        throw new SqlException(
+            SqlState.INVALID_COLUMN_REFERENCE, subject + "is a generated column");
+      }
+      if (!columns.contains(columnName)) {
+        throw new SqlException(
+            SqlState.INVALID_COLUMN_REFERENCE, subject + "is not referenced by COPY");
+      }
+    }
   }
 
   static String quoteNames(List<String> names, String separator) {

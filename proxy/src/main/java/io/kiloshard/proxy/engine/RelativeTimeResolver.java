@@ -35,13 +35,13 @@ public final class RelativeTimeResolver {
 
   private static final String INVALID_WORD = "kiloshard";
 
-  /** Returns one result for each probe, and then the text for each of the relative words. */
+  /** Returns one result for each probe, and then the text for each of the relative words. Unlike a date with hyphens, one without them may follow a time, as in '10:30 today'. */
   private static final String PROBE_QUERY =
 """
 SELECT (SELECT string_agg(coalesce(kiloshard.has_invalid_time(probe, $2)::int::text, '?'), '' ORDER BY position)
           FROM json_array_elements_text($1) WITH ORDINALITY p(probe, position)),
-       to_char(moment, ' YYYY-MM-DD HH24:MI:SS.USOF '), to_char(moment, ' YYYY-MM-DD '),
-       to_char(moment::date + 1, ' YYYY-MM-DD '), to_char(moment::date - 1, ' YYYY-MM-DD ')
+       to_char(moment, ' YYYY-MM-DD HH24:MI:SS.USOF '), to_char(moment, ' YYYYMMDD '),
+       to_char(moment::date + 1, ' YYYYMMDD '), to_char(moment::date - 1, ' YYYYMMDD ')
   FROM CAST($3 AS timestamptz) moment""";
 
   private final QueryContext context;

@@ -188,7 +188,7 @@ final class QueryProtocol {
             Futures.callSafely(
                     () ->
                         executeSimpleStatement(
-                            statements.get(index), index == statements.size() - 1))
+                            statements.get(index), index, statements.size()))
                 .exceptionally(
                     failure -> {
                       throw locateInQuery(SqlException.from(failure), sql, index);
@@ -207,7 +207,9 @@ final class QueryProtocol {
         'P', Integer.toString(query.codePointCount(0, startOffset) + Integer.parseInt(position)));
   }
 
-  private CompletableFuture<Void> executeSimpleStatement(StatementText text, boolean isLast) {
+  private CompletableFuture<Void> executeSimpleStatement(StatementText text, int index, int statementCount) {
+    boolean isLast = index == statementCount - 1;
+    var position = statementCount == 1 ? StatementPosition.LAST : StatementPosition.IN_QUERY;
     activity.startStatement(text.sql());
     return session
         .prepareStatement(text, NO_TYPES)
@@ -219,7 +221,7 @@ final class QueryProtocol {
               Portal portal = session.bindPortal("", statement, selectSimpleFormat(text));
               return portal
                   .execute(
-                      Long.MAX_VALUE, isLast ? StatementPosition.LAST : StatementPosition.IN_QUERY)
+                      Long.MAX_VALUE, position)
                   .thenCompose(
                       result -> {
                         if (statement.returnsRows()) {

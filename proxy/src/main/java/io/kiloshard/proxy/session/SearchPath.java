@@ -3,6 +3,8 @@ package io.kiloshard.proxy.session;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.proxy.engine.merge.Results;
@@ -63,6 +65,16 @@ final class SearchPath {
     // The query must see the transaction's own DDL, but must not take its snapshot.
     return (gateway.hasWritten() ? gateway : gateway.withoutTransaction())
         .executeOnAnyShard(LIST_SCHEMAS)
+        .exceptionally(
+            failure -> {
+              SqlException error = SqlException.from(failure);
+              // current_schemas creates the temporary schema if that comes first.
+              throw error.hasSqlState(SqlState.INSUFFICIENT_PRIVILEGE)
+                  ? SqlException.unsupported(
+                      "a search_path that starts with pg_temp is not supported",
+                      "Remove pg_temp from search_path, or list it last.")
+                  : error;
+            })
         .thenCompose(result -> Results.collectRows(result, Integer.MAX_VALUE))
         .thenApply(
             result ->

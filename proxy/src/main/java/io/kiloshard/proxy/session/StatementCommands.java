@@ -52,12 +52,23 @@ final class StatementCommands {
             expressions ->
                 session.prepareStatement(
                     StatementText.parseStatement(command.sql()),
-                    expressions.getDescription().parameterTypes()))
+                    clearUnknownTypes(command, expressions.getDescription().parameterTypes())))
         .thenApply(
             statement -> {
               session.getStatements().addStatement(command.name(), statement);
               return "PREPARE";
             });
+  }
+
+  /** The type "unknown" is inferred from the statement, whereas a select list makes it text. */
+  private static int[] clearUnknownTypes(Command.Prepare command, int[] types) {
+    return IntStream.range(0, types.length)
+        .map(
+            index ->
+                Lexer.tokenize(command.typeNames().get(index)).getLast().is("unknown")
+                    ? TypeOids.UNSPECIFIED
+                    : types[index])
+        .toArray();
   }
 
   /** Text can lose digits or a time zone, but a user-defined type's binary form may hold OIDs. */

@@ -2,9 +2,9 @@ package io.kiloshard.proxy.session;
 
 /** Where a statement stands among those that share an implicit transaction. */
 public enum StatementPosition {
-  /** The end of the Query message, or Sync, comes next. */
+  /** The only statement of a Query message, or the last before Sync. */
   LAST,
-  /** Another statement of the same Query message follows. */
+  /** One of several statements of a Query message. */
   IN_QUERY,
   /** A message other than Sync follows the Execute. */
   IN_PIPELINE

@@ -95,14 +95,16 @@ final class CopyOptionsBuilder {
       return Header.PRESENT;
     }
     String value = removeText("header", "false").toLowerCase(Locale.ROOT);
-    if (isInput && value.equals("match")) {
-      return Header.MATCH;
+    if (value.equals("match") && !isInput) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED, "cannot use \"match\" with HEADER in COPY TO");
     }
     return switch (value) {
+      case "match" -> Header.MATCH;
       case "true", "on", "1" -> Header.PRESENT;
       case "false", "off", "0" -> Header.ABSENT;
       default ->
-          throw createValueError("COPY header must be a Boolean value, or \"match\" in COPY FROM");
+          throw new SqlException(SqlState.SYNTAX_ERROR, "header requires a Boolean value or \"match\"");
     };
   }
 

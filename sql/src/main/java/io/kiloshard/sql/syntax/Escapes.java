@@ -2,6 +2,7 @@ package io.kiloshard.sql.syntax;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.kiloshard.core.error.SqlState;
 import java.io.ByteArrayOutputStream;
 
 /** Decodes the escape sequences of {@code E'…'} and {@code U&'…'} tokens. */
@@ -29,7 +30,13 @@ final class Escapes {
         bytes.write(Integer.parseInt(content, digitStart, digitEnd, radix));
         index = digitEnd;
       } else if (escape == 'u' || escape == 'U') {
-        index = appendCodePoint(pendingText, content, index, escape == 'u' ? 4 : 8, tokenStart);
+        int digitCount = escape == 'u' ? 4 : 8;
+        if (findDigitEnd(content, index, index + digitCount, 16) != index + digitCount) {
+          // The same mistake in a U&'…' token is a syntax error.
+          throw Lexer.createSyntaxError("invalid Unicode escape", tokenStart)
+              .withField('C', SqlState.INVALID_ESCAPE_SEQUENCE);
+        }
+        index = appendCodePoint(pendingText, content, index, digitCount, tokenStart);
       } else {
         int controlIndex = "bfnrt".indexOf(escape);
         pendingText.append(controlIndex < 0 ? escape : "\b\f\n\r\t".charAt(controlIndex));
