@@ -29,6 +29,10 @@ class EdgeCaseStatementTest {
         CREATE TABLE parcels (id int PRIMARY KEY, label text,
           weight int GENERATED ALWAYS AS (id * 3) STORED) WITH (shard_key = 'id')""",
         "INSERT INTO parcels SELECT n, 'p' || n FROM generate_series(1, 20) n",
+        """
+        CREATE TABLE excluded (id int PRIMARY KEY, size int, line bigint GENERATED ALWAYS AS IDENTITY,
+          area int GENERATED ALWAYS AS (size * size) STORED) WITH (reference = true)""",
+        "INSERT INTO excluded VALUES (1, 2)",
         "CREATE VIEW labels AS SELECT label FROM parcels",
         "PREPARE find_parcel(unknown, int) AS SELECT label FROM parcels WHERE id = $1 + $2");
   }
@@ -73,6 +77,22 @@ class EdgeCaseStatementTest {
                     .unwrap(PGConnection.class)
                     .getCopyAPI()
                     .copyOut(sql, new StringWriter()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE excluded SET area = DEFAULT, size = size + 1",
+        "INSERT INTO excluded AS e VALUES (1, 7) ON CONFLICT (id) DO UPDATE SET size = excluded.size, area = DEFAULT"
+      })
+  void referenceWriteReachesEveryCopy(String sql) throws SQLException {
+    schema.executeOnBoth(sql);
+    schema.assertSameRows("SELECT p.id, e.size, e.area FROM parcels p, excluded e ORDER BY 1");
+  }
+
+  @Test
+  void newIdentityValueInReferenceRowIsRefused() {
+    Sql.assertSqlState("0A000", schema.getClusterConnection(), "UPDATE excluded SET line = DEFAULT");
   }
 
   @Test
