@@ -44,6 +44,40 @@ and most transfers were waiting for an account lock instead. Since then, half of
 no lock, and `--roles` can direct all faults at the request path. A 20 s run cannot be expected to
 find such a defect; `CommitSimulationTest` covers it in every build.
 
+## Isolation (P7)
+
+The first checker accepted a partly visible transaction, because the promises did. It also let the
+copies of a reference row differ. Both exceptions are gone, and two workloads were added.
+
+| Option for "no statement sees half" | Why not |
+|---|---|
+| Transfers and a constant sum | Only a read of all accounts can be checked. Point reads, cached pages and "seen here, so visible there" cannot |
+| Record each transaction's writes, and search for dependency cycles | The writes of a transaction with an unknown outcome are unknown too |
+| One version for each group of rows | Chosen. Any two rows of a group must agree, in one result and across real time |
+
+The writer also rotates the group's sort keys, so the table's keys are always 0 to 2,047. That makes a sum
+and every OFFSET page constant, although rows cross the offset. Some groups span two tables with one row
+each, because a rule that looks at each table alone would pass those. A REPEATABLE READ transaction
+must also be one instant: it holds no write that started after its first statement, it holds all that
+ended before its newest write started, and any two snapshots are ordered.
+
+For locks, the client reads a counter and writes the next value under one of eight kinds of lock on another
+key. The counter's existing check finds a lost update.
+
+On the release (635fd07), 20 s without faults on 4 shards gave 2,972 violations in 221,997 operations:
+
+| Kind | Count |
+|---|--:|
+| Lost updates under an advisory lock, FOR UPDATE, UPDATE, a reference row lock, and that lock through a join | 76, 96, 83, 63, 288 |
+| A statement with two versions of one group, in 13 of the 18 read forms | 583 |
+| A wrong sum, OFFSET page or sorted page | 471 |
+| A page with some entries of a transfer | 337 |
+| A read older than an earlier read | 11 |
+| REPEATABLE READ refused | 964 |
+
+As a control, it ran on one shard, where no violation was expected. That guess was wrong: a subquery and
+a self-join saw two versions of a single-shard transaction, since each step of a plan had its own snapshot.
+
 ## What it found
 
 | Defect | Found by | Fix |

@@ -6,19 +6,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
-/** Checks that the operations of {@link CounterWorkload} on one counter are linearizable. */
+/** Checks that the operations on one counter are linearizable. */
 final class CounterChecker {
   /** The claim of a result row that the increment with {@code token} produced a value. */
   private record Version(Observation observation, long token) {}
 
-  private final boolean hasMonotonicReads;
   private final Consumer<String> report;
   private final Map<Long, Operation> incrementsByToken = new HashMap<>();
   private final List<Observation> observations = new ArrayList<>();
   private final List<Version> versions = new ArrayList<>();
 
-  CounterChecker(boolean hasMonotonicReads, Consumer<String> report) {
-    this.hasMonotonicReads = hasMonotonicReads;
+  CounterChecker(Consumer<String> report) {
     this.report = report;
   }
 
@@ -75,12 +73,8 @@ final class CounterChecker {
   }
 
   private void checkRealTimeOrder() {
-    List<Observation> lowerBounds =
-        observations.stream()
-            .filter(observation -> hasMonotonicReads || isIncrement(observation))
-            .toList();
     Observation.pairWithPredecessors(
-        lowerBounds,
+        observations,
         observations,
         (earlier, later) -> {
           if (later.value() < earlier.value() + (isIncrement(later) ? 1 : 0)) {
@@ -90,6 +84,6 @@ final class CounterChecker {
   }
 
   private static boolean isIncrement(Observation observation) {
-    return observation.operation().type() == OperationType.INCREMENT;
+    return observation.operation().type() != OperationType.READ_COUNTERS;
   }
 }

@@ -99,14 +99,10 @@ final class CounterWorkload implements Workload {
 
   @Override
   public void checkHistory(History history, Consumer<Violation> violations) {
-    // The copies of a reference row commit one after another, so only an acknowledgement, and not
-    // another read, proves that every copy has a value.
-    boolean hasMonotonicReads = table != CounterTable.REFERENCE;
     var checkers = new HashMap<Long, CounterChecker>();
     Function<Long, CounterChecker> createChecker =
         key ->
             new CounterChecker(
-                hasMonotonicReads,
                 text ->
                     violations.accept(
                         new Violation(Promise.P2_WRITES, "counter " + key + ": " + text)));

@@ -27,6 +27,10 @@ record Operation(
     UNKNOWN
   }
 
+  Operation withStartNanos(long nanos) {
+    return new Operation(type, arguments, nanos, endNanos, outcome, rows, error);
+  }
+
   boolean isAcknowledged() {
     return outcome == Outcome.ACKNOWLEDGED;
   }

@@ -1,13 +1,18 @@
 package io.kiloshard.bench.verify;
 
 import io.kiloshard.bench.data.Endpoint;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -86,6 +91,56 @@ final class RecordingClient implements AutoCloseable {
       mayCommit = connection.getAutoCommit();
       return statement.execute() ? readRows(statement.getResultSet()) : List.of();
     }
+  }
+
+  /** Runs a query with bigint columns, which pgjdbc then always requests as text. */
+  List<long[]> executeUnprepared(String sql) throws SQLException {
+    try (Statement statement = getConnection().createStatement()) {
+      return readRows(statement.executeQuery(sql));
+    }
+  }
+
+  /** Runs a statement and ignores its result. */
+  void executeCommand(String sql) throws SQLException {
+    Connection connection = getConnection();
+    try (Statement statement = connection.createStatement()) {
+      mayCommit = connection.getAutoCommit();
+      statement.execute(sql);
+    }
+  }
+
+  /** Releases the advisory locks of the last operation's session, or else ends that session. */
+  void releaseSessionLocks() {
+    Connection connection = connections.get(endpoint);
+    if (connection != null) {
+      try (Statement statement = connection.createStatement()) {
+        statement.execute("SELECT pg_advisory_unlock_all()");
+      } catch (SQLException e) {
+        closeAfterError(connection, e);
+      }
+    }
+  }
+
+  long getElapsedNanos() {
+    return history.getElapsedNanos();
+  }
+
+  List<long[]> copyOut(String sql) throws SQLException {
+    Connection connection = getConnection();
+    var output = new StringWriter();
+    try {
+      connection.unwrap(PGConnection.class).getCopyAPI().copyOut(sql, output);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } catch (SQLException e) {
+      closeAfterError(connection, e);
+      throw e;
+    }
+    return output
+        .toString()
+        .lines()
+        .map(line -> Arrays.stream(line.split("\t", -1)).mapToLong(Long::parseLong).toArray())
+        .toList();
   }
 
   List<long[]> copyIn(String sql, String data) throws SQLException {

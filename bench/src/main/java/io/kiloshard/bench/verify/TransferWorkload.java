@@ -2,6 +2,7 @@ package io.kiloshard.bench.verify;
 
 import io.kiloshard.bench.verify.Violation.Promise;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
@@ -110,14 +111,18 @@ final class TransferWorkload implements Workload {
         .listOperations(OperationType.TRANSFER)
         .forEach(transfer -> transfersById.put(transfer.arguments()[0], transfer));
     var visibleIds = new HashSet<Long>();
+    var rowCountsById = new HashMap<Long, List<Observation>>();
     for (Operation read : history.listAcknowledged(OperationType.READ_TRANSFER)) {
+      long id = read.arguments()[0];
       read.rows().forEach(row -> visibleIds.add(row[0]));
-      checkEntries(
-          Objects.requireNonNull(transfersById.get(read.arguments()[0])),
-          read,
-          read.rows(),
-          report);
+      checkEntries(Objects.requireNonNull(transfersById.get(id)), read, read.rows(), report);
+      rowCountsById
+          .computeIfAbsent(id, _ -> new ArrayList<>())
+          .add(new Observation(read, read.rows().size()));
     }
+    rowCountsById.forEach(
+        (id, rowCounts) ->
+            checkIsolation(Objects.requireNonNull(transfersById.get(id)), rowCounts, violations));
     for (Operation read : history.listAcknowledged(OperationType.READ_FINAL_ENTRIES)) {
       Map<Long, List<long[]>> entriesById =
           read.rows().stream().collect(Collectors.groupingBy(row -> row[0]));
@@ -139,6 +144,25 @@ final class TransferWorkload implements Workload {
         }
       }
     }
+  }
+
+  /** P7: a read returns all entries of a transfer or none, and never none after all. */
+  private static void checkIsolation(
+      Operation transfer, List<Observation> rowCounts, Consumer<Violation> violations) {
+    Consumer<String> report = text -> violations.accept(new Violation(Promise.P7_ISOLATION, text));
+    for (Observation rowCount : rowCounts) {
+      if (rowCount.value() > 0 && rowCount.value() < transfer.arguments().length - 1) {
+        report.accept("partial transfer: row count " + rowCount + " of " + transfer);
+      }
+    }
+    Observation.pairWithPredecessors(
+        rowCounts,
+        rowCounts,
+        (earlier, later) -> {
+          if (later.value() == 0 && earlier.value() > 0) {
+            report.accept("transfer disappeared: row count " + later + " follows " + earlier);
+          }
+        });
   }
 
   private static void checkEntries(

@@ -12,7 +12,7 @@ import java.util.regex.Pattern;
 
 /** The totals and violations of all rounds so far. Its fields are the JSON output. */
 public final class VerificationReport {
-  private static final int MAX_EXAMPLES_PER_PROMISE = 5;
+  private static final int MAX_EXAMPLES_PER_KIND = 2;
 
   /** Lost connections, rollbacks, unavailability, shutdowns, and lock or idle timeouts. */
   private static final List<String> EXPECTED_SQL_STATE_PREFIXES =
@@ -26,10 +26,12 @@ public final class VerificationReport {
   private final Map<Operation.Outcome, Long> outcomeCounts = new EnumMap<>(Operation.Outcome.class);
   private final Map<OperationType, Long> maxLatencyMillis = new EnumMap<>(OperationType.class);
   private final Map<String, Long> errorCounts = new TreeMap<>();
+  private final Map<String, Map<OperationType, Long>> errorTypeCounts = new TreeMap<>();
   private final Map<String, Long> faultCounts = new ConcurrentSkipListMap<>();
   private final Map<String, Long> topologyChangeCounts = new ConcurrentSkipListMap<>();
   private final Map<Violation.Promise, Long> violationCounts =
       new EnumMap<>(Violation.Promise.class);
+  private final Map<String, Long> violationKindCounts = new TreeMap<>();
   private final List<Violation> violations = new ArrayList<>();
 
   static boolean isExpectedError(String sqlState, String message) {
@@ -53,6 +55,7 @@ public final class VerificationReport {
     }
     String sqlState = error.substring(0, error.indexOf(' '));
     errorCounts.merge(sqlState, 1L, Long::sum);
+    errorTypeCounts.computeIfAbsent(sqlState, _ -> new TreeMap<>()).merge(operation.type(), 1L, Long::sum);
     if (!isExpectedError(sqlState, error)) {
       addViolation(
           new Violation(
@@ -69,7 +72,8 @@ public final class VerificationReport {
   }
 
   void addViolation(Violation violation) {
-    if (violationCounts.merge(violation.promise(), 1L, Long::sum) <= MAX_EXAMPLES_PER_PROMISE) {
+    violationCounts.merge(violation.promise(), 1L, Long::sum);
+    if (violationKindCounts.merge(violation.getKind(), 1L, Long::sum) <= MAX_EXAMPLES_PER_KIND) {
       violations.add(violation);
     }
   }
@@ -90,10 +94,10 @@ public final class VerificationReport {
                 "Outcomes:          " + outcomeCounts,
                 "Acknowledged:      " + acknowledgedCounts,
                 "Max latency (ms):  " + maxLatencyMillis,
-                "Errors:            " + errorCounts,
+                "Errors:            " + errorTypeCounts,
                 "Faults:            " + faultCounts,
                 "Topology changes:  " + topologyChangeCounts,
-                "Violations:        " + violationCounts));
+                "Violations:        " + violationKindCounts));
     violations.forEach(violation -> lines.add("  " + violation));
     lines.add(formatSummary());
     return String.join(System.lineSeparator(), lines);

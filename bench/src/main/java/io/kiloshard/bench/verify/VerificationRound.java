@@ -52,7 +52,10 @@ public final class VerificationRound {
                 new TransferWorkload(),
                 new SchemaWorkload(),
                 new PagingWorkload(usesGlobalIndex),
-                new StaticQueryWorkload()));
+                new StaticQueryWorkload(),
+                new LockWorkload(),
+                new VersionWorkload(false),
+                new VersionWorkload(true)));
     for (var table : CounterWorkload.CounterTable.values()) {
       workloads.add(new CounterWorkload(table));
     }

@@ -9,7 +9,13 @@ public record Violation(Promise promise, String description) {
     P3_TRANSACTIONS,
     P4_PAGING,
     P5_ANSWERS,
-    P6_FAULTS
+    P6_FAULTS,
+    P7_ISOLATION
+  }
+
+  /** Returns the promise and the description up to its first colon, without numbers. */
+  String getKind() {
+    return promise + ": " + description.replaceAll("(?s):.*| ?\\[.*| \\d+.*", "");
   }
 
   @Override
