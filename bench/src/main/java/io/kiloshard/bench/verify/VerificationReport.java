@@ -55,7 +55,9 @@ public final class VerificationReport {
     }
     String sqlState = error.substring(0, error.indexOf(' '));
     errorCounts.merge(sqlState, 1L, Long::sum);
-    errorTypeCounts.computeIfAbsent(sqlState, _ -> new TreeMap<>()).merge(operation.type(), 1L, Long::sum);
+    errorTypeCounts
+        .computeIfAbsent(sqlState, _ -> new TreeMap<>())
+        .merge(operation.type(), 1L, Long::sum);
     if (!isExpectedError(sqlState, error)) {
       addViolation(
           new Violation(

@@ -63,27 +63,29 @@ public final class CopyEngine {
         .describeStatement(ShardStatement.of(ShardStatement.Access.READ, query))
         .thenApply(
             _ -> {
-                checkRelation(context, copy, columns);
-                return new CopyIn(
-                    engine,
-                    table.orElseThrow(
-                        () ->
-                            SqlException.unsupported(
-                                "COPY FROM into " + quoteNames(name, ".") + " is not supported",
-                                "Copy into a user table.")),
-                    columns,
-                    copy.options());
+              checkRelation(context, copy, columns);
+              return new CopyIn(
+                  engine,
+                  table.orElseThrow(
+                      () ->
+                          SqlException.unsupported(
+                              "COPY FROM into " + quoteNames(name, ".") + " is not supported",
+                              "Copy into a user table.")),
+                  columns,
+                  copy.options());
             });
   }
 
   /** Applies the rules that COPY has beyond those of a SELECT of the same {@code columns}. */
-  private static void checkRelation(QueryContext context, CopyStatement copy, List<String> columns) {
+  private static void checkRelation(
+      QueryContext context, CopyStatement copy, List<String> columns) {
     Catalog catalog = context.getGateway().getCatalog();
     List<String> name = copy.tableName();
     if (catalog.resolveView(name, context.getSearchPath()).isPresent()) {
       throw new SqlException(
               SqlState.WRONG_OBJECT_TYPE,
-              "cannot copy %s view \"%s\"".formatted(copy.isInput() ? "to" : "from", name.getLast()))
+              "cannot copy %s view \"%s\""
+                  .formatted(copy.isInput() ? "to" : "from", name.getLast()))
           .withHint("Copy the view's tables, or use COPY (SELECT ...) TO.");
     }
     Table table = catalog.resolveTable(name, context.getSearchPath()).orElse(null);

@@ -35,7 +35,10 @@ public final class RelativeTimeResolver {
 
   private static final String INVALID_WORD = "kiloshard";
 
-  /** Returns one result for each probe, and then the text for each of the relative words. Unlike a date with hyphens, one without them may follow a time, as in '10:30 today'. */
+  /**
+   * Returns one result for each probe, and then the text for each of the relative words. Unlike a
+   * date with hyphens, one without them may follow a time, as in '10:30 today'.
+   */
   private static final String PROBE_QUERY =
 """
 SELECT (SELECT string_agg(coalesce(kiloshard.has_invalid_time(probe, $2)::int::text, '?'), '' ORDER BY position)

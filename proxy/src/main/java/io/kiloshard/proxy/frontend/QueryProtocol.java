@@ -175,7 +175,7 @@ final class QueryProtocol {
         .thenCompose(
             statements ->
                 statements.size() == 1
-                    ? executeSimpleStatement(statements.getFirst(), true)
+                    ? executeSimpleStatement(statements.getFirst(), 0, 1)
                     : QuerySyntax.checkQuery(session, sql, statements)
                         .thenCompose(_ -> executeStatements(sql, statements)));
   }
@@ -186,9 +186,7 @@ final class QueryProtocol {
         IntStream.range(0, statements.size()).boxed().toList(),
         index ->
             Futures.callSafely(
-                    () ->
-                        executeSimpleStatement(
-                            statements.get(index), index, statements.size()))
+                    () -> executeSimpleStatement(statements.get(index), index, statements.size()))
                 .exceptionally(
                     failure -> {
                       throw locateInQuery(SqlException.from(failure), sql, index);
@@ -207,7 +205,8 @@ final class QueryProtocol {
         'P', Integer.toString(query.codePointCount(0, startOffset) + Integer.parseInt(position)));
   }
 
-  private CompletableFuture<Void> executeSimpleStatement(StatementText text, int index, int statementCount) {
+  private CompletableFuture<Void> executeSimpleStatement(
+      StatementText text, int index, int statementCount) {
     boolean isLast = index == statementCount - 1;
     var position = statementCount == 1 ? StatementPosition.LAST : StatementPosition.IN_QUERY;
     activity.startStatement(text.sql());
@@ -220,8 +219,7 @@ final class QueryProtocol {
               }
               Portal portal = session.bindPortal("", statement, selectSimpleFormat(text));
               return portal
-                  .execute(
-                      Long.MAX_VALUE, position)
+                  .execute(Long.MAX_VALUE, position)
                   .thenCompose(
                       result -> {
                         if (statement.returnsRows()) {

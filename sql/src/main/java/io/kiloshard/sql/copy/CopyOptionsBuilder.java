@@ -104,7 +104,8 @@ final class CopyOptionsBuilder {
       case "true", "on", "1" -> Header.PRESENT;
       case "false", "off", "0" -> Header.ABSENT;
       default ->
-          throw new SqlException(SqlState.SYNTAX_ERROR, "header requires a Boolean value or \"match\"");
+          throw new SqlException(
+              SqlState.SYNTAX_ERROR, "header requires a Boolean value or \"match\"");
     };
   }
 

@@ -32,7 +32,17 @@ class VerifyTest {
       assertThat(report.get("fault_counts")).isNotEmpty();
       assertThat(report.get("acknowledged_counts").fieldNames())
           .toIterable()
-          .contains("NEXT_IDS", "INCREMENT", "TRANSFER", "INSERT_ROW", "SCAN_ROWS", "STATIC_QUERY", "LOCKED_INCREMENT", "WRITE_GROUP", "READ_VERSIONS", "READ_SNAPSHOT");
+          .contains(
+              "NEXT_IDS",
+              "INCREMENT",
+              "TRANSFER",
+              "INSERT_ROW",
+              "SCAN_ROWS",
+              "STATIC_QUERY",
+              "LOCKED_INCREMENT",
+              "WRITE_GROUP",
+              "READ_VERSIONS",
+              "READ_SNAPSHOT");
     }
   }
 

@@ -92,7 +92,8 @@ class EdgeCaseStatementTest {
 
   @Test
   void newIdentityValueInReferenceRowIsRefused() {
-    Sql.assertSqlState("0A000", schema.getClusterConnection(), "UPDATE excluded SET line = DEFAULT");
+    Sql.assertSqlState(
+        "0A000", schema.getClusterConnection(), "UPDATE excluded SET line = DEFAULT");
   }
 
   @Test
