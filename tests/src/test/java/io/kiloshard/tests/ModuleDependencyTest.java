@@ -4,6 +4,7 @@ import static com.tngtech.archunit.base.DescribedPredicate.not;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
@@ -11,6 +12,7 @@ import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ModuleDependencyTest {
   private static final JavaClasses CLASSES =
@@ -44,6 +46,12 @@ class ModuleDependencyTest {
         .dependOnClassesThat(
             resideInAPackage("io.kiloshard..").and(not(resideInAnyPackage(allowedPackages))))
         .check(CLASSES);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"agent"})
+  void hasNoPackageCycle(String module) {
+    slices().matching("io.kiloshard." + module + ".(*)..").should().beFreeOfCycles().check(CLASSES);
   }
 
   @Test

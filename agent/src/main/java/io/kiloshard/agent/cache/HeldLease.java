@@ -1,6 +1,6 @@
 package io.kiloshard.agent.cache;
 
-import io.kiloshard.agent.execution.CommitCounter;
+import io.kiloshard.agent.durability.CommitCounter;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.ChangeBatch;
 import java.util.HashMap;

@@ -4,6 +4,7 @@ import io.kiloshard.agent.cache.ShardPublisher;
 import io.kiloshard.agent.move.ChangeStream.SnapshotReader;
 import io.kiloshard.agent.move.TableChecksums.Difference;
 import io.kiloshard.agent.ownership.BucketGate;
+import io.kiloshard.agent.ownership.Ownership;
 import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.agent.schema.ShardSchema;

@@ -1,6 +1,6 @@
 package io.kiloshard.agent.move;
 
-import io.kiloshard.agent.execution.AgentLoad.StatementCounts;
+import io.kiloshard.agent.server.AgentLoad.StatementCounts;
 import java.util.function.Supplier;
 
 /**

@@ -1,7 +1,7 @@
 package io.kiloshard.agent.move;
 
 import io.kiloshard.agent.backend.BackendProfile;
-import io.kiloshard.agent.move.Ownership.Release;
+import io.kiloshard.agent.ownership.Ownership.Release;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.ShardDatabase;
 import io.kiloshard.core.error.SqlException;

@@ -1,12 +1,12 @@
 package io.kiloshard.agent.move;
 
 import io.kiloshard.agent.cache.ShardPublisher;
-import io.kiloshard.agent.execution.CommitMarker;
+import io.kiloshard.agent.durability.CommitMarker;
+import io.kiloshard.agent.ownership.Ownership;
 import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.json.Json;
 import io.kiloshard.core.routing.RoutingTable;
-import io.kiloshard.core.shard.InitializeShard;
 import io.kiloshard.core.shard.MoveAttempt;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
@@ -30,14 +30,6 @@ public final class OwnershipStore {
   /** Stores the moves of {@code table} that a disk has missed. The shard must not be serving. */
   public static void adoptMoves(Connection connection, RoutingTable table) throws SQLException {
     writeRecord(connection, readRecord(connection).adoptMoves(table));
-  }
-
-  public static void insertInitialRecord(Connection connection, InitializeShard request)
-      throws SQLException {
-    Queries.execute(
-        connection,
-        "INSERT INTO kiloshard.ownership (document) VALUES (convert_from(?, 'UTF8'))",
-        Json.encode(Ownership.createInitial(request.shard().id(), request.buckets())));
   }
 
   Ownership getOwnership() {

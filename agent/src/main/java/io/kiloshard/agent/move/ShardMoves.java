@@ -1,6 +1,7 @@
 package io.kiloshard.agent.move;
 
-import io.kiloshard.agent.move.Ownership.Release;
+import io.kiloshard.agent.ownership.Ownership;
+import io.kiloshard.agent.ownership.Ownership.Release;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.ShardRuntime;

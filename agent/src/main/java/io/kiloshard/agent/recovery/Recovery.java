@@ -1,9 +1,9 @@
 package io.kiloshard.agent.recovery;
 
-import io.kiloshard.agent.execution.RuntimeIsolationHost;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.agent.runtime.TransactionControl;
+import io.kiloshard.agent.transaction.RuntimeIsolationHost;
 import io.kiloshard.core.concurrent.PeriodicTask;
 import java.util.List;
 

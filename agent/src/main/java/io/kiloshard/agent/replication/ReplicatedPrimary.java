@@ -1,9 +1,9 @@
 package io.kiloshard.agent.replication;
 
-import io.kiloshard.agent.execution.ShardExecutor;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.ShardRuntime;
+import io.kiloshard.agent.server.ShardExecutor;
 import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;

@@ -1,6 +1,6 @@
 package io.kiloshard.agent.schema;
 
-import io.kiloshard.agent.move.OwnershipStore;
+import io.kiloshard.agent.ownership.Ownership;
 import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.error.SqlException;
@@ -34,7 +34,7 @@ public final class ShardSchema {
           "INSERT INTO kiloshard.catalog VALUES (?, convert_from(?, 'UTF8'))",
           request.catalog().version(),
           Json.encode(request.catalog()));
-      OwnershipStore.insertInitialRecord(connection, request);
+      insertInitialOwnership(connection, request);
     }
     checkIdentity(connection, request.shard());
     connection.commit();
@@ -112,5 +112,13 @@ public final class ShardSchema {
         connection,
         Boolean.class,
         "SELECT EXISTS (SELECT FROM pg_namespace WHERE nspname = 'kiloshard')");
+  }
+
+  private static void insertInitialOwnership(Connection connection, InitializeShard request)
+      throws SQLException {
+    Queries.execute(
+        connection,
+        "INSERT INTO kiloshard.ownership (document) VALUES (convert_from(?, 'UTF8'))",
+        Json.encode(Ownership.createInitial(request.shard().id(), request.buckets())));
   }
 }

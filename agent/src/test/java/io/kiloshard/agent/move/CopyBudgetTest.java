@@ -3,7 +3,7 @@ package io.kiloshard.agent.move;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import io.kiloshard.agent.execution.AgentLoad.StatementCounts;
+import io.kiloshard.agent.server.AgentLoad.StatementCounts;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 

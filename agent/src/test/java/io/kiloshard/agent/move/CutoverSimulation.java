@@ -2,8 +2,9 @@ package io.kiloshard.agent.move;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kiloshard.agent.move.Ownership.Release;
 import io.kiloshard.agent.ownership.BucketGate;
+import io.kiloshard.agent.ownership.Ownership;
+import io.kiloshard.agent.ownership.Ownership.Release;
 import io.kiloshard.core.json.Json;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.MoveAttempt;

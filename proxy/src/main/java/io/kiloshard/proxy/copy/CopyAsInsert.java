@@ -6,7 +6,7 @@ import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.proxy.engine.QueryContext;
-import io.kiloshard.proxy.gateway.Futures;
+import io.kiloshard.proxy.transport.Futures;
 import java.util.Arrays;
 import java.util.List;
 import java.util.StringJoiner;

@@ -6,7 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.kiloshard.core.catalog.Column;
 import io.kiloshard.proxy.engine.QueryContext;
 import io.kiloshard.proxy.engine.RelativeTimeResolver;
-import io.kiloshard.proxy.gateway.Futures;
+import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.sql.rewrite.RelativeWords;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;

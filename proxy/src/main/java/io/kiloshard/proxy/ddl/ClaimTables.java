@@ -5,7 +5,7 @@ import io.kiloshard.core.catalog.GlobalUniqueKey;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.shard.Result;
-import io.kiloshard.proxy.gateway.Futures;
+import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.proxy.unique.ClaimStore;
 import io.kiloshard.sql.ddl.DdlStatement;
 import io.kiloshard.sql.ddl.ObjectKind;

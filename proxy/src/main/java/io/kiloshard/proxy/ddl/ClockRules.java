@@ -1,7 +1,7 @@
 package io.kiloshard.proxy.ddl;
 
 import io.kiloshard.core.error.SqlException;
-import io.kiloshard.proxy.gateway.Futures;
+import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.sql.ddl.CheckTime;
 import io.kiloshard.sql.rewrite.RelativeWords;
 import io.kiloshard.sql.syntax.Lexer;

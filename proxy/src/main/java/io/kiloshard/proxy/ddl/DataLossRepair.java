@@ -8,7 +8,7 @@ import io.kiloshard.core.routing.RoutingTable;
 import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement;
-import io.kiloshard.proxy.gateway.Futures;
+import io.kiloshard.proxy.transport.Futures;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;

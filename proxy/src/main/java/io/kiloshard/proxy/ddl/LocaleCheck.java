@@ -6,7 +6,7 @@ import io.kiloshard.core.config.DatabaseLocale;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.Result;
-import io.kiloshard.proxy.gateway.Futures;
+import io.kiloshard.proxy.transport.Futures;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -11,7 +11,7 @@ import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.proxy.engine.QueryContext;
-import io.kiloshard.proxy.gateway.Futures;
+import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.sql.ddl.BackfillTime;
 import io.kiloshard.sql.ddl.CheckTime;
 import io.kiloshard.sql.ddl.DdlStatement;

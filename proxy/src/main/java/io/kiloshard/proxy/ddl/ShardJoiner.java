@@ -7,7 +7,7 @@ import io.kiloshard.core.json.Json;
 import io.kiloshard.core.move.ExactText;
 import io.kiloshard.core.shard.InternalCall;
 import io.kiloshard.core.shard.Result;
-import io.kiloshard.proxy.gateway.Futures;
+import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.sql.ddl.CheckTime;
 import io.kiloshard.sql.ddl.SequenceRestarts;
 import java.nio.charset.StandardCharsets;

@@ -3,7 +3,7 @@ package io.kiloshard.proxy.engine;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.core.shard.StartTimes;
-import io.kiloshard.proxy.gateway.ShardGateway;
+import io.kiloshard.proxy.routing.ShardGateway;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;

@@ -11,7 +11,7 @@ import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.SortKey;
 import io.kiloshard.proxy.engine.paging.ScatterPlan;
-import io.kiloshard.proxy.gateway.ShardGateway;
+import io.kiloshard.proxy.routing.ShardGateway;
 import io.kiloshard.sql.plan.CacheablePage;
 import io.kiloshard.sql.plan.DistributedPlan;
 import io.kiloshard.sql.plan.Intermediate;

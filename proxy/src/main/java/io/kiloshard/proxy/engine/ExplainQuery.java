@@ -9,7 +9,7 @@ import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.proxy.engine.merge.Results;
-import io.kiloshard.proxy.gateway.StatementStatistics;
+import io.kiloshard.proxy.routing.StatementStatistics;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;

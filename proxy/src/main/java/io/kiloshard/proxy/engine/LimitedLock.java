@@ -3,7 +3,7 @@ package io.kiloshard.proxy.engine;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.pgwire.value.RowBatchBuilder;
-import io.kiloshard.proxy.gateway.Futures;
+import io.kiloshard.proxy.transport.Futures;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;

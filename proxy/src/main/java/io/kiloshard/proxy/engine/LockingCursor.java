@@ -8,7 +8,7 @@ import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.proxy.engine.merge.Results;
-import io.kiloshard.proxy.gateway.ShardResult;
+import io.kiloshard.proxy.routing.ShardResult;
 import io.kiloshard.sql.plan.DistributedPlan;
 import io.kiloshard.sql.plan.Merge;
 import io.kiloshard.sql.plan.Step;

@@ -6,7 +6,7 @@ import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
-import io.kiloshard.proxy.gateway.Futures;
+import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.sql.rewrite.RelativeWords;
 import java.util.Arrays;
 import java.util.List;

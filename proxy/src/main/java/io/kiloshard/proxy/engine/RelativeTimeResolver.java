@@ -13,7 +13,7 @@ import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.StartTimes;
-import io.kiloshard.proxy.gateway.ShardGateway;
+import io.kiloshard.proxy.routing.ShardGateway;
 import io.kiloshard.sql.rewrite.RelativeWords;
 import io.kiloshard.sql.syntax.Lexer;
 import java.util.Arrays;

@@ -11,7 +11,7 @@ import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.pgwire.value.RowComparator;
-import io.kiloshard.proxy.gateway.ShardGateway;
+import io.kiloshard.proxy.routing.ShardGateway;
 import io.kiloshard.sql.plan.ResultColumn;
 import io.kiloshard.sql.planner.ColumnDescriber;
 import io.kiloshard.sql.rewrite.ParameterCasts;

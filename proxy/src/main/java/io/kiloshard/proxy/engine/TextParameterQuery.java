@@ -6,7 +6,7 @@ import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement;
-import io.kiloshard.proxy.gateway.Futures;
+import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.sql.rewrite.RelativeWords;
 import io.kiloshard.sql.rewrite.TimeTextGuard.ParameterCast;
 import java.util.HashSet;

@@ -3,7 +3,7 @@ package io.kiloshard.proxy.frontend;
 import static java.util.Objects.requireNonNull;
 
 import io.kiloshard.core.shard.Result;
-import io.kiloshard.proxy.gateway.Futures;
+import io.kiloshard.proxy.transport.Futures;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;

@@ -1,7 +1,7 @@
 package io.kiloshard.proxy.frontend;
 
 import io.kiloshard.core.error.SqlException;
-import io.kiloshard.proxy.gateway.StatementStatistics;
+import io.kiloshard.proxy.routing.StatementStatistics;
 import io.kiloshard.proxy.session.Session;
 import io.kiloshard.sql.syntax.Lexer;
 import io.kiloshard.sql.syntax.Token;

@@ -7,7 +7,7 @@ import io.kiloshard.proxy.engine.InsertArguments;
 import io.kiloshard.proxy.engine.PreparedQuery;
 import io.kiloshard.proxy.engine.QueryContext;
 import io.kiloshard.proxy.engine.ValuesInsert;
-import io.kiloshard.proxy.gateway.Futures;
+import io.kiloshard.proxy.transport.Futures;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;

@@ -13,7 +13,7 @@ import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.proxy.engine.PreparedQuery;
 import io.kiloshard.proxy.engine.QueryContext;
 import io.kiloshard.proxy.engine.merge.Results;
-import io.kiloshard.proxy.gateway.ShardGateway;
+import io.kiloshard.proxy.routing.ShardGateway;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;

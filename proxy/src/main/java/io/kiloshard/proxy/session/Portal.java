@@ -11,7 +11,7 @@ import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.proxy.engine.QueryContext;
 import io.kiloshard.proxy.engine.merge.Results;
-import io.kiloshard.proxy.gateway.Futures;
+import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.sql.command.Command;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;

@@ -2,7 +2,7 @@ package io.kiloshard.proxy.session;
 
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
-import io.kiloshard.proxy.gateway.Futures;
+import io.kiloshard.proxy.transport.Futures;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

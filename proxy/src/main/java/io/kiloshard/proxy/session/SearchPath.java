@@ -8,7 +8,7 @@ import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.proxy.engine.merge.Results;
-import io.kiloshard.proxy.gateway.ShardGateway;
+import io.kiloshard.proxy.routing.ShardGateway;
 import io.kiloshard.proxy.session.setting.SettingValues;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

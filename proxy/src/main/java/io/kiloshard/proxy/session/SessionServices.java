@@ -3,8 +3,8 @@ package io.kiloshard.proxy.session;
 import io.kiloshard.id.IdClient;
 import io.kiloshard.proxy.ddl.DdlEngine;
 import io.kiloshard.proxy.engine.QueryEngine;
-import io.kiloshard.proxy.gateway.ShardClient;
 import io.kiloshard.proxy.session.setting.SettingResolver;
+import io.kiloshard.proxy.transport.ShardClient;
 
 /** What the sessions of one event loop share. The clients belong to that loop. */
 public record SessionServices(

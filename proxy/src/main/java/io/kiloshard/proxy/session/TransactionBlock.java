@@ -5,7 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.Isolation;
-import io.kiloshard.proxy.gateway.SessionGateway;
+import io.kiloshard.proxy.routing.SessionGateway;
 import io.kiloshard.proxy.session.setting.TransactionalSettings;
 import io.kiloshard.sql.command.Command;
 import io.kiloshard.sql.command.TransactionModes;

@@ -12,7 +12,7 @@ import io.kiloshard.pgwire.value.RowBatchBuilder;
 import io.kiloshard.proxy.engine.PreparedQuery;
 import io.kiloshard.proxy.engine.QueryContext;
 import io.kiloshard.proxy.engine.merge.Results;
-import io.kiloshard.proxy.gateway.Futures;
+import io.kiloshard.proxy.transport.Futures;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

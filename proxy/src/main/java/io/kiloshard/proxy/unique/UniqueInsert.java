@@ -15,7 +15,7 @@ import io.kiloshard.core.shard.ShardStatement.Access;
 import io.kiloshard.proxy.engine.PreparedQuery;
 import io.kiloshard.proxy.engine.QueryContext;
 import io.kiloshard.proxy.engine.QueryEngine;
-import io.kiloshard.proxy.gateway.Futures;
+import io.kiloshard.proxy.transport.Futures;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -2,13 +2,13 @@ package io.kiloshard.tests.isolation;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.kiloshard.agent.transaction.Cut;
-import io.kiloshard.agent.transaction.Decision;
-import io.kiloshard.agent.transaction.Fence;
-import io.kiloshard.agent.transaction.Footprint;
-import io.kiloshard.agent.transaction.IsolationHost;
-import io.kiloshard.agent.transaction.ShardIsolation;
-import io.kiloshard.agent.transaction.WriteSet;
+import io.kiloshard.agent.isolation.Cut;
+import io.kiloshard.agent.isolation.Decision;
+import io.kiloshard.agent.isolation.Fence;
+import io.kiloshard.agent.isolation.Footprint;
+import io.kiloshard.agent.isolation.IsolationHost;
+import io.kiloshard.agent.isolation.ShardIsolation;
+import io.kiloshard.agent.isolation.WriteSet;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;

@@ -6,7 +6,7 @@ import io.kiloshard.pgwire.value.MergeHeap;
 import io.kiloshard.pgwire.value.RowBatchBuilder;
 import io.kiloshard.pgwire.value.RowComparator;
 import io.kiloshard.pgwire.value.RowCursor;
-import io.kiloshard.proxy.gateway.Futures;
+import io.kiloshard.proxy.transport.Futures;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;

@@ -10,7 +10,7 @@ import io.kiloshard.pgwire.value.RowBatchBuilder;
 import io.kiloshard.pgwire.value.RowComparator;
 import io.kiloshard.pgwire.value.RowCursor;
 import io.kiloshard.proxy.engine.merge.Results;
-import io.kiloshard.proxy.gateway.ShardResult;
+import io.kiloshard.proxy.routing.ShardResult;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

@@ -16,7 +16,7 @@ import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement;
-import io.kiloshard.proxy.gateway.ShardGateway;
+import io.kiloshard.proxy.routing.ShardGateway;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.kiloshard.proxy.session.setting;
 
-import io.kiloshard.proxy.gateway.ShardGateway;
+import io.kiloshard.proxy.routing.ShardGateway;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 

@@ -1,0 +1,176 @@
+package io.kiloshard.agent.admission;
+
+import io.kiloshard.agent.backend.BackendPool;
+import io.kiloshard.agent.runtime.ShardRuntime;
+import io.kiloshard.agent.schema.ShardSchema;
+import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.catalog.Table;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.shard.ShardReply;
+import io.kiloshard.core.shard.ShardStatement;
+import java.sql.SQLException;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps statements that were planned for one catalog from taking effect under the next. Batches are
+ * short, so they are drained before a catalog change commits. Other statements may be waiting for
+ * the change's own locks, so they are validated when they end. Confined to the event loop.
+ */
+public final class CatalogBarrier {
+  /** The part of the catalog that a request depends on. */
+  public enum Scope {
+    SCHEMA,
+    SCHEMA_AND_MEMBERS;
+
+    /** Corresponds to {@link Catalog#getRequestVersion}. */
+    public static Scope of(BucketSet buckets) {
+      return buckets.isEmpty() ? SCHEMA_AND_MEMBERS : SCHEMA;
+    }
+  }
+
+  private record HeldAction(@Nullable PendingRequest request, Runnable action) {}
+
+  private final ShardRuntime runtime;
+  private final BackendPool pool;
+  private final Queue<HeldAction> heldActions = new ArrayDeque<>();
+  private final Queue<CompletableFuture<Void>> drainWaiters = new ArrayDeque<>();
+  private int changeCount;
+  private int schemaChangeCount;
+  private int activeBatchCount;
+
+  public CatalogBarrier(ShardRuntime runtime, BackendPool pool) {
+    this.runtime = runtime;
+    this.pool = pool;
+  }
+
+  /** Whether {@code scope} of the runtime's catalog may be behind the shard's. */
+  public boolean isRaised(Scope scope) {
+    return (scope == Scope.SCHEMA ? schemaChangeCount : changeCount) > 0;
+  }
+
+  public void runWhenLowered(Scope scope, Runnable action) {
+    holdUntilLowered(scope, null, action);
+  }
+
+  public void removeFinished() {
+    heldActions.removeIf(held -> held.request() != null && held.request().isFinished());
+  }
+
+  /**
+   * As {@link #runWhenLowered}, but {@code action} may be dropped once {@code request} finishes.
+   */
+  public void holdUntilLowered(Scope scope, @Nullable PendingRequest request, Runnable action) {
+    if (isRaised(scope)) {
+      holdAction(request, action);
+    } else {
+      action.run();
+    }
+  }
+
+  public void beginBatch() {
+    activeBatchCount++;
+  }
+
+  public void endBatch() {
+    activeBatchCount--;
+    notifyIfDrained();
+  }
+
+  /** Runs a commit that may change the catalog, and loads the catalog before it returns. */
+  public CompletableFuture<ShardReply> commitCatalogChange(
+      boolean changesSchema, Supplier<CompletableFuture<ShardReply>> commit) {
+    changeCount++;
+    schemaChangeCount += changesSchema ? 1 : 0;
+    return (changesSchema ? drainBatches() : CompletableFuture.allOf())
+        .thenCompose(_ -> commit.get())
+        .thenCompose(reply -> reloadCatalog(changesSchema).thenApply(_ -> reply));
+  }
+
+  /** Whether a change since the statement's admission can affect its plan. */
+  public boolean isStale(PendingStatement statement) {
+    Catalog admitted = statement.admittedCatalog;
+    Catalog current = runtime.getCatalog();
+    return admitted != null
+        && admitted.version() != current.version()
+        && isAffected(statement, admitted, current);
+  }
+
+  private void holdAction(@Nullable PendingRequest request, Runnable action) {
+    heldActions.add(new HeldAction(request, action));
+  }
+
+  private static boolean isAffected(PendingStatement statement, Catalog admitted, Catalog current) {
+    ShardStatement planned = statement.profile.statement;
+    // The planner has looked for casts to the domains of the admitted catalog only.
+    boolean hasNewTimeCheck =
+        planned.needsStartTimes(current)
+            || !admitted.timeChecks().typeNames().containsAll(current.timeChecks().typeNames());
+    if (hasNewTimeCheck
+        && !planned.needsStartTimes(admitted)
+        && !statement.getAccess().changesCatalog()) {
+      return true;
+    }
+    boolean missesCopy =
+        !admitted.shardIds().equals(current.shardIds())
+            && statement.mayWrite()
+            && current.tables().stream()
+                .anyMatch(
+                    table ->
+                        table.kind() == Table.Kind.REFERENCE
+                            && planned.effects().mayWrite(table.name())
+                            && planned.effects().dependsOnTable(table.name()));
+    return missesCopy || planned.usesChangedTable(admitted, current);
+  }
+
+  private CompletableFuture<Void> drainBatches() {
+    var drained = new CompletableFuture<Void>();
+    drainWaiters.add(drained);
+    notifyIfDrained();
+    return drained;
+  }
+
+  private void notifyIfDrained() {
+    while (activeBatchCount == 0 && !drainWaiters.isEmpty()) {
+      drainWaiters.remove().complete(null);
+    }
+  }
+
+  /** The pool has no superuser backend as a rule, and statements would wait while one starts. */
+  private CompletableFuture<Void> reloadCatalog(boolean changesSchema) {
+    return CompletableFuture.supplyAsync(
+            this::readCatalog, task -> runtime.startThread("catalog-reload", task))
+        .thenAcceptAsync(catalog -> lowerBarrier(catalog, changesSchema), runtime.getEventLoop());
+  }
+
+  private Catalog readCatalog() {
+    try {
+      return runtime.withConnection(ShardSchema::readCatalog);
+    } catch (SQLException e) {
+      throw new SqlException(SqlState.UNAVAILABLE, "cannot read the catalog: " + e.getMessage());
+    }
+  }
+
+  private void lowerBarrier(Catalog catalog, boolean changesSchema) {
+    if (!runtime.isOpen()) {
+      throw runtime.createClosedError();
+    }
+    Catalog previous = runtime.getCatalog();
+    if (catalog.version() > previous.version()) {
+      runtime.setCatalog(catalog);
+    }
+    if (catalog.schemaVersion() > previous.schemaVersion()) {
+      pool.invalidateStatements();
+    }
+    changeCount--;
+    schemaChangeCount -= changesSchema ? 1 : 0;
+    while (changeCount == 0 && !heldActions.isEmpty()) {
+      heldActions.remove().action().run();
+    }
+  }
+}

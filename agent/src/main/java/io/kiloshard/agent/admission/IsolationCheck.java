@@ -1,0 +1,82 @@
+package io.kiloshard.agent.admission;
+
+import io.kiloshard.agent.isolation.ShardIsolation;
+import io.kiloshard.agent.isolation.WriteSet;
+import io.kiloshard.core.shard.Isolation;
+import io.kiloshard.core.shard.ReadScope;
+import io.kiloshard.core.shard.ShardReply;
+import io.kiloshard.core.shard.ShardRequest.Participation;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The first step of a statement: it passes the fences or finds its cut. One instance serves the
+ * statements of a transaction, and another all statements outside one. Confined to the event loop.
+ */
+public final class IsolationCheck {
+  private static final ShardReply SNAPSHOT_LOST =
+      new ShardReply.NotExecuted(ShardReply.Reason.SNAPSHOT_LOST);
+
+  private final ShardIsolation isolation;
+
+  /** The rows that a transaction's own snapshot cannot serve. Null before it is taken. */
+  private @Nullable List<WriteSet> unresolvedWrites;
+
+  public IsolationCheck(ShardIsolation isolation) {
+    this.isolation = isolation;
+  }
+
+  /** Runs {@code action}, or finishes the statement instead. */
+  public void admitStatement(PendingStatement statement, Runnable action) {
+    Participation participation = statement.request.transaction();
+    ReadScope scope = statement.request.readScope();
+    if (participation != null && participation.cutId() != 0) {
+      // Writes and their constraint checks act on the newest rows.
+      if (adoptCut(statement, participation.cutId())) {
+        passFences(statement, statement.mayWrite(), action);
+      }
+    } else if (scope != null && scope.cutId() != 0) {
+      if (adoptCut(statement, scope.cutId())) {
+        action.run();
+      }
+    } else if (participation != null
+        && participation.isolation() != Isolation.READ_COMMITTED
+        && statement.takesSnapshot()) {
+      passFences(statement, true, () -> checkOwnSnapshot(statement, action));
+    } else {
+      passFences(statement, true, action);
+    }
+  }
+
+  private boolean adoptCut(PendingStatement statement, long cutId) {
+    statement.cut = isolation.findCut(cutId, statement.getFootprint());
+    if (statement.cut == null) {
+      statement.completeWithReply(SNAPSHOT_LOST);
+    }
+    return statement.cut != null;
+  }
+
+  private void passFences(PendingStatement statement, boolean readsNewestRows, Runnable action) {
+    if (readsNewestRows
+        && isolation.hasAnyFence()
+        && isolation.hasFence(statement.getFootprint())) {
+      statement.runAfter(
+          isolation.passFences(statement.getFootprint(), statement::isFinished), action);
+    } else {
+      action.run();
+    }
+  }
+
+  /** Later statements read the first one's snapshot, so that one passes every fence. */
+  private void checkOwnSnapshot(PendingStatement statement, Runnable action) {
+    List<WriteSet> unresolved = unresolvedWrites;
+    if (unresolved == null) {
+      statement.runAfter(
+          isolation.passAllFences().thenAccept(writes -> unresolvedWrites = writes), action);
+    } else if (unresolved.stream().anyMatch(writes -> writes.overlaps(statement.getFootprint()))) {
+      statement.completeWithReply(SNAPSHOT_LOST);
+    } else {
+      action.run();
+    }
+  }
+}

@@ -1,0 +1,264 @@
+package io.kiloshard.agent.admission;
+
+import io.kiloshard.agent.backend.BackendPool;
+import io.kiloshard.agent.backend.Command;
+import io.kiloshard.agent.backend.SettingCommands;
+import io.kiloshard.agent.isolation.CommitHistory;
+import io.kiloshard.agent.isolation.Cut;
+import io.kiloshard.agent.isolation.Footprint;
+import io.kiloshard.agent.isolation.ShardIsolation;
+import io.kiloshard.agent.ownership.BucketGate;
+import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.shard.Effects;
+import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.core.shard.ReadScope;
+import io.kiloshard.core.shard.ShardReply;
+import io.kiloshard.core.shard.ShardReply.Completed;
+import io.kiloshard.core.shard.ShardReply.Described;
+import io.kiloshard.core.shard.ShardReply.Failed;
+import io.kiloshard.core.shard.ShardReply.NotExecuted;
+import io.kiloshard.core.shard.ShardReply.Reason;
+import io.kiloshard.core.shard.ShardRequest.Execute;
+import io.kiloshard.core.shard.ShardStatement.Access;
+import io.kiloshard.core.shard.StartTimes;
+import io.kiloshard.core.shard.TableSet;
+import io.kiloshard.protocol.ShardConnection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A statement to execute or describe that has no reply yet. */
+public final class PendingStatement extends PendingRequest {
+  /** A larger result needs a portal. */
+  public static final int MAX_REPLY_BYTES = 512 * 1024;
+
+  public final Execute request;
+  public final StatementProfile profile;
+  public final boolean describeOnly;
+
+  /** Null if the catalog version check does not apply. */
+  @Nullable Catalog admittedCatalog;
+
+  public BucketGate.@Nullable Ticket ticket;
+  boolean needsFilter;
+
+  /** The cut that the statement reads, if any. */
+  @Nullable Cut cut;
+
+  /** The commit of an autocommit write, while the statement is queued for a batch or in one. */
+  public CommitHistory.@Nullable Commit batchedCommit;
+
+  /**
+   * Whether the statement took its snapshot while its cut held commits. Null until that is known.
+   */
+  private @Nullable Boolean hasCutSnapshot;
+
+  /** The start of the wait that the queue timeout applies to. */
+  public long waitStartNanos = receivedNanos;
+
+  /** The kind of exclusive backend that the statement is waiting for, if any. */
+  public BackendPool.@Nullable Purpose awaitedPurpose;
+
+  /** Lets the next statement of a {@link HotBucketQueue} run. */
+  @Nullable Runnable permitRelease;
+
+  private final ShardIsolation isolation;
+
+  public PendingStatement(
+      ShardResources shard,
+      Object origin,
+      Execute request,
+      StatementProfile profile,
+      boolean describeOnly,
+      Consumer<ShardReply> replySink) {
+    super(shard.requests(), origin, request.queryId(), replySink);
+    isolation = shard.isolation();
+    this.request = request;
+    this.profile = profile;
+    this.describeOnly = describeOnly;
+    inputBytes = ShardConnection.getInputBytes(request);
+  }
+
+  public static SqlException createOverflowError(String sqlState) {
+    return new SqlException(
+        sqlState,
+        "a batch of result rows exceeds the limit of " + Command.MAX_RESULT_BYTES + " bytes");
+  }
+
+  public Access getAccess() {
+    return describeOnly ? Access.READ : profile.statement.access();
+  }
+
+  public CatalogBarrier.Scope getCatalogScope() {
+    return CatalogBarrier.Scope.of(request.buckets());
+  }
+
+  public boolean mayWrite() {
+    return getAccess() != Access.READ;
+  }
+
+  /** Whether the statement runs in a transaction block when it runs alone in autocommit. */
+  public boolean needsCommit() {
+    return mayWrite() && getAccess() != Access.MAINTENANCE;
+  }
+
+  /** Whether it fixes the snapshot of a transaction above READ COMMITTED. */
+  boolean takesSnapshot() {
+    return getAccess() != Access.TRANSACTION_CONTROL
+        && !profile.statement.effects().hasFlag(Effects.Flag.LOCKS_TABLES);
+  }
+
+  /** Returns the rows that the statement can read, write or lock. A table lock protects DDL. */
+  Footprint getFootprint() {
+    Access access = getAccess();
+    boolean usesRows =
+        !describeOnly
+            && (access == Access.READ || access == Access.WRITE || access == Access.BATCHED_WRITE);
+    return createFootprint(usesRows ? profile.accessedTables : TableSet.EMPTY);
+  }
+
+  public Footprint getWrittenFootprint() {
+    return createFootprint(profile.writtenTables);
+  }
+
+  private Footprint createFootprint(TableSet tables) {
+    return request.buckets().isEmpty()
+        ? Footprint.ofTables(tables)
+        : new Footprint(tables, request.buckets(), request.call().keyHash());
+  }
+
+  /** Returns the snapshot that the statement's transaction must import, if any. */
+  public @Nullable String getSnapshotName() {
+    return cut == null ? null : cut.getSnapshotName();
+  }
+
+  /** Whether its cut holds commits until {@link #recordSnapshot}. */
+  public boolean awaitsSnapshot() {
+    return cut != null && cut.getSnapshotName() == null && hasCutSnapshot == null;
+  }
+
+  /** Called once PostgreSQL is known to have taken the statement's snapshot. */
+  public void recordSnapshot() {
+    ReadScope scope = request.readScope();
+    if (cut != null && scope != null && awaitsSnapshot()) {
+      hasCutSnapshot = cut.isHolding();
+      if (scope.isLastStep()) {
+        cut.endHold();
+      }
+    }
+  }
+
+  @Override
+  ShardReply annotateReply(ShardReply reply) {
+    ReadScope scope = request.readScope();
+    return scope != null && reply instanceof Completed completed
+        ? completed.withQuietNanos(measureQuietNanos(scope))
+        : reply;
+  }
+
+  private long measureQuietNanos(ReadScope scope) {
+    if (cut == null) {
+      return isolation.measureQuietNanos(getFootprint(), scope);
+    }
+    if (cut.getSnapshotName() != null) {
+      return Long.MAX_VALUE;
+    }
+    recordSnapshot();
+    return Boolean.TRUE.equals(hasCutSnapshot) ? isolation.getNanosSinceUnknownCommits() : 0;
+  }
+
+  public void finishBatchedCommit() {
+    if (batchedCommit != null) {
+      batchedCommit.finish();
+    }
+  }
+
+  /** Runs {@code action} after {@code wait}, unless the statement has finished by then. */
+  public void runAfter(CompletableFuture<Void> wait, Runnable action) {
+    if (wait.isDone()) {
+      action.run();
+      return;
+    }
+    wait.thenRun(
+            () -> {
+              if (!isFinished()) {
+                action.run();
+              }
+            })
+        .exceptionally(
+            failure -> {
+              completeWithError(SqlException.from(failure));
+              return null;
+            });
+  }
+
+  public boolean isCopy() {
+    return request.call().copyData() != null;
+  }
+
+  public boolean isBatchable() {
+    return profile.batchable && getSnapshotName() == null && !profile.isSlow() && !isCopy();
+  }
+
+  /**
+   * Appends the command that must directly precede the statement, if the request has start times.
+   */
+  public void appendStartTimes(List<Command> commands) {
+    StartTimes times = request.startTimes();
+    if (times != null) {
+      commands.add(SettingCommands.setStartTimes(times));
+    }
+  }
+
+  public Command createCommand() {
+    Parameters parameters = request.call().parameters();
+    Command command =
+        needsFilter && profile.filteredStatement != null && !describeOnly
+            ? new Command(
+                profile.filteredStatement,
+                parameters.appendValue(Parameters.BINARY_FORMAT, request.buckets().toBitmap()))
+            : new Command(profile.statement, parameters);
+    if (describeOnly) {
+      return command.withDescribeOnly();
+    }
+    if (profile.hasStringLiteral) {
+      command.withParseSettings(request.settings());
+    }
+    if (!profile.isWorthPreparing()
+        || (request.startTimes() != null && profile.hasContainerLiteral)) {
+      command.withUnnamedStatement();
+    }
+    return command.withCopyData(request.call().copyData());
+  }
+
+  public ShardReply createReply(Command command, long commitCounter) {
+    return describeOnly
+        ? new Described(command.getDescription())
+        : new Completed(
+            command.getRows(), command.getCommandTag(), 0, command.getNotices(), commitCounter);
+  }
+
+  @Override
+  void releaseResources() {
+    finishBatchedCommit();
+    if (ticket != null) {
+      ticket.release();
+    }
+    if (permitRelease != null) {
+      permitRelease.run();
+    }
+  }
+
+  @Override
+  public ShardReply createShutdownReply(SqlException cause) {
+    if (request.transaction() != null) {
+      return new Failed(cause.withField('C', SqlState.SERIALIZATION_FAILURE));
+    }
+    return running && mayWrite()
+        ? super.createShutdownReply(cause)
+        : new NotExecuted(Reason.UNAVAILABLE);
+  }
+}

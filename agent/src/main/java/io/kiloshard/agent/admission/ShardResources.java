@@ -1,0 +1,47 @@
+package io.kiloshard.agent.admission;
+
+import io.kiloshard.agent.backend.BackendPool;
+import io.kiloshard.agent.cache.CommitObserver;
+import io.kiloshard.agent.durability.CommitCounter;
+import io.kiloshard.agent.durability.CommitWitness;
+import io.kiloshard.agent.isolation.ShardIsolation;
+import io.kiloshard.agent.pacing.BatchPacer;
+import io.kiloshard.agent.pacing.BatchSizer;
+import io.kiloshard.agent.pacing.ShardMetrics;
+import io.kiloshard.agent.runtime.ShardRuntime;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import java.util.concurrent.CompletableFuture;
+
+/** What the batches and transactions of one shard runtime share. */
+public record ShardResources(
+    ShardRuntime runtime,
+    BackendPool pool,
+    CatalogBarrier barrier,
+    CommitCounter commitCounter,
+    CommitWitness witness,
+    RequestRegistry requests,
+    HotBucketQueue hotBuckets,
+    ShardMetrics metrics,
+    BatchSizer sizer,
+    BatchPacer pacer,
+    CommitObserver writes,
+    ShardIsolation isolation,
+    DeferrableTables deferrableTables) {
+
+  /** A failed step leaves requests and backends in an unknown state, which only a restart ends. */
+  public void restartOnFailure(CompletableFuture<?> step) {
+    step.whenComplete(
+        (_, failure) -> {
+          if (failure != null) {
+            runtime.restart(SqlException.from(failure).getMessage());
+          }
+        });
+  }
+
+  /** Counts a rejected statement and returns its error. */
+  public SqlException createOverloadError(String condition) {
+    metrics.rejectedStatements.increment();
+    return new SqlException(SqlState.OVERLOADED, runtime.getInfo().name() + " " + condition);
+  }
+}

@@ -1,0 +1,89 @@
+package io.kiloshard.agent.admission;
+
+import io.kiloshard.core.shard.Effects;
+import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.core.shard.ShardStatement.Access;
+import io.kiloshard.core.shard.TableSet;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** What one shard's executor has derived and learned about a statement. */
+public final class StatementProfile {
+  /** A statement that runs longer leaves its batch. */
+  public static final long BATCH_TIMEOUT_MILLIS = 50;
+
+  /** A longer text usually has inlined values and runs once. */
+  private static final int MAX_PREPARED_LENGTH = 16 * 1024;
+
+  public final ShardStatement statement;
+
+  /** The variant with the bucket filter, whose last parameter has an explicit cast. */
+  final @Nullable ShardStatement filteredStatement;
+
+  /** Whether the backend must be reset afterwards. */
+  public final boolean mayChangeSession;
+
+  final TableSet accessedTables;
+
+  /** The tables that the statement writes or locks. Never empty unless it only reads. */
+  final TableSet writtenTables;
+
+  final boolean batchable;
+  public final boolean callsNextval;
+
+  /** PostgreSQL converts a string literal once, with the TimeZone and DateStyle at Parse. */
+  final boolean hasStringLiteral;
+
+  /** PostgreSQL checks the domains inside an array, row or range literal once, at Parse. */
+  final boolean hasContainerLiteral;
+
+  /** The slow executions since the statement last ran alone and was fast. */
+  private int slowCount;
+
+  public StatementProfile(ShardStatement statement) {
+    this.statement = statement;
+    TableSet written = TableSet.of(statement.effects().writtenTables());
+    writtenTables =
+        statement.access() == Access.READ
+            ? TableSet.EMPTY
+            : written.isEmpty() ? TableSet.OTHER_LOCKS : written;
+    accessedTables = statement.effects().getAccessedTables().union(writtenTables);
+    String filteredSql = statement.filteredSql();
+    filteredStatement =
+        filteredSql == null
+            ? null
+            : ShardStatement.of(statement.access(), filteredSql, statement.parameterTypes());
+    Effects effects = statement.effects();
+    // DDL and maintenance commands evaluate expressions that no planner has analyzed.
+    mayChangeSession =
+        effects.hasFlag(Effects.Flag.CHANGES_SESSION)
+            || statement.access() == Access.DDL
+            || statement.access() == Access.MAINTENANCE;
+    callsNextval = effects.hasFlag(Effects.Flag.CALLS_NEXTVAL);
+    hasStringLiteral = effects.hasFlag(Effects.Flag.STRING_LITERAL);
+    hasContainerLiteral = effects.hasFlag(Effects.Flag.CONTAINER_LITERAL);
+    batchable =
+        (statement.access() == Access.READ || statement.access() == Access.BATCHED_WRITE)
+            && isWorthPreparing()
+            && !mayChangeSession
+            && !effects.hasFlag(Effects.Flag.UNBATCHABLE);
+  }
+
+  /** One timeout may be a stall of the host, and isolating a hot statement opens many backends. */
+  boolean isSlow() {
+    return slowCount > 1;
+  }
+
+  public void recordBatchTimeout() {
+    slowCount = Math.min(slowCount + 1, 2);
+  }
+
+  public void recordIsolatedRun(long durationNanos) {
+    boolean slow = TimeUnit.NANOSECONDS.toMillis(durationNanos) >= BATCH_TIMEOUT_MILLIS / 2;
+    slowCount = slow && slowCount > 0 ? 2 : 0;
+  }
+
+  public boolean isWorthPreparing() {
+    return statement.sql().length() <= MAX_PREPARED_LENGTH;
+  }
+}

@@ -1,0 +1,262 @@
+package io.kiloshard.agent.batch;
+
+import io.kiloshard.agent.admission.CatalogBarrier;
+import io.kiloshard.agent.admission.PendingRequest;
+import io.kiloshard.agent.admission.PendingStatement;
+import io.kiloshard.agent.admission.ShardResources;
+import io.kiloshard.agent.admission.StatementProfile;
+import io.kiloshard.agent.backend.Backend;
+import io.kiloshard.agent.backend.BackendPool;
+import io.kiloshard.agent.backend.OverloadDetector;
+import io.kiloshard.agent.cache.ReplyFence;
+import io.kiloshard.agent.pacing.BatchSizer;
+import io.kiloshard.core.config.Setting;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.shard.SessionSettings;
+import io.kiloshard.core.shard.ShardReply.NotExecuted;
+import io.kiloshard.core.shard.ShardReply.Reason;
+import io.netty.util.concurrent.ScheduledFuture;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Queues autocommit statements of one role and one set of settings, and sends whatever has queued
+ * as a {@link Batch}: one round trip and one commit. PostgreSQL's own timeouts end a statement that
+ * would delay the others; it then runs alone. Confined to the event loop.
+ */
+final class StatementBatcher {
+
+  private static final Map<String, String> TIMEOUTS =
+      Map.of(
+          "statement_timeout",
+          Long.toString(StatementProfile.BATCH_TIMEOUT_MILLIS),
+          "lock_timeout",
+          "2");
+
+  /**
+   * The costs of cached pages. With the defaults, PostgreSQL sorts all rows of a hot key instead of
+   * reading a page from the index, or plans every execution again. See journal/shard-planning.md.
+   */
+  private static final Map<String, String> PLANNER_COSTS =
+      Map.of("seq_page_cost", "0.1", "random_page_cost", "0.1");
+
+  /** How long running batches may delay the queue before it gets another backend. */
+  private static final long SPILL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+  private static final long BACKLOG_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /** Deadlines are rounded up to this, so that one wake-up of the loop serves several shards. */
+  private static final long TIMER_RESOLUTION_NANOS = TimeUnit.MICROSECONDS.toNanos(250);
+
+  private final ShardResources shard;
+  private final SessionSettings settings;
+  private final Consumer<PendingStatement> isolatedRunner;
+  private final Deque<PendingStatement> queue = new ArrayDeque<>();
+  private final OverloadDetector overloadDetector = new OverloadDetector(System.nanoTime());
+  private final Runnable dispatchTask = this::acquireBackend;
+
+  /** Concurrent batches write disjoint buckets, so they never wait for each other's rows. */
+  private BucketSet busyBuckets = BucketSet.EMPTY;
+
+  private int runningCount;
+  private int nextBatchLimit = BatchSizer.MAX_BATCH_SIZE;
+  private long lastSendNanos = System.nanoTime() - TimeUnit.SECONDS.toNanos(1);
+  private long lastDurationNanos;
+  private boolean dispatchPending;
+  private boolean isExpedited;
+  private @Nullable ScheduledFuture<?> timer;
+  private long timerDeadlineNanos;
+
+  StatementBatcher(
+      ShardResources shard, SessionSettings settings, Consumer<PendingStatement> isolatedRunner) {
+    this.shard = shard;
+    boolean cachedPageCosts =
+        shard.runtime().getAgent().getConfig().getBoolean(Setting.BATCH_CACHED_PAGE_COSTS);
+    this.settings =
+        new SessionSettings(settings.getUser(), cachedPageCosts ? PLANNER_COSTS : Map.of())
+            .withValues(settings.getValues())
+            .withValues(TIMEOUTS);
+    this.isolatedRunner = isolatedRunner;
+  }
+
+  void addStatement(PendingStatement statement) {
+    queue.add(statement);
+    scheduleDispatch(statement.receivedNanos);
+  }
+
+  /** Sends the queued statements without pacing. */
+  void expediteBatch() {
+    isExpedited = !queue.isEmpty();
+    scheduleDispatch(System.nanoTime());
+  }
+
+  boolean isOverloaded(long nowNanos) {
+    return !queue.isEmpty()
+        && overloadDetector.isOverloaded(queue.size(), nowNanos - queue.element().receivedNanos);
+  }
+
+  /** Whether the queue is on its way to overload, so that background work should pause. */
+  boolean hasBacklog(long nowNanos) {
+    return queue.size() >= BatchSizer.MAX_BATCH_SIZE
+        && nowNanos - queue.element().receivedNanos > BACKLOG_DELAY_NANOS;
+  }
+
+  void removeFinished() {
+    queue.removeIf(PendingRequest::isFinished);
+  }
+
+  boolean isIdle() {
+    return queue.isEmpty() && runningCount == 0 && !dispatchPending;
+  }
+
+  /** Whether the last batch and the current one have taken less than {@code limitNanos}. */
+  boolean isFasterThan(long limitNanos, long nowNanos) {
+    return lastDurationNanos < limitNanos
+        && (runningCount == 0 || runningCount == 1 && nowNanos - lastSendNanos < limitNanos);
+  }
+
+  private void scheduleDispatch(long nowNanos) {
+    if (dispatchPending || queue.isEmpty() || runningCount >= shard.sizer().getConcurrency()) {
+      return;
+    }
+    long slotNanos =
+        isExpedited
+            ? lastSendNanos
+            : shard.pacer().findNextSlotNanos(shard.runtime().getShardId(), lastSendNanos);
+    long deadlineNanos = slotNanos + runningCount * SPILL_DELAY_NANOS;
+    if (deadlineNanos == lastSendNanos
+        || queue.size() >= nextBatchLimit
+        || deadlineNanos - nowNanos <= 0) {
+      // The task runs after the event loop has read every ready socket.
+      dispatchPending = true;
+      shard.runtime().getEventLoop().execute(dispatchTask);
+    } else if (timer == null || deadlineNanos - timerDeadlineNanos < 0) {
+      setTimer(deadlineNanos);
+    }
+  }
+
+  private void setTimer(long deadlineNanos) {
+    if (timer != null) {
+      timer.cancel(false);
+    }
+    timerDeadlineNanos = deadlineNanos;
+    long delayNanos =
+        Math.ceilDiv(deadlineNanos, TIMER_RESOLUTION_NANOS) * TIMER_RESOLUTION_NANOS
+            - System.nanoTime();
+    timer =
+        shard
+            .runtime()
+            .getEventLoop()
+            .schedule(
+                () -> {
+                  timer = null;
+                  scheduleDispatch(System.nanoTime());
+                },
+                delayNanos,
+                TimeUnit.NANOSECONDS);
+  }
+
+  private void acquireBackend() {
+    if (!shard.runtime().isOpen()) {
+      return;
+    }
+    shard.restartOnFailure(
+        shard
+            .pool()
+            .acquireBackend(BackendPool.Purpose.SHARED, settings)
+            .handle(
+                (backend, failure) -> {
+                  if (failure == null) {
+                    // Only reference writes depend on the members after admission, and they are
+                    // never batched.
+                    shard
+                        .barrier()
+                        .runWhenLowered(CatalogBarrier.Scope.SCHEMA, () -> sendBatch(backend));
+                  } else {
+                    failQueue(SqlException.from(failure));
+                  }
+                  return backend;
+                }));
+  }
+
+  private void failQueue(SqlException error) {
+    dispatchPending = false;
+    while (!queue.isEmpty()) {
+      queue.remove().completeWithError(error);
+    }
+  }
+
+  private void sendBatch(Backend backend) {
+    dispatchPending = false;
+    isExpedited = false;
+    Batch batch = takeBatch();
+    if (batch.getCommands().isEmpty()) {
+      shard.pool().releaseBackend(BackendPool.Purpose.SHARED, backend);
+      return;
+    }
+    BucketSet writtenBuckets = batch.getWrittenBuckets();
+    busyBuckets = writtenBuckets.union(busyBuckets);
+    runningCount++;
+    long sendNanos = System.nanoTime();
+    lastSendNanos = sendNanos;
+    shard.metrics().batches.increment();
+    shard.barrier().beginBatch();
+    ReplyFence.Commit commit = shard.writes().beginCommit(writtenBuckets);
+    shard.restartOnFailure(
+        backend
+            .runExchange(batch.getCommands())
+            .thenAccept(
+                outcome -> {
+                  runningCount--;
+                  lastDurationNanos = System.nanoTime() - sendNanos;
+                  batch.recordLatencies(shard.metrics(), sendNanos + lastDurationNanos);
+                  overloadDetector.recordCompletion(queue.size(), sendNanos + lastDurationNanos);
+                  busyBuckets =
+                      runningCount == 0 ? BucketSet.EMPTY : busyBuckets.subtract(writtenBuckets);
+                  shard.pool().releaseBackend(BackendPool.Purpose.SHARED, backend);
+                  batch
+                      .finishStatements(outcome, shard.commitCounter(), isolatedRunner)
+                      .reversed()
+                      .forEach(queue::addFirst);
+                  commit.finish();
+                  if (batch.countUndoneWrites(outcome) > 0) {
+                    // These writes replay by themselves, so that later failures cannot starve them.
+                    nextBatchLimit = batch.countUndoneWrites(outcome);
+                  }
+                  shard.barrier().endBatch();
+                  scheduleDispatch(System.nanoTime());
+                }));
+    scheduleDispatch(sendNanos);
+  }
+
+  private Batch takeBatch() {
+    var reads = new ArrayList<PendingStatement>();
+    var writes = new ArrayList<PendingStatement>();
+    var blocked = new ArrayList<PendingStatement>();
+    while (reads.size() + writes.size() < nextBatchLimit
+        && blocked.size() < 4 * BatchSizer.MAX_BATCH_SIZE
+        && !queue.isEmpty()) {
+      PendingStatement statement = queue.remove();
+      if (statement.abortError != null) {
+        statement.completeWithError(statement.abortError);
+      } else if (shard.barrier().isStale(statement)) {
+        statement.completeWithReply(new NotExecuted(Reason.STALE_CATALOG));
+      } else if (!statement.mayWrite()) {
+        reads.add(statement);
+      } else if (busyBuckets.intersects(statement.request.buckets())) {
+        blocked.add(statement);
+      } else {
+        writes.add(statement);
+      }
+    }
+    blocked.reversed().forEach(queue::addFirst);
+    nextBatchLimit = shard.sizer().getBatchSize();
+    return new Batch(reads, writes);
+  }
+}

@@ -1,0 +1,157 @@
+package io.kiloshard.agent.durability;
+
+import io.kiloshard.agent.backend.Command;
+import io.kiloshard.agent.runtime.Queries;
+import io.kiloshard.core.shard.InternalCall;
+import io.kiloshard.core.shard.PreparedName;
+import io.kiloshard.core.shard.ShardStatement;
+import java.nio.charset.StandardCharsets;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * Names a durable commit so that its loss can be detected. Each commit is preceded by a mark, which
+ * advances a sequence that nothing else uses. The high 32 bits are the agent epoch and the low 32
+ * bits count the marks of that epoch. A disk lacks the commit if it does not know the epoch, or
+ * began the next epoch at a lower mark. See journal/stale-disk-detection.md.
+ */
+public final class CommitCounter {
+  /** The statement that makes a mark and returns its sequence value. */
+  static final String MARK_SQL = InternalCall.createSql("mark_commit()");
+
+  /** The sequence values that one mark uses. */
+  private static final int MARK_STRIDE = 33;
+
+  private static final int EPOCH_SHIFT = 32;
+  private static final long OFFSET_MASK = (1L << EPOCH_SHIFT) - 1;
+  private static final ShardStatement MARK = Command.createStatement(MARK_SQL);
+  private static final ShardStatement MARK_IF_WRITTEN =
+      Command.createStatement(
+          """
+          %s, pg_catalog.pg_current_xact_id()
+           WHERE pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL
+          """
+              .formatted(MARK_SQL));
+  private static final ShardStatement BEGIN = Command.createStatement("BEGIN READ WRITE");
+  private static final ShardStatement ROLLBACK = Command.createStatement("ROLLBACK");
+
+  private final long epoch;
+  private final long startMark;
+  private final long acceptedEpoch;
+  private final NavigableMap<Long, Long> startMarkByEpoch;
+  private final RecentCommits recentCommits = new RecentCommits();
+  private volatile long value;
+
+  private CommitCounter(NavigableMap<Long, Long> startMarkByEpoch, long acceptedEpoch) {
+    this.startMarkByEpoch = startMarkByEpoch;
+    this.acceptedEpoch = acceptedEpoch;
+    epoch = startMarkByEpoch.lastKey();
+    startMark = startMarkByEpoch.lastEntry().getValue();
+    value = epoch << EPOCH_SHIFT;
+  }
+
+  public static CommitCounter load(Connection connection, long epoch) throws SQLException {
+    var startMarkByEpoch = new TreeMap<Long, Long>();
+    try (Statement statement = connection.createStatement();
+        ResultSet rows =
+            statement.executeQuery(
+                "SELECT epoch, start_mark FROM kiloshard.epochs WHERE start_mark IS NOT NULL")) {
+      while (rows.next()) {
+        startMarkByEpoch.put(rows.getLong(1), rows.getLong(2));
+      }
+    }
+    return new CommitCounter(
+        startMarkByEpoch.headMap(epoch, true),
+        Queries.queryValue(connection, Long.class, "SELECT accepted_epoch FROM kiloshard.shard"));
+  }
+
+  /** Creates the command that must run last in a transaction, before COMMIT or PREPARE. */
+  public static Command createMarkCommand() {
+    return new Command(MARK_IF_WRITTEN);
+  }
+
+  /**
+   * Creates the commands that must precede COMMIT PREPARED. Their rollback keeps the mark and waits
+   * for no flush.
+   */
+  public static List<Command> createPreparedMarkCommands() {
+    return List.of(new Command(BEGIN), new Command(MARK), new Command(ROLLBACK));
+  }
+
+  /** Returns the counter after the transaction of {@code markCommand} has durably committed. */
+  public long recordCommit(Command markCommand) {
+    for (byte[][] row : markCommand.getRows().decodeRows()) {
+      recordMark(parseLong(row[0]));
+      recentCommits.addCommit(parseLong(row[1]));
+    }
+    return value;
+  }
+
+  /** Returns the counter after the transaction of {@code markCommand} has been prepared. */
+  public long recordPrepare(Command markCommand) {
+    markCommand.getRows().decodeRows().forEach(row -> recordMark(parseLong(row[0])));
+    return value;
+  }
+
+  /** Returns the counter after {@code markCommands} and COMMIT PREPARED of {@code name}. */
+  public long recordPreparedCommit(List<Command> markCommands, PreparedName name) {
+    recentCommits.addPreparedCommit(name);
+    return recordPrepare(markCommands.get(1));
+  }
+
+  /** Advances the counter once {@code mark} is durable. Needs the event loop. */
+  long recordMark(long mark) {
+    long offset = Math.clamp(Math.ceilDiv(mark - startMark, MARK_STRIDE), 0, OFFSET_MASK);
+    long counter = epoch << EPOCH_SHIFT | offset;
+    if (counter > value) {
+      value = counter;
+    }
+    return value;
+  }
+
+  public long countCommits() {
+    return recentCommits.countCommits();
+  }
+
+  public long getValue() {
+    return value;
+  }
+
+  public static long extractEpoch(long counter) {
+    return counter >>> EPOCH_SHIFT;
+  }
+
+  /** Whether a new epoch must begin before the low bits saturate. */
+  public boolean isNearlyExhausted() {
+    return (value & OFFSET_MASK) > OFFSET_MASK - (OFFSET_MASK >> 4);
+  }
+
+  /** Whether this disk has the mark that {@code counter} names. */
+  public boolean hasCommit(long counter) {
+    long counterEpoch = extractEpoch(counter);
+    if (counterEpoch >= epoch) {
+      return counter <= value;
+    }
+    if (counter == 0 || counterEpoch < acceptedEpoch) {
+      return true;
+    }
+    Long start = startMarkByEpoch.get(counterEpoch);
+    return start != null
+        && start + (counter & OFFSET_MASK) * MARK_STRIDE
+            <= startMarkByEpoch.higherEntry(counterEpoch).getValue();
+  }
+
+  /** Whether this disk has the commit records that follow the last marks of {@code earlier}. */
+  boolean hasLastCommits(CommitCounter earlier, Connection connection) throws SQLException {
+    return earlier.epoch < acceptedEpoch || earlier.recentCommits.areCommitted(connection);
+  }
+
+  private static long parseLong(byte[] text) {
+    return Long.parseLong(new String(text, StandardCharsets.US_ASCII));
+  }
+}

@@ -1,0 +1,60 @@
+package io.kiloshard.agent.durability;
+
+import io.kiloshard.agent.runtime.Queries;
+import io.kiloshard.core.shard.PreparedName;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.Arrays;
+
+/**
+ * The last commits of an agent epoch. A disk that was copied between a commit's mark and its commit
+ * record passes the {@link CommitCounter} check, but knows the transaction as uncommitted.
+ * Thread-safe.
+ */
+final class RecentCommits {
+  /** The last commit in the WAL is among these unless more than this many finish concurrently. */
+  private static final int CAPACITY = 256;
+
+  /** The status of an ID that is not assigned yet is an error, and that of an old one is NULL. */
+  private static final String FIND_UNCOMMITTED =
+      """
+      SELECT EXISTS (SELECT FROM unnest(?::bigint[]::text[]::xid8[]) AS id
+                      WHERE CASE WHEN id < pg_snapshot_xmax(pg_current_snapshot())
+                                 THEN pg_xact_status(id) <> 'committed' ELSE true END)
+          OR EXISTS (SELECT FROM pg_prepared_xacts WHERE gid = ANY (?))
+      """;
+
+  private final long[] xids = new long[CAPACITY];
+  private final PreparedName[] preparedNames = new PreparedName[CAPACITY];
+  private long xidCount;
+  private long preparedCount;
+
+  synchronized void addCommit(long xid) {
+    xids[Math.floorMod(xidCount++, CAPACITY)] = xid;
+  }
+
+  synchronized void addPreparedCommit(PreparedName name) {
+    preparedNames[Math.floorMod(preparedCount++, CAPACITY)] = name;
+  }
+
+  /** Returns the number of commits in the whole epoch. */
+  synchronized long countCommits() {
+    return xidCount + preparedCount;
+  }
+
+  boolean areCommitted(Connection connection) throws SQLException {
+    return !Queries.queryValue(
+        connection, Boolean.class, FIND_UNCOMMITTED, listXids(), listPreparedNames());
+  }
+
+  private synchronized long[] listXids() {
+    return Arrays.stream(xids).filter(xid -> xid != 0).toArray();
+  }
+
+  private synchronized String[] listPreparedNames() {
+    return Arrays.stream(preparedNames)
+        .filter(name -> name != null)
+        .map(PreparedName::toString)
+        .toArray(String[]::new);
+  }
+}

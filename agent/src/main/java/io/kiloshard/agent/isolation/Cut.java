@@ -1,0 +1,72 @@
+package io.kiloshard.agent.isolation;
+
+import io.kiloshard.agent.isolation.IsolationHost.SnapshotLease;
+import io.kiloshard.core.shard.ShardRequest.ReserveCut;
+import io.kiloshard.core.shard.TableSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One shard's part of a cut: a state that has exactly the cross-shard transactions below the cut's
+ * timestamp. It is kept in an exported snapshot or, for a statement that cannot import one, by
+ * holding later commits.
+ */
+public final class Cut {
+  final ReserveCut request;
+  final Object origin;
+
+  /** Completes when the cut stops holding commits. */
+  final CompletableFuture<Void> holdEnd = new CompletableFuture<>();
+
+  /** The prepared parts whose decision shard did not answer. Their rows cannot be read. */
+  final List<WriteSet> unresolvedWrites = new ArrayList<>();
+
+  /** The lowest commit timestamp that the cut may exclude. */
+  long minTimestamp = Long.MAX_VALUE;
+
+  CompletableFuture<Void> earlierLocalCommits = CompletableFuture.allOf();
+  @Nullable SnapshotLease lease;
+  @Nullable String snapshotName;
+  boolean isTaken;
+  boolean isReleased;
+
+  Cut(ReserveCut request, Object origin) {
+    this.request = request;
+    this.origin = origin;
+  }
+
+  /** Returns null if the cut is kept by holding commits. */
+  public @Nullable String getSnapshotName() {
+    return snapshotName;
+  }
+
+  /**
+   * Whether a snapshot that PostgreSQL has taken by now, since the cut was taken, equals the cut.
+   */
+  public boolean isHolding() {
+    return !holdEnd.isDone();
+  }
+
+  public void endHold() {
+    holdEnd.complete(null);
+  }
+
+  public boolean maySeeForeignRows() {
+    return lease != null && lease.maySeeForeignRows();
+  }
+
+  /** Whether the cut knows the state of {@code footprint}. */
+  boolean covers(Footprint footprint) {
+    return isTaken
+        && (lease == null ? isHolding() : !lease.predatesActivation(footprint.buckets()))
+        && unresolvedWrites.stream().noneMatch(writes -> writes.overlaps(footprint));
+  }
+
+  /** Whether a statement on this cut could tell if it has a part of such a transaction. */
+  boolean orders(WriteSet writes, TableSet remoteTables) {
+    return writes.getUnion().tables().intersects(request.tables())
+        && (request.holdsAllCommits() || remoteTables.intersects(request.tables()));
+  }
+}

@@ -1,0 +1,120 @@
+package io.kiloshard.agent.isolation;
+
+import io.kiloshard.core.shard.ShardRequest.ReserveCut;
+import io.kiloshard.core.shard.TableSet;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The cuts of one shard and the commits that they hold. A commit waits only for cuts that were
+ * reserved before it arrived, so overlapping cuts cannot starve it.
+ */
+final class Cuts {
+  private static final CompletableFuture<Void> RELEASED = CompletableFuture.allOf();
+
+  private record HeldCommit(
+      WriteSet writes, TableSet remoteTables, long timestamp, CompletableFuture<Void> release) {}
+
+  private final Map<Long, Cut> cutsById = new HashMap<>();
+  private final List<Cut> holdingCuts = new ArrayList<>();
+  private final List<HeldCommit> heldCommits = new ArrayList<>();
+
+  Cut createCut(ReserveCut request, Object origin) {
+    var cut = new Cut(request, origin);
+    cutsById.put(request.cutId(), cut);
+    return cut;
+  }
+
+  @Nullable Cut findCut(long cutId) {
+    return cutsById.get(cutId);
+  }
+
+  boolean isHoldingCommits() {
+    return !holdingCuts.isEmpty();
+  }
+
+  void startHold(Cut cut, long minTimestamp) {
+    cut.minTimestamp = minTimestamp;
+    holdingCuts.add(cut);
+    cut.holdEnd.thenRun(
+        () -> {
+          holdingCuts.remove(cut);
+          releaseCommits();
+        });
+  }
+
+  /** Lets the commits below the cut's final timestamp continue. */
+  void setTimestamp(Cut cut, long timestamp) {
+    cut.minTimestamp = timestamp;
+    releaseCommits();
+  }
+
+  void releaseCut(Cut cut) {
+    if (!cut.isReleased) {
+      cut.isReleased = true;
+      cutsById.remove(cut.request.cutId());
+      cut.endHold();
+      if (cut.lease != null) {
+        cut.lease.release();
+      }
+    }
+  }
+
+  void releaseCuts(Object origin) {
+    cutsById.values().stream()
+        .filter(cut -> cut.origin.equals(origin))
+        .toList()
+        .forEach(this::releaseCut);
+  }
+
+  /** Gives up the cuts that cannot tell any more whether they have a transaction. */
+  void abandonCuts(WriteSet writes, TableSet remoteTables) {
+    holdingCuts.stream()
+        .filter(cut -> cut.orders(writes, remoteTables))
+        .toList()
+        .forEach(this::releaseCut);
+  }
+
+  /** Completes when a commit that has no timestamp yet may start. */
+  CompletableFuture<Void> awaitStart(TableSet tables) {
+    return holdingCuts.isEmpty()
+        ? RELEASED
+        : CompletableFuture.allOf(
+            holdingCuts.stream()
+                .filter(cut -> cut.request.holdsAllCommits())
+                .filter(cut -> cut.request.tables().intersects(tables))
+                .map(cut -> cut.holdEnd)
+                .toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** Completes when a part with {@code timestamp} may become visible. */
+  CompletableFuture<Void> awaitTurn(WriteSet writes, TableSet remoteTables, long timestamp) {
+    if (holdingCuts.isEmpty()) {
+      return RELEASED;
+    }
+    var commit = new HeldCommit(writes, remoteTables, timestamp, new CompletableFuture<>());
+    if (!isHeld(commit)) {
+      return RELEASED;
+    }
+    heldCommits.add(commit);
+    return commit.release();
+  }
+
+  private boolean isHeld(HeldCommit commit) {
+    return holdingCuts.stream()
+        .anyMatch(
+            cut ->
+                commit.timestamp() >= cut.minTimestamp
+                    && cut.orders(commit.writes(), commit.remoteTables()));
+  }
+
+  private void releaseCommits() {
+    var released = new ArrayList<HeldCommit>();
+    heldCommits.removeIf(commit -> !isHeld(commit) && released.add(commit));
+    released.forEach(commit -> commit.release().complete(null));
+  }
+}

@@ -1,0 +1,174 @@
+package io.kiloshard.agent.isolation;
+
+import io.kiloshard.core.shard.PreparedName;
+import io.kiloshard.core.shard.TableSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+
+/**
+ * A prepared part, whose transaction may already be visible on another shard. Whoever needs its
+ * rows waits for its end. If that takes long, the decision shard is asked, so that a lost proxy
+ * delays nobody.
+ */
+public final class Fence {
+  /** Most parts end sooner by their proxy's request. */
+  static final long INQUIRY_DELAY_MILLIS = 5;
+
+  private static final long RETRY_DELAY_MILLIS = 20;
+  private static final long UNREACHABLE_MILLIS = 500;
+
+  private record Waiter(BooleanSupplier condition, CompletableFuture<Void> future) {}
+
+  final WriteSet writes;
+  final TableSet remoteTables;
+
+  private final IsolationHost host;
+  private final LongSupplier clock;
+  private final PreparedName name;
+  private final List<Waiter> waiters = new ArrayList<>();
+
+  /** The commit timestamp if {@code isDecided}, and else a lower bound. */
+  private long timestamp;
+
+  private boolean isDecided;
+  private boolean hasEnded;
+  private boolean isUnreachable;
+  private boolean isInquiring;
+  private boolean isInquiryScheduled;
+  private long inquiryCount;
+
+  /** The number of the last inquiry that found the transaction undecided. */
+  private long undecidedInquiryNumber;
+
+  Fence(
+      IsolationHost host,
+      LongSupplier clock,
+      PreparedName name,
+      WriteSet writes,
+      TableSet remoteTables) {
+    this.host = host;
+    this.clock = clock;
+    this.name = name;
+    this.writes = writes;
+    this.remoteTables = remoteTables;
+    timestamp = clock.getAsLong();
+  }
+
+  public long getTimestamp() {
+    return timestamp;
+  }
+
+  boolean isDecided() {
+    return isDecided;
+  }
+
+  /** Whether the decision shard has not answered for a long time. */
+  boolean isUnreachable() {
+    return isUnreachable && !isDecided && !hasEnded;
+  }
+
+  /**
+   * Completes when the part has ended, when no part was visible at some time after this call, or
+   * when {@code alternative} holds.
+   */
+  CompletableFuture<Void> awaitPassage(BooleanSupplier alternative) {
+    long earlierCount = inquiryCount;
+    return awaitCondition(
+        () -> undecidedInquiryNumber > earlierCount || alternative.getAsBoolean(),
+        INQUIRY_DELAY_MILLIS);
+  }
+
+  /** Completes when the part has ended or cannot commit below {@code minTimestamp}, if known. */
+  CompletableFuture<Void> awaitOrder(long minTimestamp) {
+    // The decision may be held by the same cut, so waiting for it would not end.
+    return awaitCondition(() -> timestamp >= minTimestamp || isUnreachable(), 0);
+  }
+
+  void recordDecision(long commitTimestamp) {
+    isDecided = true;
+    timestamp = commitTimestamp;
+    notifyWaiters();
+  }
+
+  void markEnded() {
+    hasEnded = true;
+    notifyWaiters();
+  }
+
+  private CompletableFuture<Void> awaitCondition(BooleanSupplier condition, long delayMillis) {
+    if (hasEnded || condition.getAsBoolean()) {
+      return CompletableFuture.allOf();
+    }
+    var waiter = new Waiter(condition, new CompletableFuture<>());
+    waiters.add(waiter);
+    if (delayMillis == 0) {
+      sendInquiry();
+    } else {
+      scheduleInquiry(delayMillis);
+    }
+    return waiter.future();
+  }
+
+  private void scheduleInquiry(long delayMillis) {
+    if (!isInquiryScheduled && needsInquiry()) {
+      isInquiryScheduled = true;
+      host.scheduleTask(
+          () -> {
+            isInquiryScheduled = false;
+            sendInquiry();
+          },
+          delayMillis);
+    }
+  }
+
+  private boolean needsInquiry() {
+    return !isInquiring && !isDecided && !waiters.isEmpty();
+  }
+
+  private void sendInquiry() {
+    if (!needsInquiry()) {
+      return;
+    }
+    isInquiring = true;
+    long number = ++inquiryCount;
+    host.scheduleTask(() -> checkReachability(number), UNREACHABLE_MILLIS);
+    host.sendInquiry(name, clock.getAsLong())
+        .whenComplete(
+            (decision, failure) -> {
+              isInquiring = false;
+              if (failure == null && !isDecided && !hasEnded) {
+                applyAnswer(number, decision);
+              }
+              notifyWaiters();
+              scheduleInquiry(failure == null ? 1 : RETRY_DELAY_MILLIS);
+            });
+  }
+
+  private void applyAnswer(long inquiryNumber, Decision decision) {
+    isUnreachable = false;
+    if (decision.outcome() != Decision.Outcome.COMMITTED) {
+      undecidedInquiryNumber = inquiryNumber;
+      timestamp = Math.max(timestamp, decision.timestamp());
+    }
+    if (decision.outcome() != Decision.Outcome.UNDECIDED) {
+      host.finishPrepared(name, decision);
+    }
+  }
+
+  private void checkReachability(long inquiryNumber) {
+    if (undecidedInquiryNumber < inquiryNumber) {
+      isUnreachable = true;
+      notifyWaiters();
+    }
+  }
+
+  private void notifyWaiters() {
+    var ready = new ArrayList<Waiter>();
+    waiters.removeIf(
+        waiter -> (hasEnded || waiter.condition().getAsBoolean()) && ready.add(waiter));
+    ready.forEach(waiter -> waiter.future().complete(null));
+  }
+}

@@ -1,0 +1,37 @@
+package io.kiloshard.agent.isolation;
+
+import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.shard.PreparedName;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The clock, the network and the database of a {@link ShardIsolation}, which a simulation can
+ * replace. Tasks run and futures complete on the shard's event loop.
+ */
+public interface IsolationHost {
+  /** The right to export one snapshot, which can be imported until the lease is released. */
+  interface SnapshotLease {
+    /** Returns the name of a snapshot that is taken after this call. */
+    CompletableFuture<String> exportSnapshot();
+
+    /** Whether one of {@code buckets} has moved to the shard since the lease began. */
+    boolean predatesActivation(BucketSet buckets);
+
+    /** Whether the snapshot may have rows of buckets that the shard does not own. */
+    boolean maySeeForeignRows();
+
+    void release();
+  }
+
+  long getNanos();
+
+  void scheduleTask(Runnable task, long delayMillis);
+
+  /** Calls {@link ShardIsolation#answerInquiry} on the decision shard. The future may fail. */
+  CompletableFuture<Decision> sendInquiry(PreparedName name, long minTimestamp);
+
+  /** Commits or rolls back the shard's prepared part, as the proxy's request would. */
+  void finishPrepared(PreparedName name, Decision decision);
+
+  CompletableFuture<SnapshotLease> leaseSnapshot();
+}

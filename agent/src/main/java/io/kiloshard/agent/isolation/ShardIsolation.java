@@ -1,0 +1,381 @@
+package io.kiloshard.agent.isolation;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.kiloshard.agent.isolation.CommitHistory.Commit;
+import io.kiloshard.agent.isolation.Decision.Outcome;
+import io.kiloshard.agent.isolation.IsolationHost.SnapshotLease;
+import io.kiloshard.core.shard.PreparedName;
+import io.kiloshard.core.shard.ReadScope;
+import io.kiloshard.core.shard.ShardReply;
+import io.kiloshard.core.shard.ShardReply.Completed;
+import io.kiloshard.core.shard.ShardRequest.End;
+import io.kiloshard.core.shard.ShardRequest.ReserveCut;
+import io.kiloshard.core.shard.ShardRequest.TakeCut;
+import io.kiloshard.core.shard.TableSet;
+import io.kiloshard.core.shard.TransactionId;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Orders one shard's commits against its reads, so that no client sees part of a transaction. It
+ * does no I/O itself. See docs/isolation.md. Confined to the event loop.
+ *
+ * <p>The shard has a logical clock. A cross-shard transaction's timestamp is the highest clock
+ * among its shards, and a cut raises the clocks above every earlier timestamp.
+ */
+public final class ShardIsolation {
+  private static final int MAX_RECENT_DECISION_COUNT = 1024;
+  private static final CompletableFuture<Void> PASSED = CompletableFuture.allOf();
+  private static final ShardReply CUT_LOST =
+      new ShardReply.NotExecuted(ShardReply.Reason.SNAPSHOT_LOST);
+
+  /** A transaction that has its timestamp and commits on this shard first. */
+  private static final class PendingDecision {
+    final WriteSet writes;
+    final TableSet remoteTables;
+    final long timestamp;
+    final CompletableFuture<Void> end = new CompletableFuture<>();
+    boolean isSent;
+
+    PendingDecision(WriteSet writes, TableSet remoteTables, long timestamp) {
+      this.writes = writes;
+      this.remoteTables = remoteTables;
+      this.timestamp = timestamp;
+    }
+  }
+
+  private final IsolationHost host;
+  private final CommitHistory history;
+  private final Cuts cuts = new Cuts();
+  private final List<Fence> fences = new ArrayList<>();
+  private final Map<TransactionId, PendingDecision> pendingDecisions = new LinkedHashMap<>();
+  private final LinkedHashMap<TransactionId, Long> recentTimestamps = new LinkedHashMap<>();
+  private long clock;
+
+  public ShardIsolation(IsolationHost host) {
+    this.host = host;
+    history = new CommitHistory(host::getNanos);
+  }
+
+  /** Whether a statement with {@code footprint} would have to wait in {@link #passFences}. */
+  public boolean hasFence(Footprint footprint) {
+    for (Fence fence : fences) {
+      if (fence.writes.overlaps(footprint)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  public boolean hasAnyFence() {
+    return !fences.isEmpty();
+  }
+
+  /**
+   * Completes when {@code footprint} has every transaction of which some part is visible now. Later
+   * fences do not delay it.
+   */
+  public CompletableFuture<Void> passFences(Footprint footprint, BooleanSupplier isAbandoned) {
+    return awaitEach(listFences(footprint), fence -> fence.awaitPassage(isAbandoned));
+  }
+
+  /**
+   * Passes all fences for a snapshot that any statement may read later. Returns the rows that the
+   * snapshot cannot serve, because their decision shard is unreachable.
+   */
+  public CompletableFuture<List<WriteSet>> passAllFences() {
+    var unresolved = new ArrayList<WriteSet>();
+    return awaitReachable(
+            listFences(Footprint.ALL),
+            fence -> fence.awaitPassage(fence::isUnreachable),
+            unresolved)
+        .thenApply(_ -> unresolved);
+  }
+
+  /** Returns {@link Completed#quietNanos} for a read of the current state that ends now. */
+  public long measureQuietNanos(Footprint read, ReadScope scope) {
+    return history.measureQuietNanos(read, scope);
+  }
+
+  /** Returns {@link Completed#quietNanos} for a read on a cut that was kept by holding commits. */
+  public long getNanosSinceUnknownCommits() {
+    return history.getNanosSinceUnknownCommits();
+  }
+
+  /** Must be called before the shard serves rows that were committed on another shard. */
+  public void recordBucketActivation() {
+    history.recordUnknownCommits();
+  }
+
+  /** Registers a commit on this shard alone, which must pass {@link #awaitCommitStart} next. */
+  public Commit beginLocalCommit(Footprint written) {
+    return history.beginCommit(written, TableSet.EMPTY);
+  }
+
+  /** Completes when no cut holds a new commit or PREPARE that wrote {@code tables}. */
+  public CompletableFuture<Void> awaitCommitStart(TableSet tables) {
+    return cuts.awaitStart(tables);
+  }
+
+  /** Must be called before the proxy learns that the part is prepared. */
+  public Fence installFence(PreparedName name, WriteSet writes, TableSet remoteTables) {
+    var fence = new Fence(host, () -> clock, name, writes, remoteTables);
+    fences.add(fence);
+    return fence;
+  }
+
+  /** Records the decision, and completes when COMMIT PREPARED may be sent to PostgreSQL. */
+  public CompletableFuture<Void> awaitPreparedCommit(Fence fence, long timestamp) {
+    if (!fence.isDecided()) {
+      if (timestamp == End.UNKNOWN_TIMESTAMP) {
+        history.recordUnknownCommits();
+        cuts.abandonCuts(fence.writes, fence.remoteTables);
+      }
+      clock = Math.max(clock, timestamp);
+      // From now on every statement waits for all parts, so the commit's own duration is harmless.
+      history.beginCommit(fence.writes.getUnion(), fence.remoteTables).finish();
+      fence.recordDecision(timestamp);
+    }
+    return cuts.isHoldingCommits()
+        ? cuts.awaitTurn(fence.writes, fence.remoteTables, fence.getTimestamp())
+        : PASSED;
+  }
+
+  public void removeFence(Fence fence) {
+    fences.remove(fence);
+    fence.markEnded();
+  }
+
+  /**
+   * Chooses the timestamp of the transaction of {@code request}, and runs {@code commit} in its
+   * turn. A successful reply has the timestamp.
+   */
+  public CompletableFuture<ShardReply> commitDecision(
+      End request, WriteSet writes, Supplier<CompletableFuture<ShardReply>> commit) {
+    return awaitCommitStart(writes.getUnion().tables())
+        .thenCompose(
+            _ -> {
+              clock = Math.max(clock, request.timestamp());
+              var decision = new PendingDecision(writes, request.remoteTables(), clock);
+              pendingDecisions.put(request.transactionId(), decision);
+              return cuts.awaitTurn(writes, decision.remoteTables, decision.timestamp)
+                  .thenCompose(_ -> sendDecision(request.transactionId(), decision, commit));
+            });
+  }
+
+  /**
+   * Answers a prepared part's inquiry. An open transaction then cannot commit below {@code
+   * minTimestamp}, unless it already has its timestamp.
+   *
+   * @param isOpen whether the transaction can still commit on this shard
+   * @param decisionReader tells whether the decision row of an ended transaction exists
+   */
+  public CompletableFuture<Decision> answerInquiry(
+      TransactionId id,
+      long minTimestamp,
+      BooleanSupplier isOpen,
+      Supplier<CompletableFuture<Boolean>> decisionReader) {
+    PendingDecision pending = pendingDecisions.get(id);
+    if (pending != null) {
+      return pending.isSent
+          ? pending.end.thenCompose(_ -> answerInquiry(id, minTimestamp, isOpen, decisionReader))
+          : completedFuture(new Decision(Outcome.UNDECIDED, pending.timestamp));
+    }
+    if (recentTimestamps.containsKey(id)) {
+      return completedFuture(new Decision(Outcome.COMMITTED, findTimestamp(id)));
+    }
+    if (isOpen.getAsBoolean()) {
+      clock = Math.max(clock, minTimestamp);
+      return completedFuture(new Decision(Outcome.UNDECIDED, clock));
+    }
+    return decisionReader
+        .get()
+        .thenApply(
+            isCommitted ->
+                isCommitted
+                    ? new Decision(Outcome.COMMITTED, End.UNKNOWN_TIMESTAMP)
+                    : new Decision(Outcome.ROLLED_BACK, Long.MAX_VALUE));
+  }
+
+  /** Returns the timestamp of a transaction that committed on this shard first, if it is known. */
+  public long findTimestamp(TransactionId id) {
+    return recentTimestamps.getOrDefault(id, End.UNKNOWN_TIMESTAMP);
+  }
+
+  /** Returns the cut if a statement with {@code footprint} can read it. */
+  public @Nullable Cut findCut(long cutId, Footprint footprint) {
+    Cut cut = cuts.findCut(cutId);
+    return cut != null && cut.covers(footprint) ? cut : null;
+  }
+
+  /**
+   * The first round of a cut. The reply has the clock, which is then at least the timestamp of
+   * every transaction that a client may have seen. This round never waits for another cut.
+   */
+  public CompletableFuture<ShardReply> reserveCut(ReserveCut request, Object origin) {
+    Cut cut = cuts.createCut(request, origin);
+    CompletableFuture<Void> passed =
+        awaitReachable(
+            listFences(Footprint.ofTables(request.tables())),
+            fence -> fence.awaitPassage(() -> fence.isDecided() || fence.isUnreachable()),
+            cut.unresolvedWrites);
+    CompletableFuture<Void> leased =
+        request.exportsSnapshot()
+            ? host.leaseSnapshot().thenAccept(lease -> adoptLease(cut, lease))
+            : PASSED;
+    return finishRound(
+        cut,
+        CompletableFuture.allOf(passed, leased),
+        () -> {
+          startHold(cut);
+          return Completed.ofCommand("", 0)
+              .withTimestamp(clock)
+              .withQuietNanos(history.getNanosSinceUnknownCommits());
+        });
+  }
+
+  /** The second round: commits the parts below the cut's timestamp, and takes the snapshot. */
+  public CompletableFuture<ShardReply> takeCut(TakeCut request) {
+    Cut cut = cuts.findCut(request.cutId());
+    if (cut == null) {
+      return completedFuture(CUT_LOST);
+    }
+    clock = Math.max(clock, request.timestamp());
+    cuts.setTimestamp(cut, request.timestamp());
+    CompletableFuture<Void> exported =
+        awaitEarlierCommits(cut, request.timestamp()).thenCompose(_ -> exportSnapshot(cut));
+    return finishRound(
+        cut,
+        CompletableFuture.anyOf(exported, cut.holdEnd),
+        () -> {
+          cut.isTaken = true;
+          if (cut.request.exportsSnapshot()) {
+            cut.endHold();
+          }
+          return Completed.ofCommand("", 0);
+        });
+  }
+
+  public void releaseCut(long cutId) {
+    Cut cut = cuts.findCut(cutId);
+    if (cut != null) {
+      cuts.releaseCut(cut);
+    }
+  }
+
+  /** Releases the cuts of a connection that has closed. */
+  public void releaseCuts(Object origin) {
+    cuts.releaseCuts(origin);
+  }
+
+  private CompletableFuture<ShardReply> sendDecision(
+      TransactionId id, PendingDecision decision, Supplier<CompletableFuture<ShardReply>> commit) {
+    decision.isSent = true;
+    Commit entry = history.beginCommit(decision.writes.getUnion(), decision.remoteTables);
+    return commit
+        .get()
+        .thenApply(
+            reply -> {
+              entry.finish();
+              pendingDecisions.remove(id);
+              if (reply instanceof Completed) {
+                recentTimestamps.put(id, decision.timestamp);
+                if (recentTimestamps.size() > MAX_RECENT_DECISION_COUNT) {
+                  recentTimestamps.pollFirstEntry();
+                }
+              }
+              decision.end.complete(null);
+              return reply instanceof Completed completed
+                  ? completed.withTimestamp(decision.timestamp)
+                  : reply;
+            });
+  }
+
+  private static void adoptLease(Cut cut, SnapshotLease lease) {
+    if (cut.isReleased) {
+      lease.release();
+    } else {
+      cut.lease = lease;
+    }
+  }
+
+  private void startHold(Cut cut) {
+    ReserveCut request = cut.request;
+    if (request.holdsAllCommits() && !request.exportsSnapshot()) {
+      cut.earlierLocalCommits = history.awaitLocalCommits(request.tables());
+    }
+    cuts.startHold(cut, clock + 1);
+    host.scheduleTask(
+        () -> {
+          if (cut.isHolding()) {
+            cuts.releaseCut(cut);
+          }
+        },
+        request.timeoutMillis());
+  }
+
+  private CompletableFuture<Void> awaitEarlierCommits(Cut cut, long timestamp) {
+    List<Fence> present =
+        fences.stream().filter(fence -> cut.orders(fence.writes, fence.remoteTables)).toList();
+    List<PendingDecision> earlier =
+        pendingDecisions.values().stream()
+            .filter(decision -> decision.timestamp < timestamp)
+            .filter(decision -> cut.orders(decision.writes, decision.remoteTables))
+            .toList();
+    return CompletableFuture.allOf(
+        cut.earlierLocalCommits,
+        awaitEach(earlier, decision -> decision.end),
+        awaitReachable(present, fence -> fence.awaitOrder(timestamp), cut.unresolvedWrites));
+  }
+
+  private static CompletableFuture<Void> exportSnapshot(Cut cut) {
+    return cut.lease == null || cut.isReleased
+        ? PASSED
+        : cut.lease.exportSnapshot().thenAccept(name -> cut.snapshotName = name);
+  }
+
+  private CompletableFuture<ShardReply> finishRound(
+      Cut cut, CompletableFuture<?> work, Supplier<ShardReply> successReply) {
+    return work.handle(
+        (_, failure) -> {
+          if (failure != null) {
+            cuts.releaseCut(cut);
+          }
+          return cut.isReleased ? CUT_LOST : successReply.get();
+        });
+  }
+
+  private List<Fence> listFences(Footprint footprint) {
+    return fences.stream().filter(fence -> fence.writes.overlaps(footprint)).toList();
+  }
+
+  /** Adds the writes of each fence whose wait ended by an unreachable decision shard. */
+  private static CompletableFuture<Void> awaitReachable(
+      List<Fence> present,
+      Function<Fence, CompletableFuture<Void>> wait,
+      List<WriteSet> unresolvedWrites) {
+    return awaitEach(
+        present,
+        fence ->
+            wait.apply(fence)
+                .thenRun(
+                    () -> {
+                      if (fence.isUnreachable()) {
+                        unresolvedWrites.add(fence.writes);
+                      }
+                    }));
+  }
+
+  private static <T> CompletableFuture<Void> awaitEach(
+      List<T> items, Function<T, CompletableFuture<Void>> wait) {
+    return CompletableFuture.allOf(items.stream().map(wait).toArray(CompletableFuture<?>[]::new));
+  }
+}

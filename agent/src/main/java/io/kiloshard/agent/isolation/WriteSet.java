@@ -1,0 +1,47 @@
+package io.kiloshard.agent.isolation;
+
+import io.kiloshard.core.shard.TableSet;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The rows that a transaction has written or locked on one shard. */
+public final class WriteSet {
+  /** Beyond this, only the union is kept. */
+  private static final int MAX_FOOTPRINT_COUNT = 16;
+
+  private static final Footprint NOTHING = Footprint.ofTables(TableSet.EMPTY);
+
+  private final List<Footprint> footprints = new ArrayList<>(2);
+  private @Nullable Footprint union;
+
+  public void addRows(Footprint footprint) {
+    addLockedRows(footprint);
+    if (footprints.size() == MAX_FOOTPRINT_COUNT) {
+      Footprint merged = footprints.stream().reduce(footprint, Footprint::union);
+      footprints.clear();
+      footprints.add(merged);
+    } else if (!footprints.contains(footprint)) {
+      footprints.add(footprint);
+    }
+  }
+
+  /** Adds rows that need no fence, because a table lock keeps statements from them. */
+  public void addLockedRows(Footprint footprint) {
+    union = union == null ? footprint : union.union(footprint);
+  }
+
+  /** Whether a statement with {@code footprint} must pass the transaction's fence. */
+  public boolean overlaps(Footprint footprint) {
+    for (Footprint written : footprints) {
+      if (written.overlaps(footprint)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  public Footprint getUnion() {
+    return union == null ? NOTHING : union;
+  }
+}

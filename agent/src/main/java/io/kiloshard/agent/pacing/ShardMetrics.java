@@ -1,0 +1,84 @@
+package io.kiloshard.agent.pacing;
+
+import io.kiloshard.agent.runtime.ShardRuntime;
+import io.kiloshard.core.config.Setting;
+import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.routing.Buckets;
+import io.kiloshard.core.shard.LoadReport;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Tags;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/** The request metrics of one shard. The counters continue across runtimes. */
+public final class ShardMetrics {
+  public final Counter batches;
+  public final Counter isolatedStatements;
+  public final Counter rejectedStatements;
+
+  private final Counter statements;
+  private final Counter lateStatements;
+  private final long targetLatencyNanos;
+  private final long[] countsByBucket = new long[Buckets.COUNT];
+  private final ShardRuntime runtime;
+  private final MeterRegistry registry;
+  private final Tags tags;
+
+  public ShardMetrics(ShardRuntime runtime) {
+    this.runtime = runtime;
+    registry = runtime.getAgent().getMeterRegistry();
+    tags = Tags.of("shard", runtime.getInfo().name());
+    statements = registry.counter("kiloshard.agent.statements", tags);
+    lateStatements = registry.counter("kiloshard.agent.late.statements", tags);
+    targetLatencyNanos =
+        TimeUnit.MILLISECONDS.toNanos(
+            runtime.getAgent().getConfig().getLong(Setting.MOVE_TARGET_LATENCY_MILLIS));
+    batches = registry.counter("kiloshard.agent.batches", tags);
+    isolatedStatements = registry.counter("kiloshard.agent.isolated.statements", tags);
+    rejectedStatements = registry.counter("kiloshard.agent.rejected.statements", tags);
+  }
+
+  public void recordStatement(BucketSet buckets) {
+    statements.increment();
+    if (buckets.size() == 1) {
+      countsByBucket[buckets.findNext(0)]++;
+    }
+  }
+
+  /** Records a batched statement or a commit. Others can be slow because of their locks or size. */
+  public void recordLatency(long latencyNanos) {
+    if (latencyNanos > targetLatencyNanos) {
+      lateStatements.increment();
+    }
+  }
+
+  public long getLateCount() {
+    return (long) lateStatements.count();
+  }
+
+  public long getStatementCount() {
+    return (long) statements.count();
+  }
+
+  /** Called outside the event loop, so the bucket counts may be slightly stale. */
+  public LoadReport.ShardLoad getLoad() {
+    Map<Integer, Long> counts = new HashMap<>();
+    for (int bucket = 0; bucket < Buckets.COUNT; bucket++) {
+      if (countsByBucket[bucket] > 0) {
+        counts.put(bucket, countsByBucket[bucket]);
+      }
+    }
+    return new LoadReport.ShardLoad(
+        getStatementCount(), counts, runtime.getService(CapacityProbe.class).getCapacity());
+  }
+
+  /** Registers a gauge until the runtime closes. {@code value} is read on an HTTP thread. */
+  public void addGauge(String name, Supplier<Number> value) {
+    Gauge gauge = Gauge.builder("kiloshard.agent." + name, value).tags(tags).register(registry);
+    runtime.addCloseHook(() -> registry.remove(gauge));
+  }
+}

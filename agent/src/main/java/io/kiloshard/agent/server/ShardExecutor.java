@@ -1,0 +1,404 @@
+package io.kiloshard.agent.server;
+
+import io.kiloshard.agent.admission.Admission;
+import io.kiloshard.agent.admission.CatalogBarrier;
+import io.kiloshard.agent.admission.DeferrableTables;
+import io.kiloshard.agent.admission.HotBucketQueue;
+import io.kiloshard.agent.admission.IsolationCheck;
+import io.kiloshard.agent.admission.PendingRequest;
+import io.kiloshard.agent.admission.PendingStatement;
+import io.kiloshard.agent.admission.RequestRegistry;
+import io.kiloshard.agent.admission.ShardResources;
+import io.kiloshard.agent.admission.StatementProfile;
+import io.kiloshard.agent.backend.BackendConnector;
+import io.kiloshard.agent.backend.BackendPool;
+import io.kiloshard.agent.backend.Command;
+import io.kiloshard.agent.batch.BatchQueues;
+import io.kiloshard.agent.cache.CommitObserver;
+import io.kiloshard.agent.cache.PageCache;
+import io.kiloshard.agent.durability.CommitCounter;
+import io.kiloshard.agent.durability.CommitMarker;
+import io.kiloshard.agent.durability.CommitWitness;
+import io.kiloshard.agent.isolation.Footprint;
+import io.kiloshard.agent.isolation.ShardIsolation;
+import io.kiloshard.agent.pacing.BatchPacer;
+import io.kiloshard.agent.pacing.BatchSizer;
+import io.kiloshard.agent.pacing.ShardMetrics;
+import io.kiloshard.agent.runtime.ShardRuntime;
+import io.kiloshard.agent.runtime.TransactionControl;
+import io.kiloshard.agent.transaction.InheritedTransactions;
+import io.kiloshard.agent.transaction.RuntimeIsolationHost;
+import io.kiloshard.agent.transaction.Transaction;
+import io.kiloshard.agent.transaction.TransactionTable;
+import io.kiloshard.core.config.Setting;
+import io.kiloshard.core.cpu.LoopPinner;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.core.shard.ShardCall;
+import io.kiloshard.core.shard.ShardReply;
+import io.kiloshard.core.shard.ShardReply.Completed;
+import io.kiloshard.core.shard.ShardReply.Failed;
+import io.kiloshard.core.shard.ShardReply.NotExecuted;
+import io.kiloshard.core.shard.ShardReply.Reason;
+import io.kiloshard.core.shard.ShardRequest;
+import io.kiloshard.core.shard.ShardRequest.ClosePortal;
+import io.kiloshard.core.shard.ShardRequest.Describe;
+import io.kiloshard.core.shard.ShardRequest.End;
+import io.kiloshard.core.shard.ShardRequest.Execute;
+import io.kiloshard.core.shard.ShardRequest.Fetch;
+import io.kiloshard.core.shard.ShardRequest.Participation;
+import io.kiloshard.core.shard.ShardRequest.ReleaseCut;
+import io.kiloshard.core.shard.ShardRequest.ReserveCut;
+import io.kiloshard.core.shard.ShardRequest.TakeCut;
+import io.kiloshard.core.shard.ShardStatement;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** Serves the proxies' requests for one shard runtime. Confined to the event loop. */
+public final class ShardExecutor {
+
+  private static final int MAX_PROFILE_COUNT = 1024;
+  private static final long SWEEP_INTERVAL_MILLIS = 250;
+
+  /** Longer than a cutover's hold and than the detection of a deadlock that involves the pool. */
+  private static final long QUEUE_TIMEOUT_MILLIS = 5000;
+
+  private static final long COPY_BACKEND_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+  final StallDetector stallDetector;
+
+  private final ShardResources shard;
+  private final TransactionTable transactions;
+  private final Map<ShardStatement, StatementProfile> profiles = new HashMap<>();
+  private final BatchQueues batchQueues;
+
+  private final IsolationCheck isolationCheck;
+
+  private boolean draining;
+
+  private ShardExecutor(ShardResources shard) {
+    this.shard = shard;
+    transactions = new TransactionTable(shard);
+    isolationCheck = new IsolationCheck(shard.isolation());
+    batchQueues = new BatchQueues(shard, transactions::executeAlone);
+    stallDetector = new StallDetector(shard.runtime(), shard.requests());
+  }
+
+  /** Loads the shard's state and registers its services. Blocks the caller. */
+  public static void install(
+      ShardRuntime runtime,
+      CommitWitness witness,
+      BatchPacer pacer,
+      LoopPinner pinner,
+      PageCache pageCache)
+      throws SQLException {
+    var pool =
+        new BackendPool(
+            new BackendConnector(runtime)::connect,
+            runtime.getAgent().getConfig().getInt(Setting.SHARD_MAX_CONNECTIONS),
+            pinner,
+            pacer::isHostBusy);
+    CommitCounter commitCounter =
+        runtime.withConnection(connection -> CommitCounter.load(connection, runtime.getEpoch()));
+    witness.checkShard(runtime, commitCounter);
+    InheritedTransactions inherited = runtime.withConnection(InheritedTransactions::load);
+    var metrics = new ShardMetrics(runtime);
+    var resources =
+        new ShardResources(
+            runtime,
+            pool,
+            new CatalogBarrier(runtime, pool),
+            commitCounter,
+            witness,
+            new RequestRegistry(),
+            new HotBucketQueue(),
+            metrics,
+            BatchSizer.start(runtime, metrics),
+            pacer,
+            CommitObserver.create(runtime, pageCache),
+            new ShardIsolation(new RuntimeIsolationHost(runtime, pool)),
+            new DeferrableTables());
+    ShardExecutor executor =
+        runtime.callOnLoop(() -> new ShardExecutor(resources).startServing(inherited));
+    // The first backend stays open, so that the runtime closes as soon as the server stops.
+    runtime.awaitOnLoop(
+        () -> pool.runReserved(BackendPool.SUPERUSER_SETTINGS, Command.ofUnprepared("SELECT")));
+    runtime.putService(TransactionControl.class, executor.transactions);
+    runtime.putService(TransactionTable.class, executor.transactions);
+    runtime.putService(ShardExecutor.class, executor);
+    runtime.putService(CommitCounter.class, commitCounter);
+    CommitMarker.start(runtime, commitCounter);
+    executor.stallDetector.startChecks();
+  }
+
+  /** Passes exactly one reply to {@code replySink}. {@code origin} identifies the connection. */
+  public void handleRequest(Object origin, ShardRequest request, Consumer<ShardReply> replySink) {
+    RequestRegistry requests = shard.requests();
+    switch (request) {
+      case Execute execute ->
+          shard
+              .writes()
+              .observeStatement(
+                  execute,
+                  replySink,
+                  (observed, sink) -> executeStatement(origin, observed, false, sink));
+      case ShardRequest.ReadPage _, ShardRequest.ReadSharedPage _ ->
+          throw new IllegalArgumentException("ReadPage is not a request for one shard");
+      case Describe describe ->
+          executeStatement(origin, convertDescribe(describe), true, replySink);
+      case Fetch fetch ->
+          transactions.fetchRows(
+              requests.addRequest(
+                  new PendingRequest(
+                      requests,
+                      origin,
+                      fetch.queryId(),
+                      shard.writes().delayFetchReply(fetch.transactionId(), replySink))),
+              fetch);
+      case ClosePortal close -> transactions.closePortal(requests.createRequest(replySink), close);
+      case End end ->
+          transactions.endTransaction(
+              requests.createRequest(shard.writes().delayEndReply(end.transactionId(), replySink)),
+              end);
+      case ShardRequest.Cancel cancel -> {
+        var error =
+            new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to user request");
+        requests
+            .findRequests(
+                pending -> pending.origin.equals(origin) && pending.queryId == cancel.queryId())
+            .forEach(pending -> pending.abort(error));
+        replySink.accept(Completed.ofCommand("", 0));
+      }
+      case ReserveCut reserve ->
+          shard
+              .isolation()
+              .reserveCut(reserve, origin)
+              .thenAccept(requests.createRequest(replySink)::completeWithReply);
+      case TakeCut take ->
+          shard
+              .isolation()
+              .takeCut(take)
+              .thenAccept(requests.createRequest(replySink)::completeWithReply);
+      case ReleaseCut release -> {
+        shard.isolation().releaseCut(release.cutId());
+        replySink.accept(Completed.ofCommand("", 0));
+      }
+      case ShardRequest.GetTopology _ -> sendTopology(requests.createRequest(replySink));
+    }
+  }
+
+  /** While set, requests that would start a transaction or an autocommit statement are refused. */
+  public void setDraining(boolean value) {
+    draining = value;
+  }
+
+  public boolean hasBacklog() {
+    return batchQueues.hasBacklog(System.nanoTime());
+  }
+
+  public boolean isIdle() {
+    return shard.requests().getRequestCount() == 0 && transactions.isEmpty();
+  }
+
+  /** Returns false for new work while the shard drains or may have been deposed. */
+  boolean admitsRequest(ShardRequest request) {
+    return acceptsNewWork()
+        || !(request instanceof Execute execute)
+        || (execute.transaction() != null && transactions.contains(execute.transaction().id()));
+  }
+
+  public boolean acceptsNewWork() {
+    return !draining && shard.runtime().getLease().isValid();
+  }
+
+  /** Tests whether a read would be admitted at once, and its result would be valid. */
+  boolean canServeReads(BucketSet buckets, long catalogVersion, long commitCounter) {
+    return shard.runtime().isOpen()
+        && acceptsNewWork()
+        && shard.runtime().getGate().admitsReads(buckets)
+        && !shard.barrier().isRaised(CatalogBarrier.Scope.of(buckets))
+        && shard.runtime().getCatalog().getRequestVersion(buckets) == catalogVersion
+        && shard.commitCounter().hasCommit(commitCounter);
+  }
+
+  ShardResources getResources() {
+    return shard;
+  }
+
+  ShardRuntime getRuntime() {
+    return shard.runtime();
+  }
+
+  void expediteBatches() {
+    batchQueues.expediteBatches();
+  }
+
+  /** Ends the statements and open transactions of a connection that has closed. */
+  void abortRequests(Object origin) {
+    SqlException error = Transaction.createUnknownError();
+    transactions.abortTransactions(origin, error);
+    shard.isolation().releaseCuts(origin);
+    shard
+        .requests()
+        .findRequests(request -> request.origin.equals(origin))
+        .forEach(request -> request.abort(error));
+  }
+
+  private ShardExecutor startServing(InheritedTransactions inherited) {
+    inherited.names().forEach(name -> transactions.inheritPrepared(name, inherited.lockedTables()));
+    shard.runtime().getGate().setActivationListener(shard.isolation()::recordBucketActivation);
+    shard.metrics().addGauge("backends", shard.pool()::getOpenCount);
+    shard.metrics().addGauge("pending.requests", shard.requests()::getRequestCount);
+    var sweep =
+        shard
+            .runtime()
+            .getEventLoop()
+            .scheduleWithFixedDelay(
+                this::removeExpired,
+                SWEEP_INTERVAL_MILLIS,
+                SWEEP_INTERVAL_MILLIS,
+                TimeUnit.MILLISECONDS);
+    shard
+        .runtime()
+        .addCloseHook(
+            () -> {
+              sweep.cancel(false);
+              shard.pool().close();
+              SqlException cause = shard.runtime().createClosedError();
+              shard
+                  .requests()
+                  .findRequests(_ -> true)
+                  .forEach(
+                      request -> request.completeWithReply(request.createShutdownReply(cause)));
+            });
+    return this;
+  }
+
+  private void sendTopology(PendingRequest request) {
+    shard
+        .barrier()
+        .holdUntilLowered(
+            CatalogBarrier.Scope.SCHEMA_AND_MEMBERS,
+            request,
+            () ->
+                request.completeWithReply(
+                    new ShardReply.Topology(
+                        shard.runtime().getAgent().getRoutingTable(),
+                        shard.runtime().getCatalog())));
+  }
+
+  private static Execute convertDescribe(Describe describe) {
+    return new Execute(
+        describe.shardId(),
+        new ShardCall(describe.statement(), Parameters.EMPTY),
+        describe.settings(),
+        describe.startTimes(),
+        BucketSet.EMPTY,
+        describe.catalogVersion(),
+        describe.transaction(),
+        describe.queryId(),
+        0,
+        0);
+  }
+
+  private void executeStatement(
+      Object origin, Execute request, boolean describeOnly, Consumer<ShardReply> replySink) {
+    if (!shard.commitCounter().hasCommit(request.commitCounter())) {
+      shard.witness().reportMissingCommit(shard.runtime(), request.commitCounter());
+      replySink.accept(new NotExecuted(Reason.UNAVAILABLE));
+      return;
+    }
+    shard.metrics().recordStatement(request.buckets());
+    if (shard.requests().isFull()) {
+      replySink.accept(new Failed(shard.createOverloadError("has too many pending requests")));
+      return;
+    }
+    var statement =
+        shard
+            .requests()
+            .addRequest(
+                new PendingStatement(
+                    shard,
+                    origin,
+                    request,
+                    getProfile(request.call().statement()),
+                    describeOnly,
+                    replySink));
+    Participation participation = request.transaction();
+    if (participation != null) {
+      transactions.executeStatement(statement, participation);
+    } else {
+      var admission = new Admission(shard, statement, null, () -> runAutocommit(statement));
+      isolationCheck.admitStatement(statement, () -> admission.admitStatement(false));
+    }
+  }
+
+  private void runAutocommit(PendingStatement statement) {
+    if (!statement.isBatchable()) {
+      transactions.executeAlone(statement);
+    } else if (statement.mayWrite()) {
+      Footprint written = statement.getWrittenFootprint();
+      statement.batchedCommit = shard.isolation().beginLocalCommit(written);
+      statement.runAfter(
+          shard.isolation().awaitCommitStart(written.tables()),
+          () -> batchQueues.addStatement(statement));
+    } else {
+      batchQueues.addStatement(statement);
+    }
+  }
+
+  private StatementProfile getProfile(ShardStatement statement) {
+    StatementProfile profile = profiles.get(statement);
+    if (profile == null) {
+      profile = new StatementProfile(statement);
+      if (profiles.size() == MAX_PROFILE_COUNT) {
+        profiles.clear();
+      }
+      if (profile.isWorthPreparing()) {
+        profiles.put(statement, profile);
+      }
+    }
+    return profile;
+  }
+
+  /**
+   * Each COPY opens a backend on every shard at once, which takes long if hundreds share a host.
+   */
+  private boolean isCopyAwaitingNewBackend(PendingStatement statement, long nowNanos) {
+    return statement.isCopy()
+        && statement.awaitedPurpose != null
+        && !shard.pool().isExhausted(statement.awaitedPurpose)
+        && nowNanos - statement.waitStartNanos < COPY_BACKEND_TIMEOUT_NANOS;
+  }
+
+  private void removeExpired() {
+    long nowNanos = System.nanoTime();
+    long deadlineNanos = nowNanos - TimeUnit.MILLISECONDS.toNanos(QUEUE_TIMEOUT_MILLIS);
+    shard
+        .requests()
+        .findRequests(
+            request ->
+                request instanceof PendingStatement statement
+                    && !statement.running
+                    && statement.waitStartNanos - deadlineNanos < 0
+                    && !isCopyAwaitingNewBackend(statement, nowNanos))
+        .forEach(
+            request ->
+                request.abort(
+                    shard.createOverloadError(
+                        "did not run the statement within " + QUEUE_TIMEOUT_MILLIS + " ms")));
+    transactions.findLongTransactions(nowNanos);
+    shard.hotBuckets().removeExpired(nowNanos);
+    shard.pool().removeExpired(nowNanos);
+    shard.barrier().removeFinished();
+    batchQueues.removeFinished();
+    if (shard.commitCounter().isNearlyExhausted()) {
+      shard.runtime().restart("the commit counter needs a new epoch");
+    }
+  }
+}

@@ -1,0 +1,44 @@
+package io.kiloshard.agent.transaction;
+
+import io.kiloshard.agent.runtime.Queries;
+import io.kiloshard.core.catalog.TableName;
+import io.kiloshard.core.shard.PreparedName;
+import io.kiloshard.core.shard.TableSet;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The transactions that earlier agent epochs have left prepared on a shard.
+ *
+ * @param lockedTables all that they have written or locked
+ */
+public record InheritedTransactions(List<PreparedName> names, TableSet lockedTables) {
+  private static final String SELECT_LOCKED_TABLES =
+      """
+      SELECT DISTINCT n.nspname, c.relname
+        FROM pg_locks l JOIN pg_class c ON c.oid = l.relation
+             JOIN pg_namespace n ON n.oid = c.relnamespace
+       WHERE l.pid IS NULL AND l.mode <> 'AccessShareLock' AND c.relkind IN ('r', 'p')
+      """;
+
+  public static InheritedTransactions load(Connection connection) throws SQLException {
+    List<PreparedName> names =
+        Queries.queryColumn(
+                connection,
+                String.class,
+                "SELECT gid FROM pg_prepared_xacts WHERE database = current_database()")
+            .stream()
+            .flatMap(name -> PreparedName.parse(name).stream())
+            .toList();
+    var tables = new ArrayList<TableName>();
+    try (var query = connection.createStatement();
+        var rows = query.executeQuery(SELECT_LOCKED_TABLES)) {
+      while (rows.next()) {
+        tables.add(new TableName(rows.getString(1), rows.getString(2)));
+      }
+    }
+    return new InheritedTransactions(names, TableSet.of(tables).union(TableSet.OTHER_LOCKS));
+  }
+}

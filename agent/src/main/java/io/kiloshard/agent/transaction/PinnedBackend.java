@@ -1,0 +1,300 @@
+package io.kiloshard.agent.transaction;
+
+import io.kiloshard.agent.admission.PendingRequest;
+import io.kiloshard.agent.admission.PendingStatement;
+import io.kiloshard.agent.admission.ShardResources;
+import io.kiloshard.agent.backend.Backend;
+import io.kiloshard.agent.backend.BackendPool;
+import io.kiloshard.agent.backend.BackendPool.Purpose;
+import io.kiloshard.agent.backend.Command;
+import io.kiloshard.agent.backend.Outcome;
+import io.kiloshard.agent.durability.CommitCounter;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.shard.Effects;
+import io.kiloshard.core.shard.InternalCall;
+import io.kiloshard.core.shard.Isolation;
+import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.core.shard.SessionSettings;
+import io.kiloshard.core.shard.ShardCall;
+import io.kiloshard.core.shard.ShardReply;
+import io.kiloshard.core.shard.ShardReply.Completed;
+import io.kiloshard.core.shard.ShardReply.Failed;
+import io.kiloshard.core.shard.ShardReply.NotExecuted;
+import io.kiloshard.core.shard.ShardReply.Reason;
+import io.kiloshard.core.shard.ShardRequest.Participation;
+import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.core.shard.ShardStatement.Access;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The exclusive backend of one transaction, from its first statement to its end. The caller starts
+ * one operation at a time. Confined to the event loop.
+ */
+final class PinnedBackend {
+  private static final ShardStatement ROLLBACK = Command.createStatement("ROLLBACK");
+  private static final List<ShardStatement> BEGIN_BY_ISOLATION =
+      Arrays.stream(Isolation.values())
+          .map(level -> Command.createStatement("BEGIN ISOLATION LEVEL " + level.toSql()))
+          .toList();
+  private static final ShardStatement SET_REPEATABLE_READ =
+      Command.createStatement("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ");
+  private static final ShardStatement CHECK_CONSTRAINTS =
+      Command.createStatement("SET CONSTRAINTS ALL IMMEDIATE");
+  private static final ShardStatement BEGIN = Command.createStatement("BEGIN");
+
+  /**
+   * Makes the commit flush. Most {@code nextval} calls rely on a WAL record of another transaction,
+   * and the commit that stores their value on another shard does not flush that record.
+   */
+  private static final ShardStatement WRITE_WAL =
+      Command.createStatement(InternalCall.createSql("write_wal()"));
+
+  private record Lease(Backend backend, TransactionSettings settings, Portals portals) {}
+
+  private final ShardResources shard;
+  private @Nullable Lease lease;
+  private Purpose purpose = Purpose.EXCLUSIVE;
+  private boolean acquiring;
+  private boolean needsReset;
+  private boolean hasImportedSnapshot;
+  private boolean hasWritten;
+
+  PinnedBackend(ShardResources shard) {
+    this.shard = shard;
+  }
+
+  int getPid() {
+    return lease == null ? 0 : lease.backend().getPid();
+  }
+
+  boolean isWaitingForPool() {
+    return acquiring && shard.pool().isExhausted(purpose);
+  }
+
+  /** Returns the settings that select this backend again, if the transaction has begun. */
+  SessionSettings getSettings() {
+    return lease == null ? BackendPool.SUPERUSER_SETTINGS : lease.backend().getSettings();
+  }
+
+  /** Runs a statement, after BEGIN if it is the first and needs a transaction block. */
+  CompletableFuture<ShardReply> runStatement(PendingStatement statement, Command command) {
+    var commands = new ArrayList<Command>(2);
+    if (lease != null) {
+      return sendStatement(lease, statement, command, commands);
+    }
+    Participation participation = statement.request.transaction();
+    purpose = selectPurpose(statement, participation);
+    if (shard.pool().isOverloaded(purpose, statement.receivedNanos)) {
+      return createFailure(
+          shard.createOverloadError("has too many transactions waiting for a backend"));
+    }
+    CompletableFuture<Backend> acquired =
+        shard.pool().acquireBackend(purpose, statement.request.settings());
+    acquiring = true;
+    statement.awaitedPurpose = purpose;
+    statement.abortHandler = () -> acquired.completeExceptionally(statement.abortError);
+    return acquired
+        .handle(
+            (backend, failure) -> {
+              acquiring = false;
+              statement.abortHandler = null;
+              if (failure != null) {
+                return createFailure(SqlException.from(failure));
+              }
+              lease =
+                  new Lease(backend, new TransactionSettings(backend.getSettings()), new Portals());
+              if (participation != null) {
+                commands.add(
+                    new Command(BEGIN_BY_ISOLATION.get(participation.isolation().ordinal())));
+              } else if (statement.needsCommit() || statement.getSnapshotName() != null) {
+                commands.add(new Command(BEGIN));
+              }
+              return sendStatement(lease, statement, command, commands);
+            })
+        .thenCompose(reply -> reply);
+  }
+
+  CompletableFuture<ShardReply> fetchRows(PendingRequest request, int portalId, int rowLimit) {
+    Lease current = lease;
+    if (current == null) {
+      return createFailure(Transaction.createUnknownError());
+    }
+    Command command =
+        current.portals().limitCommand(new Command(null, Parameters.EMPTY), portalId, rowLimit);
+    return runCancellable(current.backend(), request, List.of(command))
+        .thenApply(outcome -> createPortalReply(current, request, portalId, command, outcome));
+  }
+
+  /**
+   * Runs the deferred constraint checks, which may wait for locks. A failure fails the transaction.
+   */
+  CompletableFuture<@Nullable SqlException> checkConstraints(PendingRequest request) {
+    return lease == null || !lease.backend().isInValidTransaction()
+        ? CompletableFuture.completedFuture(null)
+        : runCancellable(lease.backend(), request, List.of(new Command(CHECK_CONSTRAINTS)))
+            .thenApply(outcome -> findError(request, outcome));
+  }
+
+  void closePortal(int portalId) {
+    if (lease != null) {
+      lease.portals().closePortal(lease.backend(), portalId);
+    }
+  }
+
+  /**
+   * Runs {@code commands}, the last of which is COMMIT or PREPARE TRANSACTION, and releases the
+   * backend. It is never cancelled. A failure means that the transaction has been rolled back.
+   */
+  CompletableFuture<ShardReply> commit(List<Command> commands) {
+    if (lease == null || !lease.backend().isInValidTransaction()) {
+      return rollback().thenApply(_ -> new Failed(Transaction.createUnknownError()));
+    }
+    Command mark = CommitCounter.createMarkCommand();
+    var allCommands = new ArrayList<>(commands);
+    allCommands.add(commands.size() - 1, mark);
+    long startNanos = System.nanoTime();
+    return lease
+        .backend()
+        .runExchange(allCommands)
+        .thenCompose(
+            outcome -> {
+              shard.metrics().recordLatency(System.nanoTime() - startNanos);
+              SqlException error = outcome.error();
+              ShardReply reply =
+                  error != null
+                      ? new Failed(error)
+                      : createCommitReply(commands.getLast().getCommandTag(), mark);
+              return rollback().thenApply(_ -> reply);
+            });
+  }
+
+  /** Rolls back the transaction block if there is one, and releases the backend. */
+  CompletableFuture<Void> rollback() {
+    CompletableFuture<Void> idle = CompletableFuture.completedFuture(null);
+    if (lease == null) {
+      return idle;
+    }
+    Backend backend = lease.backend();
+    lease = null;
+    hasImportedSnapshot = false;
+    if (backend.isInTransaction()) {
+      idle = backend.runCommands(List.of(new Command(ROLLBACK)));
+    }
+    if (needsReset) {
+      idle = idle.thenCompose(_ -> backend.resetSession());
+    }
+    return idle.thenRun(() -> shard.pool().releaseBackend(purpose, backend));
+  }
+
+  private static Purpose selectPurpose(
+      PendingStatement statement, @Nullable Participation participation) {
+    if (participation == null) {
+      return Purpose.EXCLUSIVE;
+    }
+    if (!statement.mayWrite()) {
+      return Purpose.READING;
+    }
+    return participation.usesOtherShards() ? Purpose.JOINING : Purpose.EXCLUSIVE;
+  }
+
+  private ShardReply createCommitReply(String commandTag, Command mark) {
+    CommitCounter counter = shard.commitCounter();
+    return Completed.ofCommand(
+        commandTag,
+        commandTag.equals("COMMIT") ? counter.recordCommit(mark) : counter.recordPrepare(mark));
+  }
+
+  private CompletableFuture<ShardReply> sendStatement(
+      Lease current, PendingStatement statement, Command command, List<Command> commands) {
+    String snapshotName = statement.getSnapshotName();
+    if (snapshotName != null && !hasImportedSnapshot) {
+      hasImportedSnapshot = true;
+      commands.add(new Command(SET_REPEATABLE_READ));
+      commands.add(Command.ofUnprepared("SET TRANSACTION SNAPSHOT '" + snapshotName + "'"));
+    }
+    if (statement.mayWrite() && statement.awaitsSnapshot()) {
+      boolean isFirstWrite =
+          !hasWritten && !statement.profile.statement.effects().hasFlag(Effects.Flag.CALLS_NEXTVAL);
+      new SnapshotProbe(shard, statement, getPid(), isFirstWrite).scheduleProbe();
+    }
+    hasWritten |= statement.mayWrite() && statement.getAccess() != Access.TRANSACTION_CONTROL;
+    if (statement.getAccess() != Access.TRANSACTION_CONTROL) {
+      current.backend().recordCustomParameters(statement.request.settings());
+      current.settings().appendChanges(commands, statement.request.settings());
+    } else {
+      current.settings().markUnknown();
+    }
+    needsReset |= statement.profile.mayChangeSession;
+    if (statement.profile.callsNextval && statement.getAccess() == Access.WRITE) {
+      commands.add(new Command(WRITE_WAL));
+    }
+    statement.appendStartTimes(commands);
+    commands.add(command);
+    boolean autocommit = statement.request.transaction() == null;
+    if (!autocommit && !statement.describeOnly) {
+      int portalId = current.portals().allocatePortalId();
+      int rowLimit = statement.request.call().rowLimit();
+      boolean bindsFirst =
+          statement.awaitsSnapshot() && !statement.mayWrite() && rowLimit != ShardCall.NO_ROWS;
+      current.portals().limitCommand(command, portalId, bindsFirst ? ShardCall.NO_ROWS : rowLimit);
+      return runCancellable(current.backend(), statement, commands)
+          .thenCompose(
+              outcome -> {
+                ShardReply reply =
+                    createPortalReply(current, statement, portalId, command, outcome);
+                if (!bindsFirst || !(reply instanceof Completed)) {
+                  return CompletableFuture.completedFuture(reply);
+                }
+                // A query takes its snapshot at Bind, so its cut holds no commit while it runs.
+                statement.recordSnapshot();
+                return fetchRows(statement, portalId, rowLimit);
+              });
+    }
+    command.withByteLimit(PendingStatement.MAX_REPLY_BYTES);
+    return runCancellable(current.backend(), statement, commands)
+        .thenApply(
+            outcome -> {
+              if (command.hasOverflowed()) {
+                return new NotExecuted(Reason.NEEDS_PORTAL);
+              }
+              SqlException error = findError(statement, outcome);
+              return error != null ? new Failed(error) : statement.createReply(command, 0);
+            });
+  }
+
+  private static CompletableFuture<Outcome> runCancellable(
+      Backend backend, PendingRequest request, List<Command> commands) {
+    request.running = true;
+    request.abortHandler = backend::cancelExchange;
+    return backend
+        .runCancellableExchange(commands)
+        .whenComplete((_, _) -> request.abortHandler = null);
+  }
+
+  private static ShardReply createPortalReply(
+      Lease current, PendingRequest request, int portalId, Command command, Outcome outcome) {
+    SqlException error =
+        command.hasOverflowed()
+            ? PendingStatement.createOverflowError(SqlState.PROGRAM_LIMIT_EXCEEDED)
+            : findError(request, outcome);
+    return error != null
+        ? new Failed(error)
+        : current.portals().finishBatch(current.backend(), portalId, command);
+  }
+
+  /** Replaces the error that a cancellation caused by the reason for that cancellation. */
+  private static @Nullable SqlException findError(PendingRequest request, Outcome outcome) {
+    return outcome.error() != null && request.abortError != null
+        ? request.abortError
+        : outcome.error();
+  }
+
+  private static CompletableFuture<ShardReply> createFailure(SqlException error) {
+    return CompletableFuture.completedFuture(new Failed(error));
+  }
+}

@@ -1,0 +1,95 @@
+package io.kiloshard.agent.transaction;
+
+import io.kiloshard.agent.backend.BackendPool;
+import io.kiloshard.agent.isolation.Decision;
+import io.kiloshard.agent.isolation.IsolationHost;
+import io.kiloshard.agent.runtime.AgentContext;
+import io.kiloshard.agent.runtime.ShardRuntime;
+import io.kiloshard.core.shard.PreparedName;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** Connects a shard's isolation to its event loop, its PostgreSQL and the other agents. */
+public final class RuntimeIsolationHost implements IsolationHost {
+  private static final String INQUIRE_METHOD = "transaction.inquire";
+  private static final Duration INQUIRY_TIMEOUT = Duration.ofSeconds(1);
+
+  private record Inquiry(PreparedName name, long minTimestamp) {}
+
+  private final ShardRuntime runtime;
+  private final SnapshotExporter exporter;
+
+  public RuntimeIsolationHost(ShardRuntime runtime, BackendPool pool) {
+    this.runtime = runtime;
+    exporter = new SnapshotExporter(pool, runtime.getGate());
+  }
+
+  /** Lets other agents ask for the decisions of this agent's shards. */
+  public static void registerControlMethods(AgentContext agent) {
+    agent
+        .getControlMethods()
+        .registerMethod(
+            INQUIRE_METHOD,
+            Inquiry.class,
+            inquiry -> {
+              ShardRuntime shard = agent.getShard(inquiry.name().decisionShardId());
+              TransactionTable transactions = shard.getService(TransactionTable.class);
+              Decision decision =
+                  shard.awaitOnLoop(
+                      () ->
+                          transactions.answerInquiry(
+                              inquiry.name().transactionId(), inquiry.minTimestamp()));
+              shard.confirmPrimary();
+              return decision;
+            });
+  }
+
+  @Override
+  public long getNanos() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public void scheduleTask(Runnable task, long delayMillis) {
+    runtime
+        .getEventLoop()
+        .schedule(
+            () -> {
+              if (runtime.isOpen()) {
+                task.run();
+              }
+            },
+            delayMillis,
+            TimeUnit.MILLISECONDS);
+  }
+
+  @Override
+  public CompletableFuture<Decision> sendInquiry(PreparedName name, long minTimestamp) {
+    AgentContext agent = runtime.getAgent();
+    return CompletableFuture.completedFuture(name.decisionShardId())
+        .thenCompose(
+            shardId ->
+                agent
+                    .getControlClient()
+                    .callAsync(
+                        agent.getAgentAddress(shardId),
+                        INQUIRE_METHOD,
+                        new Inquiry(name, minTimestamp),
+                        Decision.class,
+                        INQUIRY_TIMEOUT))
+        .whenCompleteAsync((_, _) -> {}, runtime.getEventLoop());
+  }
+
+  @Override
+  public void finishPrepared(PreparedName name, Decision decision) {
+    if (runtime.isOpen()) {
+      runtime.getService(TransactionTable.class).applyDecision(name, decision);
+    }
+  }
+
+  @Override
+  public CompletableFuture<SnapshotLease> leaseSnapshot() {
+    return exporter.leaseSnapshot();
+  }
+}

@@ -1,0 +1,554 @@
+package io.kiloshard.agent.transaction;
+
+import io.kiloshard.agent.admission.Admission;
+import io.kiloshard.agent.admission.IsolationCheck;
+import io.kiloshard.agent.admission.PendingRequest;
+import io.kiloshard.agent.admission.PendingStatement;
+import io.kiloshard.agent.admission.ShardResources;
+import io.kiloshard.agent.backend.BackendPool;
+import io.kiloshard.agent.backend.Command;
+import io.kiloshard.agent.cache.ReplyFence;
+import io.kiloshard.agent.durability.CommitCounter;
+import io.kiloshard.agent.isolation.CommitHistory;
+import io.kiloshard.agent.isolation.Fence;
+import io.kiloshard.agent.isolation.Footprint;
+import io.kiloshard.agent.isolation.WriteSet;
+import io.kiloshard.agent.ownership.BucketGate;
+import io.kiloshard.agent.runtime.TransactionControl;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.error.StaleCatalogException;
+import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.shard.PreparedName;
+import io.kiloshard.core.shard.QueryIds;
+import io.kiloshard.core.shard.SessionSettings;
+import io.kiloshard.core.shard.ShardReply;
+import io.kiloshard.core.shard.ShardReply.Completed;
+import io.kiloshard.core.shard.ShardReply.Failed;
+import io.kiloshard.core.shard.ShardReply.NotExecuted;
+import io.kiloshard.core.shard.ShardReply.Reason;
+import io.kiloshard.core.shard.ShardRequest.End;
+import io.kiloshard.core.shard.ShardRequest.Fetch;
+import io.kiloshard.core.shard.ShardRequest.Participation;
+import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.core.shard.ShardStatement.Access;
+import io.kiloshard.core.shard.TableSet;
+import io.kiloshard.core.shard.TransactionId;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One shard's part of a transaction, from its first statement until it is neither open nor
+ * prepared. Its requests run one at a time in arrival order. Confined to the event loop.
+ */
+public final class Transaction {
+  private static final ShardStatement COMMIT = Command.createStatement("COMMIT");
+
+  private enum State {
+    OPEN,
+    COMMITTING,
+    PREPARED,
+    ENDED
+  }
+
+  private record QueuedRequest(PendingRequest request, Runnable action) {}
+
+  final TransactionId id;
+  final Object origin;
+  final long startNanos = System.nanoTime();
+
+  private final ShardResources shard;
+  private final PinnedBackend backend;
+  private final Consumer<Transaction> endListener;
+  private final Queue<QueuedRequest> queue = new ArrayDeque<>(2);
+  private final IsolationCheck isolationCheck;
+  private final WriteSet writes = new WriteSet();
+  private @Nullable Fence fence;
+  private long sessionId;
+  private boolean isAutocommit;
+  private State state = State.OPEN;
+  private @Nullable PendingRequest currentRequest;
+  private @Nullable SqlException abortError;
+  private @Nullable PreparedName preparedName;
+  private SessionSettings finishSettings = BackendPool.SUPERUSER_SETTINGS;
+  private BucketGate.@Nullable Ticket ticket;
+  private long preparedNanos;
+  private int statementCount;
+  private boolean changesCatalog;
+  private boolean changesSchema;
+  private boolean isConnectedCopy;
+
+  Transaction(
+      ShardResources shard, TransactionId id, Object origin, Consumer<Transaction> endListener) {
+    this.shard = shard;
+    this.id = id;
+    this.origin = origin;
+    this.endListener = endListener;
+    backend = new PinnedBackend(shard);
+    isolationCheck = new IsolationCheck(shard.isolation());
+  }
+
+  public static SqlException createUnknownError() {
+    return new SqlException(
+        SqlState.SERIALIZATION_FAILURE, "the shard has rolled the transaction back");
+  }
+
+  /** Makes cutovers wait for this transaction. A statement that runs alone has its own ticket. */
+  void registerAtGate(boolean keepsSnapshot, BucketSet writtenBuckets) {
+    ticket = shard.runtime().getGate().openTransaction(keepsSnapshot, writtenBuckets);
+    ticket.setAbortHandler(this::abort);
+  }
+
+  /** Adopts a transaction that an earlier epoch prepared. It may have changed anything. */
+  void inheritPrepared(PreparedName name, TableSet lockedTables) {
+    writes.addRows(Footprint.ofTables(lockedTables));
+    shard.writes().inheritTransaction(id);
+    changesCatalog = true;
+    changesSchema = true;
+    registerAtGate(false, BucketSet.ALL);
+    markPrepared(name, TableSet.ALL);
+  }
+
+  /** Runs {@code action} after the earlier requests have finished. It must finish the request. */
+  void enqueueRequest(PendingRequest request, Runnable action) {
+    queue.add(new QueuedRequest(request, action));
+    if (currentRequest == null) {
+      runNextRequest();
+    }
+  }
+
+  void executeStatement(PendingStatement statement, Participation participation) {
+    var admission = new Admission(shard, statement, ticket, () -> runStatement(statement));
+    sessionId = QueryIds.getSessionId(statement.queryId);
+    Runnable admit =
+        () ->
+            isolationCheck.admitStatement(
+                statement, () -> admission.admitStatement(changesCatalog));
+    enqueueOpenRequest(
+        statement,
+        participation.mayBegin() && !participation.usesOtherShards()
+            ? () -> runWithPermit(statement, admit)
+            : admit);
+  }
+
+  private void runWithPermit(PendingStatement statement, Runnable action) {
+    if (statement.mayWrite() && shard.hotBuckets().isOverloaded(statement.request.buckets())) {
+      statement.completeWithError(
+          shard.createOverloadError("has too many transactions waiting for one bucket"));
+    } else {
+      shard.hotBuckets().runWithPermit(statement, action);
+    }
+  }
+
+  /** Runs an admitted autocommit statement as the whole transaction. */
+  void executeAlone(PendingStatement statement) {
+    sessionId = QueryIds.getSessionId(statement.queryId);
+    isAutocommit = true;
+    recordWrites(statement);
+    enqueueRequest(
+        statement,
+        () -> {
+          long startNanos = System.nanoTime();
+          runAndValidate(
+              statement,
+              statement.createCommand(),
+              (reply, stale) -> {
+                statement.profile.recordIsolatedRun(System.nanoTime() - startNanos);
+                ShardReply validReply =
+                    stale && statement.getAccess() != Access.MAINTENANCE
+                        ? new NotExecuted(Reason.STALE_CATALOG)
+                        : reply;
+                state = State.COMMITTING;
+                if (statement.needsCommit() && validReply instanceof Completed result) {
+                  endWithReply(
+                      statement,
+                      commitLocally()
+                          .thenApply(
+                              commitReply ->
+                                  commitReply instanceof Completed commit
+                                      ? new Completed(
+                                          result.rows(),
+                                          result.commandTag(),
+                                          0,
+                                          result.notices(),
+                                          commit.commitCounter())
+                                      : commitReply));
+                } else {
+                  endWithReply(statement, backend.rollback().thenApply(_ -> validReply));
+                }
+              });
+        });
+  }
+
+  void fetchRows(PendingRequest request, Fetch fetch) {
+    enqueueOpenRequest(
+        request,
+        () ->
+            shard.restartOnFailure(
+                backend
+                    .fetchRows(request, fetch.portalId(), fetch.rowLimit())
+                    .thenAccept(request::completeWithReply)));
+  }
+
+  void closePortal(PendingRequest request, int portalId) {
+    enqueueRequest(
+        request,
+        () -> {
+          backend.closePortal(portalId);
+          request.completeWithReply(Completed.ofCommand("", 0));
+        });
+  }
+
+  void commit(PendingRequest request) {
+    enqueueOpenRequest(
+        request,
+        () -> {
+          state = State.COMMITTING;
+          endWithReply(request, commitLocally());
+        });
+  }
+
+  /**
+   * Commits the first part of a cross-shard transaction, with {@code decision} as its last
+   * statement.
+   */
+  void commitDecision(PendingRequest request, End end, Command decision) {
+    enqueueOpenRequest(
+        request,
+        () ->
+            runAfterConstraintChecks(
+                request,
+                () -> {
+                  state = State.COMMITTING;
+                  endWithReply(
+                      request,
+                      markPending(end)
+                          .thenCompose(
+                              _ ->
+                                  shard
+                                      .isolation()
+                                      .commitDecision(
+                                          end,
+                                          writes,
+                                          () ->
+                                              runCommit(
+                                                  () ->
+                                                      backend.commit(
+                                                          List.of(
+                                                              decision, new Command(COMMIT)))))));
+                }));
+  }
+
+  void prepareCommit(PendingRequest request, End end) {
+    PreparedName name = end.getPreparedName();
+    enqueueOpenRequest(
+        request,
+        () -> {
+          state = State.COMMITTING;
+          finishSettings = backend.getSettings();
+          shard.restartOnFailure(
+              shard
+                  .isolation()
+                  .awaitCommitStart(writes.getUnion().tables())
+                  .thenCompose(
+                      _ ->
+                          backend.commit(
+                              List.of(Command.ofUnprepared("PREPARE TRANSACTION '" + name + "'"))))
+                  .thenApply(
+                      reply ->
+                          reply instanceof Completed completed
+                              ? completed.withTimestamp(
+                                  markPrepared(name, end.remoteTables()).getTimestamp())
+                              : reply)
+                  .thenCompose(
+                      reply ->
+                          reply instanceof Completed
+                              ? markPending(end).thenApply(_ -> reply)
+                              : CompletableFuture.completedFuture(reply))
+                  .thenAccept(
+                      reply -> {
+                        if (!(reply instanceof Completed)) {
+                          markEnded();
+                        }
+                        request.completeWithReply(
+                            ForeignKeyErrors.translateReply(reply, shard, ticket));
+                      }));
+        });
+  }
+
+  void commitPrepared(PendingRequest request, long timestamp) {
+    finishPrepared(
+        request,
+        "COMMIT PREPARED",
+        (command, name) ->
+            shard
+                .isolation()
+                .awaitPreparedCommit(Objects.requireNonNull(fence), timestamp)
+                .thenCompose(_ -> runCommit(() -> sendCommitPrepared(command, name))));
+  }
+
+  void rollbackPrepared(PendingRequest request) {
+    String tag = "ROLLBACK PREPARED";
+    finishPrepared(
+        request,
+        tag,
+        (command, _) ->
+            runReserved(List.of(command))
+                .thenApply(_ -> Completed.ofCommand(tag, shard.commitCounter().getValue())));
+  }
+
+  private void finishPrepared(
+      PendingRequest request,
+      String tag,
+      BiFunction<Command, PreparedName, CompletableFuture<ShardReply>> sender) {
+    enqueueRequest(
+        request,
+        () -> {
+          PreparedName name = preparedName;
+          if (state != State.PREPARED || name == null) {
+            request.completeWithReply(Completed.ofCommand(tag, shard.commitCounter().getValue()));
+          } else {
+            endWithReply(
+                request, sender.apply(Command.ofUnprepared(tag + " '" + name + "'"), name));
+          }
+        });
+  }
+
+  private CompletableFuture<ShardReply> commitLocally() {
+    CommitHistory.Commit commit = shard.isolation().beginLocalCommit(writes.getUnion());
+    return shard
+        .isolation()
+        .awaitCommitStart(writes.getUnion().tables())
+        .thenCompose(_ -> runCommit(() -> backend.commit(List.of(new Command(COMMIT)))))
+        .whenComplete((_, _) -> commit.finish());
+  }
+
+  /** Other shards wait for a decision's COMMIT, which therefore must not wait for a lock itself. */
+  private void runAfterConstraintChecks(PendingRequest request, Runnable commit) {
+    if (!changesCatalog
+        && !shard
+            .deferrableTables()
+            .find(shard.runtime().getCatalog())
+            .intersects(writes.getUnion().tables())) {
+      commit.run();
+      return;
+    }
+    shard.restartOnFailure(
+        backend
+            .checkConstraints(request)
+            .thenAccept(
+                checkError -> {
+                  SqlException error = checkError != null ? checkError : abortError;
+                  if (error == null) {
+                    commit.run();
+                  } else {
+                    state = State.COMMITTING;
+                    endWithReply(request, backend.rollback().thenApply(_ -> new Failed(error)));
+                  }
+                }));
+  }
+
+  private CompletableFuture<Void> markPending(End end) {
+    return shard
+        .writes()
+        .markPending(id, table -> end.remoteTables().intersects(TableSet.of(List.of(table))));
+  }
+
+  private void recordWrites(PendingStatement statement) {
+    switch (statement.getAccess()) {
+      case WRITE, BATCHED_WRITE -> writes.addRows(statement.getWrittenFootprint());
+      case DDL -> writes.addLockedRows(Footprint.ALL);
+      case READ, TRANSACTION_CONTROL, MAINTENANCE, MEMBERSHIP -> {}
+    }
+  }
+
+  private CompletableFuture<ShardReply> sendCommitPrepared(Command commit, PreparedName name) {
+    var commands = new ArrayList<>(CommitCounter.createPreparedMarkCommands());
+    commands.add(commit);
+    return runReserved(commands)
+        .thenApply(
+            _ ->
+                Completed.ofCommand(
+                    commit.getCommandTag(),
+                    shard.commitCounter().recordPreparedCommit(commands, name)));
+  }
+
+  /** The session's own backend is still warm, but its role may have changed in the transaction. */
+  private CompletableFuture<Void> runReserved(List<Command> commands) {
+    return shard
+        .pool()
+        .runReserved(finishSettings, commands)
+        .exceptionallyCompose(
+            _ -> shard.pool().runReserved(BackendPool.SUPERUSER_SETTINGS, commands));
+  }
+
+  /** Fails all requests with {@code error} and rolls back, unless the commit has begun. */
+  void abort(SqlException error) {
+    isConnectedCopy = false;
+    if (state != State.OPEN || abortError != null) {
+      return;
+    }
+    abortError = error;
+    PendingRequest interrupted = currentRequest;
+    PendingRequest rollback = shard.requests().createRequest(_ -> {});
+    enqueueRequest(
+        rollback,
+        () -> endWithReply(rollback, backend.rollback().thenApply(_ -> new Failed(error))));
+    if (interrupted != null) {
+      interrupted.abort(error);
+    }
+  }
+
+  Optional<TransactionControl.BackendUse> describeBackend(long nowNanos) {
+    if (backend.getPid() == 0 && !backend.isWaitingForPool()) {
+      return Optional.empty();
+    }
+    long statementMillis =
+        currentRequest == null
+            ? 0
+            : TimeUnit.NANOSECONDS.toMillis(nowNanos - currentRequest.receivedNanos);
+    return Optional.of(
+        new TransactionControl.BackendUse(
+            backend.getPid(),
+            id,
+            sessionId,
+            isAutocommit,
+            state != State.OPEN,
+            backend.isWaitingForPool(),
+            statementMillis));
+  }
+
+  Optional<TransactionControl.PreparedTransaction> describePrepared(long nowNanos) {
+    return Optional.ofNullable(preparedName)
+        .map(
+            name ->
+                new TransactionControl.PreparedTransaction(
+                    name, Duration.ofNanos(nowNanos - preparedNanos), isConnectedCopy));
+  }
+
+  private void enqueueOpenRequest(PendingRequest request, Runnable action) {
+    enqueueRequest(
+        request,
+        () -> {
+          if (state == State.OPEN && abortError == null) {
+            action.run();
+          } else {
+            request.completeWithError(abortError != null ? abortError : createUnknownError());
+          }
+        });
+  }
+
+  private void runNextRequest() {
+    currentRequest = null;
+    while (!queue.isEmpty() && shard.runtime().isOpen()) {
+      QueuedRequest next = queue.remove();
+      if (!next.request().isFinished()) {
+        currentRequest = next.request();
+        currentRequest.finishListener = this::runNextRequest;
+        next.action().run();
+        return;
+      }
+    }
+  }
+
+  private void runStatement(PendingStatement statement) {
+    changesCatalog |= statement.getAccess().changesCatalog();
+    changesSchema |= statement.getAccess() == Access.DDL;
+    isConnectedCopy |= statement.isCopy();
+    statementCount++;
+    recordWrites(statement);
+    Command command = statement.createCommand();
+    if (changesCatalog) {
+      // A prepared statement would keep the result type of another schema version.
+      command.withUnnamedStatement();
+    }
+    runAndValidate(
+        statement,
+        command,
+        (reply, stale) -> {
+          if (!stale) {
+            statement.completeWithReply(ForeignKeyErrors.translateReply(reply, shard, ticket));
+          } else if (statementCount == 1) {
+            statementCount = 0;
+            shard.restartOnFailure(
+                backend
+                    .rollback()
+                    .thenRun(
+                        () -> statement.completeWithReply(new NotExecuted(Reason.STALE_CATALOG))));
+          } else {
+            var error = new StaleCatalogException();
+            abort(error);
+            statement.completeWithError(error);
+          }
+        });
+  }
+
+  /** Passes the reply on, with whether a concurrent catalog change has made it invalid. */
+  private void runAndValidate(
+      PendingStatement statement, Command command, BiConsumer<ShardReply, Boolean> handler) {
+    shard.restartOnFailure(
+        backend
+            .runStatement(statement, command)
+            .thenAccept(
+                reply ->
+                    shard
+                        .barrier()
+                        .runWhenLowered(
+                            statement.getCatalogScope(),
+                            () -> handler.accept(reply, shard.barrier().isStale(statement)))));
+  }
+
+  private CompletableFuture<ShardReply> runCommit(Supplier<CompletableFuture<ShardReply>> commit) {
+    return changesCatalog
+        ? shard.barrier().commitCatalogChange(changesSchema, commit)
+        : commit.get();
+  }
+
+  private void endWithReply(PendingRequest request, CompletableFuture<ShardReply> lastStep) {
+    ReplyFence.Commit commit =
+        request instanceof PendingStatement alone && alone.ticket != null
+            ? shard.writes().beginCommit(alone.ticket.getWrittenBuckets())
+            : shard.writes().beginCommit(id);
+    shard.restartOnFailure(
+        lastStep.thenAccept(
+            reply -> {
+              markEnded();
+              request.completeWithReply(ForeignKeyErrors.translateReply(reply, shard, ticket));
+              commit.finish();
+            }));
+  }
+
+  private Fence markPrepared(PreparedName name, TableSet remoteTables) {
+    state = State.PREPARED;
+    preparedName = name;
+    preparedNanos = System.nanoTime();
+    fence = shard.isolation().installFence(name, writes, remoteTables);
+    return fence;
+  }
+
+  private void markEnded() {
+    if (state != State.ENDED) {
+      state = State.ENDED;
+      shard.writes().endTransaction(id);
+      endListener.accept(this);
+      if (ticket != null) {
+        ticket.release();
+      }
+      if (fence != null) {
+        shard.isolation().removeFence(fence);
+      }
+    }
+  }
+}

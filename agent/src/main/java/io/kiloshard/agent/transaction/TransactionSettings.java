@@ -1,0 +1,43 @@
+package io.kiloshard.agent.transaction;
+
+import io.kiloshard.agent.backend.Command;
+import io.kiloshard.agent.backend.SettingCommands;
+import io.kiloshard.core.shard.SessionSettings;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Follows a session's settings when they change inside a transaction. */
+final class TransactionSettings {
+  private final SessionSettings initial;
+  private final Set<String> changedNames = new HashSet<>();
+
+  /** Null after a rollback to a savepoint, which may have undone any change. */
+  private @Nullable SessionSettings applied;
+
+  TransactionSettings(SessionSettings initial) {
+    this.initial = initial;
+    applied = initial;
+  }
+
+  void markUnknown() {
+    applied = null;
+  }
+
+  /** Appends the commands that make {@code target} effective until the transaction ends. */
+  void appendChanges(List<Command> commands, SessionSettings target) {
+    if (target.equals(applied)) {
+      return;
+    }
+    changedNames.addAll(SettingCommands.findDifferences(initial, target));
+    for (String name : changedNames) {
+      String value = target.getValues().get(name);
+      commands.add(SettingCommands.setForTransaction(name, value));
+      if (name.equals("default_transaction_read_only") && "on".equals(value)) {
+        commands.add(SettingCommands.setForTransaction("transaction_read_only", value));
+      }
+    }
+    applied = target;
+  }
+}

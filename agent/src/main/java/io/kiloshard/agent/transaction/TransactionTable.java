@@ -1,0 +1,282 @@
+package io.kiloshard.agent.transaction;
+
+import io.kiloshard.agent.admission.PendingRequest;
+import io.kiloshard.agent.admission.PendingStatement;
+import io.kiloshard.agent.admission.ShardResources;
+import io.kiloshard.agent.backend.BackendPool;
+import io.kiloshard.agent.backend.Command;
+import io.kiloshard.agent.isolation.Decision;
+import io.kiloshard.agent.runtime.TransactionControl;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.shard.InternalCall;
+import io.kiloshard.core.shard.Isolation;
+import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.core.shard.PreparedName;
+import io.kiloshard.core.shard.ShardReply;
+import io.kiloshard.core.shard.ShardReply.Completed;
+import io.kiloshard.core.shard.ShardReply.Failed;
+import io.kiloshard.core.shard.ShardReply.NotExecuted;
+import io.kiloshard.core.shard.ShardReply.Reason;
+import io.kiloshard.core.shard.ShardRequest.ClosePortal;
+import io.kiloshard.core.shard.ShardRequest.End;
+import io.kiloshard.core.shard.ShardRequest.Fetch;
+import io.kiloshard.core.shard.ShardRequest.Participation;
+import io.kiloshard.core.shard.ShardRequest.Step;
+import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.core.shard.TableSet;
+import io.kiloshard.core.shard.TransactionId;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+
+/**
+ * The open and prepared transactions of one shard runtime. It is confined to the event loop, to
+ * which the methods of {@link TransactionControl} hand their work.
+ */
+public final class TransactionTable implements TransactionControl {
+  private static final ShardStatement RECORD_DECISION =
+      Command.createStatement(InternalCall.createSql("record_decision($1)"));
+  private static final ShardStatement SELECT_DECISION =
+      Command.createStatement("SELECT FROM kiloshard.decisions WHERE transaction_id = $1");
+  private static final long LONG_TRANSACTION_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final String COMMIT_TAG = "COMMIT";
+  private static final String ROLLBACK_TAG = "ROLLBACK";
+
+  private final ShardResources shard;
+  private final Map<TransactionId, Transaction> transactions = new HashMap<>();
+
+  /** Lets the periodic recovery tasks skip the event loop, which would pay for waking them. */
+  private volatile boolean hasLongTransaction;
+
+  public TransactionTable(ShardResources shard) {
+    this.shard = shard;
+  }
+
+  public boolean isEmpty() {
+    return transactions.isEmpty();
+  }
+
+  public boolean contains(TransactionId id) {
+    return transactions.containsKey(id);
+  }
+
+  public void findLongTransactions(long nowNanos) {
+    hasLongTransaction =
+        transactions.values().stream()
+            .anyMatch(transaction -> nowNanos - transaction.startNanos > LONG_TRANSACTION_NANOS);
+  }
+
+  public void inheritPrepared(PreparedName name, TableSet lockedTables) {
+    hasLongTransaction = true;
+    createTransaction(name.transactionId(), this).inheritPrepared(name, lockedTables);
+  }
+
+  public void executeStatement(PendingStatement statement, Participation participation) {
+    Transaction transaction = transactions.get(participation.id());
+    if (transaction != null) {
+      transaction.executeStatement(statement, participation);
+    } else if (participation.mayBegin()) {
+      transaction = createTransaction(participation.id(), statement.origin);
+      transaction.registerAtGate(
+          participation.isolation() != Isolation.READ_COMMITTED, BucketSet.EMPTY);
+      transaction.executeStatement(statement, participation);
+    } else {
+      statement.completeWithError(Transaction.createUnknownError());
+    }
+  }
+
+  /** Runs an admitted autocommit statement on a backend of its own. */
+  public void executeAlone(PendingStatement statement) {
+    if (statement.abortError != null) {
+      statement.completeWithError(statement.abortError);
+      return;
+    }
+    statement.finishBatchedCommit();
+    shard.metrics().isolatedStatements.increment();
+    var localId =
+        new TransactionId(System.currentTimeMillis(), ThreadLocalRandom.current().nextLong());
+    createTransaction(localId, statement.origin).executeAlone(statement);
+  }
+
+  public void fetchRows(PendingRequest request, Fetch fetch) {
+    Transaction transaction = transactions.get(fetch.transactionId());
+    if (transaction == null) {
+      request.completeWithError(Transaction.createUnknownError());
+    } else {
+      transaction.fetchRows(request, fetch);
+    }
+  }
+
+  public void closePortal(PendingRequest request, ClosePortal close) {
+    Transaction transaction = transactions.get(close.transactionId());
+    if (transaction == null) {
+      request.completeWithReply(Completed.ofCommand("", 0));
+    } else {
+      transaction.closePortal(request, close.portalId());
+    }
+  }
+
+  public void endTransaction(PendingRequest request, End end) {
+    Transaction transaction = transactions.get(end.transactionId());
+    if (transaction == null) {
+      replyAfterEnd(request, end);
+      return;
+    }
+    switch (end.step()) {
+      case COMMIT -> transaction.commit(request);
+      case COMMIT_WITH_DECISION ->
+          transaction.commitDecision(
+              request,
+              end,
+              new Command(RECORD_DECISION, Parameters.ofText(end.transactionId().toString())));
+      case PREPARE -> transaction.prepareCommit(request, end);
+      case COMMIT_PREPARED -> transaction.commitPrepared(request, end.timestamp());
+      case ROLLBACK_PREPARED -> transaction.rollbackPrepared(request);
+      case ROLLBACK, RESOLVE -> abortAndReply(transaction, request, end);
+    }
+  }
+
+  CompletableFuture<Decision> answerInquiry(TransactionId id, long minTimestamp) {
+    return shard
+        .isolation()
+        .answerInquiry(id, minTimestamp, () -> contains(id), () -> readDecision(id));
+  }
+
+  /** Finishes a prepared part with the answer to an inquiry. */
+  void applyDecision(PreparedName name, Decision decision) {
+    Step step =
+        decision.outcome() == Decision.Outcome.COMMITTED
+            ? Step.COMMIT_PREPARED
+            : Step.ROLLBACK_PREPARED;
+    endTransaction(
+        shard.requests().createRequest(_ -> {}),
+        new End(
+            shard.runtime().getShardId(),
+            step,
+            name.transactionId(),
+            name.decisionShardId(),
+            decision.timestamp(),
+            TableSet.ALL));
+  }
+
+  private CompletableFuture<Boolean> readDecision(TransactionId id) {
+    var query = new Command(SELECT_DECISION, Parameters.ofText(id.toString()));
+    return shard
+        .pool()
+        .runReserved(BackendPool.SUPERUSER_SETTINGS, query)
+        .thenApply(_ -> query.getRows().rowCount() > 0);
+  }
+
+  private void abortAndReply(Transaction transaction, PendingRequest request, End end) {
+    transaction.abort(Transaction.createUnknownError());
+    transaction.enqueueRequest(request, () -> replyAfterEnd(request, end));
+  }
+
+  public void abortTransactions(Object origin, SqlException error) {
+    for (Transaction transaction : List.copyOf(transactions.values())) {
+      if (transaction.origin.equals(origin)) {
+        transaction.abort(error);
+      }
+    }
+  }
+
+  @Override
+  public boolean hasLongTransaction() {
+    return hasLongTransaction;
+  }
+
+  @Override
+  public List<BackendUse> listBackends() {
+    return hasLongTransaction
+        ? describeTransactions(transaction -> transaction.describeBackend(System.nanoTime()))
+        : List.of();
+  }
+
+  @Override
+  public List<PreparedTransaction> listPrepared() {
+    return describeTransactions(transaction -> transaction.describePrepared(System.nanoTime()));
+  }
+
+  @Override
+  public boolean resolveTransaction(TransactionId id) {
+    return runStep(Step.RESOLVE, new PreparedName(id, shard.runtime().getShardId()))
+        .equals(COMMIT_TAG);
+  }
+
+  @Override
+  public void finishPrepared(PreparedName name, boolean commit) {
+    runStep(commit ? Step.COMMIT_PREPARED : Step.ROLLBACK_PREPARED, name);
+  }
+
+  @Override
+  public void abortTransaction(TransactionId id, SqlException error) {
+    shard
+        .runtime()
+        .getEventLoop()
+        .execute(
+            () -> {
+              Transaction transaction = transactions.get(id);
+              if (transaction != null) {
+                transaction.abort(error);
+              }
+            });
+  }
+
+  private <T> List<T> describeTransactions(Function<Transaction, Optional<T>> describer) {
+    return shard
+        .runtime()
+        .callOnLoop(
+            () -> transactions.values().stream().map(describer).flatMap(Optional::stream).toList());
+  }
+
+  /** Blocks for a step and returns its command tag. */
+  private String runStep(Step step, PreparedName name) {
+    var end =
+        new End(shard.runtime().getShardId(), step, name.transactionId(), name.decisionShardId());
+    ShardReply reply =
+        shard
+            .runtime()
+            .awaitOnLoop(
+                () -> {
+                  var future = new CompletableFuture<ShardReply>();
+                  endTransaction(shard.requests().createRequest(future::complete), end);
+                  return future;
+                });
+    if (reply instanceof Failed(SqlException error)) {
+      throw error;
+    }
+    return ((Completed) reply).commandTag();
+  }
+
+  private Transaction createTransaction(TransactionId id, Object origin) {
+    var transaction = new Transaction(shard, id, origin, ended -> transactions.remove(ended.id));
+    transactions.put(id, transaction);
+    return transaction;
+  }
+
+  private void replyAfterEnd(PendingRequest request, End end) {
+    switch (end.step()) {
+      case COMMIT, COMMIT_WITH_DECISION, PREPARE ->
+          request.completeWithError(Transaction.createUnknownError());
+      case COMMIT_PREPARED -> request.completeWithReply(Completed.ofCommand(COMMIT_TAG, 0));
+      case ROLLBACK, ROLLBACK_PREPARED ->
+          request.completeWithReply(Completed.ofCommand(ROLLBACK_TAG, 0));
+      case RESOLVE ->
+          readDecision(end.transactionId())
+              .whenComplete(
+                  (isCommitted, failure) ->
+                      request.completeWithReply(
+                          failure != null
+                              ? new NotExecuted(Reason.UNAVAILABLE)
+                              : Completed.ofCommand(isCommitted ? COMMIT_TAG : ROLLBACK_TAG, 0)
+                                  .withTimestamp(
+                                      shard.isolation().findTimestamp(end.transactionId()))));
+    }
+  }
+}

@@ -1,0 +1,276 @@
+package io.kiloshard.agent.server;
+
+import static io.kiloshard.agent.TestProxy.awaitText;
+import static io.kiloshard.agent.TestProxy.createTransaction;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+
+import io.kiloshard.agent.AgentFixture;
+import io.kiloshard.agent.TestAgent;
+import io.kiloshard.agent.TestProxy;
+import io.kiloshard.agent.runtime.Queries;
+import io.kiloshard.agent.schema.EpochFence;
+import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.json.Json;
+import io.kiloshard.core.shard.AcceptDataLoss;
+import io.kiloshard.core.shard.Effects;
+import io.kiloshard.core.shard.InternalCall;
+import io.kiloshard.core.shard.ShardCall;
+import io.kiloshard.core.shard.ShardReply.Completed;
+import io.kiloshard.core.shard.ShardRequest.Participation;
+import io.kiloshard.core.shard.ShardRequest.Step;
+import io.kiloshard.core.shard.ShardStatement.Access;
+import io.kiloshard.core.testing.Polling;
+import io.kiloshard.core.testing.TestPostgres;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
+
+class ShardRestartTest extends AgentFixture {
+  @Test
+  void serverCrashReportsEachOutcomeAndKeepsPreparedTransactions() throws Exception {
+    long epoch = agent.getRuntime().getEpoch();
+    Participation prepared = createTransaction();
+    proxy.runWrite(prepared, "INSERT INTO items VALUES (1)");
+    proxy.runStep(prepared, Step.PREPARE);
+    var replies =
+        List.of(
+            proxy.sendStatement(null, Access.READ, "SELECT pg_sleep(60)"),
+            proxy.sendStatement(null, Access.WRITE, "SELECT pg_sleep(60)"),
+            proxy.sendStatement(createTransaction(), Access.WRITE, "SELECT pg_sleep(60)"));
+    agent.waitForBackends(3, "wait_event = 'PgSleep'");
+
+    agent.getPostgres().stopServer();
+    assertThat(replies).map(TestProxy::awaitText).containsExactly("UNAVAILABLE", "08007", "40001");
+    agent.getPostgres().startServer();
+    agent.waitForEpochAfter(epoch);
+
+    // Without a decision row, recovery rolls the inherited transaction back and frees its key.
+    assertThat(proxy.runWrite("INSERT INTO items VALUES (1)")).isEqualTo("INSERT 0 1");
+  }
+
+  @Test
+  void newAgentTerminatesTheBackendsOfItsPredecessor() throws SQLException {
+    proxy.sendStatement(null, Access.WRITE, "SELECT pg_sleep(3600)");
+    agent.waitForBackends(1, "wait_event = 'PgSleep'");
+
+    agent.restartAgent();
+    agent.waitForEpochAfter(0);
+
+    try (TestProxy other = agent.connectProxy()) {
+      assertThat(
+              other.runRead("SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'"))
+          .isEqualTo("0");
+    }
+  }
+
+  @Test
+  void diskThatLacksOneCommitServesOnlyAfterTheLossIsAccepted() throws Exception {
+    proxy.runWrite("INSERT INTO items VALUES (1)");
+    undoWithOldDisk(() -> proxy.runWrite("INSERT INTO items VALUES (2)"));
+
+    acceptDataLossOnceStale();
+    assertThat(proxy.runRead("SELECT id FROM items")).isEqualTo("1");
+  }
+
+  @Test
+  void diskCopiedDuringTheLastTransactionIsStale() throws Exception {
+    Participation transaction = createTransaction();
+    proxy.runWrite(transaction, "INSERT INTO items VALUES (1)");
+    // The copy then contains a higher transaction ID than that of the lost commit.
+    proxy.runWrite("INSERT INTO items VALUES (2)");
+
+    undoWithOldDisk(
+        () -> {
+          assertThat(proxy.runStep(transaction, Step.COMMIT)).isEqualTo("COMMIT");
+          agent.stopAgent();
+        });
+    startAgentAndReconnect();
+
+    acceptDataLossOnceStale();
+    assertThat(proxy.runRead("SELECT count(*) FROM items WHERE id = 1")).isEqualTo("0");
+  }
+
+  @Test
+  void diskCopiedBetweenTheMarkAndTheCommitRecordIsStale() throws Exception {
+    Participation transaction = createTransaction();
+    try (Connection blocker = agent.getPostgres().openConnection()) {
+      Queries.execute(
+          blocker,
+          "CREATE TABLE keys (id integer UNIQUE INITIALLY DEFERRED); GRANT ALL ON keys TO PUBLIC");
+      Queries.execute(blocker, "BEGIN; INSERT INTO keys VALUES (1)");
+      proxy.runWrite(transaction, "INSERT INTO keys VALUES (1)");
+      var commit = CompletableFuture.supplyAsync(() -> proxy.runStep(transaction, Step.COMMIT));
+      agent.waitForBackends(1, "wait_event = 'transactionid'");
+      // This commit flushes the mark of the blocked one.
+      proxy.runWrite("INSERT INTO items VALUES (2)");
+
+      undoWithOldDisk(
+          () -> {
+            Queries.execute(blocker, "ROLLBACK");
+            assertThat(commit.join()).isEqualTo("COMMIT");
+          });
+    }
+
+    acceptDataLossOnceStale();
+    assertThat(proxy.runRead("SELECT count(*) FROM keys")).isEqualTo("0");
+  }
+
+  @Test
+  void transactionsOfOtherProgramsDoNotHideALostCommit() throws Exception {
+    undoWithOldDisk(
+        () -> {
+          proxy.runWrite("INSERT INTO items VALUES (1)");
+          agent.stopAgent();
+        });
+    try (Connection connection = agent.getPostgres().openConnection()) {
+      for (int index = 0; index < 100; index++) {
+        Queries.execute(connection, "ANALYZE kiloshard.shard");
+      }
+    }
+    agent.getPostgres().stopServer();
+    agent.getPostgres().startServer();
+
+    startAgentAndReconnect();
+
+    acceptDataLossOnceStale();
+    assertThat(proxy.runRead("SELECT count(*) FROM items WHERE id = 1")).isEqualTo("0");
+  }
+
+  @Test
+  void crashAfterCommitsAndRollbacksDoesNotMakeTheDiskStale() throws Exception {
+    long epoch = agent.getRuntime().getEpoch();
+    for (Step step : List.of(Step.ROLLBACK_PREPARED, Step.COMMIT_PREPARED)) {
+      Participation prepared = createTransaction();
+      proxy.runWrite(prepared, "INSERT INTO items VALUES (1)");
+      proxy.runStep(prepared, Step.PREPARE);
+      proxy.runStep(prepared, step);
+    }
+    // This transaction has an ID, writes no WAL of its own, and cannot make a mark.
+    Participation readOnly = createTransaction();
+    proxy.runWrite(readOnly, "SET TRANSACTION READ ONLY");
+    proxy.runWrite(readOnly, "SELECT pg_current_xact_id()");
+    assertThat(proxy.runStep(readOnly, Step.COMMIT)).isEqualTo("COMMIT");
+
+    agent.getPostgres().stopServer();
+    agent.getPostgres().startServer();
+
+    agent.waitForEpochAfter(epoch);
+    assertThat(proxy.runRead("SELECT 1")).isEqualTo("1");
+  }
+
+  @Test
+  void epochIsRaisedAboveThatOfAnAttemptWhoseCommitWasDelayed() throws Exception {
+    try (var other = new TestAgent();
+        Connection delayed = other.getPostgres().openConnection();
+        Connection connection = other.getPostgres().openConnection()) {
+      // Above this epoch the clock has no effect, so both attempts choose the same one.
+      Queries.execute(delayed, "INSERT INTO kiloshard.epochs VALUES (2000000001)");
+      Queries.execute(delayed, "BEGIN; INSERT INTO kiloshard.epochs VALUES (2000000002)");
+      var epoch = new FutureTask<>(() -> EpochFence.raiseEpoch(connection));
+      Thread.startVirtualThread(epoch);
+      other.waitForBackends(
+          1, "wait_event = 'transactionid' AND application_name <> 'kiloshard-agent'");
+
+      Queries.execute(delayed, "COMMIT");
+
+      assertThat(epoch.get()).isGreaterThan(2_000_000_002L);
+    }
+  }
+
+  @Test
+  void acknowledgedSequenceValueIsNotIssuedAgainAfterACrash() throws Exception {
+    long epoch = agent.getRuntime().getEpoch();
+
+    proxy.runWrite("CREATE SEQUENCE tickets");
+    // This call logs the following values too, and its transaction never flushes the record.
+    fetchTicket(createTransaction());
+    long acknowledged = fetchTicket(null);
+
+    agent.getPostgres().stopServer();
+    agent.getPostgres().startServer();
+    agent.waitForEpochAfter(epoch);
+
+    assertThat(fetchTicket(null)).isGreaterThan(acknowledged);
+  }
+
+  @Test
+  void commitThatOnlyTheProxyKnowsMarksTheShardAsStale() throws SQLException {
+    var reply = proxy.sendStatement(null, Access.BATCHED_WRITE, "INSERT INTO items VALUES (1)");
+    assertThat(awaitText(reply)).isEqualTo("INSERT 0 1");
+    proxy.commitCounter = ((Completed) reply.join()).commitCounter();
+    assertThat(proxy.runRead("SELECT 1")).isEqualTo("1");
+
+    proxy.commitCounter += 100;
+
+    assertThat(proxy.runRead("SELECT 1")).isEqualTo("UNAVAILABLE");
+    acceptDataLossOnceStale();
+    assertThat(proxy.runRead("SELECT 1")).isEqualTo("1");
+  }
+
+  /** Copies the data directory, runs {@code writes}, and restarts the server from the copy. */
+  private void undoWithOldDisk(Executable writes) throws Exception {
+    TestPostgres postgres = agent.getPostgres();
+    Path directory = postgres.getDirectory();
+    Path copy = directory.resolveSibling(directory.getFileName() + "-copy");
+    runProgram("cp", "-a", directory.toString(), copy.toString());
+    assertDoesNotThrow(writes);
+
+    postgres.stopServer();
+    runProgram("rm", "-r", directory.toString(), copy + "/postmaster.pid");
+    Files.move(copy, directory);
+    postgres.startServer();
+  }
+
+  private void startAgentAndReconnect() {
+    agent.startAgent();
+    proxy.close();
+    proxy = agent.connectProxy();
+  }
+
+  private void acceptDataLossOnceStale() throws SQLException {
+    try (Connection connection = agent.getPostgres().openConnection()) {
+      Polling.waitUntil(
+          "the shard is marked as stale",
+          () -> Queries.queryValue(connection, Boolean.class, "SELECT stale FROM kiloshard.shard"));
+    }
+
+    assertThat(proxy.runRead("SELECT 1")).isEqualTo("UNAVAILABLE");
+    agent.callControlMethod(AcceptDataLoss.METHOD, new AcceptDataLoss("shard-0"));
+    agent.waitForEpochAfter(0);
+    assertThat(proxy.runRead("SELECT 1")).isEqualTo("UNAVAILABLE");
+    storeRepairedCatalog();
+  }
+
+  /** Does what a proxy's repair does for a shard without reference tables. */
+  private void storeRepairedCatalog() {
+    Catalog repaired = agent.getRuntime().getCatalog().withVersion(proxy.catalogVersion);
+    Participation repair = createTransaction();
+    proxy.sendStatement(repair, Access.DDL, InternalCall.createSql("suspend_constraints()")).join();
+    proxy
+        .sendStatement(
+            repair,
+            Access.DDL,
+            InternalCall.createSql("store_catalog($1, $2)"),
+            Long.toString(repaired.version()),
+            new String(Json.encode(repaired), StandardCharsets.UTF_8))
+        .join();
+    assertThat(proxy.runStep(repair, Step.COMMIT)).isEqualTo("COMMIT");
+  }
+
+  private long fetchTicket(Participation transaction) {
+    return Long.parseLong(
+        TestProxy.awaitText(
+            proxy.sendCall(
+                transaction,
+                ShardCall.ofText(Access.WRITE, "SELECT nextval('tickets')")
+                    .withEffects(Effects.UNKNOWN.withFlags(Effects.Flag.CALLS_NEXTVAL)))));
+  }
+}

@@ -1,0 +1,248 @@
+package io.kiloshard.agent.transaction;
+
+import static io.kiloshard.agent.TestProxy.awaitText;
+import static io.kiloshard.agent.TestProxy.createTransaction;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kiloshard.agent.AgentFixture;
+import io.kiloshard.agent.TestProxy;
+import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.json.Json;
+import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.shard.InternalCall;
+import io.kiloshard.core.shard.Isolation;
+import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.core.shard.ShardCall;
+import io.kiloshard.core.shard.ShardReply.Completed;
+import io.kiloshard.core.shard.ShardRequest.End;
+import io.kiloshard.core.shard.ShardRequest.Execute;
+import io.kiloshard.core.shard.ShardRequest.Fetch;
+import io.kiloshard.core.shard.ShardRequest.Participation;
+import io.kiloshard.core.shard.ShardRequest.Step;
+import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.core.shard.ShardStatement.Access;
+import io.kiloshard.core.testing.TestTables;
+import java.nio.charset.StandardCharsets;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class TransactionTest extends AgentFixture {
+  /** The exclusive backends of a shard with {@code max_connections} 20. */
+  private static final int EXCLUSIVE_BACKEND_COUNT = 10;
+
+  @Test
+  void portalReturnsAllRowsAndTheTotalCount() {
+    Participation transaction = createTransaction();
+    var batch =
+        (Completed)
+            proxy
+                .sendStatement(
+                    transaction,
+                    Access.WRITE,
+                    "INSERT INTO items SELECT generate_series(1, 30000) RETURNING id")
+                .join();
+    int rowCount = batch.rows().rowCount();
+    assertThat(rowCount).isLessThan(30_000);
+    while (batch.portalId() != 0) {
+      batch =
+          (Completed)
+              proxy.sendRequest(new Fetch(0, transaction.id(), batch.portalId(), 0, 1)).join();
+      rowCount += batch.rows().rowCount();
+    }
+
+    assertThat(rowCount).isEqualTo(30_000);
+    assertThat(batch.commandTag()).isEqualTo("INSERT 0 30000");
+  }
+
+  @Test
+  void copyIsAtomic() {
+    assertThat(copyRows("1\t5\nx\t6\n")).isEqualTo("22P02");
+    assertThat(copyRows("1\t5\n2\t6\n")).isEqualTo("COPY 2");
+  }
+
+  @Test
+  void failedTransactionCannotBePrepared() {
+    Participation transaction = createTransaction();
+    proxy.runWrite(transaction, "INSERT INTO items VALUES (1), (1)");
+
+    assertThat(proxy.runStep(transaction, Step.PREPARE)).isEqualTo("40001");
+  }
+
+  @Test
+  void settingsSurviveRollbackToSavepoint() {
+    Participation transaction = createTransaction();
+    proxy.sendStatement(transaction, Access.TRANSACTION_CONTROL, "SAVEPOINT first");
+    proxy.settings = proxy.settings.withValues(Map.of("work_mem", "7MB"));
+    assertThat(proxy.runWrite(transaction, "SELECT 1 / 0")).isEqualTo("22012");
+    proxy.sendStatement(transaction, Access.TRANSACTION_CONTROL, "ROLLBACK TO first");
+
+    assertThat(proxy.runWrite(transaction, "SHOW work_mem")).isEqualTo("7MB");
+  }
+
+  @Test
+  void resolveEndsAnOpenTransactionAndReportsTheDecision() {
+    Participation committed = createTransaction();
+    Participation open = createTransaction();
+    proxy.runWrite(committed, "INSERT INTO items VALUES (1)");
+    proxy.runWrite(open, "INSERT INTO items VALUES (2)");
+    proxy.runStep(committed, Step.COMMIT_WITH_DECISION);
+
+    assertThat(proxy.runStep(committed, Step.RESOLVE)).isEqualTo("COMMIT");
+    assertThat(proxy.runStep(open, Step.RESOLVE)).isEqualTo("ROLLBACK");
+    assertThat(proxy.runStep(open, Step.COMMIT_WITH_DECISION)).isEqualTo("40001");
+    assertThat(proxy.runRead("SELECT id FROM items")).isEqualTo("1");
+  }
+
+  @Test
+  void closedConnectionRollsBackItsTransactions() {
+    try (TestProxy other = agent.connectProxy()) {
+      other.catalogVersion = proxy.catalogVersion;
+      assertThat(other.runWrite(createTransaction(), "INSERT INTO items VALUES (1)"))
+          .isEqualTo("INSERT 0 1");
+    }
+
+    assertThat(proxy.runWrite("INSERT INTO items VALUES (1)")).isEqualTo("INSERT 0 1");
+  }
+
+  @Test
+  void poolFullOfLockWaitersBlocksNeitherReadsNorRecovery() throws SQLException {
+    proxy.runWrite("INSERT INTO items VALUES (1)");
+    String update = "UPDATE items SET amount = amount + 1";
+    Participation holder = createTransaction();
+    proxy.runWrite(holder, update);
+    var waiters =
+        IntStream.range(0, 2 * EXCLUSIVE_BACKEND_COUNT)
+            .mapToObj(_ -> proxy.sendStatement(null, Access.WRITE, update))
+            .toList();
+    agent.waitForBackends(EXCLUSIVE_BACKEND_COUNT - 1, WAITS_FOR_LOCK);
+    assertThat(proxy.runStep(holder, Step.PREPARE)).isEqualTo("PREPARE TRANSACTION");
+
+    assertThat(proxy.runRead("SELECT id FROM items")).isEqualTo("1");
+    proxy.runStep(holder, Step.ROLLBACK_PREPARED);
+    assertThat(waiters).map(TestProxy::awaitText).containsOnly("UPDATE 1");
+  }
+
+  @Test
+  void timeoutOfABatchDoesNotFailTheNextUserOfItsBackend() throws Exception {
+    long epoch = agent.getRuntime().getEpoch();
+    agent.getRuntime().restart("the test needs an empty pool");
+    agent.waitForEpochAfter(epoch);
+    assertThat(proxy.runRead("SELECT 1")).isEqualTo("1");
+    proxy.settings =
+        proxy.settings.withValues(Map.of("default_text_search_config", "pg_catalog.german"));
+    try (Connection connection = agent.getPostgres().openConnection();
+        Statement statement = connection.createStatement()) {
+      // The new setting is looked up in this table, under the batch's lock_timeout.
+      statement.execute("BEGIN; LOCK pg_ts_config");
+      var reply =
+          proxy.sendStatement(createTransaction(), Access.WRITE, "INSERT INTO items VALUES (1)");
+      statement.execute("SELECT pg_sleep(0.3); COMMIT");
+
+      assertThat(TestProxy.awaitText(reply)).isEqualTo("INSERT 0 1");
+    }
+  }
+
+  @Test
+  void transactionOfAnotherShardJoinsAFullPool() {
+    for (int index = 0; index < EXCLUSIVE_BACKEND_COUNT; index++) {
+      proxy.runWrite(createTransaction(), "INSERT INTO items VALUES (" + index + ")");
+    }
+    var queued =
+        proxy.sendStatement(createTransaction(), Access.WRITE, "INSERT INTO items VALUES (-1)");
+    var joining = new Participation(createTransaction().id(), Isolation.READ_COMMITTED, true, true);
+
+    assertThat(proxy.runWrite(joining, "INSERT INTO items VALUES (-2)")).isEqualTo("INSERT 0 1");
+    assertThat(queued).isNotDone();
+  }
+
+  @Test
+  void statementsThatWaitedForCatalogChangeAreNotExecuted() throws SQLException {
+    Catalog catalog = agent.getRuntime().getCatalog();
+    var table = TestTables.createUnshardedTable("items");
+    Catalog next = catalog.changeSchema(List.of(table));
+    Participation change = createTransaction();
+    proxy.sendStatement(change, Access.DDL, "SELECT pg_advisory_xact_lock(1)");
+    proxy.sendStatement(change, Access.DDL, "ALTER TABLE items ADD note text");
+    storeCatalog(change, Access.DDL, next);
+    var unrelated =
+        proxy.sendStatement(
+            createTransaction(), Access.WRITE, "SELECT 7 FROM pg_advisory_xact_lock(1)");
+    var stale =
+        List.of(
+            proxy.sendStatement(null, Access.READ, "SELECT * FROM items"),
+            proxy.sendStatement(null, Access.BATCHED_WRITE, "INSERT INTO items VALUES (1)"),
+            proxy.sendStatement(createTransaction(), Access.WRITE, "INSERT INTO items VALUES (2)"));
+    agent.waitForBackends(4, WAITS_FOR_LOCK);
+
+    assertThat(proxy.runStep(change, Step.COMMIT)).isEqualTo("COMMIT");
+    assertThat(stale).map(TestProxy::awaitText).containsOnly("STALE_CATALOG");
+    assertThat(awaitText(unrelated)).isEqualTo("7");
+    proxy.catalogVersion = next.version();
+    assertThat(proxy.runRead("SELECT * FROM items")).isEqualTo("SELECT 0");
+  }
+
+  @Test
+  void changeOfMembersHoldsOnlyRequestsWithoutBuckets() throws SQLException {
+    Catalog next = agent.getRuntime().getCatalog().changeMembers(List.of(0, 1));
+    proxy
+        .sendStatement(
+            null, Access.WRITE, "CREATE TABLE deferred (id int UNIQUE INITIALLY DEFERRED)")
+        .join();
+    Participation blocker = createTransaction();
+    Participation change = createTransaction();
+    proxy.runWrite(blocker, "INSERT INTO deferred VALUES (1)");
+    proxy.runWrite(change, "INSERT INTO deferred VALUES (1)");
+    storeCatalog(change, Access.MEMBERSHIP, next);
+    var commit = proxy.sendRequest(new End(0, Step.COMMIT, change.id(), 0));
+    agent.waitForBackends(1, WAITS_FOR_LOCK);
+
+    var withoutBuckets =
+        proxy.sendRequest(
+            new Execute(
+                0,
+                ShardCall.ofText(Access.READ, "SELECT 1"),
+                proxy.settings,
+                null,
+                BucketSet.EMPTY,
+                next.version() - 1,
+                null,
+                1,
+                0,
+                0));
+    assertThat(proxy.runWrite("INSERT INTO items VALUES (1)")).isEqualTo("INSERT 0 1");
+    assertThat(proxy.runWrite(blocker, "INSERT INTO items VALUES (2)")).isEqualTo("INSERT 0 1");
+    assertThat(List.of(commit, withoutBuckets)).noneMatch(CompletableFuture::isDone);
+
+    proxy.runStep(blocker, Step.ROLLBACK);
+    assertThat(awaitText(commit)).isEqualTo("COMMIT");
+    assertThat(awaitText(withoutBuckets)).isEqualTo("STALE_CATALOG");
+  }
+
+  private void storeCatalog(Participation change, Access access, Catalog catalog) {
+    proxy
+        .sendStatement(
+            change,
+            access,
+            InternalCall.createSql("store_catalog($1, $2)"),
+            Long.toString(catalog.version()),
+            new String(Json.encode(catalog), StandardCharsets.UTF_8))
+        .join();
+  }
+
+  private String copyRows(String data) {
+    return awaitText(
+        proxy.sendCall(
+            null,
+            new ShardCall(
+                ShardStatement.of(Access.WRITE, "COPY items FROM STDIN"),
+                Parameters.EMPTY,
+                data.getBytes(StandardCharsets.UTF_8),
+                0)));
+  }
+}

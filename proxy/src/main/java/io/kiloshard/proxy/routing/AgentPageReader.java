@@ -1,0 +1,148 @@
+package io.kiloshard.proxy.routing;
+
+import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.routing.Buckets;
+import io.kiloshard.core.shard.PageCall;
+import io.kiloshard.core.shard.Result;
+import io.kiloshard.core.shard.RowBatch;
+import io.kiloshard.core.shard.ShardCall;
+import io.kiloshard.core.shard.ShardGroup;
+import io.kiloshard.core.shard.ShardReply;
+import io.kiloshard.core.shard.ShardRequest;
+import io.kiloshard.proxy.transport.ClusterView;
+import io.kiloshard.proxy.transport.Futures;
+import io.kiloshard.proxy.transport.RoutingIndex;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One attempt to read a page from agents, which merge and cache the rows of their shards. Their
+ * replies are never combined with those of single shards. See journal/page-cache-isolation.md.
+ */
+public final class AgentPageReader {
+  private static final int MAX_ATTEMPT_COUNT = 3;
+
+  /** The margin for clocks with different rates, as for leases. */
+  private static final double CLOCK_RATE_MARGIN = 1.1;
+
+  private final ClusterView view;
+  private final Dispatcher dispatcher;
+  private final PageCall call;
+  private final boolean isShared;
+  private final int sourceCount;
+  private final long startNanos = System.nanoTime();
+
+  private BucketSet unavailableBuckets = BucketSet.EMPTY;
+  private boolean isRejected;
+  private boolean isRetryable = true;
+
+  private AgentPageReader(
+      ClusterView view, Dispatcher dispatcher, BucketSet buckets, PageCall call) {
+    this.view = view;
+    this.dispatcher = dispatcher;
+    this.call = call;
+    isShared = call.lookup() != null && view.sharesPageCache(buckets);
+    sourceCount = isShared ? 1 : view.getRouting().assignToAgents(buckets).size();
+  }
+
+  /** Implements {@link ScatterGateway#tryReadAgentPage}. */
+  static CompletableFuture<Optional<RowBatch>> tryReadPage(
+      ClusterView view,
+      Dispatcher dispatcher,
+      BucketSet buckets,
+      PageCall call,
+      ScatterGateway.PageMerge merge) {
+    return Futures.callSafely(
+        () -> new AgentPageReader(view, dispatcher, buckets, call).runAttempt(buckets, merge, 1));
+  }
+
+  private CompletableFuture<Optional<RowBatch>> runAttempt(
+      BucketSet buckets, ScatterGateway.PageMerge merge, int attemptNumber) {
+    if (!isShared) {
+      dispatcher.checkOverload(buckets);
+    }
+    return merge
+        .mergeRows(sourceCount, this::readRows)
+        .thenCompose(
+            rows -> {
+              if (!isRejected) {
+                return CompletableFuture.completedFuture(Optional.of(rows));
+              }
+              if (!isRetryable || attemptNumber == MAX_ATTEMPT_COUNT) {
+                return CompletableFuture.completedFuture(Optional.empty());
+              }
+              return awaitUnavailableShards()
+                  .thenCompose(
+                      _ ->
+                          new AgentPageReader(view, dispatcher, buckets, call)
+                              .runAttempt(buckets, merge, attemptNumber + 1));
+            });
+  }
+
+  /** Otherwise every page would query all healthy shards during one shard's outage. */
+  private CompletableFuture<?> awaitUnavailableShards() {
+    if (unavailableBuckets.isEmpty()) {
+      return CompletableFuture.allOf();
+    }
+    var probe = new ShardCall(call.query().statement().appendSql(" LIMIT 0"), call.parameters());
+    return Scatter.run(view, dispatcher, unavailableBuckets, _ -> probe);
+  }
+
+  /** A rejected attempt returns no further rows, which ends its merge. */
+  private CompletableFuture<List<ShardResult>> readRows(BucketSet buckets, int rowCount) {
+    if (isRejected) {
+      return CompletableFuture.completedFuture(List.of());
+    }
+    RoutingIndex routing = view.getRouting();
+    return Futures.mapConcurrently(
+        isShared ? List.of(routing.getAllShards()) : routing.assignToAgents(buckets),
+        group -> {
+          ShardRequest.ReadPage page = dispatcher.createPageRequest(group, call, rowCount);
+          ShardRequest request =
+              isShared ? new ShardRequest.ReadSharedPage(findCachingShard(routing), page) : page;
+          return dispatcher
+              .sendPageRequest(group, request)
+              .thenApply(
+                  reply ->
+                      new ShardResult(
+                          request.shardId(),
+                          group.getBuckets(),
+                          Result.ofRows(acceptReply(group, reply))));
+        });
+  }
+
+  private int findCachingShard(RoutingIndex routing) {
+    return routing.getOwner(
+        Buckets.hashInteger(Objects.requireNonNull(call.lookup()).partitionHash()));
+  }
+
+  /**
+   * A cross-shard transaction that ended anywhere before this attempt began is in every reply. One
+   * that ended later may be missing from some.
+   */
+  private RowBatch acceptReply(ShardGroup group, ShardReply reply) {
+    switch (reply) {
+      case ShardReply.Page page -> {
+        if (page.crossShardAgeNanos() > CLOCK_RATE_MARGIN * (System.nanoTime() - startNanos)) {
+          return page.rows();
+        }
+      }
+      case ShardReply.PageDeclined(BucketSet buckets) -> {
+        unavailableBuckets = unavailableBuckets.union(buckets);
+        isRetryable &= !buckets.isEmpty();
+      }
+      default -> {
+        if (reply.isRedirect() || reply.isStaleCatalog()) {
+          break;
+        }
+        // The agent is unreachable. Only its own shards depend on it.
+        unavailableBuckets = unavailableBuckets.union(group.getBuckets());
+        isRetryable &= !isShared;
+      }
+    }
+    isRejected = true;
+    return RowBatch.EMPTY;
+  }
+}

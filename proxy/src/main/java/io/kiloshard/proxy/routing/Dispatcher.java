@@ -1,0 +1,418 @@
+package io.kiloshard.proxy.routing;
+
+import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.error.ReadConflictException;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.error.StaleCatalogException;
+import io.kiloshard.core.routing.BucketOwner;
+import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.routing.ShardInfo;
+import io.kiloshard.core.shard.Description;
+import io.kiloshard.core.shard.Isolation;
+import io.kiloshard.core.shard.PageCall;
+import io.kiloshard.core.shard.ReadScope;
+import io.kiloshard.core.shard.Result;
+import io.kiloshard.core.shard.SessionSettings;
+import io.kiloshard.core.shard.ShardCall;
+import io.kiloshard.core.shard.ShardGroup;
+import io.kiloshard.core.shard.ShardGroup.Assignment;
+import io.kiloshard.core.shard.ShardReply;
+import io.kiloshard.core.shard.ShardReply.NotExecuted;
+import io.kiloshard.core.shard.ShardReply.Reason;
+import io.kiloshard.core.shard.ShardRequest;
+import io.kiloshard.core.shard.ShardRequest.Participation;
+import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.core.shard.ShardStatement.Access;
+import io.kiloshard.core.shard.StartTimes;
+import io.kiloshard.proxy.transaction.Transaction;
+import io.kiloshard.proxy.transport.ClusterView;
+import io.kiloshard.proxy.transport.LoadShedder;
+import io.kiloshard.proxy.transport.RetryState;
+import io.kiloshard.proxy.transport.RoutingIndex;
+import io.kiloshard.proxy.transport.ShardClient;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes single attempts at one gateway call. An empty result means that the shard did not execute
+ * the request, and that the caller should route it again now.
+ */
+final class Dispatcher {
+  private final SessionGateway session;
+  private final ShardClient client;
+  private final StatementState statement;
+  private final @Nullable Transaction transaction;
+  private final SessionSettings settings;
+  private final ReadValidator.Round round;
+  private final RetryState retryState = new RetryState();
+  private @Nullable ReadScope readScope;
+  private @Nullable ShardCall lastCall;
+  private @Nullable Catalog compatibleCatalog;
+
+  Dispatcher(
+      SessionGateway session,
+      @Nullable Transaction transaction,
+      SessionSettings settings,
+      @Nullable Object readKey) {
+    this.session = session;
+    round = new ReadValidator.Round(readKey, transaction);
+    this.transaction = transaction;
+    this.settings = settings;
+    client = session.getClient();
+    statement = session.getStatement();
+  }
+
+  /** Announces the parts of a scatter, and later those that replace a redirected one. */
+  void recordParts(List<Assignment> parts) {
+    round.recordParts(parts);
+  }
+
+  /** Must be called when the gateway call has ended. */
+  void finishRound() {
+    round.end.complete(null);
+  }
+
+  CompletableFuture<Optional<Result>> tryExecute(int shardId, BucketSet buckets, ShardCall call) {
+    CompletableFuture<ReadScope> admitted = statement.reads.admitCall(round, call);
+    return admitted == null
+        ? executeCall(shardId, buckets, call)
+        : admitted.thenCompose(
+            scope -> {
+              readScope = scope;
+              return executeCall(shardId, buckets, call);
+            });
+  }
+
+  private CompletableFuture<Optional<Result>> executeCall(
+      int shardId, BucketSet buckets, ShardCall call) {
+    if (call.rowLimit() != 0) {
+      return executeWithPortal(shardId, buckets, call);
+    }
+    return executeIn(needsTransaction(shardId, call) ? transaction : null, shardId, buckets, call);
+  }
+
+  private boolean needsTransaction(int shardId, ShardCall call) {
+    return transaction != null
+        && (call.statement().access() != Access.READ || transaction.affectsReads(shardId));
+  }
+
+  private CompletableFuture<Optional<Result>> executeWithPortal(
+      int shardId, BucketSet buckets, ShardCall call) {
+    // A backend that imports a cut's snapshot cannot run the transaction's later statements.
+    boolean readsCut = readScope != null && readScope.cutId() != 0;
+    if (readsCut ? needsTransaction(shardId, call) : transaction != null) {
+      return executeIn(transaction, shardId, buckets, call);
+    }
+    var implicit = session.createTransaction(settings, Isolation.READ_COMMITTED);
+    CompletableFuture<Optional<Result>> attempt = executeIn(implicit, shardId, buckets, call);
+    return attempt
+        .handle((result, failure) -> failure == null && result.isEmpty())
+        .thenCompose(
+            notExecuted ->
+                notExecuted
+                    ? implicit.rollback().thenCompose(_ -> attempt)
+                    : implicit
+                        .endAfter(
+                            attempt.thenApply(Optional::orElseThrow), statement::getCancellation)
+                        .thenApply(Optional::of));
+  }
+
+  private CompletableFuture<Optional<Result>> executeIn(
+      @Nullable Transaction owner, int shardId, BucketSet buckets, ShardCall call) {
+    lastCall = call;
+    boolean writes = call.statement().access() != Access.READ;
+    return sendRequest(
+            owner,
+            shardId,
+            call.statement(),
+            writes,
+            participation ->
+                new ShardRequest.Execute(
+                    shardId,
+                    call,
+                    settings,
+                    findStartTimes(call.statement()),
+                    buckets,
+                    getRequestVersion(buckets),
+                    participation,
+                    statement.queryId,
+                    retryState.getHoldBudgetMillis(),
+                    client.getCommitCounter(shardId),
+                    readScope))
+        .thenCompose(
+            reply ->
+                switch (reply) {
+                  case ShardReply.Completed completed ->
+                      validateResult(
+                          session.convertReply(owner, shardId, call.rowLimit(), completed),
+                          completed.quietNanos());
+                  case NotExecuted refusal
+                      when refusal.reason() == Reason.NEEDS_PORTAL && owner == null ->
+                      executeWithPortal(shardId, buckets, call);
+                  default ->
+                      prepareRetry(shardId, buckets, writes, reply)
+                          .thenApply(_ -> Optional.empty());
+                });
+  }
+
+  ShardRequest.ReadPage createPageRequest(ShardGroup group, PageCall call, int rowCount) {
+    List<Assignment> shards = group.getAssignments();
+    long[] commitCounters = new long[shards.size()];
+    for (int index = 0; index < commitCounters.length; index++) {
+      statement.contactedShardIds.set(shards.get(index).shardId());
+      commitCounters[index] = client.getCommitCounter(shards.get(index).shardId());
+    }
+    return new ShardRequest.ReadPage(
+        group,
+        call,
+        rowCount,
+        settings,
+        getRequestVersion(group.getBuckets()),
+        statement.queryId,
+        retryState.getHoldBudgetMillis(),
+        commitCounters);
+  }
+
+  /** A redirect updates the routing. Outages are left to the requests for single shards. */
+  CompletableFuture<ShardReply> sendPageRequest(ShardGroup group, ShardRequest request) {
+    return sendAutocommit(request)
+        .thenCompose(
+            reply ->
+                reply.isStaleCatalog()
+                    ? reloadCatalog(request.shardId(), group.getBuckets()).thenApply(_ -> reply)
+                    : CompletableFuture.completedFuture(reply))
+        .thenApply(
+            reply -> {
+              if (reply instanceof ShardReply.Page page) {
+                statement.statistics.recordPage(group, page.fetchedRowCount());
+              }
+              if (reply instanceof ShardReply.Failed failed && !failed.isOutcomeUnknown()) {
+                throw statement.translateError(failed.error());
+              }
+              if (reply instanceof NotExecuted refusal && reply.isRedirect()) {
+                client.getView().updateOwners(refusal.owners());
+              }
+              return reply;
+            });
+  }
+
+  private CompletableFuture<Optional<Result>> validateResult(Result result, long quietNanos) {
+    if (readScope == null || statement.reads.acceptsReply(round, quietNanos)) {
+      return CompletableFuture.completedFuture(Optional.of(result));
+    }
+    Result.Continuation portal = result.continuation();
+    return (portal == null ? CompletableFuture.allOf() : portal.close())
+        .thenCompose(_ -> CompletableFuture.failedFuture(new ReadConflictException()));
+  }
+
+  CompletableFuture<Optional<Description>> tryDescribe(int shardId, ShardStatement described) {
+    // Parsing must see the transaction's own DDL, and would otherwise wait for its own table locks.
+    Transaction owner =
+        transaction != null
+                && (transaction.getStagedCatalog() != null || transaction.hasWritten(shardId))
+            ? transaction
+            : null;
+    return sendRequest(
+            owner,
+            shardId,
+            described,
+            false,
+            participation ->
+                new ShardRequest.Describe(
+                    shardId,
+                    described,
+                    settings,
+                    findStartTimes(described),
+                    getRequestVersion(BucketSet.EMPTY),
+                    participation,
+                    statement.queryId))
+        .thenCompose(
+            reply ->
+                reply instanceof ShardReply.Described(Description description)
+                    ? CompletableFuture.completedFuture(Optional.of(description))
+                    : prepareRetry(shardId, BucketSet.EMPTY, false, reply)
+                        .thenApply(_ -> Optional.empty()));
+  }
+
+  private CompletableFuture<ShardReply> sendRequest(
+      @Nullable Transaction owner,
+      int shardId,
+      ShardStatement shardStatement,
+      boolean writes,
+      Function<@Nullable Participation, ShardRequest> requestFactory) {
+    if (owner == null) {
+      return sendAutocommit(requestFactory.apply(null));
+    }
+    admitRequest(shardId);
+    if (statement.cancellation != null) {
+      return CompletableFuture.failedFuture(statement.cancellation);
+    }
+    int writeCount = writes ? 1 : 0;
+    statement.transactionWriteCount += writeCount;
+    return owner
+        .sendRequest(shardId, shardStatement, writes, settings, requestFactory)
+        .thenApply(
+            reply -> {
+              statement.transactionWriteCount -= reply instanceof NotExecuted ? writeCount : 0;
+              return reply;
+            });
+  }
+
+  private CompletableFuture<ShardReply> sendAutocommit(ShardRequest request) {
+    admitRequest(request.shardId());
+    return statement.cancellation != null
+        ? CompletableFuture.failedFuture(statement.cancellation)
+        : client.sendRequest(request);
+  }
+
+  private void admitRequest(int shardId) {
+    if (isRejectable() && !client.admitsStatement(shardId)) {
+      rejectStatement(shardId);
+    }
+    if (statement.cancellation == null) {
+      statement.contactedShardIds.set(shardId);
+    }
+  }
+
+  /** Fails all parts of a scatter before they are sent if one of their shards is overloaded. */
+  void checkOverload(BucketSet buckets) {
+    for (Assignment part : client.getView().getRouting().assignBuckets(buckets)) {
+      int shardId = part.shardId();
+      if (isRejectable()
+          && !(client.getLoadShedder().admitsScatter(shardId) && client.admitsStatement(shardId))) {
+        rejectStatement(shardId);
+      }
+    }
+  }
+
+  void recordPartError(int shardId, SqlException error) {
+    if (statement.cancellation == null
+        && error.hasSqlState(SqlState.OVERLOADED)
+        && statement.transactionWriteCount == 0) {
+      client.getLoadShedder().recordRejectedScatter(shardId);
+    }
+  }
+
+  /** A later rejection would waste the work that the statement or its transaction has done. */
+  private boolean isRejectable() {
+    return statement.contactedShardIds.isEmpty()
+        && statement.cancellation == null
+        && (transaction == null || !transaction.hasWritten());
+  }
+
+  private void rejectStatement(int shardId) {
+    statement.cancellation = LoadShedder.createOverloadError("shard " + shardId + " or its agent");
+  }
+
+  /** Completes when the request may be sent again, or fails with the client's error. */
+  private CompletableFuture<Void> prepareRetry(
+      int shardId, BucketSet buckets, boolean writes, ShardReply reply) {
+    return switch (reply) {
+      case ShardReply.Failed failed when writes || !failed.isOutcomeUnknown() ->
+          throw statement.translateError(failed.error());
+      case NotExecuted refusal when refusal.reason() == Reason.NOT_OWNER ->
+          followRedirect(shardId, buckets, refusal.owners());
+      case NotExecuted refusal when refusal.reason() == Reason.STALE_CATALOG ->
+          reloadCatalog(shardId, buckets);
+      case NotExecuted refusal when refusal.reason() == Reason.SNAPSHOT_LOST ->
+          throw readScope != null
+              ? new ReadConflictException()
+              : new SqlException(
+                  SqlState.SERIALIZATION_FAILURE,
+                  "the transaction's snapshot lacks these rows, because their bucket moved or a shard was unavailable");
+      default -> waitForShard(shardId, buckets);
+    };
+  }
+
+  private CompletableFuture<Void> followRedirect(
+      int shardId, BucketSet buckets, List<BucketOwner> owners) {
+    ClusterView view = client.getView();
+    view.updateOwners(owners);
+    RoutingIndex routing = view.getRouting();
+    List<Assignment> assignments = routing.assignBuckets(buckets);
+    boolean hasNewRoute =
+        assignments.stream().anyMatch(assignment -> assignment.shardId() != shardId)
+            && assignments.stream()
+                .allMatch(assignment -> routing.findShard(assignment.shardId()) != null);
+    CompletableFuture<Void> routed =
+        hasNewRoute && retryState.allowRetry()
+            ? CompletableFuture.completedFuture(null)
+            : client.refreshTopology(shardId).thenCompose(_ -> waitForShard(shardId, buckets));
+    if (transaction != null && transaction.hasSnapshot()) {
+      // The new owner's snapshot need not agree with what the old owner has already returned.
+      return routed.thenCompose(
+          _ ->
+              CompletableFuture.failedFuture(
+                  new SqlException(
+                      SqlState.SERIALIZATION_FAILURE, "a bucket moved during the transaction")));
+    }
+    return routed;
+  }
+
+  private CompletableFuture<Void> reloadCatalog(int shardId, BucketSet buckets) {
+    CompletableFuture<Void> loaded =
+        isCatalogStale(buckets)
+            ? CompletableFuture.completedFuture(null)
+            : client.refreshTopology(shardId);
+    return loaded.thenCompose(_ -> waitForShard(shardId, buckets));
+  }
+
+  private Catalog getRequestCatalog() {
+    return Objects.requireNonNullElse(compatibleCatalog, statement.catalogs.newest());
+  }
+
+  private long getRequestVersion(BucketSet buckets) {
+    return getRequestCatalog().getRequestVersion(buckets);
+  }
+
+  private @Nullable StartTimes findStartTimes(ShardStatement shardStatement) {
+    Catalog staged = transaction == null ? null : transaction.getStagedCatalog();
+    return shardStatement.needsStartTimes(staged != null ? staged : getRequestCatalog())
+        ? session.readClock()
+        : null;
+  }
+
+  /**
+   * A statement that has written or read COPY data cannot be planned again, but unrelated DDL need
+   * not fail it.
+   */
+  private boolean tryAdoptCatalog() {
+    Catalog planned = statement.catalogs.newest();
+    Catalog newest = client.getView().getCatalog();
+    if (lastCall == null
+        || (statement.transactionWriteCount == 0
+            && lastCall.copyData() == null
+            && !statement.spansCatalogs)
+        || !planned.shardIds().equals(newest.shardIds())
+        || lastCall.statement().usesChangedTable(planned, newest)) {
+      return false;
+    }
+    statement.spansCatalogs = true;
+    compatibleCatalog = newest;
+    return true;
+  }
+
+  private boolean isCatalogStale(BucketSet buckets) {
+    return client.getView().getCatalog().getRequestVersion(buckets) > getRequestVersion(buckets);
+  }
+
+  private CompletableFuture<Void> waitForShard(int shardId, BucketSet buckets) {
+    if (isCatalogStale(buckets) && !tryAdoptCatalog()) {
+      throw new StaleCatalogException();
+    }
+    client.refreshTopologyInBackground();
+    if (!retryState.allowRetry() || !client.permitsWaiting(statement.waitPermit, shardId)) {
+      ShardInfo shard = client.getView().getRouting().findShard(shardId);
+      throw new SqlException(
+              SqlState.UNAVAILABLE,
+              (shard == null ? "shard " + shardId : shard.name()) + " is unavailable")
+          .withHint("The statement was not applied. Retry it later.");
+    }
+    return client.scheduleDelay(retryState.increaseBackoffMillis());
+  }
+}

@@ -1,0 +1,258 @@
+package io.kiloshard.proxy.routing;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.kiloshard.core.error.ReadConflictException;
+import io.kiloshard.core.shard.Effects;
+import io.kiloshard.core.shard.ReadScope;
+import io.kiloshard.core.shard.ShardCall;
+import io.kiloshard.core.shard.ShardGroup.Assignment;
+import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.core.shard.TableSet;
+import io.kiloshard.proxy.transaction.Cut;
+import io.kiloshard.proxy.transaction.CutCoordinator;
+import io.kiloshard.proxy.transaction.CutHints;
+import io.kiloshard.proxy.transaction.CutRequest;
+import io.kiloshard.proxy.transaction.ReadPlan;
+import io.kiloshard.proxy.transaction.Transaction;
+import io.kiloshard.proxy.transport.ShardClient;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes the calls of one attempt at a READ COMMITTED statement see each transaction whole or not at
+ * all. They normally read the current state, and are rejected if such a transaction committed
+ * meanwhile. A later attempt then reads a cut. See docs/isolation.md.
+ */
+final class ReadValidator {
+  private static final int MIN_HOLD_MILLIS = 100;
+  private static final int MAX_HOLD_MILLIS = 5000;
+  private static final int NO_SAVEPOINT = -1;
+
+  /** The calls of one gateway method. Rounds with equal keys replace each other's rows. */
+  static final class Round {
+    final Object key;
+    final @Nullable Transaction transaction;
+
+    /** The shards that the round asks at once, if it is a scatter. */
+    List<Integer> shardIds = List.of();
+
+    /** Set by a redirect, after which the round may ask one shard twice. */
+    boolean isRedirected;
+
+    @Nullable CompletableFuture<ReadScope> scope;
+    final CompletableFuture<Void> end = new CompletableFuture<>();
+
+    Round(@Nullable Object key, @Nullable Transaction transaction) {
+      this.key = key == null ? this : key;
+      this.transaction = transaction;
+    }
+
+    void recordParts(List<Assignment> parts) {
+      isRedirected = !shardIds.isEmpty();
+      if (!isRedirected) {
+        shardIds = parts.stream().map(Assignment::shardId).toList();
+      }
+    }
+  }
+
+  private final SessionGateway session;
+  private final ShardClient client;
+  private final long startNanos = System.nanoTime();
+  private final List<CompletableFuture<Void>> runningRounds = new ArrayList<>(1);
+
+  /** Null while the attempt reads the current state. */
+  private @Nullable ReadPlan plan;
+
+  private @Nullable CompletableFuture<Cut> cut;
+  private Set<Integer> heldShardIds = Set.of();
+  private @Nullable ShardStatement firstStatement;
+  private @Nullable Object lastKey;
+  private TableSet tables = TableSet.EMPTY;
+  private TableSet earlierTables = TableSet.EMPTY;
+  private int roundCount;
+  private boolean hasValidatedWrite;
+  private boolean hasWritten;
+  private int savepointIndex = NO_SAVEPOINT;
+
+  ReadValidator(SessionGateway session, @Nullable ReadPlan plan) {
+    this.session = session;
+    this.plan = plan;
+    client = session.getClient();
+  }
+
+  /** Returns the scope to send with {@code call}, or null if its reply needs no validation. */
+  @Nullable CompletableFuture<ReadScope> admitCall(Round round, ShardCall call) {
+    if (round.scope != null) {
+      return round.isRedirected ? round.scope.thenApply(ReadValidator::repeatScope) : round.scope;
+    }
+    ShardStatement statement = call.statement();
+    boolean writes = statement.access() != ShardStatement.Access.READ;
+    boolean isValidated =
+        !hasWritten
+            && statement.effects().hasFlag(Effects.Flag.SCANS_ROWS)
+            && !call.isWholeStatement()
+            && (round.transaction == null || !round.transaction.hasSingleSnapshot())
+            && (!writes || round.shardIds.size() > 1);
+    if (isValidated) {
+      round.scope = startRound(round, statement, writes);
+    } else if (writes) {
+      // The reads are over, and the cut must not hold the statement's own commit.
+      releaseCut();
+    }
+    hasWritten |= writes;
+    return round.scope;
+  }
+
+  /** Records a page that the agents validate by themselves, or returns false if they cannot. */
+  boolean admitPage(@Nullable Object key, ShardStatement statement) {
+    boolean isFirstStep =
+        earlierTables.isEmpty() && (roundCount == 0 || key != null && key.equals(lastKey));
+    if (plan == null && isFirstStep) {
+      addRound(key, statement);
+      return true;
+    }
+    return false;
+  }
+
+  /** Whether the reply to a call of {@code round} is consistent with the statement's other ones. */
+  boolean acceptsReply(Round round, long quietNanos) {
+    boolean isOnlyCall = roundCount == 1 && round.shardIds.size() <= 1 && !round.isRedirected;
+    return isOnlyCall || ReadScope.precedesStart(quietNanos, getElapsedNanos());
+  }
+
+  boolean hasPlan() {
+    return plan != null;
+  }
+
+  long getElapsedNanos() {
+    return System.nanoTime() - startNanos;
+  }
+
+  /** Returns what the next attempt's cut must cover. */
+  ReadPlan describeReads() {
+    long holdMillis = 2 * TimeUnit.NANOSECONDS.toMillis(getElapsedNanos());
+    return new ReadPlan(
+            tables,
+            roundCount > 1,
+            hasValidatedWrite,
+            Math.clamp(holdMillis, MIN_HOLD_MILLIS, MAX_HOLD_MILLIS))
+        .union(plan == null ? ReadPlan.EMPTY : plan);
+  }
+
+  /** Lets the next executions of the statement start with the cut that this attempt needed. */
+  void recordHint() {
+    if (firstStatement != null && plan != null && heldShardIds.isEmpty()) {
+      CutHints.of(client).recordPlan(firstStatement, plan);
+    }
+  }
+
+  /** Ends an attempt that succeeded. Its portals keep their snapshots. */
+  CompletableFuture<Void> finishAttempt() {
+    releaseCut();
+    return savepointIndex == NO_SAVEPOINT
+        ? CompletableFuture.allOf()
+        : session.releaseSavepoint(savepointIndex);
+  }
+
+  /** Undoes the writes of a rejected attempt. An implicit transaction has done so by itself. */
+  CompletableFuture<Void> undoAttempt() {
+    releaseCut();
+    return savepointIndex == NO_SAVEPOINT
+        ? CompletableFuture.allOf()
+        : session.rollbackToSavepoint(savepointIndex).thenCompose(_ -> finishAttempt());
+  }
+
+  void releaseCut() {
+    if (cut != null) {
+      cut.thenAccept(Cut::release);
+      cut = null;
+    }
+  }
+
+  private CompletableFuture<ReadScope> startRound(
+      Round round, ShardStatement statement, boolean writes) {
+    TableSet previousTables = tables;
+    TableSet previousEarlierTables = earlierTables;
+    addRound(round.key, statement);
+    hasValidatedWrite = writes;
+    // A call in progress was sent with the narrower scope, so it cannot report these tables.
+    CompletableFuture<Void> start =
+        tables.equals(previousTables) && earlierTables.equals(previousEarlierTables)
+            ? CompletableFuture.allOf()
+            : CompletableFuture.allOf(runningRounds.toArray(CompletableFuture<?>[]::new));
+    runningRounds.removeIf(CompletableFuture::isDone);
+    runningRounds.add(round.end);
+    if (roundCount == 1) {
+      startCut(round, statement);
+    }
+    ReadPlan current = plan;
+    if (current != null && !coversRound(current, writes)) {
+      return CompletableFuture.failedFuture(new ReadConflictException());
+    }
+    if (writes && round.transaction != null && round.transaction.equals(session.getTransaction())) {
+      savepointIndex = round.transaction.createSavepoint();
+    }
+    TableSet scopeTables = tables;
+    TableSet scopeEarlierTables = earlierTables;
+    boolean isLastStep = writes || current == null || !current.hasSeveralRounds();
+    return start
+        .thenCombine(cut == null ? completedFuture(0L) : cut.thenApply(Cut::getId), (_, id) -> id)
+        .thenApply(cutId -> new ReadScope(scopeTables, scopeEarlierTables, cutId, isLastStep));
+  }
+
+  private void addRound(@Nullable Object key, ShardStatement statement) {
+    if (roundCount++ == 0) {
+      firstStatement = statement;
+    } else if (key == null || !key.equals(lastKey)) {
+      earlierTables = tables;
+    }
+    lastKey = key;
+    tables = tables.union(statement.effects().getAccessedTables());
+  }
+
+  private void startCut(Round round, ShardStatement statement) {
+    Transaction transaction = round.transaction;
+    if (plan == null && (transaction == null || !transaction.hasWritten())) {
+      plan = CutHints.of(client).findPlan(statement);
+    }
+    ReadPlan current = plan;
+    if (current == null) {
+      return;
+    }
+    Collection<Integer> shardIds =
+        current.hasSeveralRounds() || round.shardIds.isEmpty()
+            ? client.listOwnerShardIds()
+            : round.shardIds;
+    heldShardIds =
+        shardIds.stream()
+            .filter(id -> current.writes() || transaction != null && transaction.hasWritten(id))
+            .collect(Collectors.toSet());
+    cut =
+        CutCoordinator.of(client)
+            .takeCut(
+                new CutRequest(
+                    shardIds,
+                    current.tables(),
+                    heldShardIds,
+                    current.hasSeveralRounds() && !heldShardIds.isEmpty(),
+                    current.holdMillis()));
+  }
+
+  private boolean coversRound(ReadPlan current, boolean writes) {
+    return cut != null
+        && current.tables().containsAll(tables)
+        && (roundCount == 1 || current.hasSeveralRounds())
+        && (!writes || current.writes());
+  }
+
+  private static ReadScope repeatScope(ReadScope scope) {
+    return new ReadScope(scope.tables(), scope.tables(), scope.cutId(), scope.isLastStep());
+  }
+}

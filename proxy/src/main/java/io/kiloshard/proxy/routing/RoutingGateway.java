@@ -1,0 +1,261 @@
+package io.kiloshard.proxy.routing;
+
+import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.StaleCatalogException;
+import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.routing.Buckets;
+import io.kiloshard.core.shard.Description;
+import io.kiloshard.core.shard.Isolation;
+import io.kiloshard.core.shard.PageCall;
+import io.kiloshard.core.shard.PageQuery;
+import io.kiloshard.core.shard.Result;
+import io.kiloshard.core.shard.RowBatch;
+import io.kiloshard.core.shard.SessionSettings;
+import io.kiloshard.core.shard.ShardCall;
+import io.kiloshard.core.shard.ShardGroup.Assignment;
+import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.proxy.transaction.Transaction;
+import io.kiloshard.proxy.transport.DescribeCoalescer;
+import io.kiloshard.proxy.transport.Futures;
+import io.kiloshard.proxy.transport.RoutingIndex;
+import io.kiloshard.proxy.transport.ShardClient;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.function.IntSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Routes gateway calls to shards. Subclasses supply the transaction and the settings. */
+abstract class RoutingGateway implements ShardGateway {
+
+  abstract SessionGateway getSession();
+
+  abstract @Nullable Transaction getTransaction();
+
+  abstract SessionSettings getSettings();
+
+  /** Returns what identifies the calls of one {@link #asOneRead} gateway, or null. */
+  @Nullable Object getReadKey() {
+    return null;
+  }
+
+  @Override
+  public ScatterGateway asOneRead() {
+    return new ScopedGateway(getSession(), getTransaction(), getSettings(), new Object());
+  }
+
+  @Override
+  public Catalog getCatalog() {
+    return findStagedCatalog(getSession().getStatement().catalogs.newest());
+  }
+
+  @Override
+  public Catalog getPlanningCatalog() {
+    return findStagedCatalog(getSession().getStatement().catalogs.planning());
+  }
+
+  private Catalog findStagedCatalog(Catalog fallback) {
+    Transaction transaction = getTransaction();
+    Catalog staged = transaction == null ? null : transaction.getStagedCatalog();
+    return staged != null ? staged : fallback;
+  }
+
+  @Override
+  public void stageCatalog(Catalog catalog) {
+    Objects.requireNonNull(getTransaction()).stageCatalog(catalog);
+  }
+
+  @Override
+  public Executor getEventLoop() {
+    return getClient().getEventLoop();
+  }
+
+  @Override
+  public StatementStatistics getStatistics() {
+    return getSession().getStatement().statistics;
+  }
+
+  @Override
+  public void adoptNewestCatalog() {
+    getSession().getStatement().catalogs = getClient().getView().getCatalogs();
+  }
+
+  @Override
+  public List<BucketSet> splitByShard(BucketSet buckets) {
+    return getRouting().assignBuckets(buckets).stream().map(Assignment::buckets).toList();
+  }
+
+  @Override
+  public int countShards(BucketSet buckets) {
+    return getRouting().assignBuckets(buckets).size();
+  }
+
+  @Override
+  public CompletableFuture<Description> describeStatement(ShardStatement statement) {
+    if (hasWritten() || statement.needsStartTimes(getCatalog())) {
+      return sendDescribe(statement);
+    }
+    var key = new DescribeCoalescer.Key(statement, getSettings(), getCatalog().version());
+    return getClient().getDescribeCoalescer().describeStatement(key, () -> sendDescribe(statement));
+  }
+
+  private CompletableFuture<Description> sendDescribe(ShardStatement statement) {
+    Dispatcher dispatcher = createDispatcher();
+    return repeatUntilExecuted(
+        () -> {
+          int homeShardId = getRouting().getOwner(Buckets.HOME_BUCKET);
+          if (getClient().getOutageNanos(homeShardId) < 0) {
+            // A transaction's own DDL and locks can affect a description.
+            return hasWritten()
+                ? dispatcher.tryDescribe(homeShardId, statement)
+                : getClient()
+                    .balanceDescribe(
+                        getCatalog().schemaVersion(),
+                        shardId -> dispatcher.tryDescribe(shardId, statement));
+          }
+          int shardId = getClient().chooseShard();
+          // Clients look up user-defined types by OID in the home shard's catalog.
+          return dispatcher
+              .tryDescribe(shardId, statement)
+              .thenApply(
+                  described ->
+                      described.filter(
+                          description ->
+                              shardId == homeShardId || !description.hasUserDefinedType()))
+              .thenCompose(
+                  described ->
+                      described.isPresent() || shardId == homeShardId
+                          ? CompletableFuture.completedFuture(described)
+                          : dispatcher.tryDescribe(homeShardId, statement));
+        });
+  }
+
+  @Override
+  public CompletableFuture<Result> execute(int bucket, ShardCall call) {
+    return executeOn(() -> getRouting().getOwner(bucket), BucketSet.of(bucket), call);
+  }
+
+  @Override
+  public CompletableFuture<Result> executeOnAnyShard(ShardCall call) {
+    Optional<Integer> pinnedShardId =
+        Optional.ofNullable(getTransaction()).flatMap(Transaction::findPinnedShard);
+    return executeOn(
+        () -> pinnedShardId.orElseGet(getClient()::chooseShard), BucketSet.EMPTY, call);
+  }
+
+  @Override
+  public CompletableFuture<Result> executeOnShard(int shardId, ShardCall call) {
+    return executeOn(() -> shardId, BucketSet.EMPTY, call);
+  }
+
+  private CompletableFuture<Result> executeOn(
+      IntSupplier router, BucketSet buckets, ShardCall call) {
+    Dispatcher dispatcher = createDispatcher();
+    return repeatUntilExecuted(() -> dispatcher.tryExecute(router.getAsInt(), buckets, call))
+        .whenComplete((_, _) -> dispatcher.finishRound());
+  }
+
+  private static <T> CompletableFuture<T> repeatUntilExecuted(
+      Supplier<CompletableFuture<Optional<T>>> attempt) {
+    return attempt
+        .get()
+        .thenCompose(
+            result ->
+                result.isPresent()
+                    ? CompletableFuture.completedFuture(result.get())
+                    : repeatUntilExecuted(attempt));
+  }
+
+  @Override
+  public CompletableFuture<List<ShardResult>> scatterCall(
+      BucketSet buckets, Function<BucketSet, ShardCall> callFactory) {
+    return Scatter.run(getClient().getView(), createDispatcher(), buckets, callFactory);
+  }
+
+  @Override
+  public CompletableFuture<Optional<RowBatch>> tryReadAgentPage(
+      BucketSet buckets, PageCall call, PageMerge merge) {
+    return needsShardRequests(call.query())
+            || !getSession().getStatement().reads.admitPage(getReadKey(), call.query().statement())
+        ? CompletableFuture.completedFuture(Optional.empty())
+        : AgentPageReader.tryReadPage(
+            getClient().getView(), createDispatcher(), buckets, call, merge);
+  }
+
+  /** A page request to an agent carries neither a transaction nor start times. */
+  private boolean needsShardRequests(PageQuery query) {
+    Transaction transaction = getTransaction();
+    if (transaction != null && transaction.affectsAnyRead()) {
+      return true;
+    }
+    // A projection has only plain columns and keys of built-in types, so it casts to no domain.
+    PageQuery.Prefix prefix = query.prefix();
+    return (prefix == null || prefix.projection() == null)
+        && query.statement().needsStartTimes(getCatalog());
+  }
+
+  @Override
+  public CompletableFuture<Result> runAtomically(
+      Function<ShardGateway, CompletableFuture<Result>> body) {
+    if (getTransaction() == null) {
+      var implicit = getSession().createTransaction(getSettings(), Isolation.READ_COMMITTED);
+      var scope = new ScopedGateway(getSession(), implicit, getSettings());
+      return implicit.endAfter(
+          Futures.callSafely(() -> body.apply(scope)),
+          getSession().getStatement()::getCancellation);
+    }
+    StatementState statement = getSession().getStatement();
+    // The fixed scope keeps a late call out of autocommit after the session's transaction has
+    // ended.
+    var scope = new ScopedGateway(getSession(), getTransaction(), getSettings());
+    return Futures.callSafely(() -> body.apply(scope))
+        .exceptionally(
+            failure -> {
+              SqlException error = SqlException.from(failure);
+              // A statement that has partly run cannot be planned and run again.
+              boolean partlyApplied =
+                  error instanceof StaleCatalogException && statement.transactionWriteCount > 0;
+              throw partlyApplied ? new SqlException(error.getFields()) : error;
+            });
+  }
+
+  @Override
+  public final boolean hasSingleSnapshot() {
+    Transaction transaction = getTransaction();
+    return transaction != null && transaction.hasSingleSnapshot();
+  }
+
+  @Override
+  public boolean hasWritten() {
+    Transaction transaction = getTransaction();
+    return transaction != null && transaction.hasWritten();
+  }
+
+  @Override
+  public ShardGateway withoutTransaction() {
+    return new ScopedGateway(getSession(), null, getSettings());
+  }
+
+  @Override
+  public ShardGateway withSettings(Map<String, String> overrides) {
+    return new ScopedGateway(getSession(), getTransaction(), getSettings().withValues(overrides));
+  }
+
+  ShardClient getClient() {
+    return getSession().getClient();
+  }
+
+  private RoutingIndex getRouting() {
+    return getClient().getView().getRouting();
+  }
+
+  private Dispatcher createDispatcher() {
+    return new Dispatcher(getSession(), getTransaction(), getSettings(), getReadKey());
+  }
+}

@@ -1,0 +1,49 @@
+package io.kiloshard.proxy.routing;
+
+import io.kiloshard.core.shard.SessionSettings;
+import io.kiloshard.proxy.transaction.Transaction;
+import org.jspecify.annotations.Nullable;
+
+/** A session's gateway with a fixed transaction and fixed settings. */
+final class ScopedGateway extends RoutingGateway {
+  private final SessionGateway session;
+  private final @Nullable Transaction transaction;
+  private final SessionSettings settings;
+  private final @Nullable Object readKey;
+
+  ScopedGateway(
+      SessionGateway session, @Nullable Transaction transaction, SessionSettings settings) {
+    this(session, transaction, settings, null);
+  }
+
+  ScopedGateway(
+      SessionGateway session,
+      @Nullable Transaction transaction,
+      SessionSettings settings,
+      @Nullable Object readKey) {
+    this.session = session;
+    this.readKey = readKey;
+    this.transaction = transaction;
+    this.settings = settings;
+  }
+
+  @Override
+  SessionGateway getSession() {
+    return session;
+  }
+
+  @Override
+  @Nullable Transaction getTransaction() {
+    return transaction;
+  }
+
+  @Override
+  SessionSettings getSettings() {
+    return settings;
+  }
+
+  @Override
+  @Nullable Object getReadKey() {
+    return readKey;
+  }
+}

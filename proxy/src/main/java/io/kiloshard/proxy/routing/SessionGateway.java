@@ -1,0 +1,211 @@
+package io.kiloshard.proxy.routing;
+
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.shard.Isolation;
+import io.kiloshard.core.shard.QueryIds;
+import io.kiloshard.core.shard.Result;
+import io.kiloshard.core.shard.SessionSettings;
+import io.kiloshard.core.shard.ShardReply;
+import io.kiloshard.core.shard.ShardRequest;
+import io.kiloshard.core.shard.StartTimes;
+import io.kiloshard.proxy.transaction.ReadPlan;
+import io.kiloshard.proxy.transaction.Transaction;
+import io.kiloshard.proxy.transport.Futures;
+import io.kiloshard.proxy.transport.ShardClient;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The gateway of one client session, with its transaction and its current statement. The session
+ * tracks whether the transaction has failed, and must then not commit it.
+ */
+public final class SessionGateway extends RoutingGateway {
+  private final ShardClient client;
+  private final long sessionId;
+  private long statementCount;
+  private final Consumer<SqlException> noticeConsumer;
+  private SessionSettings settings;
+  private StatementState statement;
+  private @Nullable Transaction transaction;
+
+  /** Null in a gateway without a client, whose statements use each shard's own time. */
+  private @Nullable Supplier<StartTimes> clock;
+
+  public SessionGateway(
+      ShardClient client, SessionSettings settings, Consumer<SqlException> noticeConsumer) {
+    this(client, settings, noticeConsumer, QueryIds.createSessionId());
+  }
+
+  private SessionGateway(
+      ShardClient client,
+      SessionSettings settings,
+      Consumer<SqlException> noticeConsumer,
+      long sessionId) {
+    this.client = client;
+    this.sessionId = sessionId;
+    this.settings = settings;
+    this.noticeConsumer = noticeConsumer;
+    statement = new StatementState(this, null);
+  }
+
+  /**
+   * Returns a gateway for another transaction of the same client, such as that of an advisory lock.
+   */
+  public SessionGateway createSibling(SessionSettings siblingSettings) {
+    return new SessionGateway(client, siblingSettings, noticeConsumer, sessionId);
+  }
+
+  public void setClock(Supplier<StartTimes> clock) {
+    this.clock = clock;
+  }
+
+  public void setSettings(SessionSettings settings) {
+    this.settings = settings;
+  }
+
+  /**
+   * Adopts the newest catalog, and clears the statistics and any cancellation. Call it before each
+   * attempt to plan or run a statement.
+   */
+  public void startStatement() {
+    statement = new StatementState(this, null);
+  }
+
+  /** Starts a statement and runs {@code attempt}, again while its reads conflict with commits. */
+  public <T> CompletableFuture<T> runStatement(Supplier<CompletableFuture<T>> attempt) {
+    return StatementRetry.runAttempts(this, attempt);
+  }
+
+  /** Fixes the snapshot of a REPEATABLE READ transaction whose first query has used no shard. */
+  public CompletableFuture<?> takeSnapshot() {
+    return transaction == null ? CompletableFuture.allOf() : transaction.takeSnapshot();
+  }
+
+  StatementState startAttempt(@Nullable ReadPlan readPlan) {
+    statement = new StatementState(this, readPlan);
+    return statement;
+  }
+
+  long allocateQueryId() {
+    return QueryIds.createQueryId(sessionId, statementCount++);
+  }
+
+  Transaction createTransaction(SessionSettings initialSettings, Isolation isolation) {
+    return new Transaction(client, sessionId, initialSettings, isolation);
+  }
+
+  /** Fails the current statement with {@code reason}, unless it finishes first. */
+  public void cancelStatement(SqlException reason) {
+    statement.cancellation = reason;
+    statement.contactedShardIds.stream()
+        .forEach(
+            shardId -> client.sendRequest(new ShardRequest.Cancel(shardId, statement.queryId)));
+  }
+
+  /** Fails with 53300 if the proxy is too busy to start another transaction. */
+  public void admitTransaction() {
+    client.getLoadShedder().admitTransaction();
+  }
+
+  public boolean isInTransaction() {
+    return transaction != null;
+  }
+
+  /** Starts a transaction. It reaches a shard only when a statement needs that. */
+  public void begin(Isolation isolation) {
+    if (transaction != null) {
+      throw new IllegalStateException("a transaction is already open");
+    }
+    transaction = createTransaction(settings, isolation);
+  }
+
+  public void setIsolation(Isolation isolation) {
+    requireTransaction().setIsolation(isolation);
+  }
+
+  /** Commits the transaction, if any. It has ended afterwards, also when the future fails. */
+  public CompletableFuture<Void> commit() {
+    return endTransaction(Transaction::commit);
+  }
+
+  /** Rolls back the transaction, if any. The future never fails. */
+  public CompletableFuture<Void> rollback() {
+    return endTransaction(Transaction::rollback);
+  }
+
+  private CompletableFuture<Void> endTransaction(
+      Function<Transaction, CompletableFuture<Void>> action) {
+    Transaction ending = transaction;
+    transaction = null;
+    return ending == null ? CompletableFuture.completedFuture(null) : action.apply(ending);
+  }
+
+  /** A savepoint is identified by its index among the open ones. The oldest has index 0. */
+  public void createSavepoint() {
+    requireTransaction().createSavepoint();
+  }
+
+  public CompletableFuture<Void> releaseSavepoint(int index) {
+    return Futures.callSafely(() -> requireTransaction().releaseSavepoint(index));
+  }
+
+  public CompletableFuture<Void> rollbackToSavepoint(int index) {
+    return Futures.callSafely(() -> requireTransaction().rollbackToSavepoint(index));
+  }
+
+  /** Cancels the running statement and rolls back. A commit in progress continues. */
+  public void close() {
+    cancelStatement(new SqlException(SqlState.QUERY_CANCELED, "the client connection was closed"));
+    rollback();
+  }
+
+  Result convertReply(
+      @Nullable Transaction owner, int shardId, int rowLimit, ShardReply.Completed reply) {
+    statement.statistics.recordReply(shardId, reply.rows().rowCount());
+    statement.forwardNotices(reply.notices(), noticeConsumer);
+    return new Result(
+        reply.rows(),
+        reply.commandTag(),
+        reply.portalId() == 0
+            ? null
+            : new ShardPortal(
+                this, Objects.requireNonNull(owner), shardId, reply.portalId(), rowLimit));
+  }
+
+  private Transaction requireTransaction() {
+    return Objects.requireNonNull(transaction, "no transaction is open");
+  }
+
+  @Nullable StartTimes readClock() {
+    return clock == null ? null : clock.get();
+  }
+
+  StatementState getStatement() {
+    return statement;
+  }
+
+  @Override
+  ShardClient getClient() {
+    return client;
+  }
+
+  @Override
+  SessionGateway getSession() {
+    return this;
+  }
+
+  @Override
+  @Nullable Transaction getTransaction() {
+    return transaction;
+  }
+
+  @Override
+  SessionSettings getSettings() {
+    return settings;
+  }
+}

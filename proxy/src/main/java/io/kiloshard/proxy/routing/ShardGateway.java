@@ -1,0 +1,81 @@
+package io.kiloshard.proxy.routing;
+
+import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.shard.Description;
+import io.kiloshard.core.shard.Result;
+import io.kiloshard.core.shard.ShardCall;
+import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.proxy.transport.Futures;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+
+/**
+ * Runs statements on shards for one session, within its transaction if it has one. Redirects and
+ * brief outages are retried invisibly. All calls and completions happen on the session's event
+ * loop, and several calls may be in flight.
+ *
+ * <p>Futures fail with a {@code SqlException}. A {@code StaleCatalogException} reaches the caller
+ * only if the client's statement has had no effect, so it can be planned and run again.
+ */
+public interface ShardGateway extends ScatterGateway {
+  /**
+   * Returns the catalog as of the statement's start, with the changes of this session's
+   * transaction. Compare catalogs by identity: uncommitted ones can share a version.
+   */
+  Catalog getCatalog();
+
+  /**
+   * Returns a catalog with the same tables, whose members may be out of date. It is the same
+   * instance for as long as plans stay valid.
+   */
+  Catalog getPlanningCatalog();
+
+  /** Lets a statement that commits several schema changes continue under the newest one. */
+  void adoptNewestCatalog();
+
+  /** Returns the session's event loop, to which work on another thread must return. */
+  Executor getEventLoop();
+
+  /** Records the catalog that this transaction has stored. The proxy adopts it on commit. */
+  void stageCatalog(Catalog catalog);
+
+  /** Describes a statement, on the home bucket's shard if it is available. */
+  CompletableFuture<Description> describeStatement(ShardStatement statement);
+
+  /** Runs a statement on the owner of one bucket. */
+  CompletableFuture<Result> execute(int bucket, ShardCall call);
+
+  /** Runs a read that needs no bucket, such as one of reference tables, on some member shard. */
+  CompletableFuture<Result> executeOnAnyShard(ShardCall call);
+
+  /** Runs a statement that needs no bucket on one of {@code Catalog.shardIds}. */
+  CompletableFuture<Result> executeOnShard(int shardId, ShardCall call);
+
+  /** Runs a statement that returns no rows on each of {@code shardIds}, in parallel. */
+  default CompletableFuture<List<Result>> executeOnShards(List<Integer> shardIds, ShardCall call) {
+    return Futures.mapConcurrently(shardIds, shardId -> executeOnShard(shardId, call));
+  }
+
+  /**
+   * Makes the calls of {@code body} all-or-nothing. Outside a transaction it starts one, which
+   * commits before the last batch of the result is returned.
+   *
+   * @param body must make its calls through the gateway that it is given
+   */
+  CompletableFuture<Result> runAtomically(Function<ShardGateway, CompletableFuture<Result>> body);
+
+  /** Returns a gateway for autocommit statements outside this session's transaction. */
+  ShardGateway withoutTransaction();
+
+  /** Whether the transaction, if any, has written, locked or run DDL on some shard. */
+  boolean hasWritten();
+
+  /** Returns a gateway in the same transaction whose statements run with some settings replaced. */
+  ShardGateway withSettings(Map<String, String> overrides);
+
+  /** Returns the counters of the client's current statement. */
+  StatementStatistics getStatistics();
+}

@@ -1,0 +1,72 @@
+package io.kiloshard.proxy.routing;
+
+import io.kiloshard.core.error.ReadConflictException;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.StaleCatalogException;
+import io.kiloshard.proxy.transaction.ReadPlan;
+import io.kiloshard.proxy.transport.Futures;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Repeats a statement that the {@link ReadValidator} rejects, until it reads one state. */
+final class StatementRetry<T> {
+  private static final int MAX_ATTEMPT_COUNT = 12;
+
+  /** A statement this short first tries the current state again, which is cheaper than a cut. */
+  private static final long SHORT_STATEMENT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  private final SessionGateway session;
+  private final Supplier<CompletableFuture<T>> attempt;
+  private int attemptCount;
+
+  private StatementRetry(SessionGateway session, Supplier<CompletableFuture<T>> attempt) {
+    this.session = session;
+    this.attempt = attempt;
+  }
+
+  static <T> CompletableFuture<T> runAttempts(
+      SessionGateway session, Supplier<CompletableFuture<T>> attempt) {
+    return new StatementRetry<>(session, attempt).runAttempt(null);
+  }
+
+  private CompletableFuture<T> runAttempt(@Nullable ReadPlan plan) {
+    attemptCount++;
+    StatementState statement = session.startAttempt(plan);
+    return Futures.callSafely(attempt)
+        .handle(
+            (result, failure) -> {
+              if (failure != null) {
+                return handleFailure(statement, SqlException.from(failure));
+              }
+              if (plan != null) {
+                statement.reads.recordHint();
+              }
+              return statement.reads.finishAttempt().thenApply(_ -> result);
+            })
+        .thenCompose(outcome -> outcome);
+  }
+
+  private CompletableFuture<T> handleFailure(StatementState statement, SqlException error) {
+    ReadValidator reads = statement.reads;
+    if (error instanceof StaleCatalogException) {
+      return reads.undoAttempt().thenCompose(_ -> CompletableFuture.failedFuture(error));
+    }
+    if (!(error instanceof ReadConflictException) || attemptCount == MAX_ATTEMPT_COUNT) {
+      reads.releaseCut();
+      // A plain copy keeps an enclosing statement from repeating all the attempts.
+      throw error instanceof ReadConflictException ? new SqlException(error.getFields()) : error;
+    }
+    boolean staysOptimistic =
+        attemptCount == 1 && !reads.hasPlan() && reads.getElapsedNanos() < SHORT_STATEMENT_NANOS;
+    ReadPlan plan = staysOptimistic ? null : reads.describeReads();
+    return reads
+        .undoAttempt()
+        .thenCompose(
+            _ ->
+                statement.cancellation != null
+                    ? CompletableFuture.failedFuture(statement.cancellation)
+                    : runAttempt(plan));
+  }
+}

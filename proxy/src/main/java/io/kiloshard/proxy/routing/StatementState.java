@@ -1,0 +1,64 @@
+package io.kiloshard.proxy.routing;
+
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.proxy.transaction.ReadPlan;
+import io.kiloshard.proxy.transport.ClusterView;
+import io.kiloshard.proxy.transport.LoadShedder;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** What the gateway tracks for one client statement. */
+final class StatementState {
+  final long queryId;
+  final ReadValidator reads;
+
+  /** The committed catalog at the start, whose version every request carries. */
+  ClusterView.Catalogs catalogs;
+
+  final StatementStatistics statistics = new StatementStatistics();
+  final BitSet contactedShardIds = new BitSet();
+
+  /** Writes in a transaction that were executed or are in flight. */
+  int transactionWriteCount;
+
+  /** Set once a request has continued under a newer catalog, so the statement cannot run again. */
+  boolean spansCatalogs;
+
+  final LoadShedder.WaitPermit waitPermit = new LoadShedder.WaitPermit();
+
+  @Nullable SqlException cancellation;
+
+  private List<SqlException> previousNotices = List.of();
+
+  StatementState(SessionGateway session, @Nullable ReadPlan readPlan) {
+    queryId = session.allocateQueryId();
+    reads = new ReadValidator(session, readPlan);
+    catalogs = session.getClient().getView().getCatalogs();
+  }
+
+  /** Forwards notices unless another shard has just sent the same ones, as happens with DDL. */
+  void forwardNotices(List<SqlException> notices, Consumer<SqlException> consumer) {
+    if (!notices.isEmpty() && !listMessages(notices).equals(listMessages(previousNotices))) {
+      previousNotices = notices;
+      notices.forEach(consumer);
+    }
+  }
+
+  private static List<String> listMessages(List<SqlException> notices) {
+    return notices.stream().map(SqlException::getMessage).toList();
+  }
+
+  /** Replaces a shard's cancellation error by the reason for which the proxy cancelled. */
+  SqlException translateError(SqlException error) {
+    return cancellation != null && error.hasSqlState(SqlState.QUERY_CANCELED)
+        ? cancellation
+        : error;
+  }
+
+  @Nullable SqlException getCancellation() {
+    return cancellation;
+  }
+}

@@ -1,0 +1,47 @@
+package io.kiloshard.proxy.routing;
+
+import io.kiloshard.core.shard.ShardGroup;
+import java.util.BitSet;
+import java.util.stream.IntStream;
+
+/** Counts the shard work of one client statement, for EXPLAIN ANALYZE and the slow-query log. */
+public final class StatementStatistics {
+  private final BitSet shardIds = new BitSet();
+  private long rowCount;
+  private int requestCount;
+
+  void recordReply(int shardId, int replyRowCount) {
+    shardIds.set(shardId);
+    rowCount += replyRowCount;
+    requestCount++;
+  }
+
+  void recordPage(ShardGroup group, int fetchedRowCount) {
+    group.getAssignments().forEach(assignment -> shardIds.set(assignment.shardId()));
+    rowCount += fetchedRowCount;
+    requestCount++;
+  }
+
+  /** Excludes the work so far, such as that of planning. */
+  public void resetCounters() {
+    shardIds.clear();
+    rowCount = 0;
+    requestCount = 0;
+  }
+
+  public int getShardCount() {
+    return shardIds.cardinality();
+  }
+
+  public IntStream streamShardIds() {
+    return shardIds.stream();
+  }
+
+  public long getRowCount() {
+    return rowCount;
+  }
+
+  public int getRequestCount() {
+    return requestCount;
+  }
+}

@@ -1,0 +1,34 @@
+package io.kiloshard.proxy.transaction;
+
+import io.kiloshard.core.shard.ShardRequest.ReleaseCut;
+import io.kiloshard.proxy.transport.ShardTransport;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** A state of several shards that has each transaction whole or not at all. */
+public final class Cut {
+  private final long id = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
+  private final ShardTransport transport;
+  private final List<Integer> shardIds;
+  private int readerCount = 1;
+
+  Cut(ShardTransport transport, List<Integer> shardIds) {
+    this.transport = transport;
+    this.shardIds = shardIds;
+  }
+
+  public long getId() {
+    return id;
+  }
+
+  void addReader() {
+    readerCount++;
+  }
+
+  /** Each reader calls this once. An agent that misses it releases when the connection closes. */
+  public void release() {
+    if (--readerCount == 0) {
+      shardIds.forEach(shardId -> transport.sendRequest(new ReleaseCut(shardId, id)));
+    }
+  }
+}

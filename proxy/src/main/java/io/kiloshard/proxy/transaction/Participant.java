@@ -1,0 +1,26 @@
+package io.kiloshard.proxy.transaction;
+
+import io.kiloshard.core.shard.TableSet;
+import java.util.concurrent.CompletableFuture;
+
+/** One shard's part of a {@link Transaction}. */
+final class Participant {
+  final int shardId;
+
+  /** Requests are sent one at a time, so that only the first can begin the transaction. */
+  CompletableFuture<?> lastRequest = CompletableFuture.completedFuture(null);
+
+  boolean begun;
+  boolean written;
+  TableSet writtenTables = TableSet.EMPTY;
+
+  /** Statements that were executed or are in flight. */
+  int statementCount;
+
+  /** How many of the transaction's savepoints exist on the shard. They are created on demand. */
+  int savepointCount;
+
+  Participant(int shardId) {
+    this.shardId = shardId;
+  }
+}

@@ -1,0 +1,427 @@
+package io.kiloshard.proxy.transaction;
+
+import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.shard.Isolation;
+import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.core.shard.Result;
+import io.kiloshard.core.shard.SessionSettings;
+import io.kiloshard.core.shard.ShardCall;
+import io.kiloshard.core.shard.ShardReply;
+import io.kiloshard.core.shard.ShardRequest;
+import io.kiloshard.core.shard.ShardRequest.Participation;
+import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.core.shard.ShardStatement.Access;
+import io.kiloshard.core.shard.TableSet;
+import io.kiloshard.core.shard.TransactionId;
+import io.kiloshard.proxy.transport.Futures;
+import io.kiloshard.proxy.transport.ShardClient;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The proxy's state of a distributed transaction: its participants and savepoints. */
+public final class Transaction {
+  private record Savepoint(@Nullable Catalog stagedCatalog) {}
+
+  private final ShardClient client;
+  private final long sessionId;
+  private final TransactionId id =
+      new TransactionId(System.currentTimeMillis(), ThreadLocalRandom.current().nextLong());
+  private final Map<Integer, Participant> participants = new LinkedHashMap<>();
+  private final List<Savepoint> savepoints = new ArrayList<>();
+
+  private SessionSettings settings;
+  private Isolation isolation;
+
+  /** Null under READ COMMITTED. */
+  private @Nullable TransactionSnapshot snapshot;
+
+  private @Nullable Catalog stagedCatalog;
+
+  /** Once set, no further statement is sent and the transaction cannot commit. */
+  private @Nullable SqlException terminalError;
+
+  private boolean ended;
+
+  public Transaction(
+      ShardClient client, long sessionId, SessionSettings settings, Isolation isolation) {
+    this.client = client;
+    this.sessionId = sessionId;
+    this.settings = settings;
+    this.isolation = isolation;
+    snapshot = createSnapshot();
+  }
+
+  private @Nullable TransactionSnapshot createSnapshot() {
+    return isolation == Isolation.READ_COMMITTED
+        ? null
+        : new TransactionSnapshot(client, isolation);
+  }
+
+  public CompletableFuture<?> takeSnapshot() {
+    return snapshot == null ? CompletableFuture.allOf() : snapshot.takeCut();
+  }
+
+  public TransactionId getId() {
+    return id;
+  }
+
+  public boolean hasSnapshot() {
+    return hasSingleSnapshot() && findPinnedShard().isPresent();
+  }
+
+  public void setIsolation(Isolation newIsolation) {
+    if (newIsolation != isolation && !participants.isEmpty()) {
+      throw new SqlException(
+          SqlState.ACTIVE_TRANSACTION,
+          "SET TRANSACTION ISOLATION LEVEL must be called before any query");
+    }
+    if (newIsolation != isolation) {
+      isolation = newIsolation;
+      snapshot = createSnapshot();
+    }
+  }
+
+  public @Nullable Catalog getStagedCatalog() {
+    return stagedCatalog;
+  }
+
+  public void stageCatalog(Catalog catalog) {
+    stagedCatalog = catalog;
+  }
+
+  /** Whether a read on this shard could see something else outside the transaction. */
+  public boolean affectsReads(int shardId) {
+    return hasSingleSnapshot() || hasWritten(shardId);
+  }
+
+  public boolean affectsAnyRead() {
+    return isolation != Isolation.READ_COMMITTED || hasWritten();
+  }
+
+  public boolean hasWritten(int shardId) {
+    Participant participant = participants.get(shardId);
+    return participant != null && participant.written;
+  }
+
+  public boolean hasWritten() {
+    return participants.values().stream().anyMatch(participant -> participant.written);
+  }
+
+  /** Returns a shard that has the transaction's snapshot or writes, and so its reference rows. */
+  public Optional<Integer> findPinnedShard() {
+    return participants.values().stream()
+        .filter(this::isPinned)
+        .map(participant -> participant.shardId)
+        .findFirst();
+  }
+
+  /** A SERIALIZABLE transaction that only reads can still fail at its commit. */
+  private boolean needsCommit(Participant participant) {
+    return isolation == Isolation.SERIALIZABLE ? isPinned(participant) : participant.written;
+  }
+
+  private boolean isPinned(Participant participant) {
+    return participant.written || hasSingleSnapshot() && participant.statementCount > 0;
+  }
+
+  public boolean hasSingleSnapshot() {
+    return isolation != Isolation.READ_COMMITTED;
+  }
+
+  /** Sends a request in this transaction, after the savepoints that the shard lacks. */
+  public CompletableFuture<ShardReply> sendRequest(
+      int shardId,
+      ShardStatement statement,
+      boolean writes,
+      SessionSettings currentSettings,
+      Function<Participation, ShardRequest> requestFactory) {
+    TransactionSnapshot current = snapshot;
+    return current == null
+        ? enqueueRequest(shardId, statement, writes, currentSettings, requestFactory)
+        : Futures.callSafely(
+                () ->
+                    Futures.discardValue(
+                        current.admitStatement(shardId, statement, !savepoints.isEmpty())))
+            .thenCompose(
+                _ -> enqueueRequest(shardId, statement, writes, currentSettings, requestFactory));
+  }
+
+  private CompletableFuture<ShardReply> enqueueRequest(
+      int shardId,
+      ShardStatement statement,
+      boolean writes,
+      SessionSettings currentSettings,
+      Function<Participation, ShardRequest> requestFactory) {
+    settings = currentSettings;
+    Participant participant = participants.computeIfAbsent(shardId, Participant::new);
+    participant.statementCount++;
+    CompletableFuture<ShardReply> reply =
+        participant
+            .lastRequest
+            .thenCompose(_ -> sendAfterSavepoints(participant, requestFactory))
+            .thenApply(
+                received -> {
+                  if (received instanceof ShardReply.NotExecuted) {
+                    participant.statementCount--;
+                    if (snapshot != null && !hasSnapshot()) {
+                      snapshot.forgetLocalShard();
+                    }
+                  } else if (writes) {
+                    participant.written = true;
+                    participant.writtenTables =
+                        participant.writtenTables.union(
+                            statement.access() == Access.DDL
+                                ? TableSet.ALL
+                                : TableSet.of(statement.effects().writtenTables()));
+                  }
+                  return received;
+                });
+    participant.lastRequest = reply;
+    return reply;
+  }
+
+  private CompletableFuture<ShardReply> sendAfterSavepoints(
+      Participant participant, Function<Participation, ShardRequest> requestFactory) {
+    if (participant.savepointCount >= savepoints.size()) {
+      return sendNow(participant, requestFactory);
+    }
+    return sendSavepointCommand(participant, "SAVEPOINT", participant.savepointCount)
+        .thenCompose(
+            reply -> {
+              if (!(reply instanceof ShardReply.Completed)) {
+                return CompletableFuture.completedFuture(reply);
+              }
+              participant.savepointCount++;
+              return sendAfterSavepoints(participant, requestFactory);
+            });
+  }
+
+  private CompletableFuture<ShardReply> sendSavepointCommand(
+      Participant participant, String command, int savepointIndex) {
+    var call =
+        new ShardCall(
+            ShardStatement.of(Access.TRANSACTION_CONTROL, command + " level_" + savepointIndex),
+            Parameters.EMPTY);
+    long catalogVersion = client.getView().getCatalog().version();
+    return sendNow(
+        participant,
+        participation ->
+            new ShardRequest.Execute(
+                participant.shardId,
+                call,
+                getSavepointSettings(),
+                null,
+                BucketSet.EMPTY,
+                catalogVersion,
+                participation,
+                sessionId,
+                0,
+                0));
+  }
+
+  /** A savepoint may begin the shard's transaction, and a rollback to it may undo READ ONLY. */
+  private SessionSettings getSavepointSettings() {
+    String name = "default_transaction_read_only";
+    return settings.getValues().containsKey(name)
+        ? settings.withValues(Map.of(name, "off"))
+        : settings;
+  }
+
+  private CompletableFuture<ShardReply> sendNow(
+      Participant participant, Function<Participation, ShardRequest> requestFactory) {
+    if (ended && terminalError == null) {
+      terminalError =
+          new SqlException(SqlState.NO_ACTIVE_TRANSACTION, "the transaction has already ended");
+    }
+    if (terminalError != null) {
+      return CompletableFuture.completedFuture(new ShardReply.Failed(terminalError));
+    }
+    return client
+        .sendRequest(
+            requestFactory.apply(
+                new Participation(
+                    id,
+                    isolation,
+                    !participant.begun,
+                    participants.size() > 1,
+                    snapshot == null ? 0 : snapshot.getCutId())))
+        .thenApply(
+            reply -> {
+              participant.begun |= !(reply instanceof ShardReply.NotExecuted);
+              return reply.isOutcomeUnknown()
+                  ? new ShardReply.Failed(recordLostShard(participant.shardId))
+                  : reply;
+            });
+  }
+
+  /** Prevents the commit, which turns an unknown outcome of one statement into a known rollback. */
+  public SqlException recordLostShard(int shardId) {
+    terminalError =
+        new SqlException(
+            SqlState.SERIALIZATION_FAILURE,
+            "the transaction was rolled back because shard " + shardId + " became unavailable");
+    return terminalError;
+  }
+
+  /** Returns the savepoint's index. */
+  public int createSavepoint() {
+    savepoints.add(new Savepoint(stagedCatalog));
+    return savepoints.size() - 1;
+  }
+
+  public CompletableFuture<Void> releaseSavepoint(int index) {
+    return truncateSavepoints("RELEASE", index, index);
+  }
+
+  public CompletableFuture<Void> rollbackToSavepoint(int index) {
+    stagedCatalog = savepoints.get(index).stagedCatalog();
+    // A failed statement can leave requests in flight, and those must be undone too.
+    return awaitRequests().thenCompose(_ -> truncateSavepoints("ROLLBACK TO", index, index + 1));
+  }
+
+  private CompletableFuture<Void> truncateSavepoints(
+      String command, int index, int remainingCount) {
+    savepoints.subList(remainingCount, savepoints.size()).clear();
+    List<Participant> affected =
+        participants.values().stream()
+            .filter(participant -> participant.savepointCount > index)
+            .toList();
+    affected.forEach(participant -> participant.savepointCount = remainingCount);
+    return Futures.discardValue(
+        Futures.mapConcurrently(
+            affected,
+            participant ->
+                sendSavepointCommand(participant, command, index)
+                    .thenAccept(
+                        reply -> {
+                          if (!(reply instanceof ShardReply.Completed)) {
+                            throw recordLostShard(participant.shardId);
+                          }
+                        })));
+  }
+
+  private CompletableFuture<Void> awaitRequests() {
+    return CompletableFuture.allOf(
+        participants.values().stream()
+            .map(participant -> participant.lastRequest)
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  public CompletableFuture<Void> commit() {
+    return awaitRequests().thenCompose(_ -> commitParticipants());
+  }
+
+  private CompletableFuture<Void> commitParticipants() {
+    SqlException error = terminalError;
+    if (error != null) {
+      return rollback().thenCompose(_ -> CompletableFuture.failedFuture(error));
+    }
+    markEnded();
+    var tablesByShard = new LinkedHashMap<Integer, TableSet>();
+    for (Participant participant : participants.values()) {
+      if (needsCommit(participant)) {
+        tablesByShard.put(participant.shardId, participant.writtenTables);
+      } else {
+        sendRollback(participant);
+      }
+    }
+    if (tablesByShard.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    CompletableFuture<Void> commit = new CommitCoordinator(client, id, tablesByShard).commit();
+    Catalog catalog = stagedCatalog;
+    return catalog == null ? commit : commit.thenRun(() -> client.getView().updateCatalog(catalog));
+  }
+
+  /** Never fails: an agent that misses the request rolls back when the connection closes. */
+  public CompletableFuture<Void> rollback() {
+    markEnded();
+    return Futures.discardValue(
+        Futures.mapConcurrently(List.copyOf(participants.values()), this::sendRollback));
+  }
+
+  private void markEnded() {
+    ended = true;
+    if (snapshot != null) {
+      snapshot.release(participants.size());
+    }
+  }
+
+  private CompletableFuture<ShardReply> sendRollback(Participant participant) {
+    return client.sendRequest(
+        new ShardRequest.End(
+            participant.shardId, ShardRequest.Step.ROLLBACK, id, participant.shardId));
+  }
+
+  /**
+   * Commits when the result has ended or is closed. Rolls back when it fails, or when {@code
+   * statement} has been cancelled, as by a disconnect.
+   */
+  public CompletableFuture<Result> endAfter(
+      CompletableFuture<Result> batch, Supplier<@Nullable SqlException> cancellationSource) {
+    return rollbackOnFailure(batch)
+        .thenCompose(
+            result -> {
+              Result.Continuation continuation = result.continuation();
+              return continuation == null
+                  ? commitUnlessCancelled(cancellationSource).thenApply(_ -> result)
+                  : CompletableFuture.completedFuture(
+                      new Result(
+                          result.rows(),
+                          result.commandTag(),
+                          new CommittingContinuation(continuation, cancellationSource)));
+            });
+  }
+
+  private CompletableFuture<Void> commitUnlessCancelled(
+      Supplier<@Nullable SqlException> cancellationSource) {
+    SqlException cancellation = cancellationSource.get();
+    return cancellation != null && hasWritten()
+        ? rollbackOnFailure(CompletableFuture.failedFuture(cancellation))
+        : commit();
+  }
+
+  private <T> CompletableFuture<T> rollbackOnFailure(CompletableFuture<T> future) {
+    return future.exceptionallyCompose(
+        failure -> rollback().thenCompose(_ -> CompletableFuture.failedFuture(failure)));
+  }
+
+  private final class CommittingContinuation implements Result.Continuation {
+    private final Result.Continuation source;
+
+    private final Supplier<@Nullable SqlException> cancellationSource;
+
+    CommittingContinuation(
+        Result.Continuation source, Supplier<@Nullable SqlException> cancellationSource) {
+      this.source = source;
+      this.cancellationSource = cancellationSource;
+    }
+
+    @Override
+    public CompletableFuture<Result> fetchNext() {
+      return endAfter(Futures.callSafely(source::fetchNext), cancellationSource);
+    }
+
+    @Override
+    public CompletableFuture<Result> fetchNext(long maxRowCount) {
+      return endAfter(Futures.callSafely(() -> source.fetchNext(maxRowCount)), cancellationSource);
+    }
+
+    @Override
+    public CompletableFuture<Void> close() {
+      return rollbackOnFailure(source.close())
+          .thenCompose(_ -> commitUnlessCancelled(cancellationSource));
+    }
+  }
+}

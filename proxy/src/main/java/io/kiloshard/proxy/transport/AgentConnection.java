@@ -1,0 +1,112 @@
+package io.kiloshard.proxy.transport;
+
+import io.kiloshard.core.routing.Address;
+import io.kiloshard.core.rpc.RpcConnection;
+import io.kiloshard.core.rpc.RpcSecurity;
+import io.kiloshard.core.shard.ShardReply;
+import io.kiloshard.core.shard.ShardRequest;
+import io.kiloshard.protocol.ShardConnection;
+import io.netty.channel.EventLoop;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One event loop's connection to one agent, opened on demand. */
+final class AgentConnection {
+  static final ShardReply UNREACHABLE = new ShardReply.NotExecuted(ShardReply.Reason.UNAVAILABLE);
+
+  private static final Logger LOG = LoggerFactory.getLogger(AgentConnection.class);
+  private static final long RECONNECT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** Connecting to a silent agent takes seconds to fail, and its shards may fail over meanwhile. */
+  private static final long MAX_QUEUE_MILLIS = 250;
+
+  private record QueuedRequest(ShardRequest request, CompletableFuture<ShardReply> reply) {}
+
+  private final EventLoop loop;
+  private final Address address;
+  private final RpcSecurity security;
+  // Bounded by the sessions' requests in flight, and emptied when the connection attempt ends.
+  private final ArrayDeque<QueuedRequest> queue = new ArrayDeque<>();
+  private @Nullable ShardConnection requests;
+  private @Nullable RpcConnection connection;
+  private AgentLoad load = new AgentLoad(this::sendProbe);
+  private boolean connecting;
+  private long attemptStartNanos;
+  private boolean failureLogged;
+  private long nextAttemptNanos = System.nanoTime();
+
+  AgentConnection(EventLoop loop, Address address, RpcSecurity security) {
+    this.loop = loop;
+    this.address = address;
+    this.security = security;
+  }
+
+  CompletableFuture<ShardReply> sendRequest(ShardRequest request) {
+    if (requests != null && isOpen()) {
+      return load.trackRequest(requests.sendRequest(request));
+    }
+    long nowNanos = System.nanoTime();
+    if (nowNanos - nextAttemptNanos < 0
+        || (connecting
+            && nowNanos - attemptStartNanos > TimeUnit.MILLISECONDS.toNanos(MAX_QUEUE_MILLIS))) {
+      return CompletableFuture.completedFuture(UNREACHABLE);
+    }
+    if (queue.isEmpty()) {
+      loop.schedule(this::rejectQueuedRequests, MAX_QUEUE_MILLIS, TimeUnit.MILLISECONDS);
+    }
+    var reply = new CompletableFuture<ShardReply>();
+    queue.add(new QueuedRequest(request, reply));
+    if (!connecting) {
+      connecting = true;
+      attemptStartNanos = nowNanos;
+      RpcConnection.connect(loop, address.toSocketAddress(), security)
+          .whenCompleteAsync(this::finishConnecting, loop);
+    }
+    return reply;
+  }
+
+  boolean isOpen() {
+    return connection != null && connection.isOpen();
+  }
+
+  AgentLoad getLoad() {
+    return load;
+  }
+
+  /** Returns for how long the agent had been silent when the connection closed, or else 0. */
+  long getSilenceNanos() {
+    return connection == null ? 0 : connection.getSilence().toNanos();
+  }
+
+  /** No shard has this ID, so the agent refuses the request without any work. */
+  private CompletableFuture<?> sendProbe() {
+    return sendRequest(new ShardRequest.GetTopology(-1));
+  }
+
+  private void rejectQueuedRequests() {
+    List<QueuedRequest> rejected = List.copyOf(queue);
+    queue.clear();
+    rejected.forEach(queued -> queued.reply().complete(UNREACHABLE));
+  }
+
+  private void finishConnecting(@Nullable RpcConnection opened, @Nullable Throwable failure) {
+    if (failure != null && !failureLogged) {
+      LOG.warn("Agent connection failed: {}", failure.getMessage());
+    }
+    failureLogged = failure != null;
+    connecting = false;
+    connection = opened;
+    requests = opened == null ? null : new ShardConnection(opened);
+    load = new AgentLoad(this::sendProbe);
+    nextAttemptNanos = System.nanoTime() + RECONNECT_INTERVAL_NANOS;
+    for (int remaining = queue.size(); remaining > 0; remaining--) {
+      QueuedRequest queued = queue.remove();
+      sendRequest(queued.request()).thenAccept(queued.reply()::complete);
+    }
+  }
+}

@@ -1,0 +1,75 @@
+package io.kiloshard.proxy.transport;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/**
+ * Measures the queueing delay of one open connection to an agent. A slow request may be waiting for
+ * a lock, so it only triggers a probe, which the agent answers as soon as it reads it. Confined to
+ * the event loop.
+ */
+final class AgentLoad {
+  private static final long PROBE_AFTER_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private final ConcurrencyLimiter limiter = new ConcurrencyLimiter();
+  private final Supplier<CompletableFuture<?>> probeSender;
+  private int pendingCount;
+  private boolean sampling;
+  private long sampleStartNanos;
+  private boolean probing;
+  private long lastMeasurementNanos = System.nanoTime();
+
+  AgentLoad(Supplier<CompletableFuture<?>> probeSender) {
+    this.probeSender = probeSender;
+  }
+
+  boolean permitsStatement() {
+    return limiter.permitsStart(pendingCount);
+  }
+
+  /** Counts a request until its {@code reply} arrives. One request at a time is also timed. */
+  <T> CompletableFuture<T> trackRequest(CompletableFuture<T> reply) {
+    limiter.recordStart(++pendingCount);
+    boolean isSample = !sampling;
+    if (isSample) {
+      sampling = true;
+      sampleStartNanos = System.nanoTime();
+    }
+    return reply.whenComplete(
+        (_, _) -> {
+          pendingCount--;
+          if (isSample) {
+            finishSample();
+          }
+        });
+  }
+
+  void probeIfSlow(long nowNanos) {
+    if (sampling && nowNanos - sampleStartNanos > PROBE_AFTER_NANOS && isMeasurementDue(nowNanos)) {
+      probing = true;
+      lastMeasurementNanos = nowNanos;
+      probeSender
+          .get()
+          .thenRun(
+              () -> {
+                probing = false;
+                long replyNanos = System.nanoTime();
+                limiter.recordDelay(replyNanos - nowNanos, replyNanos);
+              });
+    }
+  }
+
+  private boolean isMeasurementDue(long nowNanos) {
+    return !probing && nowNanos - lastMeasurementNanos > PROBE_AFTER_NANOS;
+  }
+
+  private void finishSample() {
+    long nowNanos = System.nanoTime();
+    sampling = false;
+    if (nowNanos - sampleStartNanos <= PROBE_AFTER_NANOS && isMeasurementDue(nowNanos)) {
+      lastMeasurementNanos = nowNanos;
+      limiter.recordDelay(nowNanos - sampleStartNanos, nowNanos);
+    }
+  }
+}

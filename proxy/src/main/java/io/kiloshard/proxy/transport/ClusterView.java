@@ -1,0 +1,103 @@
+package io.kiloshard.proxy.transport;
+
+import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.catalog.TimeChecks;
+import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.routing.BucketOwner;
+import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.routing.Buckets;
+import io.kiloshard.core.routing.RoutingTable;
+import io.kiloshard.core.routing.ShardInfo;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** What a proxy process knows about the cluster. All event loops read it without locking. */
+public final class ClusterView {
+  /**
+   * The newest committed catalog.
+   *
+   * @param planning the first catalog loaded with the same schema version, which identifies plans
+   */
+  public record Catalogs(Catalog newest, Catalog planning) {}
+
+  private final Map<Integer, AtomicLong> commitCounters = new ConcurrentHashMap<>();
+  private final int sharedCacheMinAgentCount;
+  private volatile RoutingIndex routing;
+  private volatile Catalogs catalogs;
+
+  public ClusterView(ClusterConfig config) {
+    sharedCacheMinAgentCount = config.computeSharedCacheMinAgentCount();
+    RoutingTable initialTable = config.createInitialRoutingTable();
+    routing = new RoutingIndex(initialTable);
+    // Every shard rejects version 0 as stale, which loads the real catalog.
+    List<Integer> shardIds = initialTable.shards().stream().map(ShardInfo::id).toList();
+    var empty =
+        new Catalog(
+            Catalog.FORMAT_VERSION,
+            0,
+            0,
+            shardIds,
+            List.of(),
+            List.of(),
+            List.of(),
+            TimeChecks.NONE);
+    catalogs = new Catalogs(empty, empty);
+  }
+
+  public RoutingTable getRoutingTable() {
+    return routing.getTable();
+  }
+
+  public RoutingIndex getRouting() {
+    return routing;
+  }
+
+  /** Tests whether a cacheable page over {@code buckets} is read from a single agent. */
+  public boolean sharesPageCache(BucketSet buckets) {
+    return buckets.size() == Buckets.COUNT
+        && routing.assignToAgents(buckets).size() >= sharedCacheMinAgentCount;
+  }
+
+  public Catalog getCatalog() {
+    return catalogs.newest();
+  }
+
+  public Catalogs getCatalogs() {
+    return catalogs;
+  }
+
+  /** Adopts a newer table's shards, and each bucket's owner with the higher epoch. */
+  public synchronized void updateRouting(RoutingTable table) {
+    RoutingTable current = getRoutingTable();
+    if (table.version() > current.version()) {
+      routing = new RoutingIndex(table.withOwners(listOwners(current)));
+    } else {
+      updateOwners(listOwners(table));
+    }
+  }
+
+  public synchronized void updateOwners(List<BucketOwner> claims) {
+    RoutingTable current = getRoutingTable();
+    if (claims.stream().anyMatch(claim -> claim.epoch() > current.epochs()[claim.bucket()])) {
+      routing = new RoutingIndex(current.withOwners(claims));
+    }
+  }
+
+  public synchronized void updateCatalog(Catalog committed) {
+    if (committed.version() > getCatalog().version()) {
+      boolean hasSameSchema = committed.schemaVersion() == getCatalog().schemaVersion();
+      catalogs = new Catalogs(committed, hasSameSchema ? catalogs.planning() : committed);
+    }
+  }
+
+  /** Returns the highest commit counter seen from a shard, which exposes a stale disk. */
+  AtomicLong getCommitCounter(int shardId) {
+    return commitCounters.computeIfAbsent(shardId, _ -> new AtomicLong());
+  }
+
+  private static List<BucketOwner> listOwners(RoutingTable table) {
+    return BucketSet.ALL.stream().mapToObj(table::getOwner).toList();
+  }
+}

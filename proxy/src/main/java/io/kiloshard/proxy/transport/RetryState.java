@@ -1,0 +1,35 @@
+package io.kiloshard.proxy.transport;
+
+import java.util.concurrent.TimeUnit;
+
+/** The elapsed time and the backoff of one request that shards have not executed yet. */
+public final class RetryState {
+  /** Longer than a failover, so that clients do not notice one. */
+  public static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /** Leaves time within the promised 2 s for a cutover that is past its commit point. */
+  private static final long HOLD_BUDGET_MILLIS = 1200;
+
+  private static final long MAX_BACKOFF_MILLIS = 100;
+
+  private final long startNanos = System.nanoTime();
+  private long backoffMillis;
+  private boolean retried;
+
+  public int getHoldBudgetMillis() {
+    long elapsedMillis =
+        retried ? TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos) : 0;
+    return (int) Math.max(0, HOLD_BUDGET_MILLIS - elapsedMillis);
+  }
+
+  /** Records a failed attempt, and returns whether another one is allowed. */
+  public boolean allowRetry() {
+    retried = true;
+    return System.nanoTime() - startNanos < TIMEOUT_NANOS;
+  }
+
+  public long increaseBackoffMillis() {
+    backoffMillis = Math.min(MAX_BACKOFF_MILLIS, backoffMillis * 3 / 2 + 1);
+    return backoffMillis;
+  }
+}

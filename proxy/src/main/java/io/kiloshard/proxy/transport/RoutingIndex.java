@@ -1,0 +1,82 @@
+package io.kiloshard.proxy.transport;
+
+import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.routing.Buckets;
+import io.kiloshard.core.routing.RoutingTable;
+import io.kiloshard.core.routing.ShardInfo;
+import io.kiloshard.core.shard.ShardGroup;
+import io.kiloshard.core.shard.ShardGroup.Assignment;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** A routing table with the lookups that the request path needs, computed once. */
+public final class RoutingIndex {
+
+  private final RoutingTable table;
+  private final @Nullable ShardInfo[] shardsById;
+  private final List<Assignment> allAssignments;
+  private final List<ShardGroup> allGroups;
+  private final ShardGroup allShards;
+
+  RoutingIndex(RoutingTable table) {
+    this.table = table;
+    shardsById = new ShardInfo[table.nextShardId()];
+    for (ShardInfo shard : table.shards()) {
+      shardsById[shard.id()] = shard;
+    }
+    allAssignments = groupByOwner(table, BucketSet.ALL);
+    allGroups = groupByAgent(allAssignments);
+    allShards = new ShardGroup(allAssignments);
+  }
+
+  RoutingTable getTable() {
+    return table;
+  }
+
+  public int getOwner(int bucket) {
+    return table.owners()[bucket];
+  }
+
+  /** Returns null for a shard that was removed, or is known only from a redirect. */
+  public @Nullable ShardInfo findShard(int shardId) {
+    return shardId < shardsById.length ? shardsById[shardId] : null;
+  }
+
+  public List<Assignment> assignBuckets(BucketSet buckets) {
+    return buckets.size() == Buckets.COUNT ? allAssignments : groupByOwner(table, buckets);
+  }
+
+  public ShardGroup getAllShards() {
+    return allShards;
+  }
+
+  public List<ShardGroup> assignToAgents(BucketSet buckets) {
+    return buckets.size() == Buckets.COUNT ? allGroups : groupByAgent(assignBuckets(buckets));
+  }
+
+  private List<ShardGroup> groupByAgent(List<Assignment> assignments) {
+    var groups = new TreeMap<String, List<Assignment>>();
+    for (Assignment assignment : assignments) {
+      ShardInfo shard = findShard(assignment.shardId());
+      groups
+          .computeIfAbsent(
+              shard == null ? "" : shard.getPrimaryNode().agentName(), _ -> new ArrayList<>())
+          .add(assignment);
+    }
+    return groups.values().stream().map(ShardGroup::new).toList();
+  }
+
+  private static List<Assignment> groupByOwner(RoutingTable table, BucketSet buckets) {
+    var groups = new TreeMap<Integer, BitSet>();
+    for (int bucket = buckets.findNext(0); bucket >= 0; bucket = buckets.findNext(bucket + 1)) {
+      groups.computeIfAbsent(table.owners()[bucket], _ -> new BitSet(Buckets.COUNT)).set(bucket);
+    }
+    var assignments = new ArrayList<Assignment>(groups.size());
+    groups.forEach(
+        (shardId, bits) -> assignments.add(new Assignment(shardId, BucketSet.copyOf(bits))));
+    return assignments;
+  }
+}

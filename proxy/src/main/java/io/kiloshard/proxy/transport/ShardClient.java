@@ -1,0 +1,321 @@
+package io.kiloshard.proxy.transport;
+
+import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.routing.Address;
+import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.routing.Buckets;
+import io.kiloshard.core.routing.RoutingTable;
+import io.kiloshard.core.routing.ShardInfo;
+import io.kiloshard.core.rpc.RpcSecurity;
+import io.kiloshard.core.shard.Description;
+import io.kiloshard.core.shard.ShardGroup.Assignment;
+import io.kiloshard.core.shard.ShardReply;
+import io.kiloshard.core.shard.ShardRequest;
+import io.kiloshard.core.shard.ShardRequest.ReleaseCut;
+import io.kiloshard.core.shard.ShardRequest.TakeCut;
+import io.netty.channel.EventLoop;
+import io.netty.util.collection.IntObjectHashMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** One event loop's access to the agents: finds the agent that serves a shard and sends to it. */
+public final class ShardClient implements ShardTransport {
+  private static final long REFRESH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** Failures further apart than this belong to different outages. */
+  private static final long OUTAGE_GAP_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private static final long SHARD_RESTART_NANOS = TimeUnit.SECONDS.toNanos(3);
+  private static final long AGENT_RESTART_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private final EventLoop loop;
+  private final ClusterView view;
+  private final RpcSecurity security;
+  private final Map<Address, AgentConnection> connections = new HashMap<>();
+  private final IntObjectHashMap<Endpoint> endpoints = new IntObjectHashMap<>();
+  private final Map<Integer, CompletableFuture<Void>> topologyRequests = new HashMap<>();
+  private final DescribeCoalescer describeCoalescer = new DescribeCoalescer(this::scheduleDelay);
+  private final DescribeBalancer describeBalancer = new DescribeBalancer(this::scheduleDelay);
+
+  /** Its owner takes the Describes that this event loop diverts from the home shard. */
+  private final int alternateBucket = ThreadLocalRandom.current().nextInt(Buckets.COUNT);
+
+  private final Map<Class<?>, Object> services = new HashMap<>();
+  private final LoadShedder loadShedder;
+  private long nextRefreshNanos = System.nanoTime();
+
+  public ShardClient(EventLoop loop, ClusterView view, RpcSecurity security) {
+    this.loop = loop;
+    this.view = view;
+    this.security = security;
+    loadShedder =
+        new LoadShedder(
+            loop,
+            nowNanos ->
+                List.copyOf(connections.values())
+                    .forEach(agent -> agent.getLoad().probeIfSlow(nowNanos)));
+  }
+
+  /** Completes once some shard has supplied the catalog. It may be called from any thread. */
+  public CompletableFuture<Void> loadCatalog() {
+    if (view.getCatalog().version() > 0) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return scheduleDelay(0)
+        .thenCompose(_ -> refreshTopology(chooseShard()))
+        .thenCompose(_ -> scheduleDelay(view.getCatalog().version() > 0 ? 0 : 100))
+        .thenCompose(_ -> loadCatalog());
+  }
+
+  @Override
+  public CompletableFuture<ShardReply> sendRequest(ShardRequest request) {
+    Endpoint endpoint = findEndpoint(request.shardId());
+    return endpoint == null
+        ? CompletableFuture.completedFuture(AgentConnection.UNREACHABLE)
+        : endpoint.sendRequest(request);
+  }
+
+  @Override
+  public CompletableFuture<Void> scheduleDelay(long delayMillis) {
+    var elapsed = new CompletableFuture<Void>();
+    loop.schedule(() -> elapsed.complete(null), delayMillis, TimeUnit.MILLISECONDS);
+    return elapsed;
+  }
+
+  @Override
+  public long getNanos() {
+    return System.nanoTime();
+  }
+
+  public ClusterView getView() {
+    return view;
+  }
+
+  public EventLoop getEventLoop() {
+    return loop;
+  }
+
+  public DescribeCoalescer getDescribeCoalescer() {
+    return describeCoalescer;
+  }
+
+  public CompletableFuture<Optional<Description>> balanceDescribe(
+      long schemaVersion, DescribeBalancer.Sender sender) {
+    RoutingIndex routing = view.getRouting();
+    return describeBalancer.tryDescribe(
+        new DescribeBalancer.Route(
+            schemaVersion,
+            routing.getOwner(Buckets.HOME_BUCKET),
+            routing.getOwner(alternateBucket)),
+        sender);
+  }
+
+  public LoadShedder getLoadShedder() {
+    return loadShedder;
+  }
+
+  /** Returns false if the agent of the shard is too busy for another statement. */
+  public boolean admitsStatement(int shardId) {
+    Endpoint endpoint = findEndpoint(shardId);
+    return endpoint == null
+        || loadShedder.admitsRequest(endpoint.agents.get(endpoint.agentIndex).getLoad());
+  }
+
+  public boolean permitsWaiting(LoadShedder.WaitPermit permit, int shardId) {
+    Endpoint endpoint = findEndpoint(shardId);
+    return endpoint == null
+        || loadShedder.permitsWaiting(
+            permit, endpoint.getOutageNanos(), endpoint.getExpectedOutageNanos());
+  }
+
+  /** Returns the event loop's one instance of {@code type}, which a higher layer defines. */
+  public <T> T getService(Class<T> type, Function<ShardClient, T> factory) {
+    return type.cast(services.computeIfAbsent(type, _ -> factory.apply(this)));
+  }
+
+  public List<Integer> listOwnerShardIds() {
+    return view.getRouting().assignBuckets(BucketSet.ALL).stream()
+        .map(Assignment::shardId)
+        .toList();
+  }
+
+  public long getCommitCounter(int shardId) {
+    Endpoint endpoint = findEndpoint(shardId);
+    return endpoint == null ? 0 : endpoint.commitCounter.get();
+  }
+
+  /** Returns for how long every request to the shard has found it unavailable, or -1. */
+  public long getOutageNanos(int shardId) {
+    Endpoint endpoint = findEndpoint(shardId);
+    return endpoint == null ? 0 : endpoint.getOutageNanos();
+  }
+
+  /** Chooses a random owner of buckets, and prefers one that is not known to be unavailable. */
+  public int chooseShard() {
+    List<Assignment> owners = view.getRouting().assignBuckets(BucketSet.ALL);
+    int startIndex = ThreadLocalRandom.current().nextInt(owners.size());
+    for (int offset = 0; offset < owners.size(); offset++) {
+      int shardId = owners.get((startIndex + offset) % owners.size()).shardId();
+      if (getOutageNanos(shardId) < 0) {
+        return shardId;
+      }
+    }
+    return owners.get(startIndex).shardId();
+  }
+
+  /** Loads the routing table and the catalog from a shard's agent, so ZooKeeper is not needed. */
+  public CompletableFuture<Void> refreshTopology(int shardId) {
+    CompletableFuture<Void> request = topologyRequests.get(shardId);
+    if (request == null || request.isDone()) {
+      request = sendRequest(new ShardRequest.GetTopology(shardId)).thenAccept(this::applyTopology);
+      topologyRequests.put(shardId, request);
+    }
+    return request;
+  }
+
+  /** Asks another shard whether an unreachable one was removed or has a new primary. */
+  public void refreshTopologyInBackground() {
+    long now = System.nanoTime();
+    if (now - nextRefreshNanos >= 0) {
+      nextRefreshNanos = now + REFRESH_INTERVAL_NANOS;
+      refreshTopology(chooseShard());
+    }
+  }
+
+  private void applyTopology(ShardReply reply) {
+    if (reply instanceof ShardReply.Topology(RoutingTable routingTable, Catalog catalog)) {
+      view.updateRouting(routingTable);
+      view.updateCatalog(catalog);
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // The identity check keeps equals off the request path.
+  private @Nullable Endpoint findEndpoint(int shardId) {
+    ShardInfo shard = view.getRouting().findShard(shardId);
+    if (shard == null) {
+      return null;
+    }
+    Endpoint endpoint = endpoints.get(shardId);
+    if (endpoint == null || endpoint.shard != shard && !endpoint.shard.equals(shard)) {
+      endpoint = new Endpoint(shard);
+      endpoints.put(shardId, endpoint);
+    }
+    endpoint.shard = shard;
+    return endpoint;
+  }
+
+  /** The agents of one shard's nodes. While the shard is unavailable they are tried in turn. */
+  private final class Endpoint {
+    private final List<AgentConnection> agents;
+    private final AtomicLong commitCounter;
+    private ShardInfo shard;
+    private int agentIndex;
+
+    /** The agent that last completed a request. It has the shard's open transactions. */
+    private int servingAgentIndex;
+
+    private boolean unavailable;
+    private long outageStartNanos;
+    private long lastFailureNanos;
+    private boolean agentWasSilent;
+    private boolean agentHasExited;
+
+    Endpoint(ShardInfo shard) {
+      this.shard = shard;
+      agents = shard.nodes().stream().map(node -> getConnection(node.agentAddress())).toList();
+      agentIndex = shard.nodes().indexOf(shard.getPrimaryNode());
+      servingAgentIndex = agentIndex;
+      commitCounter = view.getCommitCounter(shard.id());
+    }
+
+    CompletableFuture<ShardReply> sendRequest(ShardRequest request) {
+      int usedIndex = continuesOpenTransaction(request) ? servingAgentIndex : agentIndex;
+      if (agents.size() > 1 && abortsWork(request)) {
+        // These are never retried, and the work to abort may be in flight to any of the agents.
+        AgentConnection usedAgent = agents.get(usedIndex);
+        agents.stream()
+            .filter(agent -> !agent.equals(usedAgent))
+            .forEach(agent -> agent.sendRequest(request));
+      }
+      CompletableFuture<ShardReply> reply = agents.get(usedIndex).sendRequest(request);
+      // An agent answers these two even while its shard is down.
+      return request instanceof ShardRequest.GetTopology || request instanceof ShardRequest.Cancel
+          ? reply
+          : reply.thenApply(received -> recordReply(usedIndex, received));
+    }
+
+    long getOutageNanos() {
+      return unavailable && System.nanoTime() - lastFailureNanos < OUTAGE_GAP_NANOS
+          ? lastFailureNanos - outageStartNanos
+          : -1;
+    }
+
+    /** Returns how long the failover or restart that can end this outage takes. */
+    long getExpectedOutageNanos() {
+      if (agents.size() > 1) {
+        return RetryState.TIMEOUT_NANOS;
+      }
+      return agentHasExited ? AGENT_RESTART_NANOS : SHARD_RESTART_NANOS;
+    }
+
+    private void recordFailure(AgentConnection agent) {
+      long now = System.nanoTime();
+      if (getOutageNanos() < 0) {
+        outageStartNanos = now - agent.getSilenceNanos();
+        agentWasSilent = outageStartNanos != now;
+        agentHasExited = false;
+      }
+      agentHasExited |= !agentWasSilent && !agent.isOpen();
+      lastFailureNanos = now;
+      unavailable = true;
+    }
+
+    private ShardReply recordReply(int usedIndex, ShardReply reply) {
+      if (reply instanceof ShardReply.Completed completed) {
+        unavailable = false;
+        servingAgentIndex = usedIndex;
+        if (completed.commitCounter() != 0) {
+          commitCounter.accumulateAndGet(completed.commitCounter(), Math::max);
+        }
+      } else if (reply instanceof ShardReply.NotExecuted refusal
+          && refusal.reason() == ShardReply.Reason.UNAVAILABLE) {
+        recordFailure(agents.get(usedIndex));
+        agentIndex = (usedIndex + 1) % agents.size();
+      }
+      return reply;
+    }
+  }
+
+  private static boolean continuesOpenTransaction(ShardRequest request) {
+    return switch (request) {
+      case ShardRequest.Execute execute ->
+          execute.transaction() != null && !execute.transaction().mayBegin();
+      case ShardRequest.Fetch _, ShardRequest.ClosePortal _, TakeCut _ -> true;
+      case ShardRequest.End end ->
+          switch (end.step()) {
+            case COMMIT, COMMIT_WITH_DECISION, PREPARE, ROLLBACK -> true;
+            // Prepared transactions and decisions survive a change of primary.
+            case COMMIT_PREPARED, ROLLBACK_PREPARED, RESOLVE -> false;
+          };
+      default -> false;
+    };
+  }
+
+  private static boolean abortsWork(ShardRequest request) {
+    return request instanceof ShardRequest.Cancel
+        || request instanceof ReleaseCut
+        || request instanceof ShardRequest.End end && end.step() == ShardRequest.Step.ROLLBACK;
+  }
+
+  private AgentConnection getConnection(Address address) {
+    return connections.computeIfAbsent(address, _ -> new AgentConnection(loop, address, security));
+  }
+}

@@ -1,0 +1,19 @@
+package io.kiloshard.proxy.transport;
+
+import io.kiloshard.core.shard.ShardReply;
+import io.kiloshard.core.shard.ShardRequest;
+import java.util.concurrent.CompletableFuture;
+
+/** The network and the timer of the commit and cut coordinators, which a simulation can replace. */
+public interface ShardTransport {
+  /**
+   * Sends a request. The future never fails: a request that was not sent gets {@code NotExecuted}
+   * or a class 53 error, and a lost reply becomes a class 08 error.
+   */
+  CompletableFuture<ShardReply> sendRequest(ShardRequest request);
+
+  CompletableFuture<Void> scheduleDelay(long delayMillis);
+
+  /** Reads a monotonic clock. */
+  long getNanos();
+}
