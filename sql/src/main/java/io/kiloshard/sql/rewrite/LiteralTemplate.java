@@ -19,6 +19,7 @@ import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,34 @@ import org.jspecify.annotations.Nullable;
 public final class LiteralTemplate {
   private static final int MAX_LITERAL_COUNT = 1_000;
   private static final int MAX_EXACT_INTEGER_DIGITS = 19;
+
+  /**
+   * The types whose parameters equal a cast literal. Any other name may be a domain, whose
+   * parameter rejects a long string that the cast would truncate.
+   */
+  private static final Set<String> PARAMETER_CAST_TYPES =
+      Set.of(
+          "bool",
+          "bpchar",
+          "bytea",
+          "cidr",
+          "citext",
+          "date",
+          "float4",
+          "float8",
+          "inet",
+          "int2",
+          "int4",
+          "int8",
+          "json",
+          "jsonb",
+          "numeric",
+          "text",
+          "time",
+          "timestamp",
+          "timestamptz",
+          "uuid",
+          "varchar");
 
   private final String sql;
   private final Splicer splicer;
@@ -117,7 +146,7 @@ public final class LiteralTemplate {
 
   private void visitCast(Expression.Cast cast) {
     Span operand = cast.operand().span();
-    if (cast.typeName().equals("interval")) {
+    if (!PARAMETER_CAST_TYPES.contains(cast.typeName())) {
       return;
     }
     if (operand.end() < cast.span().end()) {

@@ -33,6 +33,7 @@ class EdgeCaseStatementTest {
         CREATE TABLE excluded (id int PRIMARY KEY, size int, line bigint GENERATED ALWAYS AS IDENTITY,
           area int GENERATED ALWAYS AS (size * size) STORED) WITH (reference = true)""",
         "INSERT INTO excluded VALUES (1, 2)",
+        "CREATE DOMAIN code AS varchar(2)",
         "CREATE VIEW labels AS SELECT label FROM parcels",
         "PREPARE find_parcel(unknown, int) AS SELECT label FROM parcels WHERE id = $1 + $2");
   }
@@ -47,6 +48,9 @@ class EdgeCaseStatementTest {
       strings = {
         "SELECT DISTINCT timestamp '08:15 tomorrow' - current_date FROM parcels",
         "SELECT timestamp '8:15 pm yesterday' - timestamp 'today allballs'",
+        "SELECT id FROM parcels WHERE label = 'p17'::code",
+        "UPDATE parcels SET label = (ARRAY['p20']::code[])[1] WHERE id = 2 RETURNING label",
+        "SELECT id FROM parcels WHERE ARRAY[label::code] = ARRAY['p34']::code[]",
         "SELECT time 'today 08:15'",
         "SELECT E'\\u12'",
         "SELECT U&'\\12'",
