@@ -8,6 +8,9 @@ BEGIN
   IF NOT kiloshard.is_internal_call() THEN
     PERFORM kiloshard.check_internal_call();
   END IF;
+  IF pg_catalog.pg_sequence_last_value('kiloshard.commit_pause') OPERATOR(pg_catalog.<>) 0 THEN
+    PERFORM kiloshard.wait_for_restore_point();
+  END IF;
   IF pg_catalog.current_setting('transaction_read_only')::boolean THEN
     -- nextval would fail. PostgreSQL flushes a commit only if its transaction has written WAL.
     PERFORM pg_catalog.pg_logical_emit_message(true, 'kiloshard.commit', '');

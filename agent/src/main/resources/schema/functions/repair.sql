@@ -64,7 +64,7 @@ LANGUAGE sql STABLE SET search_path = pg_catalog AS $$
   SELECT format('sequence %s may repeat values, because it does not fill only numeric columns; '
                 'advance it with setval', seqrelid::regclass)
     FROM pg_sequence
-   WHERE NOT seqcycle AND seqrelid <> 'kiloshard.commit_marks'::regclass
+   WHERE NOT seqcycle AND seqrelid NOT IN (SELECT oid FROM pg_class WHERE relnamespace = 'kiloshard'::regnamespace)
      AND (seqrelid NOT IN (SELECT c.seqrelid FROM kiloshard.list_sequence_columns() c)
           OR EXISTS (SELECT refobjid, adrelid, attname
                        FROM pg_depend JOIN pg_attrdef ON oid = objid

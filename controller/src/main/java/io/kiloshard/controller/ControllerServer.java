@@ -1,6 +1,8 @@
 package io.kiloshard.controller;
 
 import io.kiloshard.controller.admin.AdminService;
+import io.kiloshard.controller.backup.BackupService;
+import io.kiloshard.controller.backup.RestoredState;
 import io.kiloshard.controller.move.MoveScheduler;
 import io.kiloshard.controller.placement.LoadMonitor;
 import io.kiloshard.controller.replication.PrimaryChange;
@@ -46,6 +48,7 @@ public final class ControllerServer implements AutoCloseable {
   private final ReplicationManager replication;
   private final LoadMonitor loadMonitor;
   private final Thread loadSampler;
+  private final BackupService backups;
   private @Nullable Election election;
 
   private ControllerServer(ClusterConfig config, String nodeName) {
@@ -59,6 +62,7 @@ public final class ControllerServer implements AutoCloseable {
         new PeriodicTask(LoadMonitor.SAMPLE_INTERVAL, loadMonitor::sampleLoad)
             .startThread("load-sampler");
     replication = new ReplicationManager(config, store, client);
+    backups = new BackupService(config, store, state);
   }
 
   public static ControllerServer start(ClusterConfig config, String nodeName) {
@@ -92,11 +96,13 @@ public final class ControllerServer implements AutoCloseable {
     methods.registerMethod(PrimaryChange.METHOD, PrimaryChange.class, replication::changePrimary);
     methods.registerMethod(StandbyRemoval.METHOD, StandbyRemoval.class, replication::removeStandby);
     new AdminService(state, loadMonitor).registerMethods(methods);
+    backups.install(methods, metrics.getRegistry());
     RpcServer.start(
         group, node.getListenAddress(node.rpcPort()), RpcSecurity.from(config), methods);
     // This process owns the address now, so any other candidate with it has exited.
     election =
-        store.joinElection("controller", node.host() + ":" + node.rpcPort(), this::runAsLeader);
+        store.joinElection(
+            "controller", node.host() + ":" + node.rpcPort(), () -> runAsLeader(node.name()));
     metrics.setReadinessCheck(
         () -> state.getCachedTable().filter(ClusterState::isFounded).isPresent());
   }
@@ -106,14 +112,15 @@ public final class ControllerServer implements AutoCloseable {
   }
 
   /** Runs the leader's tasks until this thread is interrupted. */
-  private void runAsLeader() throws InterruptedException {
-    state.createRecords(config.createInitialRoutingTable());
+  private void runAsLeader(String nodeName) throws InterruptedException {
+    RestoredState.createRecords(config, nodeName, state);
     var agents = new AgentClient(client);
     var lifecycle = new ShardLifecycle(config, state, agents, client);
     var scheduler = new MoveScheduler(config, state, agents, loadMonitor);
     List<Thread> threads =
         List.of(
             Thread.ofVirtual().name("replication").start(replication::runAsLeader),
+            Thread.ofVirtual().name("backup").start(backups::runAsLeader),
             startJob("shard-creation", ROUND_INTERVAL, lifecycle::createShards),
             startJob("shard-removal", REMOVAL_INTERVAL, lifecycle::removeDrainedShards),
             new PeriodicTask(ROUND_INTERVAL, scheduler::runRound).startThread("move-scheduler"));

@@ -19,6 +19,7 @@ final class DurableCeilingStore implements CeilingStore {
   private static final Logger LOG = LoggerFactory.getLogger(DurableCeilingStore.class);
 
   private static final String RECORD_PREFIX = "id-ceilings/";
+  private static final String MARK_FILE_NAME = "high-water-mark.json";
 
   record HighWaterMark(int formatVersion, long ceilingMillis) {
     static final int FORMAT_VERSION = 1;
@@ -30,13 +31,21 @@ final class DurableCeilingStore implements CeilingStore {
 
   private final MetadataStore metadata;
   private final String recordPath;
+  private final Path dataDirectory;
   private final Path markFile;
   private boolean writeFailing;
 
   DurableCeilingStore(MetadataStore metadata, int serverNumber, Path dataDirectory) {
     this.metadata = metadata;
     this.recordPath = RECORD_PREFIX + serverNumber;
-    this.markFile = dataDirectory.resolve("high-water-mark.json");
+    this.dataDirectory = dataDirectory;
+    this.markFile = dataDirectory.resolve(MARK_FILE_NAME);
+  }
+
+  static void writeMarkFile(Path directory, long ceilingMillis) throws IOException {
+    DurableFiles.writeAtomically(
+        Files.createDirectories(directory).resolve(MARK_FILE_NAME),
+        Json.encode(new HighWaterMark(HighWaterMark.FORMAT_VERSION, ceilingMillis)));
   }
 
   static long readGeneration(MetadataStore metadata, int serverNumber) {
@@ -74,11 +83,7 @@ final class DurableCeilingStore implements CeilingStore {
   @Override
   public void writeHighWaterMark(long ceilingMillis) {
     try {
-      Files.createDirectories(markFile.getParent());
-      DurableFiles.writeAtomically(
-          markFile,
-          Json.MAPPER.writeValueAsString(
-              new HighWaterMark(HighWaterMark.FORMAT_VERSION, ceilingMillis)));
+      writeMarkFile(dataDirectory, ceilingMillis);
       writeFailing = false;
     } catch (IOException e) {
       if (!writeFailing) {

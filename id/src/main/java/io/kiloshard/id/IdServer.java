@@ -4,6 +4,7 @@ import io.kiloshard.core.concurrent.PeriodicTask;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Role;
+import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.metrics.MetricsServer;
@@ -20,7 +21,9 @@ import io.kiloshard.metadata.MetadataStore;
 import io.micrometer.core.instrument.Counter;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoopGroup;
+import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
@@ -31,6 +34,9 @@ import java.util.stream.Collectors;
 
 /** The id-server role: one event loop issues IDs while another thread keeps the lease ahead. */
 public final class IdServer implements AutoCloseable {
+  /** An ID has 3 bits for the server number. */
+  public static final int NUMBER_COUNT = 8;
+
   /** Request: kind byte and int32 count. Reply: server number byte and int64 first position. */
   static final byte ALLOCATE_FRAME_TYPE = 16;
 
@@ -49,7 +55,7 @@ public final class IdServer implements AutoCloseable {
   private final EventLoopGroup group = Transport.createEventLoopGroup("id-server", 1);
 
   private IdServer(ClusterConfig config, NodeConfig node, RpcSecurity security, IdClock clock) {
-    serverNumber = config.getNodeIndex(node.name());
+    serverNumber = getServerNumber(config, node.name());
     allocator = new IdAllocator(clock);
     metrics = MetricsServer.start(config, node.name());
     issuedIds = metrics.getRegistry().counter("kiloshard.ids.issued");
@@ -78,6 +84,16 @@ public final class IdServer implements AutoCloseable {
         Thread.ofVirtual()
             .name("id-witnesses")
             .unstarted(new PeriodicTask(WITNESS_INTERVAL, fence::contactWitnesses));
+  }
+
+  public static int getServerNumber(ClusterConfig config, String nodeName) {
+    return (config.getInt(Setting.FIRST_ID_SERVER_NUMBER) + config.getNodeIndex(nodeName))
+        % NUMBER_COUNT;
+  }
+
+  /** Makes the server that later starts in {@code directory} issue no ID below the ceiling. */
+  public static void reserveIdsBelow(Path directory, long ceilingMillis) throws IOException {
+    DurableCeilingStore.writeMarkFile(directory, ceilingMillis);
   }
 
   public static IdServer start(ClusterConfig config, String nodeName) {

@@ -46,26 +46,32 @@ final class ShardSwitchoverCommand implements Callable<Integer> {
         throw new IllegalArgumentException(
             shardName + " has no standby; 'kiloshard shard add-standby' adds one");
       }
-      job.getController()
-          .sendRequest(
-              PrimaryChange.METHOD, new PrimaryChange(before.id(), before.term(), target, force));
-      int expectedCount = force ? 0 : before.promotableStandbys().size();
-      ClusterStatus after =
-          job.waitForStatus(
-                  TIMEOUT,
-                  status -> {
-                    ClusterStatus.Shard shard = status.getShard(shardName);
-                    return shard.term() > before.term()
-                        && (force || shard.serving())
-                        && shard.promotableStandbys().size() >= expectedCount;
-                  })
-              .orElseThrow(
-                  () ->
-                      new IOException(
-                          shardName
-                              + " has not recovered from the switchover; see 'kiloshard status'"));
+      ClusterStatus after = switchPrimary(job, before, target, force);
       options.getOutput().println(after.getShard(shardName).primary());
     }
     return ExitCode.OK;
+  }
+
+  /** Returns once the new primary serves and its standbys have caught up. */
+  static ClusterStatus switchPrimary(
+      AdminJob job, ClusterStatus.Shard before, @Nullable String target, boolean force)
+      throws IOException, InterruptedException {
+    job.getController()
+        .sendRequest(
+            PrimaryChange.METHOD, new PrimaryChange(before.id(), before.term(), target, force));
+    int expectedCount = force ? 0 : before.promotableStandbys().size();
+    return job.waitForStatus(
+            TIMEOUT,
+            status -> {
+              ClusterStatus.Shard shard = status.getShard(before.name());
+              return shard.term() > before.term()
+                  && (force || shard.serving())
+                  && shard.promotableStandbys().size() >= expectedCount;
+            })
+        .orElseThrow(
+            () ->
+                new IOException(
+                    before.name()
+                        + " has not recovered from the switchover; see 'kiloshard status'"));
   }
 }

@@ -5,6 +5,8 @@ import io.kiloshard.cli.local.LocalCluster;
 import io.kiloshard.cli.local.NodeProbe;
 import io.kiloshard.cli.local.ProcessIdentity;
 import io.kiloshard.controller.ControllerClient;
+import io.kiloshard.controller.backup.BackupService;
+import io.kiloshard.controller.backup.BackupState;
 import io.kiloshard.controller.state.MovePlan;
 import io.kiloshard.controller.status.ClusterStatus;
 import io.kiloshard.core.config.ClusterConfig;
@@ -12,9 +14,11 @@ import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Role;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.json.Json;
+import io.kiloshard.core.rpc.Empty;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -58,16 +62,19 @@ final class StatusCommand implements Callable<Integer> {
     CompletableFuture<List<NodeStatus>> nodes =
         CompletableFuture.supplyAsync(() -> probeNodes(cluster));
     ClusterStatus status = fetchStatus(cluster.getConfig());
+    BackupState backup =
+        status.shards().isEmpty() ? BackupState.NONE : fetchBackupState(cluster.getConfig());
     List<String> urls = cluster.getConfig().formatProxyUrls();
     if (json) {
       ObjectNode root = Json.MAPPER.valueToTree(status);
-      root.putPOJO("urls", urls).putPOJO("nodes", nodes.join());
+      root.putPOJO("backup", backup).putPOJO("urls", urls).putPOJO("nodes", nodes.join());
       options
           .getOutput()
           .println(Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(root));
     } else {
       printNodes(nodes.join());
       printClusterStatus(status);
+      printBackupState(backup);
       urls.forEach(options.getOutput()::println);
     }
     return ExitCode.OK;
@@ -81,6 +88,26 @@ final class StatusCommand implements Callable<Integer> {
           .getProgressOutput()
           .println("warning: shards and moves are unknown: " + e.getMessage());
       return UNKNOWN_STATUS;
+    }
+  }
+
+  private static BackupState fetchBackupState(ClusterConfig config) throws InterruptedException {
+    try (var controller = new ControllerClient(config, Duration.ZERO)) {
+      return controller.call(BackupService.STATE_METHOD, new Empty(), BackupState.class);
+    }
+  }
+
+  private void printBackupState(BackupState backup) {
+    if (backup.directory() != null) {
+      options
+          .getOutput()
+          .printf(
+              "Backup in %s; last restore point: %s%s%n",
+              backup.directory(),
+              backup.lastPointMillis() == 0
+                  ? "none"
+                  : Instant.ofEpochMilli(backup.lastPointMillis()),
+              backup.error() == null ? "" : "; archiving fails: " + backup.error());
     }
   }
 

@@ -6,6 +6,7 @@ import io.kiloshard.cli.local.LocalCluster;
 import io.kiloshard.cli.local.LocalTopology;
 import io.kiloshard.cli.local.NodeProbe;
 import io.kiloshard.cli.node.HostResources;
+import io.kiloshard.controller.backup.RestoredState;
 import io.kiloshard.controller.status.ClusterStatus;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.ConfigFile;
@@ -85,6 +86,11 @@ final class UpCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     if (options.configFile == null && Files.notExists(options.getConfigFile())) {
       createConfig();
+    } else if (options.hasOption("--port") && isRestoredAndUnstarted()) {
+      checkRange("--port", port, 1024, 65_535);
+      ClusterConfig restored = options.readConfig();
+      ConfigFile.writeConfig(
+          options.getConfigFile(), restored.withNodes(LocalTopology.shiftPorts(restored, port)));
     } else if (TOPOLOGY_OPTIONS.stream().anyMatch(options::hasOption)) {
       options
           .getProgressOutput()
@@ -119,6 +125,16 @@ final class UpCommand implements Callable<Integer> {
           "the cluster exists; 'kiloshard locale set' changes its locale");
     }
     return requested;
+  }
+
+  /** No stored record has an address yet, so the ports can change. */
+  private boolean isRestoredAndUnstarted() throws IOException {
+    ClusterConfig config = options.readConfig();
+    return options.configFile == null
+        && config.getNodes(Role.CONTROLLER).stream()
+            .anyMatch(node -> RestoredState.exists(config, node.name()))
+        && config.getNodes(Role.METADATA).stream()
+            .noneMatch(node -> Files.exists(config.getNodeDirectory(node.name())));
   }
 
   private void createConfig() throws IOException {

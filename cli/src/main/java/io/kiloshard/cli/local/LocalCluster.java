@@ -180,15 +180,25 @@ public final class LocalCluster {
   /** Stops every local node and the supervisor. */
   public void stopCluster() throws IOException, InterruptedException {
     stopNodes(localNodes);
-    var supervisor = runDirectory.findProcess(Supervisor.PROCESS_NAME);
-    if (supervisor.isPresent()) {
-      stopProcesses(Map.of(supervisor.get(), "TERM"));
-    }
+    stopSupervisor();
     // These nodes were deleted from the file, or moved to another host, while they ran.
     stopProcesses(
         runDirectory.listProcesses().stream()
             .collect(Collectors.toMap(process -> process, _ -> "TERM")));
     DurableFiles.deleteTree(config.getSocketDirectory());
+  }
+
+  /** Makes this process's build the one that starts nodes. The running nodes are not affected. */
+  public void restartSupervisor() throws IOException, InterruptedException {
+    stopSupervisor();
+    startNodes(List.of());
+  }
+
+  private void stopSupervisor() throws InterruptedException {
+    var supervisor = runDirectory.findProcess(Supervisor.PROCESS_NAME);
+    if (supervisor.isPresent()) {
+      stopProcesses(Map.of(supervisor.get(), "TERM"));
+    }
   }
 
   private void checkStartFailures(List<NodeConfig> nodes) throws IOException {

@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Assigns names, consecutive loopback ports and agents to the nodes of a single-host cluster. */
@@ -57,6 +58,31 @@ public final class LocalTopology {
     return new LocalTopology(config.nodes(), ports.getMin(), ports.getMax() + 1);
   }
 
+  /**
+   * Returns the nodes of {@code config}, with their ports shifted to start at {@code firstPort}.
+   */
+  public static List<NodeConfig> shiftPorts(ClusterConfig config, int firstPort) {
+    int offset = firstPort - from(config).firstPort;
+    IntUnaryOperator shift = port -> port == 0 ? 0 : port + offset;
+    return config.nodes().stream()
+        .map(
+            node ->
+                new NodeConfig(
+                    node.name(),
+                    node.role(),
+                    node.host(),
+                    node.bindHost(),
+                    shift.applyAsInt(node.port()),
+                    shift.applyAsInt(node.rpcPort()),
+                    shift.applyAsInt(node.httpPort()),
+                    shift.applyAsInt(node.quorumPort()),
+                    shift.applyAsInt(node.electionPort()),
+                    node.agent(),
+                    node.standbyOf(),
+                    node.added()))
+        .toList();
+  }
+
   public List<NodeConfig> getNodes() {
     return List.copyOf(nodes);
   }
@@ -78,7 +104,10 @@ public final class LocalTopology {
             .mapToInt(name -> Integer.parseInt(name.substring("shard-".length())))
             .max()
             .orElse(-1);
-    String shardName = "shard-" + (highestNumber + 1);
+    return addShard("shard-" + (highestNumber + 1), standbyCount, added);
+  }
+
+  String addShard(String shardName, int standbyCount, boolean added) {
     addShardNode(shardName, null, added);
     for (int index = 0; index < standbyCount; index++) {
       addStandby(shardName, added);

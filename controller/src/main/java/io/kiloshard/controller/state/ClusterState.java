@@ -42,8 +42,8 @@ public final class ClusterState {
   }
 
   /** Creates the records unless they exist. */
-  public void createRecords(RoutingTable initialTable) {
-    store.createRecord(PLAN_PATH, MovePlan.EMPTY);
+  public void createRecords(RoutingTable initialTable, MovePlan initialPlan) {
+    store.createRecord(PLAN_PATH, initialPlan);
     store.createRecord(JOB_ERRORS_PATH, JobErrors.EMPTY);
     store.createRoutingTable(initialTable);
   }

@@ -40,6 +40,10 @@ public enum Setting {
 
   // IDs, recovery and failover
 
+  /** The number of the first ID server. A restored cluster continues after its original's. */
+  FIRST_ID_SERVER_NUMBER(0, 0, 7),
+  /** The time between the restore points of an archived cluster. */
+  BACKUP_POINT_INTERVAL_MILLIS(5_000, 100, 3_600_000),
   /**
    * How long a primary or a standby may be silent before the controller replaces or releases it.
    */

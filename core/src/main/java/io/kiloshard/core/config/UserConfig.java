@@ -3,8 +3,16 @@ package io.kiloshard.core.config;
 import static io.kiloshard.core.config.ConfigException.checkPresent;
 import static io.kiloshard.core.config.ConfigException.checkValue;
 
-/** A user that clients authenticate as at a proxy. */
-public record UserConfig(String name, String password, AccessLevel access) {
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A user that clients authenticate as at a proxy.
+ *
+ * @param previousPassword also accepted, while clients change to {@code password}
+ */
+public record UserConfig(
+    String name, String password, AccessLevel access, @Nullable String previousPassword) {
   public UserConfig {
     checkPresent(name, "name");
     checkPresent(password, "password");
@@ -21,6 +29,16 @@ public record UserConfig(String name, String password, AccessLevel access) {
         "access",
         "user kiloshard owns all tables, so its access must be migration");
     checkValue(!password.isEmpty(), "password", "password must not be empty");
+    checkValue(
+        !"".equals(previousPassword), "previous_password", "previous_password must not be empty");
+  }
+
+  public UserConfig(String name, String password, AccessLevel access) {
+    this(name, password, access, null);
+  }
+
+  public List<String> listPasswords() {
+    return previousPassword == null ? List.of(password) : List.of(password, previousPassword);
   }
 
   /** Omits the password. */

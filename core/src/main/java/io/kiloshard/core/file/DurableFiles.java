@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
@@ -17,10 +18,14 @@ public final class DurableFiles {
 
   /** Replaces {@code file} atomically and durably. Only its owner can read the new file. */
   public static void writeAtomically(Path file, String content) throws IOException {
+    writeAtomically(file, content.getBytes(StandardCharsets.UTF_8));
+  }
+
+  public static void writeAtomically(Path file, byte[] content) throws IOException {
     Path directory = requireNonNull(file.toAbsolutePath().getParent());
     Path temporaryFile = Files.createTempFile(directory, "." + file.getFileName(), ".tmp");
     try {
-      Files.writeString(temporaryFile, content);
+      Files.write(temporaryFile, content);
       syncPath(temporaryFile);
       Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
     } finally {

@@ -127,12 +127,11 @@ public final class MetricsServer implements AutoCloseable {
 
     @Override
     public boolean checkCredentials(String name, String password) {
-      return config
-          .findUser(name)
-          .filter(
-              user ->
-                  MessageDigest.isEqual(user.password().getBytes(UTF_8), password.getBytes(UTF_8)))
-          .isPresent();
+      return config.findUser(name).stream()
+          .flatMap(user -> user.listPasswords().stream())
+          .anyMatch(
+              expected ->
+                  MessageDigest.isEqual(expected.getBytes(UTF_8), password.getBytes(UTF_8)));
     }
   }
 }

@@ -7,6 +7,7 @@ import io.kiloshard.core.error.SqlState;
 import io.kiloshard.pgwire.ScramKeys;
 import java.security.SecureRandom;
 import java.util.Base64;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -19,13 +20,14 @@ public final class ScramServer {
       Pattern.compile("(c=[^,]*,r=[^,]*),p=([A-Za-z0-9+/]{43}=)");
 
   private final String user;
-  private final ScramKeys keys;
+  private final List<ScramKeys> acceptedKeys;
   private String transcript = "";
   private String expectedFinalPrefix = "";
 
-  public ScramServer(String user, ScramKeys keys) {
+  /** All of {@code acceptedKeys} must have the same salt and iteration count. */
+  public ScramServer(String user, List<ScramKeys> acceptedKeys) {
     this.user = user;
-    this.keys = keys;
+    this.acceptedKeys = acceptedKeys;
   }
 
   public String handleClientFirst(String message) {
@@ -33,6 +35,7 @@ public final class ScramServer {
     byte[] serverNonce = new byte[18];
     RANDOM.nextBytes(serverNonce);
     String nonce = matcher.group(3) + encodeBase64(serverNonce);
+    ScramKeys keys = acceptedKeys.getFirst();
     String reply = "r=" + nonce + ",s=" + encodeBase64(keys.salt()) + ",i=" + keys.iterationCount();
     expectedFinalPrefix = "c=" + encodeBase64(matcher.group(1).getBytes(UTF_8)) + ",r=" + nonce;
     transcript = matcher.group(2) + "," + reply + "," + expectedFinalPrefix;
@@ -41,12 +44,15 @@ public final class ScramServer {
 
   public String handleClientFinal(String message) {
     Matcher matcher = matchMessage(CLIENT_FINAL, message);
-    if (!matcher.group(1).equals(expectedFinalPrefix)
-        || !keys.verifyClientProof(Base64.getDecoder().decode(matcher.group(2)), transcript)) {
-      throw new SqlException(
-          SqlState.INVALID_PASSWORD, "password authentication failed for user \"" + user + '"');
+    byte[] proof = Base64.getDecoder().decode(matcher.group(2));
+    for (ScramKeys keys : acceptedKeys) {
+      if (matcher.group(1).equals(expectedFinalPrefix)
+          && keys.verifyClientProof(proof, transcript)) {
+        return "v=" + encodeBase64(keys.computeServerSignature(transcript));
+      }
     }
-    return "v=" + encodeBase64(keys.computeServerSignature(transcript));
+    throw new SqlException(
+        SqlState.INVALID_PASSWORD, "password authentication failed for user \"" + user + '"');
   }
 
   private static Matcher matchMessage(Pattern pattern, String message) {

@@ -6,6 +6,7 @@ import io.kiloshard.pgwire.ScramKeys;
 import io.kiloshard.pgwire.server.ScramServer;
 import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 
 /** The SCRAM keys of the configured users, derived once at start-up. */
@@ -14,14 +15,18 @@ final class Credentials {
   private static final int SALT_BYTES = 16;
 
   private final ClusterConfig config;
-  private final Map<String, ScramKeys> keysByUser = new HashMap<>();
+  private final Map<String, List<ScramKeys>> keysByUser = new HashMap<>();
 
   Credentials(ClusterConfig config) {
     this.config = config;
     for (UserConfig user : config.users()) {
       keysByUser.put(
           user.name(),
-          ScramKeys.deriveKeys(user.password(), deriveSalt(user.name()), ITERATION_COUNT));
+          user.listPasswords().stream()
+              .map(
+                  password ->
+                      ScramKeys.deriveKeys(password, deriveSalt(user.name()), ITERATION_COUNT))
+              .toList());
     }
   }
 
@@ -31,7 +36,7 @@ final class Credentials {
     return new ScramServer(
         user,
         keysByUser.getOrDefault(
-            user, new ScramKeys(deriveSalt(user), ITERATION_COUNT, unknownKey)));
+            user, List.of(new ScramKeys(deriveSalt(user), ITERATION_COUNT, unknownKey))));
   }
 
   /** All proxies use the same salt, so that a client can cache its salted password. */

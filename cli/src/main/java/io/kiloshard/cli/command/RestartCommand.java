@@ -1,0 +1,127 @@
+package io.kiloshard.cli.command;
+
+import io.kiloshard.cli.local.LocalCluster;
+import io.kiloshard.cli.local.ProcessIdentity;
+import io.kiloshard.controller.status.ClusterStatus;
+import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.config.NodeConfig;
+import io.kiloshard.core.config.Role;
+import io.kiloshard.core.postgres.SuperuserConnections;
+import io.kiloshard.core.replication.Replication;
+import io.kiloshard.core.routing.Address;
+import io.kiloshard.core.rpc.ControlClient;
+import io.kiloshard.core.rpc.Empty;
+import io.kiloshard.core.rpc.RpcSecurity;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+
+@Command(
+    name = "restart",
+    description =
+        "Restart this host's nodes one at a time, with this build and the current configuration.")
+final class RestartCommand implements Callable<Integer> {
+  private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(5);
+  private static final int CHECKPOINT_TIMEOUT_SECONDS = 600;
+
+  @Mixin ClusterOptions options;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException, SQLException {
+    LocalCluster cluster = options.openCluster();
+    try (AdminJob job = AdminJob.connect(options)) {
+      var processes = new HashMap<NodeConfig, Optional<ProcessIdentity>>();
+      for (NodeConfig node : cluster.getLocalNodes()) {
+        if (cluster.isRunning(node)) {
+          processes.put(node, cluster.getRunDirectory().findProcess(node.name()));
+        }
+      }
+      if (processes.isEmpty()) {
+        throw new IOException("'kiloshard up' has started no node on this host");
+      }
+      cluster.restartSupervisor();
+      // Agents migrate the shards and create the users' roles, which proxies rely on.
+      for (Role role :
+          List.of(
+              Role.METADATA, Role.ID_SERVER, Role.CONTROLLER, Role.AGENT, Role.SHARD, Role.PROXY)) {
+        for (NodeConfig node : cluster.getConfig().getNodes(role)) {
+          // A switchover has restarted the former primary.
+          if (cluster.getRunDirectory().findProcess(node.name()).equals(processes.get(node))) {
+            restartWithSwitchovers(cluster, job, node);
+          }
+        }
+      }
+      waitForShards(job);
+    }
+    return ExitCode.OK;
+  }
+
+  /** Standbys take over from the primaries that depend on {@code node}, until it is back. */
+  private void restartWithSwitchovers(LocalCluster cluster, AdminJob job, NodeConfig node)
+      throws IOException, InterruptedException, SQLException {
+    ClusterConfig config = cluster.getConfig();
+    List<ClusterStatus.Shard> dependentShards =
+        waitForShards(job).shards().stream()
+            .filter(
+                shard ->
+                    shard.primary().equals(node.name())
+                        || config
+                            .findNode(shard.primary())
+                            .filter(primary -> node.name().equals(primary.agent()))
+                            .isPresent())
+            .toList();
+    List<ClusterStatus.Shard> replicatedShards =
+        dependentShards.stream().filter(shard -> shard.nodes().size() > 1).toList();
+    for (ClusterStatus.Shard shard : replicatedShards) {
+      ShardSwitchoverCommand.switchPrimary(job, shard, null, false);
+    }
+    if (node.role() != Role.SHARD || replicatedShards.isEmpty()) {
+      if (node.role() == Role.SHARD && !dependentShards.isEmpty()) {
+        drainShard(config, node, dependentShards.getFirst().id());
+      }
+      cluster.stopNodes(List.of(node));
+      cluster.startNodes(List.of(node));
+      cluster.waitUntilReady(List.of(node), _ -> {});
+    }
+    for (ClusterStatus.Shard shard : replicatedShards) {
+      ShardSwitchoverCommand.switchPrimary(
+          job, waitForShards(job).getShard(shard.name()), shard.primary(), false);
+    }
+    options.getProgressOutput().println("Restarted " + node.name());
+  }
+
+  private static void drainShard(ClusterConfig config, NodeConfig node, int shardId)
+      throws SQLException {
+    // Statements wait during the shutdown checkpoint, which this one shortens.
+    try (Connection connection =
+            SuperuserConnections.openConnection(
+                config, new Address(node.host(), node.port()), CHECKPOINT_TIMEOUT_SECONDS);
+        Statement statement = connection.createStatement()) {
+      statement.execute("CHECKPOINT");
+    }
+    NodeConfig agent = config.getNode(Objects.requireNonNull(node.agent()));
+    try (var client = new ControlClient(RpcSecurity.from(config))) {
+      client.call(agent.getRpcAddress(), Replication.DRAIN_METHOD, shardId, Empty.class);
+    }
+  }
+
+  private static ClusterStatus waitForShards(AdminJob job)
+      throws IOException, InterruptedException {
+    return job.waitForStatus(
+            RECOVERY_TIMEOUT,
+            status ->
+                status.shards().stream().allMatch(shard -> shard.serving() && !shard.degraded()))
+        .orElseThrow(
+            () -> new IOException("a shard is degraded or not serving; see 'kiloshard status'"));
+  }
+}

@@ -1,0 +1,100 @@
+package io.kiloshard.cli.node;
+
+import io.kiloshard.controller.backup.Archive;
+import io.kiloshard.controller.backup.RestorePoint;
+import io.kiloshard.controller.backup.RestoredState;
+import io.kiloshard.controller.backup.WalChain;
+import io.kiloshard.controller.backup.WalSegment;
+import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.postgres.PostgresInstallation;
+import io.kiloshard.core.replication.RestartRequest;
+import io.kiloshard.core.routing.ShardInfo;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** Turns a base backup and its WAL into the data directory of a shard of a new cluster. */
+public final class ShardRestorer {
+  /** These describe the original node's role among its standbys. */
+  private static final List<String> OBSOLETE_FILE_NAMES =
+      List.of(
+          "standby.signal",
+          "backup_manifest",
+          RestartRequest.FILE_NAME,
+          RecoveryWatchdog.REQUEST_FILE_NAME);
+
+  private final ClusterConfig config;
+  private final PostgresInstallation installation;
+  private final Archive archive;
+  private final RestorePoint point;
+
+  public ShardRestorer(ClusterConfig config, Archive archive, RestorePoint point)
+      throws IOException {
+    this.config = config;
+    this.installation = PostgresInstallation.findInstallation();
+    this.archive = archive;
+    this.point = point;
+  }
+
+  /** Creates {@code directory} with the state of {@code shard} at the point, cleanly shut down. */
+  public void restoreShard(ShardInfo shard, Path directory) throws IOException {
+    RestorePoint.Position position = Objects.requireNonNull(point.shards().get(shard.id()));
+    WalChain chain = archive.getChain(shard.id(), position.chainMillis());
+    Path base = chain.getBaseDirectory(position.baseMillis());
+    PostgresInstallation.runToCompletion(
+        new ProcessBuilder(
+            installation.getProgram("pg_verifybackup").toString(),
+            "--no-parse-wal",
+            "--quiet",
+            base.toString()),
+        "");
+    PostgresInstallation.runToCompletion(
+        new ProcessBuilder("cp", "-R", base.toString(), directory.toString()), "");
+    chain.restoreWal(position, directory.resolve("pg_wal"));
+    for (String name : OBSOLETE_FILE_NAMES) {
+      Files.deleteIfExists(directory.resolve(name));
+    }
+    Files.writeString(directory.resolve("postgresql.auto.conf"), "");
+    Files.writeString(directory.resolve("recovery.signal"), "");
+    Files.writeString(
+        directory.resolve("postgresql.conf"),
+        PostgresParameters.formatConfiguration(
+            config, config.getNode(shard.name()), HostResources.detectResources()));
+    installation.createPrivateDirectory(directory);
+    try (Stream<Path> paths = Files.walk(directory)) {
+      for (Path path : paths.toList()) {
+        installation.transferOwnership(path);
+      }
+    }
+    recoverShard(shard, position, directory);
+  }
+
+  /** PostgreSQL exits with an error unless it reaches the point. */
+  private void recoverShard(ShardInfo shard, RestorePoint.Position position, Path directory)
+      throws IOException {
+    int timeline = WalSegment.parseName(position.segmentName(), position.segmentSize()).timeline();
+    PostgresInstallation.runToCompletion(
+        installation.createProcess(
+            "postgres",
+            directory,
+            "--single",
+            "--exit_on_error=on",
+            "--hot_standby=off",
+            "--restore_command=false",
+            "--recovery_target_name=" + point.name(),
+            "--recovery_target_timeline=" + timeline,
+            "--recovery_target_action=promote",
+            ClusterConfig.DATABASE_NAME),
+        """
+        ALTER ROLE %s PASSWORD '%s'
+        UPDATE kiloshard.shard SET identity = '%s'
+        """
+            .formatted(
+                ClusterConfig.SUPERUSER_NAME,
+                config.deriveShardPassword(ClusterConfig.SUPERUSER_NAME),
+                RestoredState.deriveIdentity(config, shard)));
+  }
+}

@@ -1,0 +1,198 @@
+package io.kiloshard.controller.backup;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.file.DurableFiles;
+import io.kiloshard.core.json.Json;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+
+/**
+ * The backup directory of one cluster: its configuration, a file for each {@link RestorePoint}, and
+ * the {@link WalChain}s of each shard. A point's file is written after everything that it needs.
+ */
+public final class Archive {
+  private static final String CONFIG_FILE_NAME = "cluster.json";
+  private static final String POINT_PREFIX = "point-";
+
+  private final Path directory;
+
+  private Archive(Path directory) {
+    this.directory = directory;
+  }
+
+  /** Never creates a file, so that an unmounted volume is an error. */
+  public static Archive open(Path directory) throws IOException {
+    if (Files.notExists(directory.resolve(CONFIG_FILE_NAME))) {
+      throw new IOException(directory + " is not a backup: it has no " + CONFIG_FILE_NAME);
+    }
+    return new Archive(directory);
+  }
+
+  /** Like {@link #open}, for writing. Keeps the stored configuration current. */
+  static Archive openForCluster(Path directory, ClusterConfig config) throws IOException {
+    Archive archive = open(directory);
+    ClusterConfig stored = archive.readConfig();
+    if (!stored.secret().equals(identifyCluster(config))) {
+      throw new IOException(directory + " holds the backup of another cluster");
+    }
+    if (!stored.equals(removeSecret(config))) {
+      archive.writeConfig(config);
+    }
+    return archive;
+  }
+
+  /** Creates an archive in an empty or absent directory, or accepts that of the same cluster. */
+  static void create(Path directory, ClusterConfig config) throws IOException {
+    if (listNames(Files.createDirectories(directory)).stream().allMatch("lost+found"::equals)) {
+      var ownerOnly =
+          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
+      var archive = new Archive(directory);
+      Files.createDirectory(archive.getPointDirectory(), ownerOnly);
+      Files.createDirectory(archive.getShardDirectory(), ownerOnly);
+      archive.writeConfig(config);
+    } else if (Files.notExists(directory.resolve(CONFIG_FILE_NAME))) {
+      throw new IOException(directory + " is neither empty nor a backup");
+    }
+    openForCluster(directory, config);
+  }
+
+  /** Returns the cluster's configuration. Its secret only identifies the cluster. */
+  public ClusterConfig readConfig() throws IOException {
+    Path file = directory.resolve(CONFIG_FILE_NAME);
+    try {
+      return Json.MAPPER.readValue(Files.readAllBytes(file), ClusterConfig.class);
+    } catch (JsonProcessingException e) {
+      // The parser's message can quote a password.
+      throw new IOException(file + " is damaged");
+    }
+  }
+
+  /** Returns the value that replaces the secret of {@code config} in its archive. */
+  public static String identifyCluster(ClusterConfig config) {
+    return config.deriveSecret("backup");
+  }
+
+  /** Returns the times of the restore points, in milliseconds. */
+  public NavigableSet<Long> listPoints() throws IOException {
+    return listNumbers(getPointDirectory(), POINT_PREFIX);
+  }
+
+  public RestorePoint readPoint(long timeMillis) throws IOException {
+    Path file = getPointFile(timeMillis);
+    try (InputStream input =
+        new GZIPInputStream(new ByteArrayInputStream(Files.readAllBytes(file)))) {
+      return Json.MAPPER.readValue(input.readAllBytes(), RestorePoint.class);
+    } catch (IOException e) {
+      throw new IOException("cannot read the restore point " + file, e);
+    }
+  }
+
+  /** The file is compressed for the sake of its checksum. */
+  void writePoint(RestorePoint point) throws IOException {
+    var bytes = new ByteArrayOutputStream();
+    try (OutputStream output = new GZIPOutputStream(bytes)) {
+      output.write(Json.encode(point));
+    }
+    DurableFiles.writeAtomically(getPointFile(point.timeMillis()), bytes.toByteArray());
+  }
+
+  public WalChain getChain(int shardId, long chainMillis) {
+    return new WalChain(getShardDirectory(shardId).resolve(Long.toString(chainMillis)));
+  }
+
+  NavigableSet<Long> listChains(int shardId) throws IOException {
+    Path shardDirectory = getShardDirectory(shardId);
+    return Files.exists(shardDirectory) ? listNumbers(shardDirectory, "") : new TreeSet<>();
+  }
+
+  WalChain createChain(int shardId) throws IOException {
+    NavigableSet<Long> chains = listChains(shardId);
+    WalChain chain =
+        getChain(
+            shardId,
+            Math.max(System.currentTimeMillis(), chains.isEmpty() ? 0 : chains.last() + 1));
+    Files.createDirectories(chain.getWalDirectory());
+    for (Path parent :
+        List.of(chain.directory(), getShardDirectory(shardId), getShardDirectory())) {
+      DurableFiles.syncPath(parent);
+    }
+    return chain;
+  }
+
+  /** Deletes the restore points before the one at {@code timeMillis}, and what only they need. */
+  public void deleteBefore(long timeMillis) throws IOException {
+    RestorePoint oldest = readPoint(timeMillis);
+    for (long pointMillis : listPoints().headSet(timeMillis)) {
+      Files.delete(getPointFile(pointMillis));
+    }
+    DurableFiles.syncPath(getPointDirectory());
+    for (int shardId = 0; shardId < oldest.routing().nextShardId(); shardId++) {
+      RestorePoint.Position position = oldest.shards().get(shardId);
+      if (position == null) {
+        DurableFiles.deleteTree(getShardDirectory(shardId));
+        continue;
+      }
+      for (long chainMillis : listChains(shardId).headSet(position.chainMillis())) {
+        DurableFiles.deleteTree(getChain(shardId, chainMillis).directory());
+      }
+      getChain(shardId, position.chainMillis()).deleteBefore(position);
+    }
+  }
+
+  static List<String> listNames(Path parent) throws IOException {
+    try (Stream<Path> files = Files.list(parent)) {
+      return files.map(file -> file.getFileName().toString()).toList();
+    }
+  }
+
+  /** Returns the numbers of the files whose name is {@code prefix} and a number. */
+  static NavigableSet<Long> listNumbers(Path parent, String prefix) throws IOException {
+    return listNames(parent).stream()
+        .filter(Pattern.compile(prefix + "\\d{1,18}").asMatchPredicate())
+        .map(name -> Long.valueOf(name.substring(prefix.length())))
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  private void writeConfig(ClusterConfig config) throws IOException {
+    DurableFiles.writeAtomically(
+        directory.resolve(CONFIG_FILE_NAME), Json.encode(removeSecret(config)));
+  }
+
+  private static ClusterConfig removeSecret(ClusterConfig config) {
+    ObjectNode tree = Json.MAPPER.valueToTree(config);
+    return Json.MAPPER.convertValue(
+        tree.put("secret", identifyCluster(config)), ClusterConfig.class);
+  }
+
+  private Path getPointDirectory() {
+    return directory.resolve("points");
+  }
+
+  private Path getPointFile(long timeMillis) {
+    return getPointDirectory().resolve(POINT_PREFIX + timeMillis);
+  }
+
+  private Path getShardDirectory() {
+    return directory.resolve("shards");
+  }
+
+  private Path getShardDirectory(int shardId) {
+    return getShardDirectory().resolve(Integer.toString(shardId));
+  }
+}

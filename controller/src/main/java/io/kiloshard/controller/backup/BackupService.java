@@ -1,0 +1,138 @@
+package io.kiloshard.controller.backup;
+
+import io.kiloshard.controller.state.ClusterState;
+import io.kiloshard.core.concurrent.PeriodicTask;
+import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.config.Setting;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.rpc.ControlMethods;
+import io.kiloshard.core.rpc.Empty;
+import io.kiloshard.metadata.MetadataStore;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.nio.file.FileSystemException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Accepts backup requests on every controller, and carries them out on the leader. */
+public final class BackupService {
+  public static final String REQUEST_METHOD = "controller.request_backup";
+  public static final String STATE_METHOD = "controller.get_backup_state";
+
+  private static final String RECORD_PATH = "backup";
+
+  /** How often the leader looks for a new request. */
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+
+  /** Takes base backups into {@code directory} and archives there. Null ends archiving. */
+  public record Request(@Nullable String directory) {}
+
+  private final ClusterConfig config;
+  private final MetadataStore store;
+  private final ClusterState clusterState;
+  private volatile BackupState cachedState = BackupState.NONE;
+
+  public BackupService(ClusterConfig config, MetadataStore store, ClusterState clusterState) {
+    this.config = config;
+    this.store = store;
+    this.clusterState = clusterState;
+    store.watchRecord(RECORD_PATH, BackupState.class, state -> cachedState = state);
+  }
+
+  public void install(ControlMethods methods, MeterRegistry registry) {
+    methods.registerMethod(REQUEST_METHOD, Request.class, this::acceptRequest);
+    methods.registerMethod(STATE_METHOD, Empty.class, _ -> cachedState);
+    Gauge.builder("kiloshard.backup.failing", () -> cachedState.error() == null ? 0 : 1)
+        .register(registry);
+    Gauge.builder("kiloshard.backup.point.age.seconds", this::computePointAge).register(registry);
+  }
+
+  /** Runs until this thread is interrupted. */
+  public void runAsLeader() {
+    try (var archiver = new ClusterArchiver(config, store, clusterState)) {
+      new PeriodicTask(POLL_INTERVAL, new Schedule(archiver)::runDueRound).run();
+    }
+  }
+
+  private double computePointAge() {
+    BackupState state = cachedState;
+    long sinceMillis =
+        state.lastPointMillis() > 0 ? state.lastPointMillis() : state.requestMillis();
+    return state.directory() == null
+        ? Double.NaN
+        : (System.currentTimeMillis() - sinceMillis) / 1e3;
+  }
+
+  private BackupState acceptRequest(Request request) {
+    if (request.directory() != null) {
+      try {
+        Archive.create(Path.of(request.directory()), config);
+      } catch (IOException e) {
+        throw new SqlException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, describeFailure(e));
+      }
+    }
+    store.createRecord(RECORD_PATH, BackupState.NONE);
+    return store.updateRecord(
+        RECORD_PATH, BackupState.class, state -> state.withRequest(request.directory()));
+  }
+
+  /** The message of a FileSystemException is often only the path. */
+  private static String describeFailure(Exception failure) {
+    return failure instanceof FileSystemException || failure.getMessage() == null
+        ? failure.toString()
+        : failure.getMessage();
+  }
+
+  /** The state of one term as leader. */
+  private final class Schedule {
+    private final ClusterArchiver archiver;
+    private long requestMillis;
+    private long nextRoundNanos;
+    private boolean isStopped = true;
+
+    Schedule(ClusterArchiver archiver) {
+      this.archiver = archiver;
+    }
+
+    void runDueRound() throws IOException, InterruptedException {
+      BackupState request = cachedState;
+      if (request.requestMillis() != requestMillis) {
+        archiver.close();
+        requestMillis = request.requestMillis();
+        isStopped = false;
+      } else if (isStopped || System.nanoTime() - nextRoundNanos < 0) {
+        return;
+      }
+      nextRoundNanos =
+          System.nanoTime()
+              + TimeUnit.MILLISECONDS.toNanos(config.getLong(Setting.BACKUP_POINT_INTERVAL_MILLIS));
+      if (request.directory() == null) {
+        archiver.dropSlots();
+        archiver.close();
+        isStopped = true;
+        return;
+      }
+      try {
+        Archive archive = Archive.openForCluster(Path.of(request.directory()), config);
+        Optional<RestorePoint> point = archiver.createPoint(archive, requestMillis);
+        recordResult(state -> point.map(state::withPoint).orElse(state.withError(null)));
+      } catch (IOException e) {
+        recordResult(state -> state.withError(describeFailure(e)));
+        throw e;
+      }
+    }
+
+    private void recordResult(UnaryOperator<BackupState> change) {
+      store.updateRecord(
+          RECORD_PATH,
+          BackupState.class,
+          state -> state.requestMillis() == requestMillis ? change.apply(state) : state);
+    }
+  }
+}

@@ -1,0 +1,155 @@
+package io.kiloshard.controller.backup;
+
+import io.kiloshard.controller.state.ClusterState;
+import io.kiloshard.controller.state.MovePlan;
+import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.routing.RoutingTable;
+import io.kiloshard.core.routing.ShardInfo;
+import io.kiloshard.metadata.MetadataStore;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** Creates the restore points of the whole cluster. Not thread-safe. */
+final class ClusterArchiver implements AutoCloseable {
+  private static final String ID_CEILINGS_PATH = "id-ceilings";
+
+  private record IdCeiling(long ceilingMillis) {}
+
+  private interface ShardStep<T> {
+    T run(ShardArchiver archiver) throws IOException, SQLException;
+  }
+
+  private final ClusterConfig config;
+  private final MetadataStore store;
+  private final ClusterState state;
+  private final Map<ShardInfo, ShardArchiver> archivers = new HashMap<>();
+
+  ClusterArchiver(ClusterConfig config, MetadataStore store, ClusterState state) {
+    this.config = config;
+    this.store = store;
+    this.state = state;
+  }
+
+  /** Archives the new WAL. Returns nothing while a shard is joining or has no base backup yet. */
+  Optional<RestorePoint> createPoint(Archive archive, long requestMillis)
+      throws IOException, InterruptedException {
+    updateArchivers(state.readFoundedTable());
+    boolean hasBases =
+        !runOnShards(archiver -> archiver.updateArchive(archive, requestMillis))
+            .containsValue(false);
+    // A move leaves the plan after the table shows its result.
+    MovePlan plan = state.readPlan();
+    RoutingTable routing = state.readTable();
+    if (!hasBases || !archivers.keySet().equals(Set.copyOf(routing.shards()))) {
+      return Optional.empty();
+    }
+    String name = "kiloshard-" + UUID.randomUUID();
+    Map<Integer, Long> endLsns = createShardPoints(name);
+    long timeMillis = System.currentTimeMillis() + 1;
+    MovePlan laterPlan = state.readPlan();
+    if (!state.readTable().shards().equals(routing.shards())) {
+      return Optional.empty();
+    }
+    var point =
+        new RestorePoint(
+            RestorePoint.FORMAT_VERSION,
+            name,
+            timeMillis,
+            routing,
+            plan.withMoves(laterPlan.targetsByBucket()),
+            readIdCeiling(),
+            runOnShards(
+                archiver ->
+                    archiver.archivePoint(
+                        Objects.requireNonNull(endLsns.get(archiver.getShard().id())))));
+    archive.writePoint(point);
+    return Optional.of(point);
+  }
+
+  /** Lets the shards remove their WAL. */
+  void dropSlots() throws IOException, InterruptedException {
+    updateArchivers(state.readFoundedTable());
+    runOnShards(
+        archiver -> {
+          archiver.getSource().dropSlot();
+          return true;
+        });
+  }
+
+  /** Ends all sessions and base backups. A later call starts new ones. */
+  @Override
+  public void close() {
+    archivers.values().forEach(ShardArchiver::close);
+    archivers.clear();
+  }
+
+  private Map<Integer, Long> createShardPoints(String name)
+      throws IOException, InterruptedException {
+    long pauseId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
+    // After a failure, the first commit that has waited long enough ends its shard's pause.
+    runOnShards(
+        archiver -> {
+          archiver.getSource().pauseCommits(pauseId);
+          return true;
+        });
+    return runOnShards(archiver -> archiver.getSource().createRestorePoint(name, pauseId));
+  }
+
+  private long readIdCeiling() {
+    return store.listRecords(ID_CEILINGS_PATH).stream()
+        .flatMap(name -> store.readRecord(ID_CEILINGS_PATH + "/" + name, IdCeiling.class).stream())
+        .mapToLong(stored -> stored.value().ceilingMillis())
+        .max()
+        .orElse(0);
+  }
+
+  private void updateArchivers(RoutingTable routing) {
+    for (ShardInfo shard : List.copyOf(archivers.keySet())) {
+      if (!routing.shards().contains(shard)) {
+        Objects.requireNonNull(archivers.remove(shard)).close();
+      }
+    }
+    for (ShardInfo shard : routing.shards()) {
+      if (shard.state() != ShardInfo.State.CREATING) {
+        archivers.computeIfAbsent(shard, _ -> new ShardArchiver(config, shard));
+      }
+    }
+  }
+
+  /** Runs {@code step} on all shards at once, and returns the results by shard ID. */
+  private <T> Map<Integer, T> runOnShards(ShardStep<T> step)
+      throws IOException, InterruptedException {
+    var futures = new HashMap<ShardArchiver, Future<T>>();
+    try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (ShardArchiver archiver : archivers.values()) {
+        futures.put(archiver, executor.submit(() -> step.run(archiver)));
+      }
+    }
+    var results = new HashMap<Integer, T>();
+    IOException failure = null;
+    for (var entry : futures.entrySet()) {
+      ShardInfo shard = entry.getKey().getShard();
+      try {
+        results.put(shard.id(), entry.getValue().get());
+      } catch (ExecutionException e) {
+        entry.getKey().disconnect();
+        failure = new IOException("cannot archive " + shard.name() + ": " + e.getCause());
+      }
+    }
+    if (failure != null) {
+      throw failure;
+    }
+    return results;
+  }
+}

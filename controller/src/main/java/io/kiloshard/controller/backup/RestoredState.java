@@ -1,0 +1,66 @@
+package io.kiloshard.controller.backup;
+
+import io.kiloshard.controller.state.ClusterState;
+import io.kiloshard.controller.state.MovePlan;
+import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.file.DurableFiles;
+import io.kiloshard.core.json.Json;
+import io.kiloshard.core.routing.RoutingTable;
+import io.kiloshard.core.routing.ShardInfo;
+import io.kiloshard.core.routing.ShardNode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
+/** The first routing table and move plan of a restored cluster, in each controller's directory. */
+public final class RestoredState {
+  private static final String FILE_NAME = "restore-point.json";
+
+  private RestoredState() {}
+
+  public static void writePoint(ClusterConfig config, String nodeName, RestorePoint point)
+      throws IOException {
+    Files.createDirectories(config.getNodeDirectory(nodeName));
+    DurableFiles.writeAtomically(getFile(config, nodeName), Json.encode(point));
+  }
+
+  public static boolean exists(ClusterConfig config, String nodeName) {
+    return Files.exists(getFile(config, nodeName));
+  }
+
+  /** Creates the records of a new or restored cluster, unless ZooKeeper has them. */
+  public static void createRecords(ClusterConfig config, String nodeName, ClusterState state) {
+    if (!exists(config, nodeName) || state.getCachedTable().isPresent()) {
+      state.createRecords(config.createInitialRoutingTable(), MovePlan.EMPTY);
+      return;
+    }
+    RestorePoint point;
+    try {
+      point = Json.decode(Files.readAllBytes(getFile(config, nodeName)), RestorePoint.class);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    RoutingTable table = point.routing();
+    for (ShardInfo shard : point.routing().shards()) {
+      List<ShardNode> nodes =
+          config.getShardNodes(shard.name()).stream().map(config::createShardNode).toList();
+      table =
+          table.withShard(
+              ShardInfo.createInitial(
+                      shard.id(), shard.name(), deriveIdentity(config, shard), nodes)
+                  .withState(shard.state()));
+    }
+    state.createRecords(table, point.plan());
+  }
+
+  /** Differs from the original's, so that neither cluster serves a disk of the other. */
+  public static String deriveIdentity(ClusterConfig config, ShardInfo shard) {
+    return config.deriveSecret("restored-shard:" + shard.identity()).substring(0, 32);
+  }
+
+  private static Path getFile(ClusterConfig config, String nodeName) {
+    return config.getNodeDirectory(nodeName).resolve(FILE_NAME);
+  }
+}
