@@ -3,8 +3,11 @@ package io.kiloshard.cli.node;
 import static io.kiloshard.core.config.ClusterConfig.DATABASE_NAME;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.catalog.GlobalUniqueKey;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.DatabaseLocale;
+import io.kiloshard.core.json.Json;
 import io.kiloshard.core.postgres.PostgresInstallation;
 import io.kiloshard.core.postgres.SuperuserConnections;
 import io.kiloshard.core.replication.Replication;
@@ -134,6 +137,7 @@ public final class LocaleConversion {
       }
     }
     checkSettled();
+    checkGlobalKeys();
     // Renaming waits for exiting backends, and fails if others remain.
     try {
       executeSql(
@@ -148,6 +152,35 @@ public final class LocaleConversion {
     restoreDump();
     executeSql(COPY_NAME, "ANALYZE");
     hasCopy = true;
+  }
+
+  /**
+   * The claims of a global unique key hold digests of its values, which a dump does not compute
+   * again.
+   */
+  private void checkGlobalKeys() throws SQLException {
+    String document =
+        queryValues(DATABASE_NAME, "SELECT document FROM kiloshard.catalog").getFirst();
+    List<String> names =
+        Json.decode(document.getBytes(UTF_8), Catalog.class).tables().stream()
+            .flatMap(table -> table.globalUniqueKeys().stream())
+            .filter(LocaleConversion::mayDependOnLocale)
+            .map(GlobalUniqueKey::name)
+            .toList();
+    if (!names.isEmpty()) {
+      throw new SQLException(
+          "drop the global unique indexes "
+              + names
+              + ", which may depend on the locale, and create them again afterwards");
+    }
+  }
+
+  private static boolean mayDependOnLocale(GlobalUniqueKey key) {
+    return key.predicate() != null
+        || key.isAssignedImplicitly()
+        || key.parts().stream()
+            .anyMatch(
+                part -> part.column() == null || !part.operandType().schema().equals("pg_catalog"));
   }
 
   private void restoreDump() throws IOException {

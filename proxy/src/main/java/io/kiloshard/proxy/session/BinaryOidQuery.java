@@ -100,12 +100,12 @@ record BinaryOidQuery(PreparedQuery source, List<Description.Field> fields, User
                   return loadMapping(unmappedOid.getAsInt(), result.commandTag())
                       .thenCompose(_ -> rewriteResult(result));
                 }
-                Result.Continuation rest = result.continuation();
+
                 return completedFuture(
                     new Result(
                         new RowBatch(data, 0, data.length, rows.rowCount()),
                         result.commandTag(),
-                        rest == null ? null : translateRest(rest)));
+                        Results.mapContinuation(result.continuation(), this::translateResult)));
               });
     }
 
@@ -128,25 +128,6 @@ record BinaryOidQuery(PreparedQuery source, List<Description.Field> fields, User
                   : SqlState.OUTCOME_UNKNOWN,
               "an anonymous record with a user-defined type is not supported in binary format across shards")
           .withHint("Cast the row to a named composite type, or its fields to text.");
-    }
-
-    private Result.Continuation translateRest(Result.Continuation rest) {
-      return new Result.Continuation() {
-        @Override
-        public CompletableFuture<Result> fetchNext() {
-          return rest.fetchNext().thenCompose(Translation.this::translateResult);
-        }
-
-        @Override
-        public CompletableFuture<Result> fetchNext(long maxRowCount) {
-          return rest.fetchNext(maxRowCount).thenCompose(Translation.this::translateResult);
-        }
-
-        @Override
-        public CompletableFuture<Void> close() {
-          return rest.close();
-        }
-      };
     }
   }
 }

@@ -33,7 +33,7 @@ final class CursorCommands {
                           new Description(statement.getParameterTypes(), null),
                           parameters -> declareCursor(session, declare, statement, parameters)));
       case Command.Fetch fetch ->
-          completedFuture(planFetch(portals.getPortal(fetch.name()), fetch));
+          completedFuture(planFetch(session, portals.getPortal(fetch.name()), fetch));
       case Command.Close(var name) ->
           LocalQuery.planAction(
               () ->
@@ -80,7 +80,7 @@ final class CursorCommands {
     }
   }
 
-  private static PreparedQuery planFetch(Portal portal, Command.Fetch command) {
+  private static PreparedQuery planFetch(Session session, Portal portal, Command.Fetch command) {
     if (!portal.isIdle()) {
       throw new SqlException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
@@ -101,15 +101,10 @@ final class CursorCommands {
     return new LocalQuery(
         new Description(new int[0], fields),
         parameters -> {
-          for (int index = 0; index < fields.size(); index++) {
-            if (parameters.getResultFormat(index)
-                != portal.getParameters().getResultFormat(index)) {
-              throw SqlException.unsupported(
-                  "FETCH cannot change the result format of a cursor",
-                  "Use DECLARE ... BINARY CURSOR for binary results.");
-            }
-          }
-          return portal.readRows(command.rowCount(), "FETCH");
+          var converter = new FormatConverter(session, fields, portal.getParameters(), parameters);
+          return converter.checkNeeded()
+              ? portal.readRows(command.rowCount(), "FETCH").thenCompose(converter::convertResult)
+              : portal.readRows(command.rowCount(), "FETCH");
         });
   }
 }

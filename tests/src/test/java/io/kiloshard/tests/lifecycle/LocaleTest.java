@@ -112,7 +112,18 @@ class LocaleTest {
     checkAnswers(0);
     checkLocaleOfAllNodes(new DatabaseLocale("C", "C", null, null));
     try (Connection connection = cluster.openConnection()) {
-      executeSql(connection, "DROP TABLE logins");
+      executeSql(
+          connection,
+          "DROP TABLE logins",
+          "CREATE UNIQUE INDEX folded_name ON people (lower(name))");
+    }
+
+    assertThat(cluster.tryCommand("locale", "set", "--icu-locale=en-US").errorOutput())
+        .contains("no shard was changed", "folded_name");
+
+    cluster.waitUntilReady();
+    try (Connection connection = cluster.openConnection()) {
+      executeSql(connection, "DROP INDEX folded_name");
     }
   }
 

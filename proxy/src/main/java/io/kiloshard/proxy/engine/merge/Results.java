@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Combines and consumes results that arrive in batches. Each method takes over its arguments. */
 public final class Results {
@@ -61,6 +62,30 @@ public final class Results {
           .withHint("Restrict the statement to fewer rows, or to one shard key.");
     }
     output.appendBatch(rows);
+  }
+
+  /** Returns a continuation that passes each batch of {@code source} through {@code mapper}. */
+  public static Result.@Nullable Continuation mapContinuation(
+      Result.@Nullable Continuation source, Function<Result, CompletableFuture<Result>> mapper) {
+    if (source == null) {
+      return null;
+    }
+    return new Result.Continuation() {
+      @Override
+      public CompletableFuture<Result> fetchNext() {
+        return source.fetchNext().thenCompose(mapper);
+      }
+
+      @Override
+      public CompletableFuture<Result> fetchNext(long maxRowCount) {
+        return source.fetchNext(maxRowCount).thenCompose(mapper);
+      }
+
+      @Override
+      public CompletableFuture<Void> close() {
+        return source.close();
+      }
+    };
   }
 
   /** Discards the remaining rows of every result. */
