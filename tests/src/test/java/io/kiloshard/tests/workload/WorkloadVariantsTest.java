@@ -33,9 +33,11 @@ class WorkloadVariantsTest {
       assertThat(runBench(cluster, "deep-page --page=300 --explain" + DATASET))
           .contains("Shards: 3");
 
-      for (Variant variant : List.of(Variant.HOT_STOCK)) {
+      for (Variant variant : List.of(Variant.HOT_STOCK, Variant.MARKETPLACE)) {
         String dataset = " --orders=20000 --variant=" + variant;
         runBench(cluster, "load --replace" + dataset);
+        assertThat(cluster.queryShards("SELECT count(*) > 0 FROM orders"))
+            .containsOnly(List.of("t"));
         assertThat(runBench(cluster, "run" + dataset + CLIENTS))
             .contains(" 0 errors, 0 wrong answers");
       }
