@@ -6,7 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
-import io.kiloshard.proxy.copy.CopyEngine;
+import io.kiloshard.proxy.engine.copy.CopyEngine;
 import io.kiloshard.proxy.index.IndexedWrite;
 import io.kiloshard.proxy.unique.UniqueLookup;
 import io.kiloshard.proxy.unique.UniqueWrite;

@@ -1,4 +1,4 @@
-package io.kiloshard.proxy.copy;
+package io.kiloshard.proxy.engine.copy;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 

@@ -1,4 +1,4 @@
-package io.kiloshard.proxy.copy;
+package io.kiloshard.proxy.engine.copy;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -15,10 +15,10 @@ import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.pgwire.value.ShardKeys;
-import io.kiloshard.proxy.copy.CopyReader.Batch;
 import io.kiloshard.proxy.engine.QueryContext;
 import io.kiloshard.proxy.engine.RowRouter;
 import io.kiloshard.proxy.engine.RowsByBucket;
+import io.kiloshard.proxy.engine.copy.CopyReader.Batch;
 import io.kiloshard.proxy.index.EntryStore;
 import io.kiloshard.proxy.routing.ShardGateway;
 import io.kiloshard.proxy.transport.Futures;

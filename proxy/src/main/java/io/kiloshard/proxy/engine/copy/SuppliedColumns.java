@@ -1,4 +1,4 @@
-package io.kiloshard.proxy.copy;
+package io.kiloshard.proxy.engine.copy;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.CompletableFuture.completedFuture;

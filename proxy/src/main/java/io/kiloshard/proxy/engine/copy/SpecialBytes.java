@@ -1,4 +1,4 @@
-package io.kiloshard.proxy.copy;
+package io.kiloshard.proxy.engine.copy;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;

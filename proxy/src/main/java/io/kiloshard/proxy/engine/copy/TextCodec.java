@@ -1,4 +1,4 @@
-package io.kiloshard.proxy.copy;
+package io.kiloshard.proxy.engine.copy;
 
 import io.kiloshard.sql.copy.CopyOptions;
 import io.netty.buffer.ByteBuf;
