@@ -17,6 +17,7 @@ import io.kiloshard.proxy.ddl.DdlEngine;
 import io.kiloshard.proxy.ddl.MembershipService;
 import io.kiloshard.proxy.engine.QueryEngine;
 import io.kiloshard.proxy.frontend.SqlListener;
+import io.kiloshard.proxy.index.IndexService;
 import io.kiloshard.proxy.session.SessionServices;
 import io.kiloshard.proxy.session.setting.SettingResolver;
 import io.kiloshard.proxy.transport.ClusterView;
@@ -54,6 +55,7 @@ public final class ProxyServer implements AutoCloseable {
     controlClient = new ControlClient(security);
     var methods = new ControlMethods();
     MembershipService.registerMethods(methods, config, shardClient);
+    IndexService.registerMethods(methods, new OwnerSession(config, shardClient));
     listener =
         new SqlListener(
             config, node, group, services::get, metrics.getRegistry(), methods, controlClient);

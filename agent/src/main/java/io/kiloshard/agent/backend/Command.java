@@ -8,6 +8,7 @@ import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.ShardStatement.Access;
+import io.kiloshard.core.shard.WriteScope;
 import io.netty.buffer.ByteBuf;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -86,7 +87,7 @@ public final class Command {
 
   public Command withPortal(int newPortalId, int newRowLimit) {
     portalId = newPortalId;
-    rowLimit = newRowLimit;
+    rowLimit = hasOnlyPartitionColumns() ? 0 : newRowLimit;
     return this;
   }
 
@@ -126,7 +127,18 @@ public final class Command {
     return overflowed;
   }
 
+  /**
+   * The page cache needs such rows only if they are few, and the client needs only the command tag.
+   */
+  private boolean hasOnlyPartitionColumns() {
+    WriteScope scope = statement == null ? null : statement.writeScope();
+    return scope != null && !scope.returnsRows() && !scope.partitionColumns().isEmpty();
+  }
+
   void appendRows(ByteBuf source, int index, int length, int count) {
+    if (rowCount >= WriteScope.MAX_LISTED_ROWS && hasOnlyPartitionColumns()) {
+      return;
+    }
     if (overflowed || length > byteLimit - rowDataLength) {
       markOverflowed();
       return;

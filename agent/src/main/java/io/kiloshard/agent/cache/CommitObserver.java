@@ -66,7 +66,12 @@ public final class CommitObserver {
       BiConsumer<Execute, Consumer<ShardReply>> executor) {
     Access access = request.call().statement().access();
     if (access == Access.TRANSACTION_CONTROL) {
-      executor.accept(request, replySink);
+      executor.accept(
+          request,
+          reply -> {
+            observeSavepointCommand(request, reply);
+            replySink.accept(reply);
+          });
       return;
     }
     if (access == Access.READ) {
@@ -77,7 +82,12 @@ public final class CommitObserver {
       executor.accept(request, reply -> publisher.sendAfterDelivery(buckets, reply, replySink));
       return;
     }
-    RowCaptures.CapturingWrite capturing = cache.captures.extendWrite(request);
+    ObservedTransaction transaction = findTransaction(request);
+    // The transaction's own DDL may have removed the captured columns.
+    RowCaptures.CapturingWrite capturing =
+        transaction != null && transaction.changesCatalog
+            ? null
+            : cache.captures.extendWrite(request);
     var write =
         new ObservedWrite(
             request,
@@ -139,10 +149,17 @@ public final class CommitObserver {
     markPending(id, _ -> true);
   }
 
-  /** Must be called once the transaction is neither open nor prepared, before that is reported. */
-  public void endTransaction(TransactionId id) {
+  /**
+   * Must be called once the transaction is neither open nor prepared, before that is reported.
+   *
+   * @param isCommitted false if it has rolled back or its outcome is unknown
+   */
+  public void endTransaction(TransactionId id, boolean isCommitted) {
     ObservedTransaction transaction = transactions.remove(id);
     if (transaction != null) {
+      if (!isCommitted) {
+        transaction.discardRows();
+      }
       if (transaction.changesAnyTable) {
         invalidateShard();
       }
@@ -160,6 +177,19 @@ public final class CommitObserver {
   /** Returns a sink that delays its reply until all caches have the writes of the transaction. */
   public Consumer<ShardReply> delayEndReply(TransactionId id, Consumer<ShardReply> replySink) {
     return reply -> publisher.runAfterTransactionDelivery(id, () -> replySink.accept(reply));
+  }
+
+  private @Nullable ObservedTransaction findTransaction(Execute request) {
+    return request.transaction() == null ? null : transactions.get(request.transaction().id());
+  }
+
+  private void observeSavepointCommand(Execute request, ShardReply reply) {
+    ObservedTransaction transaction = findTransaction(request);
+    if (transaction != null
+        && !(reply instanceof ShardReply.Completed completed
+            && !completed.commandTag().equals("ROLLBACK"))) {
+      transaction.discardRows();
+    }
   }
 
   private ObservedTransaction getTransaction(TransactionId id) {

@@ -44,6 +44,12 @@ final class ObservedTransaction {
     return isSpannedTable == null && (changesAnyTable || !changes.isEmpty());
   }
 
+  /** Makes the changes so far only invalidate, since they may have been rolled back. */
+  void discardRows() {
+    changes.replaceAll(
+        change -> new Change(change.write(), change.table(), change.partitionHash(), null));
+  }
+
   void addChange(Change change) {
     changesAnyTable |= change.table() == null;
     if (changesAnyTable || changes.size() == MAX_CHANGE_COUNT) {

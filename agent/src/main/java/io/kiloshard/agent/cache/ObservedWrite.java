@@ -14,7 +14,9 @@ import io.kiloshard.core.shard.WrittenRow;
 import io.kiloshard.pgwire.value.DataRows;
 import io.kiloshard.pgwire.value.PartitionHashes;
 import io.kiloshard.pgwire.value.RowBatchBuilder;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  */
 record ObservedWrite(
     Execute request, @Nullable RowFormat format, long startTime, long startSchemaVersion) {
+  private static final Set<String> NO_CHANGE_TAGS = Set.of("UPDATE 0", "DELETE 0");
+
   /**
    * Rows that the write has changed.
    *
@@ -52,11 +56,22 @@ record ObservedWrite(
       return reply;
     }
     WriteScope scope = request.call().statement().writeScope();
-    if (scope == null
-        || scope.partitionColumns().isEmpty()
-        || !(reply instanceof Completed completed)) {
+    if (scope == null || !(reply instanceof Completed completed)) {
       extractTables(sink);
       return reply;
+    }
+    if (scope.partitionColumns().isEmpty()) {
+      // A scope has one table for each write in the statement, so this tag is that of the only one.
+      if (scope.tables().size() != 1 || !NO_CHANGE_TAGS.contains(completed.commandTag())) {
+        extractTables(sink);
+      }
+      return reply;
+    }
+    if (!scope.returnsRows()
+        && completed.rows().rowCount() >= WriteScope.MAX_LISTED_ROWS
+        && !completed.commandTag().endsWith(" " + WriteScope.MAX_LISTED_ROWS)) {
+      extractTables(sink);
+      return replaceRows(completed, RowBatch.EMPTY);
     }
     if (completed.portalId() != 0) {
       // Later batches would keep the additional columns. An inexact comparison can cause this.
@@ -66,9 +81,18 @@ record ObservedWrite(
               SqlState.PROGRAM_LIMIT_EXCEEDED,
               "a write by unique key matched more than " + WriteScope.MAX_LISTED_ROWS + " rows"));
     }
-    RowBatch visibleRows = extractPartitions(scope, completed.rows(), captures, sink);
+    return replaceRows(completed, extractPartitions(scope, completed.rows(), captures, sink));
+  }
+
+  private static Completed replaceRows(Completed reply, RowBatch rows) {
     return new Completed(
-        visibleRows, completed.commandTag(), 0, completed.notices(), completed.commitCounter());
+        rows,
+        reply.commandTag(),
+        0,
+        reply.notices(),
+        reply.commitCounter(),
+        reply.timestamp(),
+        reply.quietNanos());
   }
 
   /** Returns null if the write may change any table. */
@@ -106,11 +130,18 @@ record ObservedWrite(
       }
       for (int index = 0; index < scope.partitionColumns().size(); index++) {
         byte[] value = DataRows.copyValue(data, offset, visibleCount + index);
+        WriteScope.PartitionColumn column = scope.partitionColumns().get(index);
+        int newValueIndex = scope.partitionColumns().indexOf(column);
+        if (newValueIndex < index && value == null) {
+          extractTables(sink);
+        }
         // No equality selects a row by NULL.
-        if (value == null) {
+        if (value == null
+            || newValueIndex < index
+                && Arrays.equals(
+                    value, DataRows.copyValue(data, offset, visibleCount + newValueIndex))) {
           continue;
         }
-        WriteScope.PartitionColumn column = scope.partitionColumns().get(index);
         long hash = PartitionHashes.hashValue(column, column.typeOid(), true, value).orElseThrow();
         WrittenRow row =
             format != null

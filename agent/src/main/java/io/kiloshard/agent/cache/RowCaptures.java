@@ -72,7 +72,7 @@ final class RowCaptures {
   @Nullable CapturingWrite extendWrite(Execute request) {
     ShardCall call = request.call();
     WriteScope scope = call.statement().writeScope();
-    if (scope == null || scope.target() == null || request.transaction() != null) {
+    if (scope == null || scope.target() == null) {
       return null;
     }
     Capture capture = captures.get(new Key(scope.tables().getFirst(), request.settings()));

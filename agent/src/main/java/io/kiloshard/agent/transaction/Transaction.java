@@ -280,7 +280,7 @@ public final class Transaction {
                   .thenAccept(
                       reply -> {
                         if (!(reply instanceof Completed)) {
-                          markEnded();
+                          markEnded(/* isCommitted= */ false);
                         }
                         request.completeWithReply(
                             ForeignKeyErrors.translateReply(reply, shard, ticket));
@@ -524,7 +524,9 @@ public final class Transaction {
     shard.restartOnFailure(
         lastStep.thenAccept(
             reply -> {
-              markEnded();
+              markEnded(
+                  reply instanceof Completed completed
+                      && completed.commandTag().startsWith("COMMIT"));
               request.completeWithReply(ForeignKeyErrors.translateReply(reply, shard, ticket));
               commit.finish();
             }));
@@ -538,10 +540,10 @@ public final class Transaction {
     return fence;
   }
 
-  private void markEnded() {
+  private void markEnded(boolean isCommitted) {
     if (state != State.ENDED) {
       state = State.ENDED;
-      shard.writes().endTransaction(id);
+      shard.writes().endTransaction(id, isCommitted);
       endListener.accept(this);
       if (ticket != null) {
         ticket.release();

@@ -40,7 +40,7 @@ class PageIsolationTest {
   }
 
   private static void runSimulation(PageSimulation simulation, Runnable faultInjector) {
-    var isolation = new IsolationSimulation(simulation);
+    var isolation = new PageIsolationSimulation(simulation);
     for (int step = 0; step < 3_000 || isolation.acceptedPageCount == 0 && step < 30_000; step++) {
       isolation.runRandomStep();
       faultInjector.run();

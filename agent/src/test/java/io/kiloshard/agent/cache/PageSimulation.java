@@ -212,7 +212,7 @@ class PageSimulation implements PageSource {
     Consumer<ShardReply> acknowledge = _ -> keysInFlight.remove(Long.valueOf(key));
     Runnable endTransaction =
         () -> {
-          observer.endTransaction(transaction.id());
+          observer.endTransaction(transaction.id(), true);
           observer
               .delayEndReply(transaction.id(), acknowledge)
               .accept(createReply(List.of(), false));
@@ -274,7 +274,7 @@ class PageSimulation implements PageSource {
   void commitUnknownWrite(int shardId) {
     var id = new TransactionId(1, 0);
     observers.get(shardId).inheritTransaction(id);
-    observers.get(shardId).endTransaction(id);
+    observers.get(shardId).endTransaction(id, true);
   }
 
   private void scheduleCommit(BucketSet buckets, Long key, Long value, Runnable observeCommit) {

@@ -311,7 +311,7 @@ class SharedPageServiceTest {
     simulation.resumeConnections();
     simulation.runAllEvents();
     assertThat(simulation.pendingReadCount).isOne();
-    observer.endTransaction(transaction.id());
+    observer.endTransaction(transaction.id(), true);
     simulation.runAllEvents();
     assertThat(simulation.pendingReadCount).isZero();
   }

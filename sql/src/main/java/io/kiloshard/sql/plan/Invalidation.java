@@ -3,6 +3,7 @@ package io.kiloshard.sql.plan;
 import static java.util.stream.Collectors.joining;
 
 import io.kiloshard.core.catalog.Column;
+import io.kiloshard.core.catalog.Index;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TypeOids;
@@ -24,7 +25,9 @@ import io.kiloshard.sql.syntax.Modification;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,26 +71,49 @@ public record Invalidation(
             ? analysis.root().findWrittenTable()
             : null;
     List<Column> columns = table == null ? List.of() : listPartitionColumns(table);
-    if (tableScope == null
-        || table == null
-        || columns.isEmpty()
-        || !canListPartitions(analysis.root(), table, columns, description.parameterTypes())) {
-      return new Invalidation(
-          tableScope, "", 0, new EffectAnalyzer(analysis).findStatementEffects());
+    Effects effects = new EffectAnalyzer(analysis).findStatementEffects();
+    if (tableScope == null || table == null || columns.isEmpty()) {
+      return new Invalidation(tableScope, "", 0, effects);
     }
+    Block write = analysis.root();
     int visibleColumnCount = description.fields() == null ? 0 : description.fields().size();
-    String qualifier = analysis.root().getSources().getFirst().getQualifier();
-    return new Invalidation(
+    Index uniqueKey = findFixedKey(write, table, description.parameterTypes());
+    List<String> assignedColumns =
+        write.getStatement().getAssignments().stream()
+            .flatMap(assignment -> assignment.columns().stream())
+            .toList();
+    List<Column> assignedPartitions =
+        columns.stream().filter(column -> assignedColumns.contains(column.name())).toList();
+    boolean hasFewRows = uniqueKey != null || hasFewValues(write);
+    // The agent discards excess rows, unless the client wants them.
+    boolean isFiltered =
+        visibleColumnCount == 0
+            && write.getStatement() instanceof Modification modification
+            && modification.where() != null;
+    if (uniqueKey == null && !assignedPartitions.isEmpty() || !hasFewRows && !isFiltered) {
+      return new Invalidation(tableScope, "", 0, effects);
+    }
+    String qualifier = write.getSources().getFirst().getQualifier();
+    boolean isDelete = write.getStatement() instanceof Modification && assignedColumns.isEmpty();
+    var scope =
         new WriteScope(
             tableScope.tables(),
-            columns.stream().map(column -> describeColumn(table, column)).toList(),
+            Stream.concat(columns.stream(), assignedPartitions.stream())
+                .map(column -> PartitionColumn.of(table, column))
+                .toList(),
             visibleColumnCount > 0,
-            describeTarget(analysis.root(), qualifier)),
-        columns.stream()
-            .map(column -> qualifier + '.' + SqlText.quoteIdentifier(column.name()))
-            .collect(joining(", ", visibleColumnCount > 0 ? ", " : " RETURNING ", "")),
-        visibleColumnCount,
-        new EffectAnalyzer(analysis).findStatementEffects());
+            isDelete || !hasFewRows ? null : new WriteScope.Target(qualifier, assignedColumns));
+    String suffix =
+        Stream.concat(
+                columns.stream()
+                    .map(column -> qualifier + '.' + SqlText.quoteIdentifier(column.name())),
+                assignedPartitions.stream()
+                    .map(
+                        column ->
+                            formatPreviousValue(
+                                table, Objects.requireNonNull(uniqueKey), qualifier, column)))
+            .collect(joining(", ", visibleColumnCount > 0 ? ", " : " RETURNING ", ""));
+    return new Invalidation(scope, suffix, visibleColumnCount, effects);
   }
 
   /** Creates the statement for {@code sql}, which must not end with a semicolon or a comment. */
@@ -122,17 +148,21 @@ public record Invalidation(
         .toList();
   }
 
-  public static PartitionColumn describeColumn(Table table, Column column) {
-    return new PartitionColumn((table.name() + "." + column.name()).hashCode(), column.typeOid());
-  }
-
-  private static WriteScope.@Nullable Target describeTarget(Block write, String qualifier) {
-    List<String> assignedColumns =
-        write.getStatement().getAssignments().stream()
-            .flatMap(assignment -> assignment.columns().stream())
-            .toList();
-    boolean isDelete = write.getStatement() instanceof Modification && assignedColumns.isEmpty();
-    return isDelete ? null : new WriteScope.Target(qualifier, assignedColumns);
+  /**
+   * A subquery reads the statement's snapshot. That version of the row precedes the new one only if
+   * this transaction has replaced it, and not a concurrent one.
+   */
+  private static String formatPreviousValue(
+      Table table, Index key, String qualifier, Column column) {
+    return "(SELECT kiloshard_old.%s FROM %s kiloshard_old WHERE kiloshard_old.xmax = %s.xmin%s)"
+        .formatted(
+            SqlText.quoteIdentifier(column.name()),
+            table.name().toSql(),
+            qualifier,
+            key.getColumnNames().stream()
+                .map(SqlText::quoteIdentifier)
+                .map(name -> " AND kiloshard_old.%1$s = %2$s.%1$s".formatted(name, qualifier))
+                .collect(joining()));
   }
 
   /** Many integers can equal one floating-point value. */
@@ -146,23 +176,20 @@ public record Invalidation(
     };
   }
 
-  /** RETURNING has only a row's new values, and must stay small. */
-  private static boolean canListPartitions(
-      Block write, Table table, List<Column> columns, int[] parameterTypes) {
-    if (write.getStatement().getAssignments().stream()
-        .anyMatch(
-            assignment ->
-                columns.stream()
-                    .anyMatch(column -> assignment.columns().contains(column.name())))) {
-      return false;
-    }
-    if (write.getStatement() instanceof Insert insert) {
-      var rows = InsertDefaults.findValuesRows(insert);
-      return rows != null && rows.size() <= WriteScope.MAX_LISTED_ROWS;
-    }
-    var modification = (Modification) write.getStatement();
-    if (modification.where() == null || !modification.from().isEmpty()) {
-      return false;
+  private static boolean hasFewValues(Block write) {
+    var rows =
+        write.getStatement() instanceof Insert insert
+            ? InsertDefaults.findValuesRows(insert)
+            : null;
+    return rows != null && rows.size() <= WriteScope.MAX_LISTED_ROWS;
+  }
+
+  /** Returns a unique index whose columns an UPDATE or DELETE compares with single values. */
+  private static @Nullable Index findFixedKey(Block write, Table table, int[] parameterTypes) {
+    if (!(write.getStatement() instanceof Modification modification)
+        || modification.where() == null
+        || !modification.from().isEmpty()) {
+      return null;
     }
     var fixedColumns = new HashSet<String>();
     for (Expression conjunct :
@@ -176,6 +203,8 @@ public record Invalidation(
       }
     }
     return table.indexes().stream()
-        .anyMatch(index -> index.unique() && fixedColumns.containsAll(index.getColumnNames()));
+        .filter(index -> index.unique() && fixedColumns.containsAll(index.getColumnNames()))
+        .findFirst()
+        .orElse(null);
   }
 }

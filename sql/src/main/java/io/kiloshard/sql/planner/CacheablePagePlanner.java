@@ -9,6 +9,7 @@ import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.shard.PageQuery;
 import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.core.shard.WriteScope;
 import io.kiloshard.sql.analysis.Analysis;
 import io.kiloshard.sql.analysis.Block;
 import io.kiloshard.sql.analysis.Comparison;
@@ -136,7 +137,7 @@ public final class CacheablePagePlanner {
         prefix,
         columns.stream().skip(block.getOutputs().size()).map(Column::name).toList(),
         partitionColumn.name(),
-        Invalidation.describeColumn(table, partitionColumn),
+        WriteScope.PartitionColumn.of(table, partitionColumn),
         partitionValue,
         cursor,
         includesCursor,

@@ -2,6 +2,7 @@ package io.kiloshard.tests.paging;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kiloshard.tests.harness.CommandResult;
 import io.kiloshard.tests.harness.MirroredSchema;
 import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
@@ -108,6 +109,7 @@ class GlobalIndexTest {
             "REINDEX INDEX CONCURRENTLY online.by_kind",
             "REINDEX INDEX CONCURRENTLY online.by_kind");
 
+        
       } finally {
         isWriting.set(false);
       }
@@ -132,14 +134,14 @@ class GlobalIndexTest {
 
   @Test
   void repeatableReadNeverGetsAPageWithoutItsOwnRow() throws SQLException {
-    // The row and its entry share a bucket, so the index lookup alone would stay on one shard.
+    // The entry commits after the transaction has taken its snapshot.
     Sql.executeSql(
         connection,
         "BEGIN ISOLATION LEVEL REPEATABLE READ",
         "SELECT FROM orders WHERE id = 9000",
         "INSERT INTO orders VALUES (9000, 9000)");
 
-    Sql.assertSqlState("0A000", connection, PAGE.formatted("merchant = 9000", 5));
+    assertThat(Sql.queryRows(connection, PAGE.formatted("merchant = 9000", 5))).hasSize(1);
     Sql.executeSql(connection, "ROLLBACK");
   }
 
@@ -169,6 +171,8 @@ class GlobalIndexTest {
       Sql.assertSqlState("0A000", connection, sql);
     }
   }
+
+  
 
   private List<String> listEntryTables(String schemaName) throws SQLException {
     return cluster

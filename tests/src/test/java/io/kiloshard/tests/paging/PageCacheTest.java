@@ -14,6 +14,8 @@ import java.time.OffsetDateTime;
 import java.util.List;
 import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
@@ -75,6 +77,12 @@ class PageCacheTest {
         "UPDATE orders SET note = 'buyer' WHERE buyer = 2",
         "UPDATE orders SET note = 'scatter' WHERE id IN (6, 7)",
         "WITH changed AS (UPDATE orders SET note = 'with' WHERE buyer = 8 AND id = 8) SELECT 1",
+        "UPDATE orders SET merchant = 1 WHERE buyer = 14 AND id = 14",
+        "UPDATE orders SET merchant = NULL WHERE buyer = 15 AND id = 15; UPDATE orders SET merchant = 0 WHERE buyer = 15 AND id = 15",
+        "UPDATE orders SET merchant = 7, id = -50 WHERE buyer = 16 AND id = 16",
+        "INSERT INTO orders SELECT 200, -1000 - n, n / 900, '2000-01-01Z' FROM generate_series(1, 999) n; UPDATE orders SET at = '2031-01-01Z' WHERE buyer = 200; DELETE FROM orders WHERE buyer = 200 AND id > -1995",
+        "BEGIN; UPDATE orders SET note = 'kept' WHERE buyer = 1 AND id = 1; SAVEPOINT s; UPDATE orders SET note = 'undone' WHERE buyer = 2 AND id = 2; ROLLBACK TO s; COMMIT",
+        "BEGIN; INSERT INTO orders VALUES (1, -60, 1, '2032-01-01Z'); ROLLBACK",
         "DELETE FROM orders WHERE buyer = 9 AND id = 9",
         "DELETE FROM buyers WHERE buyer = 10; INSERT INTO buyers VALUES (10)",
         "BEGIN; DELETE FROM orders WHERE buyer = 11 AND id = 11; DELETE FROM orders WHERE buyer = 12 AND id = 12; DELETE FROM orders WHERE buyer = 13 AND id = 13; COMMIT",
@@ -94,6 +102,9 @@ class PageCacheTest {
         "CREATE TABLE other (id int PRIMARY KEY) WITH (shard_key = 'id'); DROP TABLE other",
         "ALTER TABLE accounts ADD balance int",
         "CREATE INDEX ON accounts (id)",
+        "CREATE VIEW recent AS SELECT * FROM orders; COMMENT ON TABLE orders IS 'x'; DROP VIEW recent",
+        "CREATE SEQUENCE numbers; ALTER SEQUENCE numbers INCREMENT 2; DROP SEQUENCE numbers",
+        "TRUNCATE accounts",
         "VACUUM ANALYZE orders"
       })
   void pagesStayCachedAcrossUnrelatedSchemaChanges(String change) throws SQLException {
@@ -114,6 +125,7 @@ class PageCacheTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
+        "LOCK pages.orders",
         "TRUNCATE pages.orders",
         "TRUNCATE pages.buyers CASCADE",
         "ALTER TABLE pages.orders RENAME TO renamed",
@@ -297,6 +309,69 @@ class PageCacheTest {
         schema.assertSameRows(query);
       }
     }
+    schema.executeOnBoth(
+        "BEGIN",
+        "INSERT INTO posts VALUES (-5, 'Aa', -5, 0)",
+        "INSERT INTO accounts SELECT generate_series(100, 120)",
+        "COMMIT");
+    assertThat(Sql.countRowsFromShards(schema.getClusterConnection(), page)).isZero();
+    schema.assertSameRows(page);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE orders SET note = 'other' WHERE buyer = 20 AND merchant = 0",
+        "UPDATE orders SET merchant = 0, note = 'all columns' WHERE buyer = 22 AND id = 22",
+        "UPDATE orders SET merchant = 2 WHERE buyer = 24 AND id = 24",
+        "DELETE FROM orders WHERE note = 'absent'"
+      })
+  void pagesStayCachedAcrossWritesToOtherPartitions(String write) throws SQLException {
+    warmCache();
+    schema.executeOnBoth(write);
+    assertThat(countRowsFromShards(FIRST_PAGE)).isZero();
+    assertPagesAreCurrent();
+  }
+
+  @Test
+  void writeOfManyRowsKeepsItsRowCount() throws SQLException, IOException {
+    schema.executeOnBoth(
+        "INSERT INTO orders SELECT 199, -5000 - n, 1, '2000-01-01Z' FROM generate_series(1, 9000) n");
+    for (String begin : List.of("SELECT 1", "BEGIN")) {
+      warmCache();
+      schema.executeOnBoth(begin);
+      schema.assertSameOutcome(
+          begin,
+          database ->
+              Sql.executeUpdate(
+                  database, "UPDATE orders SET at = at + interval '40 years' WHERE buyer = 199"));
+      schema.executeOnBoth("COMMIT");
+      assertPagesAreCurrent();
+    }
+    schema.executeOnBoth("DELETE FROM orders WHERE buyer = 199");
+  }
+
+  @Test
+  void updateThatWaitedForAnotherInvalidatesThePartitionBetweenThem() throws Exception {
+    String update = "UPDATE pages.orders SET merchant = %d WHERE buyer = 1 AND id = -70";
+    String page = PAGE.formatted("merchant = 71");
+    Sql.executeSql(reader, "INSERT INTO pages.orders VALUES (1, -70, 70)");
+    try (Connection first = cluster.openConnection();
+        Connection second = cluster.openConnection();
+        var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      Sql.executeSql(first, "BEGIN", update.formatted(71));
+      Sql.executeSql(second, "BEGIN");
+      Future<Integer> blocked =
+          executor.submit(() -> Sql.executeUpdate(second, update.formatted(72)));
+      Polling.waitUntil(
+          "the second update waits",
+          () -> !cluster.queryShards("SELECT 1 FROM pg_locks WHERE NOT granted").isEmpty());
+      Sql.executeSql(first, "COMMIT");
+      assertThat(blocked.get()).isOne();
+      assertThat(Sql.queryRows(reader, page)).hasSize(1);
+      Sql.executeSql(second, "COMMIT");
+      assertThat(Sql.queryRows(reader, page)).isEmpty();
+    }
   }
 
   @Test
@@ -409,6 +484,18 @@ class PageCacheTest {
       assertSameRows(FIRST_PAGE + " OFFSET 2500");
     } while (!moves.isDone());
     moves.join();
+  }
+
+  @Test
+  void pagesShowWholeTransactionsWhileABucketMoves() throws Exception {
+    int bucket = (int) Sql.queryLong(reader, "SELECT kiloshard.get_bucket(2)");
+    new PageTransfers(cluster, "pages.balances", "")
+        .checkPages(
+            100,
+            () -> {
+              moveBucket(bucket, (bucket + 1) % 4);
+              moveBucket(bucket, bucket % 4);
+            });
   }
 
   private void moveBucket(int bucket, int shardIndex) {

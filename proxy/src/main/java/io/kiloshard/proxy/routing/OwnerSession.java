@@ -1,4 +1,4 @@
-package io.kiloshard.proxy.ddl;
+package io.kiloshard.proxy.routing;
 
 import io.kiloshard.core.config.AccessLevel;
 import io.kiloshard.core.config.ClusterConfig;

@@ -22,7 +22,7 @@ import java.util.stream.Collectors;
  * would accept is atomic, and at least as new as every earlier read. Keys 0 and 3 are written
  * together by two-phase commit, and key 6 in autocommit.
  */
-final class IsolationSimulation {
+final class PageIsolationSimulation {
   private static final List<Long> PAIRED_KEYS = List.of(0L, 3L);
   private static final long SINGLE_KEY = 6;
 
@@ -37,7 +37,7 @@ final class IsolationSimulation {
   private boolean isDecided;
   int acceptedPageCount;
 
-  IsolationSimulation(PageSimulation simulation) {
+  PageIsolationSimulation(PageSimulation simulation) {
     this.simulation = simulation;
     simulation.queryFence = this::passFences;
     for (long key = 0; key <= SINGLE_KEY; key += PageSimulation.PARTITION_COUNT) {
@@ -107,7 +107,7 @@ final class IsolationSimulation {
   }
 
   private void endPart(TransactionId id, int shardId, List<Long> keys) {
-    simulation.observers.get(shardId).endTransaction(id);
+    simulation.observers.get(shardId).endTransaction(id, true);
     keys.forEach(key -> simulation.runningWrites.remove(getBuckets(key)));
     Fence fence =
         fences.stream().filter(other -> other.shardId() == shardId).findAny().orElseThrow();
