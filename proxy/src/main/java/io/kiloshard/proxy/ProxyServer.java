@@ -18,6 +18,7 @@ import io.kiloshard.proxy.ddl.MembershipService;
 import io.kiloshard.proxy.engine.QueryEngine;
 import io.kiloshard.proxy.frontend.SqlListener;
 import io.kiloshard.proxy.index.IndexService;
+import io.kiloshard.proxy.routing.OwnerSession;
 import io.kiloshard.proxy.session.SessionServices;
 import io.kiloshard.proxy.session.setting.SettingResolver;
 import io.kiloshard.proxy.transport.ClusterView;

@@ -34,6 +34,7 @@ import picocli.CommandLine.ScopeType;
       BackupCommand.class,
       NodeCommand.class,
       QueryCommand.class,
+      IndexCommand.class,
       MetadataCommand.class,
       LocaleCommand.class,
       RunCommand.class,

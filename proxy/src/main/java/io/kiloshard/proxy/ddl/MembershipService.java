@@ -10,6 +10,7 @@ import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.WriteScope;
+import io.kiloshard.proxy.routing.OwnerSession;
 import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.proxy.transport.ShardClient;
 import java.util.List;

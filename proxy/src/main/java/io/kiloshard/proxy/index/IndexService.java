@@ -4,7 +4,7 @@ import io.kiloshard.core.catalog.IndexVerification;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.StaleCatalogException;
 import io.kiloshard.core.rpc.ControlMethods;
-import io.kiloshard.proxy.gateway.OwnerSession;
+import io.kiloshard.proxy.routing.OwnerSession;
 import java.util.concurrent.CompletionException;
 
 /** Serves the control requests about global indexes. */

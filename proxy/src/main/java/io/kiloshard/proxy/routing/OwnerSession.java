@@ -6,7 +6,6 @@ import io.kiloshard.core.config.UserConfig;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.SessionSettings;
-import io.kiloshard.proxy.routing.SessionGateway;
 import io.kiloshard.proxy.transport.ShardClient;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

@@ -109,7 +109,8 @@ class GlobalIndexTest {
             "REINDEX INDEX CONCURRENTLY online.by_kind",
             "REINDEX INDEX CONCURRENTLY online.by_kind");
 
-        
+        assertThat(cluster.runCommand("index", "verify", "online.by_kind"))
+            .contains("is consistent");
       } finally {
         isWriting.set(false);
       }
@@ -172,7 +173,28 @@ class GlobalIndexTest {
     }
   }
 
-  
+  @Test
+  void verifyReportsMissingAndOrphanedEntries() throws SQLException {
+    Sql.executeSql(
+        connection,
+        "CREATE SCHEMA damaged",
+        "CREATE TABLE damaged.notes (id int PRIMARY KEY, topic text NOT NULL) WITH (shard_key = 'id')",
+        "CREATE INDEX by_topic ON damaged.notes (topic, id) WITH (global = true)",
+        "INSERT INTO damaged.notes SELECT n, ' \"a\\\\, ' || n % 9 FROM generate_series(1, 500) n",
+        "DELETE FROM damaged.notes WHERE id <= 3");
+    assertThat(cluster.runCommand("index", "verify", "By_Topic"))
+        .contains(
+            "consistent: 497 rows, 500 entries, 0 rows without an entry, 3 entries without a row");
+    cluster.queryShards(
+        "DELETE FROM damaged."
+            + listEntryTables("damaged").getFirst()
+            + " WHERE key_1 = 77 RETURNING 1");
+    CommandResult result = cluster.tryCommand("index", "verify", "by_topic");
+    assertThat(result.exitCode()).isOne();
+    assertThat(result.output()).contains(",77,", "is inconsistent", "1 rows without an entry");
+    assertThat(cluster.tryCommand("index", "verify", "notes_pkey").errorOutput())
+        .contains("global index \"notes_pkey\" does not exist");
+  }
 
   private List<String> listEntryTables(String schemaName) throws SQLException {
     return cluster
