@@ -49,7 +49,7 @@ class ModuleDependencyTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"agent"})
+  @ValueSource(strings = {"agent", "proxy", "sql"})
   void hasNoPackageCycle(String module) {
     slices().matching("io.kiloshard." + module + ".(*)..").should().beFreeOfCycles().check(CLASSES);
   }

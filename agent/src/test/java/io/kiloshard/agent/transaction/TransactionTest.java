@@ -2,6 +2,7 @@ package io.kiloshard.agent.transaction;
 
 import static io.kiloshard.agent.TestProxy.awaitText;
 import static io.kiloshard.agent.TestProxy.createTransaction;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.agent.AgentFixture;
@@ -9,6 +10,7 @@ import io.kiloshard.agent.TestProxy;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.json.Json;
 import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.InternalCall;
 import io.kiloshard.core.shard.Isolation;
 import io.kiloshard.core.shard.Parameters;
@@ -28,6 +30,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -173,11 +176,19 @@ class TransactionTest extends AgentFixture {
     var unrelated =
         proxy.sendStatement(
             createTransaction(), Access.WRITE, "SELECT 7 FROM pg_advisory_xact_lock(1)");
+    var effects = new Effects(List.of(table.name()), List.of(), Set.of());
     var stale =
         List.of(
-            proxy.sendStatement(null, Access.READ, "SELECT * FROM items"),
-            proxy.sendStatement(null, Access.BATCHED_WRITE, "INSERT INTO items VALUES (1)"),
-            proxy.sendStatement(createTransaction(), Access.WRITE, "INSERT INTO items VALUES (2)"));
+            proxy.sendCall(
+                null, ShardCall.ofText(Access.READ, "SELECT * FROM items").withEffects(effects)),
+            proxy.sendCall(
+                null,
+                ShardCall.ofText(Access.BATCHED_WRITE, "INSERT INTO items VALUES (1)")
+                    .withEffects(effects)),
+            proxy.sendCall(
+                createTransaction(),
+                ShardCall.ofText(Access.WRITE, "INSERT INTO items VALUES (2)")
+                    .withEffects(effects)));
     agent.waitForBackends(4, WAITS_FOR_LOCK);
 
     assertThat(proxy.runStep(change, Step.COMMIT)).isEqualTo("COMMIT");

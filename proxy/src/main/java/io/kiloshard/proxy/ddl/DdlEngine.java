@@ -14,9 +14,9 @@ import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.ShardStatement.Access;
 import io.kiloshard.core.shard.WriteScope;
-import io.kiloshard.proxy.engine.AtomicContext;
 import io.kiloshard.proxy.engine.PreparedQuery;
 import io.kiloshard.proxy.engine.QueryContext;
+import io.kiloshard.proxy.engine.SubstatementContext;
 import io.kiloshard.proxy.routing.ShardGateway;
 import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.sql.ddl.DdlParser;
@@ -115,7 +115,7 @@ public final class DdlEngine {
             _ ->
                 index.localIndex() instanceof DdlStatement.ConcurrentIndex
                     ? new GlobalIndexBuilder(this, context).createIndex(index)
-                    : AtomicContext.runAtomically(
+                    : SubstatementContext.runAtomically(
                         context,
                         transaction ->
                             new GlobalIndexBuilder(this, transaction).createIndex(index)));

@@ -11,15 +11,15 @@ import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.SessionSettings;
-import io.kiloshard.proxy.engine.AtomicContext;
 import io.kiloshard.proxy.engine.QueryContext;
-import io.kiloshard.proxy.index.EntryStore;
-import io.kiloshard.proxy.index.EntryTable;
+import io.kiloshard.proxy.engine.SubstatementContext;
+import io.kiloshard.proxy.engine.index.EntryStore;
 import io.kiloshard.proxy.routing.ShardGateway;
 import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.sql.ddl.DdlStatement;
 import io.kiloshard.sql.ddl.ObjectKind;
 import io.kiloshard.sql.ddl.Placement;
+import io.kiloshard.sql.plan.EntryTable;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -111,7 +111,7 @@ record GlobalIndexBuilder(DdlEngine engine, QueryContext context) {
             index.entries().toSql(),
             Placement.ofShardKey(EntryTable.SHARD_KEY),
             Set.of());
-    return AtomicContext.runAtomically(
+    return SubstatementContext.runAtomically(
         context,
         transaction ->
             engine

@@ -5,7 +5,7 @@ import io.kiloshard.core.catalog.GlobalUniqueKey;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.error.SqlException;
-import io.kiloshard.proxy.unique.KeySql;
+import io.kiloshard.sql.plan.KeySql;
 import io.kiloshard.sql.syntax.Token;
 import io.kiloshard.sql.syntax.TokenCursor;
 import java.util.ArrayList;

@@ -56,26 +56,16 @@ final class ColumnArrays {
     rowCount += rows.rowCount();
   }
 
-  /** Moves the arrays to {@code values}, from {@code firstIndex} on, and becomes empty. */
-  void drainArrays(byte[][] values, int firstIndex) {
+  /** Returns the arrays, and becomes empty. */
+  byte[][] drainArrays() {
+    byte[][] values = new byte[arrays.length][];
     for (int index = 0; index < arrays.length; index++) {
-      values[firstIndex + index] =
-          ByteBufUtil.getBytes(arrays[index].setInt(ELEMENT_COUNT_OFFSET, rowCount));
+      values[index] = ByteBufUtil.getBytes(arrays[index].setInt(ELEMENT_COUNT_OFFSET, rowCount));
       arrays[index].writerIndex(HEADER_BYTES).capacity(HEADER_BYTES);
     }
     rowCount = 0;
     byteCount = 0;
-  }
-
-  /** Moves the arrays to the end of a copy of {@code parameters}. */
-  Parameters appendTo(Parameters parameters) {
-    byte[][] values = new byte[arrays.length][];
-    drainArrays(values, 0);
-    Parameters extended = parameters;
-    for (byte[] value : values) {
-      extended = extended.appendValue(Parameters.BINARY_FORMAT, value);
-    }
-    return extended;
+    return values;
   }
 
   /** Returns the formats in which a shard must send the rows. */

@@ -7,6 +7,8 @@ import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.id.Ids;
 import io.kiloshard.pgwire.value.ShardKeys;
+import io.kiloshard.proxy.engine.bucket.BucketResolver;
+import io.kiloshard.proxy.engine.bucket.RowRouter;
 import io.kiloshard.sql.analysis.KeyKind;
 import io.kiloshard.sql.analysis.KeyValue;
 import io.kiloshard.sql.plan.ValuesPlan;
@@ -15,7 +17,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The parameters of one execution of a {@link ValuesPlan}, which are filled in step by step. */
-public record InsertArguments(int[] types, Parameters parameters) {
+record InsertArguments(int[] types, Parameters parameters) {
   /** Copies the client's parameters. All others are binary, and bigint until they are set. */
   static InsertArguments extendParameters(int[] clientTypes, Parameters client, int addedCount) {
     int count = clientTypes.length + addedCount;

@@ -39,10 +39,6 @@ final class IntermediateMemory {
   final class Reservation {
     private long reservedBytes;
 
-    void addSize(long byteCount) {
-      setSize(reservedBytes + byteCount);
-    }
-
     /** Throws 54000 if the statement is too large, and 53300 if the proxy is too busy for it. */
     void setSize(long byteCount) {
       long growth = byteCount - reservedBytes;

@@ -3,6 +3,7 @@ package io.kiloshard.proxy.engine;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.sql.plan.Plan;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -33,14 +34,16 @@ final class PlanCache {
     }
   }
 
-  private final Cache<Key, PreparedQuery> plans;
+  record Entry(Plan plan, PlannedQuery query) {}
+
+  private final Cache<Key, Entry> plans;
 
   PlanCache(int maxEntryCount) {
     plans =
         Caffeine.newBuilder()
             .executor(Runnable::run)
             .maximumWeight(maxEntryCount)
-            .weigher((Key key, PreparedQuery _) -> 1 + key.sql().length() / CHARACTERS_PER_ENTRY)
+            .weigher((Key key, Entry _) -> 1 + key.sql().length() / CHARACTERS_PER_ENTRY)
             .build();
   }
 
@@ -49,14 +52,13 @@ final class PlanCache {
         context.getGateway().getPlanningCatalog(), context.getSearchPath(), sql, parameterTypes);
   }
 
-  @Nullable PreparedQuery findPlan(Key key) {
+  @Nullable Entry findPlan(Key key) {
     return plans.getIfPresent(key);
   }
 
-  PreparedQuery storePlan(Key key, PreparedQuery plan) {
+  void storePlan(Key key, Entry plan) {
     if (key.sql().length() <= MAX_SQL_LENGTH) {
       plans.put(key, plan);
     }
-    return plan;
   }
 }

@@ -6,7 +6,7 @@ import java.util.function.Supplier;
 /** Keeps parsing and planning from delaying its event loop's other sessions. */
 public final class PlanningTasks {
   /** Shorter text takes less than a millisecond. */
-  private static final int MIN_LENGTH = 8 << 10;
+  static final int MIN_LENGTH = 8 << 10;
 
   private PlanningTasks() {}
 

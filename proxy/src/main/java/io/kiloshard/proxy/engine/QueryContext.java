@@ -13,6 +13,15 @@ public interface QueryContext {
 
   ShardGateway getGateway();
 
+  /**
+   * Returns a gateway for a statement that reads no row. It must not take the snapshot of a
+   * REPEATABLE READ transaction, but it must see the transaction's own DDL and share its locks.
+   */
+  default ShardGateway getDetachedGateway() {
+    ShardGateway gateway = getGateway();
+    return gateway.hasWritten() ? gateway : gateway.withoutTransaction();
+  }
+
   SessionSettings getSettings();
 
   /** Returns the schema names in {@code search_path}, with {@code $user} replaced. */

@@ -2,23 +2,19 @@ package io.kiloshard.proxy.engine;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.kiloshard.core.catalog.Catalog;
-import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.Setting;
+import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.proxy.engine.merge.Results;
-import io.kiloshard.sql.analysis.Analysis;
-import io.kiloshard.sql.analysis.Source;
-import io.kiloshard.sql.rewrite.ParameterCasts;
-import io.kiloshard.sql.syntax.Insert;
-import io.kiloshard.sql.syntax.Parser;
-import java.util.List;
-import java.util.Map;
+import io.kiloshard.sql.planner.ParsedStatement;
+import io.kiloshard.sql.planner.StatementPlanner;
+import io.kiloshard.sql.rewrite.LiteralTemplate;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Turns the text of a data statement into a planned query. One instance serves all event loops. */
 public final class QueryEngine {
@@ -29,8 +25,12 @@ public final class QueryEngine {
   private final ViewPrivileges viewPrivileges = new ViewPrivileges();
 
   public QueryEngine(ClusterConfig config) {
-    cache = new PlanCache(config.getInt(Setting.PLAN_CACHE_SIZE));
-    maxIntermediateBytes = config.getInt(Setting.INTERMEDIATE_RESULT_BYTES);
+    this(config.getInt(Setting.PLAN_CACHE_SIZE), config.getInt(Setting.INTERMEDIATE_RESULT_BYTES));
+  }
+
+  QueryEngine(int cacheSize, int maxIntermediateBytes) {
+    cache = new PlanCache(cacheSize);
+    this.maxIntermediateBytes = maxIntermediateBytes;
     memory = new IntermediateMemory(maxIntermediateBytes, Runtime.getRuntime().maxMemory());
   }
 
@@ -42,11 +42,58 @@ public final class QueryEngine {
   public CompletableFuture<PreparedQuery> prepare(
       QueryContext context, String sql, int[] parameterTypes) {
     PlanCache.Key key = PlanCache.createKey(context, sql, parameterTypes);
-    PreparedQuery cached = cache.findPlan(key);
+    PlanCache.Entry cached = cache.findPlan(key);
     if (cached != null) {
-      return completedFuture(cached);
+      return completedFuture(cached.query());
     }
-    return new StatementRewriter(this, context, key).prepareStatement();
+    var statement = new ParsedStatement(sql, parameterTypes, key.catalog(), key.searchPath());
+    PreparedQuery bound =
+        sql.length() < PlanningTasks.MIN_LENGTH ? bindCachedTemplate(key, statement) : null;
+    return bound != null
+        ? completedFuture(bound)
+        : runPlanner(
+            context,
+            session -> session.compilePlan(new StatementPlanner(session).planUncached(statement)));
+  }
+
+  /** Keeps a statement that differs from an earlier one only in its literals on the event loop. */
+  private @Nullable PreparedQuery bindCachedTemplate(PlanCache.Key key, ParsedStatement statement) {
+    LiteralTemplate template;
+    try {
+      template = statement.findSharedTemplate();
+    } catch (SqlException reportedByPlanner) {
+      return null;
+    }
+    PlanCache.Entry entry =
+        template == null
+            ? null
+            : cache.findPlan(
+                new PlanCache.Key(
+                    key.catalog(),
+                    key.searchPath(),
+                    template.getSql(),
+                    template.getParameterTypes()));
+    if (template == null || entry == null) {
+      return null;
+    }
+    Description description = entry.plan().description();
+    return LiteralTemplate.isEquivalent(
+            statement.getStatement(), description.parameterTypes(), key.catalog())
+        ? new PlannedQuery(
+            new Description(new int[0], description.fields()),
+            MapParametersOperator.bindLiterals(template.getParameters(), entry.query().root()))
+        : null;
+  }
+
+  /** See {@link StatementPlanner#planUnclaimedWrite}. */
+  public CompletableFuture<Operator> planUnclaimedWrite(
+      QueryContext context, String sql, int[] parameterTypes) {
+    return runPlanner(
+        context,
+        session ->
+            session
+                .compilePlan(new StatementPlanner(session).planUnclaimedWrite(sql, parameterTypes))
+                .root());
   }
 
   public int getMaxIntermediateBytes() {
@@ -58,93 +105,20 @@ public final class QueryEngine {
     return Results.collectRows(result, maxIntermediateBytes);
   }
 
-  /** Plans a write that is derived from one to which all rewrites have been applied. */
-  public CompletableFuture<PreparedQuery> prepareWithoutRewrites(
-      QueryContext context, String sql, int[] parameterTypes) {
-    Analysis analysis =
-        Analysis.analyzeStatement(
-            sql,
-            Parser.parseStatement(sql),
-            context.getGateway().getCatalog(),
-            context.getSearchPath());
-    return planQuery(context, analysis, parameterTypes);
+  /**
+   * Runs {@code task} on a thread that may block. The future completes on the session's event loop.
+   */
+  <T> CompletableFuture<T> runPlanner(QueryContext context, Function<PlanningSession, T> task) {
+    var session = new PlanningSession(this, cache, context);
+    return PlanningTasks.runOffLoop(context, () -> task.apply(session));
+  }
+
+  IntermediateMemory getMemory() {
+    return memory;
   }
 
   ViewPrivileges getViewPrivileges() {
     return viewPrivileges;
-  }
-
-  PreparedQuery storePlan(PlanCache.Key key, PreparedQuery plan) {
-    return cache.storePlan(key, plan);
-  }
-
-  CompletableFuture<PreparedQuery> planQuery(
-      QueryContext context, Analysis analysis, int[] parameterTypes) {
-    return planWithTypes(
-        context,
-        analysis,
-        parameterTypes,
-        (typed, description) -> createQuery(context, typed, description));
-  }
-
-  CompletableFuture<PreparedQuery> planStagedWrite(
-      QueryContext context, Analysis analysis, int[] parameterTypes) {
-    return planWithTypes(
-        context,
-        analysis,
-        parameterTypes,
-        (typed, description) ->
-            StagedWrite.prepareStages(this, context, typed, description, memory));
-  }
-
-  /**
-   * Describes the statement, and casts its parameters of user-defined types. A shard that gets only
-   * a part of the statement could infer other types.
-   */
-  private static CompletableFuture<PreparedQuery> planWithTypes(
-      QueryContext context,
-      Analysis analysis,
-      int[] parameterTypes,
-      BiFunction<Analysis, Description, CompletableFuture<PreparedQuery>> planner) {
-    return describeStatement(context, analysis.sql(), parameterTypes)
-        .thenCompose(
-            description ->
-                UserTypeNames.queryNames(context, description.parameterTypes())
-                    .thenCompose(typeNames -> addCasts(context, analysis, typeNames))
-                    .thenCompose(typed -> planner.apply(typed, description)));
-  }
-
-  private static CompletableFuture<Analysis> addCasts(
-      QueryContext context, Analysis analysis, Map<Integer, String> typeNames) {
-    if (typeNames.isEmpty()) {
-      return completedFuture(analysis);
-    }
-    Catalog catalog = context.getGateway().getPlanningCatalog();
-    List<String> searchPath = context.getSearchPath();
-    return PlanningTasks.runOffLoopIfLong(
-        context,
-        analysis.sql(),
-        () -> {
-          String sql = ParameterCasts.addCasts(analysis.sql(), typeNames);
-          return Analysis.analyzeStatement(sql, Parser.parseStatement(sql), catalog, searchPath);
-        });
-  }
-
-  private CompletableFuture<PreparedQuery> createQuery(
-      QueryContext context, Analysis analysis, Description description) {
-    Table target = analysis.findTarget();
-    if (target != null
-        && analysis.root().getStatement() instanceof Insert
-        && analysis.root().getSubtreeSources().stream().anyMatch(Source::isDistributed)) {
-      return InsertEngine.prepareInsert(this, context, analysis, target, description);
-    }
-    return PlanningTasks.runOffLoopIfLong(
-        context,
-        analysis.sql(),
-        () ->
-            target != null && target.kind() == Table.Kind.REFERENCE
-                ? new ReferenceWrite(analysis, target, description, maxIntermediateBytes)
-                : new RoutedQuery(analysis, description, memory));
   }
 
   public static CompletableFuture<Description> describeStatement(

@@ -56,11 +56,6 @@ SELECT (SELECT string_agg(coalesce(kiloshard.has_invalid_time(probe, $2)::int::t
     this.context = context;
   }
 
-  /** Tests whether a value of the type can contain a date or time. */
-  public static boolean mayHoldTime(int typeOid) {
-    return TypeOids.isUserDefined(typeOid) || TypeOids.holdsTime(typeOid);
-  }
-
   /** Resolves the text of one value. {@code type} is a name, or an OID of the home shard. */
   public CompletableFuture<String> resolveValue(String type, String value) {
     return timeTypeNames
@@ -150,7 +145,7 @@ SELECT (SELECT string_agg(coalesce(kiloshard.has_invalid_time(probe, $2)::int::t
   }
 
   private ShardGateway getGateway() {
-    return RoutedQuery.detachGateway(context.getGateway());
+    return context.getDetachedGateway();
   }
 
   private static List<String> readRow(Result result) {

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.kiloshard.core.catalog.TypeOids;
-import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.ShardCall;
@@ -13,7 +12,6 @@ import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.pgwire.value.RowComparator;
 import io.kiloshard.proxy.routing.ShardGateway;
 import io.kiloshard.sql.plan.ResultColumn;
-import io.kiloshard.sql.planner.ColumnDescriber;
 import io.kiloshard.sql.rewrite.ParameterCasts;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -21,11 +19,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.Executor;
 
-/** Describes a plan's steps through a session's gateway, for a planner on another thread. */
-final class ShardDescriber implements ColumnDescriber {
+/** Describes a plan's steps through a session's gateway. */
+final class ShardDescriber {
   private static final String DEFAULT_COLLATION = "\"default\"";
   private static final Set<String> BYTEWISE_COLLATIONS = Set.of("\"C\"", "\"POSIX\"");
   private static final Set<Integer> COLLATABLE_TYPES =
@@ -39,28 +35,15 @@ final class ShardDescriber implements ColumnDescriber {
           + " FROM pg_catalog.pg_database WHERE datname = pg_catalog.current_database())";
 
   private final ShardGateway gateway;
-  private final Executor eventLoop;
 
   ShardDescriber(ShardGateway gateway) {
     this.gateway = gateway;
-    this.eventLoop = gateway.getEventLoop();
   }
 
-  @Override
-  public List<ResultColumn> describeColumns(ShardStatement query) {
-    try {
-      return completedFuture(query)
-          .thenComposeAsync(
-              _ ->
-                  gateway
-                      .describeStatement(query)
-                      .thenCompose(
-                          description -> probeColumns(query, requireNonNull(description.fields()))),
-              eventLoop)
-          .join();
-    } catch (CompletionException e) {
-      throw SqlException.from(e);
-    }
+  CompletableFuture<List<ResultColumn>> describeColumns(ShardStatement query) {
+    return gateway
+        .describeStatement(query)
+        .thenCompose(description -> probeColumns(query, requireNonNull(description.fields())));
   }
 
   /**

@@ -3,8 +3,6 @@ package io.kiloshard.proxy.engine;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.shard.SessionSettings;
-import io.kiloshard.sql.plan.DistributedPlan;
-import io.kiloshard.sql.plan.Intermediate;
 import io.kiloshard.sql.plan.ResultColumn;
 import java.util.List;
 import java.util.Locale;
@@ -23,12 +21,6 @@ final class TextFormatCheck {
           1115, 1182, 1185, 3908, 3909, 3910, 3911, 3912, 3913, 4533, 4534, 4535, 6152, 6153, 6155);
 
   private TextFormatCheck() {}
-
-  static void checkPlan(DistributedPlan plan, SessionSettings settings) {
-    for (Intermediate intermediate : plan.intermediates()) {
-      checkColumns(intermediate.columns(), settings);
-    }
-  }
 
   static void checkColumns(List<ResultColumn> columns, SessionSettings settings) {
     Map<String, String> values = settings.getValues();

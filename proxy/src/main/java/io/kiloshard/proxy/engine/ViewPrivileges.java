@@ -32,7 +32,8 @@ final class ViewPrivileges {
     if (cached != null) {
       return completedFuture(cached);
     }
-    return RoutedQuery.detachGateway(context.getGateway())
+    return context
+        .getDetachedGateway()
         .executeOnAnyShard(
             ShardCall.ofText(
                 ShardStatement.Access.READ,

@@ -17,6 +17,8 @@ import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.pgwire.value.DataRows;
 import io.kiloshard.proxy.ddl.CatalogReloader;
 import io.kiloshard.proxy.engine.PreparedQuery;
+import io.kiloshard.proxy.engine.QueryEngine;
+import io.kiloshard.proxy.engine.copy.CopyEngine;
 import io.kiloshard.sql.command.Command;
 import io.kiloshard.sql.rewrite.ParameterCasts;
 import java.util.ArrayList;
@@ -224,11 +226,15 @@ public final class ClientStatement {
 
   private CompletableFuture<PreparedQuery> planQuery(Session session, int[] parameterTypes) {
     String sql = ParameterCasts.addCasts(SettingCalls.supplyValues(session, text), castTypeNames);
+    QueryEngine engine = session.getServices().queryEngine();
     return UnusedParameterQuery.planQuery(
         session,
         unusedTypeNames,
         parameterTypes,
-        types -> session.getServices().queryEngine().prepare(session, sql, types));
+        types ->
+            text.isCopy()
+                ? CopyEngine.prepareCopy(engine, session, sql)
+                : engine.prepare(session, sql, types));
   }
 
   /**

@@ -25,6 +25,7 @@ public record StatementText(
     List<SessionCall> sessionCalls,
     boolean mayReadProxySetting,
     boolean isDdl,
+    boolean isCopy,
     boolean isCopyOfQuery) {
   private static final List<StatementText> EMPTY_QUERY = List.of(classifyStatement("", List.of()));
 
@@ -63,13 +64,14 @@ public record StatementText(
   private static StatementText classifyStatement(String sql, List<Token> tokens) {
     Command command = CommandParser.parseSessionCommand(sql, tokens);
     return command != null
-        ? new StatementText(sql, command, List.of(), false, false, false)
+        ? new StatementText(sql, command, List.of(), false, false, false, false)
         : new StatementText(
             sql,
             null,
             SessionCallParser.parseSessionCalls(sql, tokens),
             SettingCalls.mayReadProxySetting(tokens),
             DdlEngine.isDdl(tokens),
+            !tokens.isEmpty() && tokens.getFirst().is("copy"),
             tokens.size() > 1 && tokens.get(0).is("copy") && tokens.get(1).is("("));
   }
 }

@@ -85,11 +85,6 @@ record UnusedParameterQuery(PreparedQuery query, List<Integer> indexes, Expressi
         .thenCompose(_ -> query.execute(context, clearUnusedValues(parameters)));
   }
 
-  @Override
-  public CompletableFuture<List<String>> explain(QueryContext context, Parameters parameters) {
-    return query.explain(context, clearUnusedValues(parameters));
-  }
-
   private Parameters clearUnusedValues(Parameters parameters) {
     byte[][] values = parameters.values().clone();
     indexes.forEach(index -> values[index] = null);

@@ -1,5 +1,6 @@
 package io.kiloshard.sql.plan;
 
+import io.kiloshard.core.error.SqlException;
 import io.kiloshard.sql.analysis.KeyValue;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -33,5 +34,11 @@ public record ValuesPlan(
 
   public RenumberedSql renderInsert(List<Row> selectedRows) {
     return SqlTemplate.renderList(prefix, selectedRows.stream().map(Row::text).toList(), suffix);
+  }
+
+  public static SqlException createCellError() {
+    return SqlException.unsupported(
+        "a VALUES entry that yields several rows or columns is not supported across shards",
+        "Use INSERT ... SELECT.");
   }
 }

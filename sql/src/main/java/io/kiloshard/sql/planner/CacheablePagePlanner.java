@@ -36,7 +36,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Recognizes a sorted SELECT of plain columns from one partition of one sharded table. */
-public final class CacheablePagePlanner {
+final class CacheablePagePlanner {
   private final String sql;
   private final Block block;
   private final Table table;
@@ -55,7 +55,7 @@ public final class CacheablePagePlanner {
   }
 
   /** Returns null for any other statement. */
-  public static @Nullable CacheablePage planPage(Analysis analysis, int[] parameterTypes) {
+  static @Nullable CacheablePage planPage(Analysis analysis, int[] parameterTypes) {
     Block block = analysis.root();
     QueryBody.Select select = block.getSelect();
     if (select == null

@@ -16,11 +16,13 @@ import io.kiloshard.sql.analysis.BucketConstraint;
 import io.kiloshard.sql.analysis.EffectAnalyzer;
 import io.kiloshard.sql.analysis.Source;
 import io.kiloshard.sql.analysis.SourceColumn;
-import io.kiloshard.sql.plan.DistributedPlan;
+import io.kiloshard.sql.plan.AlternativesNode;
+import io.kiloshard.sql.plan.AtomicNode;
+import io.kiloshard.sql.plan.CacheablePage;
 import io.kiloshard.sql.plan.Invalidation;
 import io.kiloshard.sql.plan.LimitClause;
+import io.kiloshard.sql.plan.PlanNode;
 import io.kiloshard.sql.plan.ResultColumn;
-import io.kiloshard.sql.plan.Step;
 import io.kiloshard.sql.planner.TableFetcher.Selectivity;
 import io.kiloshard.sql.syntax.Query;
 import java.util.ArrayList;
@@ -31,7 +33,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Plans a SELECT, UPDATE or DELETE that needs more than one bucket. */
-public final class DistributedPlanner {
+final class DistributedPlanner {
   private static final String SINGLE_KEY_HINT =
       "Restrict every sharded table to one shard key value, or split the statement.";
 
@@ -49,19 +51,29 @@ public final class DistributedPlanner {
     this.describer = query -> described.computeIfAbsent(query, _ -> describeStep(describer, query));
   }
 
-  /**
-   * Returns equivalent plans, the most promising first. There are no statistics on which side of a
-   * join is small, so the next plan is for when an intermediate result exceeds its size limit.
-   *
-   * @param description the statement's description by a shard, which also proves that it is valid
-   */
-  public static List<DistributedPlan> planStatement(
+  /** The shard's {@code description} of the statement also proves that it is valid. */
+  static PlanNode planStatement(
       Analysis analysis, Description description, ColumnDescriber describer) {
     var planner = new DistributedPlanner(analysis, description, describer);
     planner.checkSupported();
-    return analysis.root().getStatement() instanceof Query
-        ? planner.planAlternatives()
-        : List.of(planner.planModification());
+    List<DistributedPlan> plans =
+        analysis.root().getStatement() instanceof Query
+            ? planner.planAlternatives()
+            : List.of(planner.planModification());
+    CacheablePage page = CacheablePagePlanner.planPage(analysis, description.parameterTypes());
+    List<PlanNode> trees =
+        plans.stream()
+            .map(plan -> new PlanLowering(plan.parameterTypes()).createTree(plan, page))
+            .toList();
+    PlanNode root = trees.size() == 1 ? trees.getFirst() : new AlternativesNode(trees);
+    return locksBeforeLastCall(plans.getFirst()) ? new AtomicNode(root) : root;
+  }
+
+  private static boolean locksBeforeLastCall(DistributedPlan plan) {
+    Merge merge = plan.lastStep().merge();
+    return (merge != null && merge.lockCandidates() != null)
+        || plan.intermediates().stream()
+            .anyMatch(rows -> rows.step().statement().access() != Access.READ);
   }
 
   private void checkSupported() {
@@ -103,6 +115,7 @@ public final class DistributedPlanner {
     return builder.buildPlan(step, false);
   }
 
+  /** Returns equivalent plans, the most promising first. */
   private List<DistributedPlan> planAlternatives() {
     var plans = new ArrayList<DistributedPlan>();
     QueryPlanner broadcasting = createPlanner(true);

@@ -7,16 +7,14 @@ import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.ShardStatement.Access;
+import io.kiloshard.core.shard.SortKey;
 import io.kiloshard.core.shard.WriteScope;
 import io.kiloshard.sql.analysis.BucketConstraint;
 import io.kiloshard.sql.analysis.EffectAnalyzer;
 import io.kiloshard.sql.analysis.ObjectIdentifiers;
-import io.kiloshard.sql.plan.DistributedPlan;
-import io.kiloshard.sql.plan.Intermediate;
+import io.kiloshard.sql.plan.Binding;
 import io.kiloshard.sql.plan.LimitClause;
-import io.kiloshard.sql.plan.Merge;
 import io.kiloshard.sql.plan.ResultColumn;
-import io.kiloshard.sql.plan.Step;
 import io.kiloshard.sql.syntax.Lexer;
 import io.kiloshard.sql.syntax.SortItem;
 import io.kiloshard.sql.syntax.Token;
@@ -91,13 +89,18 @@ final class PlanBuilder {
       @Nullable Intermediate lockCandidates) {
     List<ResultColumn> columns = describeColumns(scatter);
     int visibleCount = columns.size() - orderBy.size();
-    var sortColumns = new ArrayList<Merge.SortColumn>();
+    var sortColumns = new ArrayList<SortKey>();
     for (SortItem item : orderBy) {
       ResultColumn column = columns.get(visibleCount + sortColumns.size());
       if (item.usesOperator() || !column.isComparable()) {
         return null;
       }
-      sortColumns.add(new Merge.SortColumn(column.typeOid(), item.descending(), item.nullsFirst()));
+      sortColumns.add(
+          new SortKey(
+              visibleCount + sortColumns.size(),
+              column.typeOid(),
+              item.descending(),
+              item.nullsFirst()));
     }
     return scatter.withMerge(new Merge(visibleCount, sortColumns, range, locking, lockCandidates));
   }
@@ -107,14 +110,14 @@ final class PlanBuilder {
   }
 
   /** Appends {@code step} to the plan and makes its result available to later steps. */
-  Intermediate addIntermediate(Step step) {
-    Intermediate intermediate = allocateParameters(step);
+  Intermediate addIntermediate(Binding.Role role, Step step) {
+    Intermediate intermediate = allocateParameters(role, step);
     intermediates.add(intermediate);
     return intermediate;
   }
 
   /** Numbers the parameters that carry the result of {@code step}, without scheduling the step. */
-  Intermediate allocateParameters(Step step) {
+  Intermediate allocateParameters(Binding.Role role, Step step) {
     List<ResultColumn> columns = describeColumns(step);
     checkTransferable(columns);
     if (parameterTypes.length + columns.size() > MAX_PARAMETER_COUNT) {
@@ -124,7 +127,7 @@ final class PlanBuilder {
               + MAX_PARAMETER_COUNT
               + " parameters and intermediate columns");
     }
-    var intermediate = new Intermediate(step, columns, parameterTypes.length, null);
+    var intermediate = new Intermediate(role, step, columns, parameterTypes.length, null);
     parameterTypes =
         IntStream.concat(
                 IntStream.of(parameterTypes), columns.stream().mapToInt(ResultColumn::getArrayType))
@@ -156,7 +159,8 @@ final class PlanBuilder {
     Intermediate last = intermediates.removeLast();
     Step combiner = createStep(sql, null, BucketConstraint.NONE, Access.READ);
     intermediates.add(
-        new Intermediate(last.step(), last.columns(), last.firstParameterIndex(), combiner));
+        new Intermediate(
+            last.role(), last.step(), last.columns(), last.firstParameterIndex(), combiner));
   }
 
   /** Lets the intermediate result that was added last drop duplicates from different shards. */

@@ -6,8 +6,7 @@ import io.kiloshard.sql.analysis.Analysis;
 import io.kiloshard.sql.analysis.Block;
 import io.kiloshard.sql.analysis.BucketConstraint;
 import io.kiloshard.sql.analysis.Source;
-import io.kiloshard.sql.plan.Intermediate;
-import io.kiloshard.sql.plan.Step;
+import io.kiloshard.sql.plan.Binding;
 import io.kiloshard.sql.syntax.Span;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -109,7 +108,7 @@ final class QueryPlanner {
             : reference;
     Intermediate rows = materializedBlocks.get(block);
     if (rows == null) {
-      rows = builder.addIntermediate(planQuery(block));
+      rows = builder.addIntermediate(Binding.Role.SUBQUERY, planQuery(block));
       if (block.hasTrait(Block.Trait.IGNORES_DUPLICATES)) {
         builder.setDistinctCombiner();
       }

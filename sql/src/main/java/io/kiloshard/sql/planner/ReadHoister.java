@@ -7,7 +7,6 @@ import io.kiloshard.sql.analysis.Block;
 import io.kiloshard.sql.analysis.BucketConstraint;
 import io.kiloshard.sql.analysis.Source;
 import io.kiloshard.sql.analysis.SourceColumn;
-import io.kiloshard.sql.plan.Route;
 import io.kiloshard.sql.syntax.CommonTable;
 import io.kiloshard.sql.syntax.Query;
 import io.kiloshard.sql.syntax.Span;
@@ -22,11 +21,11 @@ import org.jspecify.annotations.Nullable;
  * PostgreSQL those reads see the table as it was before the statement, so {@link
  * StagedWritePlanner} must run them first.
  */
-public final class ReadHoister {
+final class ReadHoister {
   private ReadHoister() {}
 
   /** Returns the equivalent statement, or null if no read needs to move or one of them cannot. */
-  public static @Nullable String hoistReads(Analysis analysis) {
+  static @Nullable String hoistReads(Analysis analysis) {
     List<Source> reads = StagedWritePlanner.findDependentSources(analysis);
     if (reads.isEmpty()
         || !StagedWritePlanner.canSplit(analysis)
@@ -57,7 +56,7 @@ public final class ReadHoister {
 
   /** With parameters of one bucket, such a statement has one snapshot and no size limit. */
   private static boolean mayRunUnchanged(Analysis analysis) {
-    return !Route.planRoute(analysis).buckets().equals(BucketConstraint.ALL)
+    return !Routing.analyzeRouting(analysis).buckets().equals(BucketConstraint.ALL)
         && !StagedWritePlanner.writesReferenceTable(analysis);
   }
 

@@ -10,9 +10,8 @@ import io.kiloshard.sql.analysis.Functions;
 import io.kiloshard.sql.analysis.Source;
 import io.kiloshard.sql.analysis.SourceColumn;
 import io.kiloshard.sql.analysis.Term;
-import io.kiloshard.sql.plan.Intermediate;
+import io.kiloshard.sql.plan.Binding;
 import io.kiloshard.sql.plan.LimitClause;
-import io.kiloshard.sql.plan.Step;
 import io.kiloshard.sql.syntax.Expression;
 import io.kiloshard.sql.syntax.FromItem;
 import io.kiloshard.sql.syntax.Query;
@@ -111,7 +110,7 @@ final class ScatterPlanner {
     if (merged == null || range.withTies()) {
       throw QueryPlanner.createLockError();
     }
-    return builder.allocateParameters(merged);
+    return builder.allocateParameters(Binding.Role.CANDIDATES, merged);
   }
 
   /** Returns the list of a row's bucket and the values that identify it within the bucket. */
@@ -167,7 +166,8 @@ final class ScatterPlanner {
             .distinct()
             .toList();
     Step scatter = planner.createScatter(anchor, writer -> renderTopRows(writer, hidden));
-    Intermediate rows = builder.addIntermediate(builder.concatenateRows(scatter));
+    Intermediate rows =
+        builder.addIntermediate(Binding.Role.GATHER, builder.concatenateRows(scatter));
     if (!block.getDistinctTerms().isEmpty()
         && requireNonNull(block.getSelect()).distinctOn().isEmpty()) {
       builder.setDistinctCombiner();

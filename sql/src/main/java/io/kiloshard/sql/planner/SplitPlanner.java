@@ -9,8 +9,7 @@ import io.kiloshard.sql.analysis.Functions;
 import io.kiloshard.sql.analysis.SourceColumn;
 import io.kiloshard.sql.analysis.Term;
 import io.kiloshard.sql.analysis.TermSignature;
-import io.kiloshard.sql.plan.Intermediate;
-import io.kiloshard.sql.plan.Step;
+import io.kiloshard.sql.plan.Binding;
 import io.kiloshard.sql.syntax.Expression;
 import io.kiloshard.sql.syntax.Expression.FunctionCall;
 import io.kiloshard.sql.syntax.QueryBody;
@@ -278,7 +277,10 @@ final class SplitPlanner {
   private Step createSteps() {
     PlanBuilder builder = planner.getBuilder();
     Step scatter = planner.createScatter(anchor, this::renderShardQuery);
-    Intermediate rows = builder.addIntermediate(builder.concatenateRows(scatter));
+    Intermediate rows =
+        builder.addIntermediate(
+            aggregatesOnShards ? Binding.Role.PARTIAL_AGGREGATE : Binding.Role.GATHER,
+            builder.concatenateRows(scatter));
     if (aggregatesOnShards && !valueIndexes.isEmpty()) {
       builder.setCombiner(
           formatPartialQuery(index -> formatCombined(rows, index), rows.formatRelation()));

@@ -10,11 +10,12 @@ import io.kiloshard.sql.analysis.Analysis;
 import io.kiloshard.sql.analysis.Block;
 import io.kiloshard.sql.analysis.BucketConstraint;
 import io.kiloshard.sql.analysis.Source;
-import io.kiloshard.sql.plan.Intermediate;
-import io.kiloshard.sql.plan.RenumberedSql;
+import io.kiloshard.sql.plan.AtomicNode;
+import io.kiloshard.sql.plan.Binding;
+import io.kiloshard.sql.plan.Plan;
 import io.kiloshard.sql.plan.ResultColumn;
-import io.kiloshard.sql.plan.Route;
 import io.kiloshard.sql.plan.SqlTemplate;
+import io.kiloshard.sql.plan.WithNode;
 import io.kiloshard.sql.syntax.CommonTable;
 import io.kiloshard.sql.syntax.FromItem;
 import io.kiloshard.sql.syntax.Insert;
@@ -34,17 +35,12 @@ import java.util.stream.Stream;
  * rest. In PostgreSQL no part sees another's changes, so this is exact only if no part uses a table
  * that an earlier one has changed.
  */
-public final class StagedWritePlanner {
-  /** A statement whose result {@code columns} become the next array parameters. */
-  public record Stage(RenumberedSql sql, List<ResultColumn> columns) {}
-
-  /** The types are those of the client's parameters, then of each stage's arrays. */
-  public record Plan(List<Stage> stages, RenumberedSql lastSql, int[] parameterTypes) {}
+final class StagedWritePlanner {
 
   private StagedWritePlanner() {}
 
   /** Tests whether the statement can be split, and cannot run unchanged in one bucket. */
-  public static boolean isApplicable(Analysis analysis) {
+  static boolean isApplicable(Analysis analysis) {
     return canSplit(analysis) && findDependentSources(analysis).isEmpty();
   }
 
@@ -85,12 +81,13 @@ public final class StagedWritePlanner {
                     : cascades);
   }
 
-  public static Plan planStages(Analysis analysis, int[] clientTypes, ColumnDescriber describer) {
+  static Plan planStages(StatementPlanner planner, TypedStatement statement) {
+    Analysis analysis = statement.analysis();
     String sql = analysis.sql();
     Statement root = analysis.root().getStatement();
     var splicer = new Splicer(sql);
-    var stages = new ArrayList<Stage>();
-    int[] types = clientTypes;
+    var stages = new ArrayList<Binding>();
+    int[] types = statement.getParameterTypes();
     int lastWriteStart =
         analysis.writes().stream()
             .filter(write -> write != analysis.root())
@@ -107,17 +104,21 @@ public final class StagedWritePlanner {
       String prefix = splicer.renderSpan(new Span(root.span().start(), entry.span().start())) + ' ';
       var probe = new SqlTemplate(prefix + formatOutputQuery(analysis, entry.body())).renderSql();
       List<ResultColumn> columns =
-          describer.describeColumns(
-              ShardStatement.of(ShardStatement.Access.READ, probe.sql(), probe.selectTypes(types)));
+          planner
+              .getContext()
+              .describeColumns(
+                  ShardStatement.of(
+                      ShardStatement.Access.READ, probe.sql(), probe.selectTypes(types)));
       if (columns.isEmpty() && entry.body() instanceof Query) {
         throw SqlException.unsupported(
             "a WITH query without columns is not supported before a write",
             "Select at least one column.");
       }
       PlanBuilder.checkTransferable(columns);
-      stages.add(
-          new Stage(
-              new SqlTemplate(prefix + entry.body().span().getText(sql)).renderSql(), columns));
+      Plan stage =
+          planner.planPart(
+              new SqlTemplate(prefix + entry.body().span().getText(sql)).renderSql(), types);
+      stages.add(new Binding(Binding.Role.SUBQUERY, stage.root(), columns, types.length, null));
       splicer.replaceSpan(
           entry.bodySpan(),
           columns.isEmpty()
@@ -133,7 +134,9 @@ public final class StagedWritePlanner {
                   IntStream.of(types), columns.stream().mapToInt(ResultColumn::getArrayType))
               .toArray();
     }
-    return new Plan(stages, new SqlTemplate(splicer.renderSpan(root.span())).renderSql(), types);
+    Plan last =
+        planner.planPart(new SqlTemplate(splicer.renderSpan(root.span())).renderSql(), types);
+    return new Plan(statement.description(), new AtomicNode(new WithNode(stages, last.root())));
   }
 
   private static boolean isReferenced(Analysis analysis, CommonTable entry) {
@@ -143,7 +146,7 @@ public final class StagedWritePlanner {
   }
 
   private static boolean runsInOneBucket(Analysis analysis) {
-    BucketConstraint buckets = Route.planRoute(analysis).buckets();
+    BucketConstraint buckets = Routing.analyzeRouting(analysis).buckets();
     return (buckets instanceof BucketConstraint.Key || buckets instanceof BucketConstraint.Home)
         && !writesReferenceTable(analysis);
   }

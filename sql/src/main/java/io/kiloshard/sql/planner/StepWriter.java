@@ -11,8 +11,6 @@ import io.kiloshard.sql.analysis.Block.Trait;
 import io.kiloshard.sql.analysis.Source;
 import io.kiloshard.sql.analysis.SourceColumn;
 import io.kiloshard.sql.analysis.Term;
-import io.kiloshard.sql.plan.Intermediate;
-import io.kiloshard.sql.plan.Step;
 import io.kiloshard.sql.syntax.CommonTable;
 import io.kiloshard.sql.syntax.Expression;
 import io.kiloshard.sql.syntax.FromItem;

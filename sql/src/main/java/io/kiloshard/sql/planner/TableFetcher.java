@@ -11,10 +11,9 @@ import io.kiloshard.sql.analysis.BucketConstraint;
 import io.kiloshard.sql.analysis.KeyValue;
 import io.kiloshard.sql.analysis.Source;
 import io.kiloshard.sql.analysis.SourceColumn;
-import io.kiloshard.sql.plan.Intermediate;
+import io.kiloshard.sql.plan.Binding;
 import io.kiloshard.sql.plan.LimitClause;
 import io.kiloshard.sql.plan.ResultColumn;
-import io.kiloshard.sql.plan.Step;
 import io.kiloshard.sql.syntax.Expression;
 import io.kiloshard.sql.syntax.Expression.Operator;
 import io.kiloshard.sql.syntax.Query;
@@ -104,7 +103,7 @@ final class TableFetcher {
             .mergeRows(scatter, ((Query) block.getStatement()).orderBy(), range, "", null);
     if (merged != null) {
       visitedTables.add(table);
-      fetchedTables.put(table, planner.getBuilder().addIntermediate(merged));
+      fetchedTables.put(table, planner.getBuilder().addIntermediate(Binding.Role.PREFIX, merged));
     }
     return merged != null;
   }
@@ -149,7 +148,7 @@ final class TableFetcher {
                 planner.createScatter(
                     new Anchor(List.of(table)),
                     writer -> formatFetch(table, List.of(), writer.filterParameter())));
-    fetchedTables.put(table, builder.addIntermediate(step));
+    fetchedTables.put(table, builder.addIntermediate(Binding.Role.LOOKUP, step));
     if (table.ignoresDuplicates()) {
       builder.setDistinctCombiner();
     }

@@ -3,6 +3,7 @@ package io.kiloshard.sql.rewrite;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.kiloshard.core.catalog.SqlText;
+import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.sql.syntax.Span;
 import io.kiloshard.sql.syntax.Splicer;
 import io.kiloshard.sql.syntax.Token;
@@ -65,5 +66,10 @@ public final class RelativeWords {
       }
     }
     return splicer.renderSpan(new Span(0, sql.length()));
+  }
+
+  /** Tests whether a value of the type can contain a date or time. */
+  public static boolean mayHoldTime(int typeOid) {
+    return TypeOids.isUserDefined(typeOid) || TypeOids.holdsTime(typeOid);
   }
 }

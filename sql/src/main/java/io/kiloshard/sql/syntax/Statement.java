@@ -1,5 +1,6 @@
 package io.kiloshard.sql.syntax;
 
+import java.util.Collections;
 import java.util.List;
 
 /** A parsed SELECT, INSERT, UPDATE or DELETE. The span excludes a trailing semicolon. */
@@ -14,5 +15,10 @@ public sealed interface Statement permits Query, Insert, Modification {
       return insert.onConflict().assignments();
     }
     return this instanceof Modification modification ? modification.assignments() : List.of();
+  }
+
+  default boolean assignsAny(List<String> columnNames) {
+    return getAssignments().stream()
+        .anyMatch(assignment -> !Collections.disjoint(assignment.columns(), columnNames));
   }
 }

@@ -9,7 +9,8 @@ import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.catalog.TimeChecks;
 import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.ShardStatement;
-import io.kiloshard.sql.testing.TestCatalog;
+import io.kiloshard.core.testing.TestCatalog;
+import io.kiloshard.sql.syntax.Parser;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,7 +34,7 @@ class EffectAnalyzerTest {
     """)
   void findsTablesAndSingleKey(
       String sql, String readTables, String writtenTables, boolean hasSingleKey) {
-    var analyzer = new EffectAnalyzer(TestCatalog.analyzeStatement(sql, TestCatalog.CATALOG));
+    var analyzer = new EffectAnalyzer(analyzeStatement(sql, TestCatalog.CATALOG));
     Effects effects = analyzer.findStatementEffects();
     assertThat(formatNames(effects.readTables())).isEqualTo(readTables);
     assertThat(formatNames(effects.writtenTables())).isEqualTo(writtenTables);
@@ -57,7 +58,7 @@ class EffectAnalyzerTest {
     """)
   void derivesFlagsFromTokens(String sql, Effects.Flag flag, boolean expected) {
     assertThat(
-            new EffectAnalyzer(TestCatalog.analyzeStatement(sql, TestCatalog.CATALOG))
+            new EffectAnalyzer(analyzeStatement(sql, TestCatalog.CATALOG))
                 .findStatementEffects()
                 .hasFlag(flag))
         .isEqualTo(expected);
@@ -86,8 +87,7 @@ class EffectAnalyzerTest {
         TestCatalog.CATALOG.withTimeChecks(
             new TimeChecks(
                 List.of(tableName), typeName.equals("none") ? List.of() : List.of(typeName)));
-    Effects effects =
-        new EffectAnalyzer(TestCatalog.analyzeStatement(sql, catalog)).findStatementEffects();
+    Effects effects = new EffectAnalyzer(analyzeStatement(sql, catalog)).findStatementEffects();
     assertThat(ShardStatement.of(access, sql).withEffects(effects).needsStartTimes(catalog))
         .isEqualTo(expected);
   }
@@ -96,7 +96,7 @@ class EffectAnalyzerTest {
   @ValueSource(strings = {"2", "02", "0x2", "0O2", "0b1_0", "(0X2)"})
   void sortsByOrdinalInAnyRadix(String ordinal) {
     Block block =
-        TestCatalog.analyzeStatement(
+        analyzeStatement(
                 "SELECT status, amount FROM orders ORDER BY " + ordinal, TestCatalog.CATALOG)
             .root();
     assertThat(block.findOutputIndex(block.getSortTerms().getFirst())).isOne();
@@ -104,5 +104,10 @@ class EffectAnalyzerTest {
 
   private static String formatNames(@Nullable List<TableName> tables) {
     return requireNonNull(tables).stream().map(TableName::name).collect(joining(" "));
+  }
+
+  private static Analysis analyzeStatement(String sql, Catalog catalog) {
+    return Analysis.analyzeStatement(
+        sql, Parser.parseStatement(sql), catalog, TestCatalog.SEARCH_PATH);
   }
 }

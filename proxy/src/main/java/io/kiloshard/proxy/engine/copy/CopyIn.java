@@ -5,12 +5,12 @@ import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
-import io.kiloshard.proxy.engine.AtomicContext;
 import io.kiloshard.proxy.engine.EmptyInsert;
 import io.kiloshard.proxy.engine.PreparedQuery;
 import io.kiloshard.proxy.engine.QueryContext;
 import io.kiloshard.proxy.engine.QueryEngine;
 import io.kiloshard.proxy.engine.ReferenceCopies;
+import io.kiloshard.proxy.engine.SubstatementContext;
 import io.kiloshard.sql.copy.CopyOptions;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -41,7 +41,7 @@ record CopyIn(QueryEngine engine, Table table, List<String> columns, CopyOptions
 
   @Override
   public CompletableFuture<Result> execute(QueryContext context, Parameters parameters) {
-    return AtomicContext.runAtomically(
+    return SubstatementContext.runAtomically(
         context,
         atomicContext -> {
           var execution = new Execution(this, atomicContext);

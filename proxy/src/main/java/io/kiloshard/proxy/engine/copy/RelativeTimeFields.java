@@ -32,7 +32,7 @@ final class RelativeTimeFields {
         plan.columns().stream().flatMap(name -> plan.table().findColumn(name).stream()).toList();
     timeFieldIndexes =
         IntStream.range(0, columns.size())
-            .filter(index -> RelativeTimeResolver.mayHoldTime(columns.get(index).typeOid()))
+            .filter(index -> RelativeWords.mayHoldTime(columns.get(index).typeOid()))
             .toArray();
   }
 

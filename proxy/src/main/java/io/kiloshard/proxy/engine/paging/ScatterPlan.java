@@ -94,35 +94,38 @@ public final class ScatterPlan {
         results, statements.getRowComparator(), visibleColumnCount, range);
   }
 
-  /** Returns the lines that EXPLAIN prints for an execution on {@code shardCount} shards. */
-  public List<String> explain(int shardCount, Parameters parameters, long offset, long limit) {
+  /** How an execution finds its rows, and the SQL that it sends, as EXPLAIN prints them. */
+  public record Method(String name, List<String> queries) {
+    Method(String name, String... queries) {
+      this(name, List.of(queries));
+    }
+  }
+
+  public Method describeMethod(int shardCount, Parameters parameters, long offset, long limit) {
     var range = new RowRange(offset, limit, withTies);
     if (!canSearchPage(range)) {
-      return List.of(
-          "Merge: " + (isSorted ? "sorted stream" : "concatenation"),
-          "Shard Query: " + statements.getLimitedStatement(range.getEnd()).sql());
+      return new Method(
+          "stream", "Shard Query: " + statements.getLimitedStatement(range.getEnd()).sql());
     }
     if (PageSearch.isShallow(range)) {
       PageCall call = statements.createPageCall(parameters);
       IndexedPageSearch.EntryQuery entries = statements.createEntryQuery(parameters);
       String agentMethod = call.lookup() == null ? "merged in agents" : "cached in agents";
-      return List.of(
-          "Merge: sorted page, "
-              + (entries == null ? agentMethod : "using global index " + entries.indexName()),
+      return new Method(
+          "page, " + (entries == null ? agentMethod : "using global index " + entries.indexName()),
           "Shard Query: " + call.query().statement().sql());
     }
     if (offset > PageSearch.getSampleBudget(shardCount)) {
-      return List.of(
-          "Merge: rank search",
+      return new Method(
+          "rank search",
           "Sample Query: " + statements.getSampleStatement().sql(),
           "Shard Query: "
               + statements.createRowCall(Parameters.EMPTY, offset, 0).statement().sql());
     }
     int fetchCount =
         FetchSizes.estimateFetchCount((int) range.getEnd(), 1.0 / Math.max(shardCount, 1), 1);
-    return List.of(
-        "Merge: sorted page with refill",
-        "Shard Query: " + statements.getLimitedStatement(fetchCount).sql());
+    return new Method(
+        "page with refill", "Shard Query: " + statements.getLimitedStatement(fetchCount).sql());
   }
 
   private CompletableFuture<Optional<RowBatch>> findPage(

@@ -1,0 +1,70 @@
+package io.kiloshard.proxy.engine;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.core.shard.Result;
+import io.kiloshard.core.shard.ShardCall;
+import io.kiloshard.proxy.engine.bucket.BucketResolver;
+import io.kiloshard.proxy.engine.merge.Results;
+import java.util.concurrent.CompletableFuture;
+
+/** Runs a {@link ChooseRouteNode}. */
+record ChooseRouteOperator(
+    RouteOperator route, DeferredOperator distributed, boolean hasRowSideEffects)
+    implements Operator {
+  @Override
+  public CompletableFuture<Result> execute(QueryContext context, Parameters parameters) {
+    int bucket = route.findBucket(parameters);
+    boolean fetchesOnDemand = hasRowSideEffects && context.getFetchSize() != QueryContext.ALL_ROWS;
+    if (bucket == BucketResolver.MANY_BUCKETS) {
+      return distributed
+          .loadOperator(context)
+          .thenCompose(
+              operator ->
+                  fetchesOnDemand
+                      ? openLockingCursor(operator, context, parameters)
+                      : operator.execute(context, parameters));
+    }
+    ShardCall call = route.createCall(context, parameters);
+    return route.executeOnBucket(
+        context, bucket, fetchesOnDemand ? call.withFetchSize(context.getFetchSize()) : call);
+  }
+
+  @Override
+  public Explanation explain(ExplainContext context, Parameters parameters) {
+    return (route.findBucket(parameters) == BucketResolver.MANY_BUCKETS
+            ? distributed.getOperator(context)
+            : route)
+        .explain(context, parameters);
+  }
+
+  /** Leaves no row locked before the client has fetched it, or fails with 0A000. */
+  private CompletableFuture<Result> openLockingCursor(
+      Operator operator, QueryContext context, Parameters parameters) {
+    if (operator instanceof ScatterOperator scatter && scatter.canFetchOnDemand(parameters)) {
+      return scatter.openCursor(context, parameters);
+    }
+    long fetchSize = context.getFetchSize();
+    if (fetchSize == 0) {
+      return failedFuture(createCursorError());
+    }
+    // The error aborts the transaction, which releases the surplus locks.
+    return operator
+        .execute(context, parameters)
+        .thenCompose(result -> Results.collectRows(result, route.maxBytes()))
+        .thenCompose(
+            result ->
+                result.rows().rowCount() <= fetchSize
+                    ? completedFuture(result)
+                    : failedFuture(createCursorError()));
+  }
+
+  private static SqlException createCursorError() {
+    return SqlException.unsupported(
+        "fetching part of a FOR UPDATE or FOR SHARE query with ORDER BY, LIMIT, OFFSET or a subquery is not supported across shards",
+        "Read the whole result without a cursor or fetch size, and bound it with LIMIT.");
+  }
+}

@@ -1,0 +1,59 @@
+package io.kiloshard.proxy.engine;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.core.shard.Result;
+import io.kiloshard.core.shard.RowBatch;
+import io.kiloshard.proxy.engine.merge.Results;
+import io.kiloshard.proxy.routing.StatementStatistics;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+
+/** Runs an {@link ExplainNode}. */
+record ExplainOperator(QueryEngine engine, Operator input, boolean analyzes) implements Operator {
+  @Override
+  public Explanation explain(ExplainContext context, Parameters parameters) {
+    return input.explain(context, parameters);
+  }
+
+  @Override
+  public CompletableFuture<Result> execute(QueryContext context, Parameters parameters) {
+    Parameters arguments = parameters.withResultFormats();
+    return engine
+        .runPlanner(context, session -> explain(session, arguments).formatLines())
+        .thenCompose(
+            plan -> analyzes ? measureExecution(context, arguments, plan) : completedFuture(plan))
+        .thenApply(
+            lines ->
+                Result.ofRows(
+                    RowBatch.encodeRows(
+                        lines.stream().map(line -> new byte[][] {line.getBytes(UTF_8)}).toList())));
+  }
+
+  private CompletableFuture<List<String>> measureExecution(
+      QueryContext context, Parameters parameters, List<String> plan) {
+    StatementStatistics statistics = context.getGateway().getStatistics();
+    statistics.resetCounters();
+    long startNanos = System.nanoTime();
+    return input
+        .execute(context, parameters)
+        .thenCompose(result -> Results.consumeBatches(result, _ -> CompletableFuture.allOf()))
+        .thenApply(
+            _ -> {
+              var lines = new ArrayList<>(plan);
+              lines.add("Shards: " + statistics.getShardCount());
+              lines.add("Rows From Shards: " + statistics.getRowCount());
+              lines.add("Shard Requests: " + statistics.getRequestCount());
+              lines.add(
+                  String.format(
+                      Locale.ROOT,
+                      "Execution Time: %.3f ms",
+                      (System.nanoTime() - startNanos) / 1e6));
+              return lines;
+            });
+  }
+}

@@ -1,0 +1,233 @@
+package io.kiloshard.proxy.engine;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kiloshard.core.shard.Description;
+import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.core.shard.Result;
+import io.kiloshard.core.shard.RowBatch;
+import io.kiloshard.core.shard.ShardCall;
+import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.core.shard.ShardStatement.Access;
+import io.kiloshard.pgwire.value.RowBatchBuilder;
+import io.kiloshard.pgwire.value.ShardKeys;
+import io.kiloshard.proxy.engine.bucket.BucketResolver;
+import io.kiloshard.proxy.engine.bucket.RowRouter;
+import io.kiloshard.proxy.engine.bucket.RowsByBucket;
+import io.kiloshard.proxy.engine.merge.Results;
+import io.kiloshard.proxy.routing.ShardGateway;
+import io.kiloshard.proxy.routing.ShardResult;
+import io.kiloshard.proxy.transport.Futures;
+import io.kiloshard.sql.analysis.KeyValue;
+import io.kiloshard.sql.plan.InsertValuesNode;
+import io.kiloshard.sql.plan.Invalidation;
+import io.kiloshard.sql.plan.RenumberedSql;
+import io.kiloshard.sql.plan.ValuesPlan;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/** Runs an {@link InsertValuesNode}. */
+final class InsertValuesOperator implements Operator {
+  /** Sends an INSERT whose rows are all in one bucket. */
+  interface Sender {
+    CompletableFuture<Result> sendRows(InsertArguments arguments, int bucket, ShardCall call);
+  }
+
+  private final QueryEngine engine;
+  private final InsertValuesNode node;
+  private final ValuesPlan plan;
+  private final Invalidation invalidation;
+  private final List<PlannedQuery> cellQueries;
+  private final DeferredOperator withEvaluatedKeys;
+  private final @Nullable RowRouter router;
+
+  /** The statement for all rows, once an execution has had them in one bucket. */
+  private volatile @Nullable WholeInsert wholeInsert;
+
+  private record WholeInsert(RenumberedSql text, ShardStatement statement) {}
+
+  InsertValuesOperator(QueryEngine engine, InsertValuesNode node, List<PlannedQuery> cellQueries) {
+    this.engine = engine;
+    this.node = node;
+    this.cellQueries = cellQueries;
+    plan = node.values();
+    invalidation = node.invalidation();
+    withEvaluatedKeys = new DeferredOperator(engine, node.withEvaluatedKeys());
+    router = node.table().isDistributed() ? new RowRouter(node.table()) : null;
+  }
+
+  @Override
+  public CompletableFuture<Result> execute(QueryContext context, Parameters parameters) {
+    return execute(
+        context,
+        parameters,
+        (_, bucket, call) ->
+            context
+                .getGateway()
+                .execute(
+                    bucket,
+                    call.withRouting(
+                        call.keyHash(),
+                        plan.evaluatedCells().isEmpty() && !context.isSubstatement())));
+  }
+
+  CompletableFuture<Result> execute(QueryContext context, Parameters parameters, Sender sender) {
+    int[] types = node.parameterTypes();
+    var arguments =
+        InsertArguments.extendParameters(
+            types, parameters, plan.generatedIdCount() + plan.evaluatedCells().size());
+    if (plan.generatedIdCount() == 0) {
+      return evaluateAndInsert(context, arguments, sender);
+    }
+    return context
+        .allocateIds(plan.generatedIdCount())
+        .thenCompose(
+            ids -> {
+              arguments.setIds(types.length, ids);
+              return evaluateAndInsert(context, arguments, sender);
+            });
+  }
+
+  @Override
+  public Explanation explain(ExplainContext context, Parameters parameters) {
+    return new Explanation(
+        "Insert (rows=%s, generated IDs=%s, evaluated values=%s)"
+            .formatted(plan.rows().size(), plan.generatedIdCount(), plan.evaluatedCells().size()),
+        List.of("Shard Query: " + plan.renderInsert(plan.rows().subList(0, 1)).sql()),
+        cellQueries.stream().map(query -> query.root().explain(context, parameters)).toList());
+  }
+
+  private CompletableFuture<Result> evaluateAndInsert(
+      QueryContext context, InsertArguments arguments, Sender sender) {
+    if (cellQueries.isEmpty()) {
+      return insertRows(context, arguments, sender);
+    }
+    QueryContext cellContext = SubstatementContext.createContext(context, context.getGateway());
+    Parameters parameters = arguments.parameters().withResultFormats(Parameters.BINARY_FORMAT);
+    var nextIndex = new AtomicInteger(arguments.types().length - plan.evaluatedCells().size());
+    return Futures.runSequentially(
+            cellQueries,
+            query ->
+                query
+                    .execute(cellContext, parameters)
+                    .thenCompose(engine::collectRows)
+                    .thenAccept(
+                        result -> {
+                          if (result.rows().rowCount() != 1) {
+                            throw ValuesPlan.createCellError();
+                          }
+                          List<Description.Field> fields =
+                              requireNonNull(query.description().fields());
+                          byte[][] values = result.rows().decodeRows().getFirst();
+                          for (int index = 0; index < values.length; index++) {
+                            arguments.setValue(
+                                nextIndex.getAndIncrement(),
+                                fields.get(index).typeOid(),
+                                values[index]);
+                          }
+                        }))
+        .thenCompose(_ -> insertRows(context, arguments, sender));
+  }
+
+  private CompletableFuture<Result> insertRows(
+      QueryContext context, InsertArguments arguments, Sender sender) {
+    int[] buckets = new int[plan.rows().size()];
+    boolean hasOneBucket = true;
+    for (int index = 0; index < buckets.length; index++) {
+      buckets[index] = arguments.routeRow(plan.rows().get(index), router);
+      if (buckets[index] == ShardKeys.UNKNOWN) {
+        return withEvaluatedKeys
+            .loadOperator(context)
+            .thenCompose(
+                operator ->
+                    ((InsertValuesOperator) operator)
+                        .execute(context, arguments.parameters(), sender));
+      }
+      hasOneBucket &= buckets[index] == buckets[0];
+    }
+    return hasOneBucket
+        ? sender.sendRows(arguments, buckets[0], createWholeCall(arguments))
+        : context.getGateway().runAtomically(gateway -> scatterRows(gateway, arguments, buckets));
+  }
+
+  private ShardCall createWholeCall(InsertArguments arguments) {
+    WholeInsert whole = wholeInsert;
+    if (whole == null) {
+      RenumberedSql text = plan.renderInsert(plan.rows());
+      Access access = node.table().canShareCommit() ? Access.BATCHED_WRITE : Access.WRITE;
+      whole =
+          new WholeInsert(
+              text,
+              invalidation.createStatement(
+                  access, text.sql(), text.selectTypes(arguments.types())));
+      wholeInsert = whole;
+    }
+    return invalidation
+        .createCall(whole.statement(), whole.text().selectParameters(arguments.parameters()))
+        .withRouting(findKeyHash(arguments), false);
+  }
+
+  /** An explicit ID can conflict with a row of another key. */
+  private long findKeyHash(InsertArguments arguments) {
+    ValuesPlan.Row row = plan.rows().getFirst();
+    KeyValue key = row.key();
+    if (router == null
+        || key == null
+        || plan.rows().size() > 1
+        || row.explicitId() != null
+        || !node.touchesOnlyOwnKey()) {
+      return ShardCall.ANY_KEY;
+    }
+    var resolver = new BucketResolver(arguments.types(), arguments.parameters());
+    return router.findKeyHash(
+        resolver.getType(key), resolver.isBinary(key), requireNonNull(resolver.getBytes(key)));
+  }
+
+  private CompletableFuture<Result> scatterRows(
+      ShardGateway gateway, InsertArguments arguments, int[] buckets) {
+    var rows = new RowsByBucket(buckets);
+    return gateway
+        .scatterCall(
+            rows.getBuckets(),
+            share -> {
+              RenumberedSql text =
+                  plan.renderInsert(
+                      Arrays.stream(rows.findRows(share)).mapToObj(plan.rows()::get).toList());
+              return invalidation.createCall(
+                  invalidation.createStatement(
+                      Access.WRITE, text.sql(), text.selectTypes(arguments.types())),
+                  text.selectParameters(arguments.parameters()));
+            })
+        .thenCompose(
+            replies ->
+                engine
+                    .collectRows(
+                        Results.concatenate(replies.stream().map(ShardResult::result).toList()))
+                    // ON CONFLICT may skip rows, and then nothing tells which input row an output
+                    // row is for.
+                    .thenApply(
+                        result ->
+                            result.rows().rowCount() == buckets.length
+                                ? restoreValuesOrder(result, replies, rows)
+                                : result));
+  }
+
+  /** ORMs match the rows of RETURNING to their objects by position. */
+  private static Result restoreValuesOrder(
+      Result result, List<ShardResult> replies, RowsByBucket rows) {
+    RowBatch remaining = result.rows();
+    var orderedRows = new RowBatch[remaining.rowCount()];
+    for (ShardResult reply : replies) {
+      for (int rowIndex : rows.findRows(reply.buckets())) {
+        orderedRows[rowIndex] = remaining.sliceRows(0, 1);
+        remaining = remaining.sliceRows(1, remaining.rowCount());
+      }
+    }
+    var output = new RowBatchBuilder();
+    Arrays.stream(orderedRows).forEach(output::appendBatch);
+    return new Result(output.build(), result.commandTag(), null);
+  }
+}

@@ -1,0 +1,75 @@
+package io.kiloshard.proxy.engine;
+
+import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.core.shard.Result;
+import io.kiloshard.core.shard.RowBatch;
+import io.kiloshard.pgwire.value.DataRows;
+import io.kiloshard.proxy.engine.merge.RowRange;
+import io.kiloshard.proxy.transport.Futures;
+import io.kiloshard.sql.plan.LimitClause;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Runs a {@link LockRowsNode}. */
+record LockRowsOperator(
+    CompiledBinding candidates,
+    ScatterOperator candidateRows,
+    ScatterOperator locker,
+    LimitClause range,
+    IntermediateMemory memory)
+    implements Operator {
+  @Override
+  public CompletableFuture<Result> execute(QueryContext context, Parameters parameters) {
+    RowRange requested = locker.resolveRange(range, parameters);
+    // As in PostgreSQL, the rows that OFFSET skips are locked too.
+    var rows =
+        new RowRange(requested.limit() == 0 ? 0 : requested.offset(), requested.limit(), false);
+    return IntermediateResults.runWithResults(
+        context,
+        parameters,
+        memory,
+        results ->
+            new LimitedLock(
+                    rows.getEnd(),
+                    count -> readCandidates(results, count),
+                    batch -> lockCandidates(results, batch))
+                .lockRows()
+                .thenCompose(locked -> locker.mergeResults(locked, rows)));
+  }
+
+  @Override
+  public Explanation explain(ExplainContext context, Parameters parameters) {
+    RowRange rows = locker.resolveRange(range, parameters);
+    return Explanation.ofParent(
+        "Lock Rows (" + ScatterOperator.formatRange(rows) + ")",
+        candidates.explainWithInput(
+            candidateRows.explainRange(context, parameters, 0, rows.getEnd())),
+        locker.explain(context, candidates.bindUnknownRows(parameters)));
+  }
+
+  private CompletableFuture<RowBatch> readCandidates(IntermediateResults results, long rowCount) {
+    return candidateRows
+        .readRange(
+            results.getContext(),
+            results.getParameters().withResultFormats(candidates.getResultFormats()),
+            0,
+            rowCount)
+        .thenCompose(results::holdRows)
+        .thenApply(Result::rows);
+  }
+
+  private CompletableFuture<List<Result>> lockCandidates(
+      IntermediateResults results, RowBatch rows) {
+    var arrays = new ColumnArrays(candidates.node().columns());
+    arrays.appendRows(rows);
+    int[] buckets =
+        rows.decodeRows().stream().mapToInt(row -> DataRows.getInt(row[0], 0)).toArray();
+    return locker
+        .readShards(
+            results.getContext(),
+            BucketSet.of(buckets),
+            candidates.bindRows(results.getParameters(), arrays))
+        .thenCompose(parts -> Futures.mapConcurrently(parts, results::holdRows));
+  }
+}

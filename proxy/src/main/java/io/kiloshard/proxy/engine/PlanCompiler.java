@@ -1,0 +1,161 @@
+package io.kiloshard.proxy.engine;
+
+import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.proxy.engine.index.EntryStore;
+import io.kiloshard.proxy.engine.unique.ClaimKeysOperator;
+import io.kiloshard.proxy.engine.unique.ClaimStore;
+import io.kiloshard.proxy.engine.unique.IndexLookupOperator;
+import io.kiloshard.sql.plan.AlternativesNode;
+import io.kiloshard.sql.plan.AtomicNode;
+import io.kiloshard.sql.plan.BindLiteralsNode;
+import io.kiloshard.sql.plan.BindValueNode;
+import io.kiloshard.sql.plan.Binding;
+import io.kiloshard.sql.plan.CheckTimeTextNode;
+import io.kiloshard.sql.plan.CheckViewsNode;
+import io.kiloshard.sql.plan.ChooseKeysetNode;
+import io.kiloshard.sql.plan.ChooseRouteNode;
+import io.kiloshard.sql.plan.ClaimKeysNode;
+import io.kiloshard.sql.plan.ExplainNode;
+import io.kiloshard.sql.plan.IndexLookupNode;
+import io.kiloshard.sql.plan.InsertEntriesFirstNode;
+import io.kiloshard.sql.plan.InsertSelectNode;
+import io.kiloshard.sql.plan.InsertValuesNode;
+import io.kiloshard.sql.plan.LimitClause;
+import io.kiloshard.sql.plan.LimitNode;
+import io.kiloshard.sql.plan.LockRowsNode;
+import io.kiloshard.sql.plan.LookupJoinNode;
+import io.kiloshard.sql.plan.MaintainIndexesNode;
+import io.kiloshard.sql.plan.ModifyNode;
+import io.kiloshard.sql.plan.ModifyReferenceNode;
+import io.kiloshard.sql.plan.Plan;
+import io.kiloshard.sql.plan.PlanNode;
+import io.kiloshard.sql.plan.ResolveTimesNode;
+import io.kiloshard.sql.plan.RouteNode;
+import io.kiloshard.sql.plan.RowSourceNode;
+import io.kiloshard.sql.plan.SelectParametersNode;
+import io.kiloshard.sql.plan.SumShardsNode;
+import io.kiloshard.sql.plan.WithNode;
+import java.util.IdentityHashMap;
+
+/** Creates the operator of each node of a plan. */
+final class PlanCompiler {
+  private final QueryEngine engine;
+  private final Catalog catalog;
+
+  /** Plans that share a cached part also share its operators, and so what those have learned. */
+  private final IdentityHashMap<PlanNode, Operator> operators = new IdentityHashMap<>();
+
+  PlanCompiler(QueryEngine engine, Catalog catalog) {
+    this.engine = engine;
+    this.catalog = catalog;
+  }
+
+  void addCompiled(PlanNode node, Operator operator) {
+    operators.put(node, operator);
+  }
+
+  PlannedQuery compilePlan(Plan plan) {
+    return new PlannedQuery(plan.description(), compileNode(plan.root()));
+  }
+
+  Operator compileNode(PlanNode node) {
+    Operator operator = operators.get(node);
+    if (operator == null) {
+      operator = createOperator(node);
+      operators.put(node, operator);
+    }
+    return operator;
+  }
+
+  private Operator createOperator(PlanNode planNode) {
+    IntermediateMemory memory = engine.getMemory();
+    int maxBytes = memory.getMaxStatementBytes();
+    return switch (planNode) {
+      case RouteNode node -> new RouteOperator(node, maxBytes);
+      case ChooseRouteNode node ->
+          new ChooseRouteOperator(
+              (RouteOperator) compileNode(node.route()),
+              new DeferredOperator(engine, node.distributed()),
+              node.hasRowSideEffects());
+      case RowSourceNode node -> new ScatterOperator(node, LimitClause.ALL);
+      case LimitNode node -> new ScatterOperator(node.input(), node.range());
+      case LockRowsNode node ->
+          new LockRowsOperator(
+              compileBinding(node.candidates()),
+              compileRowSource(node.candidates().input()),
+              compileRowSource(node.locker()),
+              node.range(),
+              memory);
+      case ModifyNode node -> new ModifyOperator(node.query());
+      case WithNode node ->
+          new WithOperator(
+              node.bindings().stream().map(this::compileBinding).toList(),
+              compileNode(node.body()),
+              memory);
+      case LookupJoinNode node ->
+          new LookupJoinOperator(
+              compileBinding(node.driver()),
+              compileRowSource(node.driver().input()),
+              (WithOperator) compileNode(node.join()),
+              node.range());
+      case AlternativesNode node ->
+          new AlternativesOperator(node.plans().stream().map(this::compileNode).toList());
+      case AtomicNode node -> new AtomicOperator(compileNode(node.input()));
+      case SelectParametersNode node ->
+          new MapParametersOperator(node.sql()::selectParameters, compileNode(node.input()));
+      case BindLiteralsNode node ->
+          MapParametersOperator.bindLiterals(node.literals(), compileNode(node.input()));
+      case BindValueNode node -> new BindValueOperator(node.value(), compileNode(node.input()));
+      case SumShardsNode node ->
+          new SumShardsOperator(node.measureSql(), compileNode(node.input()));
+      case ResolveTimesNode node ->
+          new ResolveTimesOperator(node.timeTypes(), compileNode(node.input()));
+      case CheckTimeTextNode node ->
+          new CheckTimeTextOperator(node.casts(), compileNode(node.input()));
+      case CheckViewsNode node ->
+          new CheckViewsOperator(node, engine.getViewPrivileges(), compileNode(node.input()));
+      case ChooseKeysetNode node ->
+          new ChooseKeysetOperator(
+              node.equalParameters(), compileNode(node.rewritten()), compileNode(node.original()));
+      case InsertValuesNode node ->
+          new InsertValuesOperator(
+              engine, node, node.cellQueries().stream().map(this::compilePlan).toList());
+      case InsertSelectNode node ->
+          new InsertSelectOperator(engine, node.chunks(), compileNode(node.input()));
+      case ModifyReferenceNode node -> new ModifyReferenceOperator(node, maxBytes);
+      case MaintainIndexesNode node ->
+          new MaintainIndexesOperator(
+              node.visibleColumnCount(),
+              compileNode(node.input()),
+              node.indexes().stream()
+                  .map(index -> new EntryStore(catalog, node.table(), index))
+                  .toList(),
+              maxBytes);
+      case InsertEntriesFirstNode node ->
+          new InsertEntriesFirstOperator(
+              (InsertValuesOperator) compileNode(node.insert()),
+              node.parameterIndexes(),
+              (MaintainIndexesOperator) compileNode(node.general()));
+      case IndexLookupNode node ->
+          new IndexLookupOperator(
+              node,
+              new ClaimStore(catalog, node.table(), node.key()),
+              compileNode(node.routed()),
+              compileNode(node.plain()));
+      case ClaimKeysNode node ->
+          new ClaimKeysOperator(engine, node, catalog, compileNode(node.input()));
+      case ExplainNode node ->
+          new ExplainOperator(engine, compileNode(node.input()), node.analyzes());
+    };
+  }
+
+  private ScatterOperator compileRowSource(PlanNode node) {
+    return (ScatterOperator) compileNode(node);
+  }
+
+  private CompiledBinding compileBinding(Binding binding) {
+    PlanNode combiner = binding.combiner();
+    return new CompiledBinding(
+        binding, compileNode(binding.input()), combiner == null ? null : compileNode(combiner));
+  }
+}

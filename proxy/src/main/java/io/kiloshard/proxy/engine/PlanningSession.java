@@ -1,0 +1,123 @@
+package io.kiloshard.proxy.engine;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.shard.Description;
+import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.sql.plan.DeferredPlan;
+import io.kiloshard.sql.plan.Plan;
+import io.kiloshard.sql.plan.PlanningContext;
+import io.kiloshard.sql.plan.ResultColumn;
+import io.kiloshard.sql.rewrite.RelativeWords;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Connects the planner, which blocks on its own thread, to a session on an event loop. */
+final class PlanningSession implements PlanningContext, ExplainContext {
+  private final PlanCache cache;
+  private final QueryContext session;
+  private final Executor eventLoop;
+  private final Catalog catalog;
+  private final List<String> searchPath;
+  private final PlanCompiler compiler;
+
+  /** Must be called on the event loop. */
+  PlanningSession(QueryEngine engine, PlanCache cache, QueryContext session) {
+    this.cache = cache;
+    this.session = session;
+    eventLoop = session.getGateway().getEventLoop();
+    catalog = session.getGateway().getPlanningCatalog();
+    searchPath = session.getSearchPath();
+    compiler = new PlanCompiler(engine, catalog);
+  }
+
+  PlannedQuery compilePlan(Plan plan) {
+    return compiler.compilePlan(plan);
+  }
+
+  @Override
+  public Operator compileDeferred(DeferredPlan plan) {
+    return compiler.compileNode(plan.createPlan(this));
+  }
+
+  @Override
+  public <T> Optional<T> querySession(Function<QueryContext, CompletableFuture<T>> action) {
+    return Optional.of(awaitResult(action));
+  }
+
+  @Override
+  public Catalog getCatalog() {
+    return catalog;
+  }
+
+  @Override
+  public List<String> getSearchPath() {
+    return searchPath;
+  }
+
+  @Override
+  public boolean isInTransactionBlock() {
+    return awaitResult(context -> completedFuture(context.isInTransactionBlock()));
+  }
+
+  @Override
+  public boolean hasWritten() {
+    return awaitResult(context -> completedFuture(context.getGateway().hasWritten()));
+  }
+
+  @Override
+  public Description describeStatement(String sql, int[] parameterTypes) {
+    return awaitResult(context -> QueryEngine.describeStatement(context, sql, parameterTypes));
+  }
+
+  @Override
+  public List<ResultColumn> describeColumns(ShardStatement query) {
+    return awaitResult(
+        context -> new ShardDescriber(context.getDetachedGateway()).describeColumns(query));
+  }
+
+  @Override
+  public Map<Integer, String> findTypeNames(int[] typeOids) {
+    return awaitResult(context -> UserTypeNames.queryNames(context, typeOids));
+  }
+
+  @Override
+  public String resolveRelativeTimes(RelativeWords words, int[] parameterTypes) {
+    return awaitResult(
+        context -> new RelativeTimeResolver(context).resolveLiterals(words, parameterTypes));
+  }
+
+  @Override
+  public @Nullable Plan findCachedPlan(String sql, int[] parameterTypes) {
+    PlanCache.Entry entry =
+        cache.findPlan(new PlanCache.Key(catalog, searchPath, sql, parameterTypes));
+    if (entry == null) {
+      return null;
+    }
+    compiler.addCompiled(entry.plan().root(), entry.query().root());
+    return entry.plan();
+  }
+
+  @Override
+  public void cachePlan(String sql, int[] parameterTypes, Plan plan) {
+    cache.storePlan(
+        new PlanCache.Key(catalog, searchPath, sql, parameterTypes),
+        new PlanCache.Entry(plan, compilePlan(plan)));
+  }
+
+  private <T> T awaitResult(Function<QueryContext, CompletableFuture<T>> action) {
+    try {
+      return completedFuture(session).thenComposeAsync(action, eventLoop).join();
+    } catch (CompletionException e) {
+      throw SqlException.from(e);
+    }
+  }
+}

@@ -1,0 +1,98 @@
+package io.kiloshard.proxy.engine;
+
+import io.kiloshard.core.shard.Result;
+import io.kiloshard.core.shard.SessionSettings;
+import io.kiloshard.core.shard.StartTimes;
+import io.kiloshard.proxy.routing.ShardGateway;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The context in which the parts of a statement with several steps run. */
+public final class SubstatementContext implements QueryContext {
+  private final QueryContext session;
+  private final ShardGateway gateway;
+
+  private SubstatementContext(QueryContext session, ShardGateway gateway) {
+    this.session = session;
+    this.gateway = gateway;
+  }
+
+  /** As {@link ShardGateway#runAtomically}, for a body that runs other planned statements. */
+  public static CompletableFuture<Result> runAtomically(
+      QueryContext session, Function<QueryContext, CompletableFuture<Result>> body) {
+    return session
+        .getGateway()
+        .runAtomically(gateway -> body.apply(new SubstatementContext(session, gateway)));
+  }
+
+  static QueryContext createContext(QueryContext session, ShardGateway gateway) {
+    return new SubstatementContext(session, gateway);
+  }
+
+  @Override
+  public boolean isSubstatement() {
+    return true;
+  }
+
+  @Override
+  public ShardGateway getGateway() {
+    return gateway;
+  }
+
+  @Override
+  public SessionSettings getSettings() {
+    return session.getSettings();
+  }
+
+  @Override
+  public int getServerMajorVersion() {
+    return session.getServerMajorVersion();
+  }
+
+  @Override
+  public List<String> getSearchPath() {
+    return session.getSearchPath();
+  }
+
+  @Override
+  public StartTimes getStartTimes() {
+    return session.getStartTimes();
+  }
+
+  @Override
+  public byte[] describeSession() {
+    return session.describeSession();
+  }
+
+  @Override
+  public boolean isReadOnly() {
+    return session.isReadOnly();
+  }
+
+  @Override
+  public boolean isInTransactionBlock() {
+    return true;
+  }
+
+  @Override
+  public CompletableFuture<long[]> allocateIds(int count) {
+    return session.allocateIds(count);
+  }
+
+  @Override
+  public void startCopyIn(boolean isBinary, int columnCount) {
+    session.startCopyIn(isBinary, columnCount);
+  }
+
+  @Override
+  public CompletableFuture<byte @Nullable []> readCopyData() {
+    return session.readCopyData();
+  }
+
+  @Override
+  public void startCopyOut(boolean isBinary, int columnCount) {
+    session.startCopyOut(isBinary, columnCount);
+  }
+}

@@ -1,0 +1,130 @@
+package io.kiloshard.proxy.engine.unique;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.core.shard.Result;
+import io.kiloshard.core.shard.RowBatch;
+import io.kiloshard.pgwire.value.RowBatchBuilder;
+import io.kiloshard.proxy.engine.Operator;
+import io.kiloshard.proxy.engine.QueryContext;
+import io.kiloshard.proxy.engine.merge.Results;
+import io.kiloshard.proxy.transport.Futures;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One execution of a write: runs its statements, and claims or releases the keys that they return.
+ */
+final class ClaimingWrite {
+  private final ClaimKeysOperator plan;
+  private final QueryContext context;
+  private final RowBatchBuilder visibleRows = new RowBatchBuilder();
+
+  /** For each key, the shard keys that its reserved claims hold. */
+  private final Map<ClaimStore, Map<UUID, String>> reservations = new HashMap<>();
+
+  /**
+   * For each key of ON CONFLICT, the digests of the written rows, and whether they were inserted.
+   */
+  private final Map<ClaimStore, Map<UUID, Boolean>> writtenKeys = new HashMap<>();
+
+  ClaimingWrite(ClaimKeysOperator plan, QueryContext context) {
+    this.plan = plan;
+    this.context = context;
+  }
+
+  /** Saves the second visit of a claim that already holds the right shard key. */
+  void recordReservation(ClaimStore store, Claim claim) {
+    if (claim.shardKey() != null) {
+      reservations
+          .computeIfAbsent(store, _ -> new HashMap<>())
+          .put(claim.digest(), claim.shardKey());
+    }
+  }
+
+  /** Makes {@link #findWrittenKey} work for {@code store}. */
+  void trackArbiter(ClaimStore store) {
+    writtenKeys.put(store, new HashMap<>());
+  }
+
+  /**
+   * Returns whether the row with that key was inserted or updated, or nothing if it was neither.
+   */
+  Optional<Boolean> findWrittenKey(ClaimStore arbiter, UUID digest) {
+    return Optional.ofNullable(requireNonNull(writtenKeys.get(arbiter)).get(digest));
+  }
+
+  /** Returns the command tag. */
+  CompletableFuture<String> executeWrite(Operator write, Parameters parameters) {
+    int columnCount = plan.getVisibleCount() + 2 + 2 * plan.getStores().size();
+    return write
+        .execute(context, parameters.withBinaryColumns(plan.getVisibleCount(), columnCount))
+        .thenCompose(result -> Results.consumeBatches(result, this::acceptRows));
+  }
+
+  Result createResult(String commandTag) {
+    return new Result(visibleRows.build(), commandTag, null);
+  }
+
+  private CompletableFuture<Void> acceptRows(RowBatch batch) {
+    if (plan.getVisibleCount() > 0) {
+      Results.appendWithinLimit(
+          visibleRows,
+          RowBatchBuilder.keepColumns(batch, plan.getVisibleCount()),
+          plan.getMaxBytes());
+    }
+    List<byte[][]> rows = batch.decodeRows();
+    return Futures.runSequentially(plan.getStores(), store -> updateClaims(store, rows));
+  }
+
+  private CompletableFuture<?> updateClaims(ClaimStore store, List<byte[][]> rows) {
+    int firstIndex = plan.getVisibleCount();
+    int keyIndex = firstIndex + 2 + 2 * plan.getStores().indexOf(store);
+    Map<UUID, String> reserved = reservations.computeIfAbsent(store, _ -> new HashMap<>());
+    Map<UUID, Boolean> written = writtenKeys.get(store);
+    var claims = new ArrayList<Claim>();
+    for (byte[][] row : rows) {
+      Claim claim = Claim.decodeColumns(row, keyIndex, Claim.decodeText(row[firstIndex]));
+      if (claim == null) {
+        continue;
+      }
+      if (written != null) {
+        written.put(claim.digest(), row[firstIndex + 1][0] == 't');
+      }
+      // A reservation serves one row. After that, or after another row's claim, it is void.
+      if (!Objects.equals(reserved.remove(claim.digest()), claim.shardKey())) {
+        claims.add(claim);
+      }
+    }
+    if (plan.isDelete()) {
+      return store.releaseClaims(context.getGateway(), claims);
+    }
+    return store
+        .claimWrittenKeys(context.getGateway(), claims)
+        .thenAccept(
+            duplicate -> {
+              if (duplicate.isPresent()) {
+                boolean wasInserted =
+                    written != null && written.getOrDefault(duplicate.get().digest(), false);
+                throw wasInserted
+                    ? createUnknownKeyError(store)
+                    : store.getSql().createViolation(duplicate.get().keyValues());
+              }
+            });
+  }
+
+  private static SqlException createUnknownKeyError(ClaimStore store) {
+    return SqlException.unsupported(
+        "ON CONFLICT cannot resolve a conflict on \"%s\" across shards, because the key is volatile, generated or set by a trigger"
+            .formatted(store.getSql().key().name()),
+        "Pass the key's values as parameters.");
+  }
+}

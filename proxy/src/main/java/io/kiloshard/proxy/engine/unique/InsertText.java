@@ -1,0 +1,265 @@
+package io.kiloshard.proxy.engine.unique;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.kiloshard.core.catalog.Column;
+import io.kiloshard.core.catalog.SqlText;
+import io.kiloshard.core.catalog.Table;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.proxy.engine.Operator;
+import io.kiloshard.proxy.engine.QueryContext;
+import io.kiloshard.proxy.engine.QueryEngine;
+import io.kiloshard.sql.analysis.Functions;
+import io.kiloshard.sql.plan.RenumberedSql;
+import io.kiloshard.sql.plan.SqlTemplate;
+import io.kiloshard.sql.rewrite.InsertDefaults;
+import io.kiloshard.sql.syntax.Expression;
+import io.kiloshard.sql.syntax.Insert;
+import io.kiloshard.sql.syntax.Lexer;
+import io.kiloshard.sql.syntax.QueryBody.ValuesRow;
+import io.kiloshard.sql.syntax.Span;
+import io.kiloshard.sql.syntax.Splicer;
+import io.kiloshard.sql.syntax.TokenCursor;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The text of an INSERT ... VALUES, from which parts and variants are planned. Thread-safe. */
+final class InsertText {
+  private final QueryEngine engine;
+  private final String sql;
+  private final Insert insert;
+  private final Table table;
+  private final int[] parameterTypes;
+  private final List<ValuesRow> rows;
+  private final String suffix;
+
+  /** Repeated upserts of one row differ only in their parameters. */
+  private volatile @Nullable PlannedText lastPlan;
+
+  private record PlannedText(String sql, Operator query) {}
+
+  /** A planned statement with its arguments. */
+  record BoundWrite(Operator query, Parameters parameters) {}
+
+  /** {@code sql} is the text of {@code insert}, followed by more entries of RETURNING. */
+  InsertText(QueryEngine engine, String sql, Insert insert, Table table, int[] parameterTypes) {
+    this.engine = engine;
+    this.sql = sql;
+    this.insert = insert;
+    this.table = table;
+    this.parameterTypes = parameterTypes;
+    rows = requireNonNull(InsertDefaults.findValuesRows(insert));
+    suffix = sql.substring(insert.sourceSpan().end());
+  }
+
+  Table getTable() {
+    return table;
+  }
+
+  int getRowCount() {
+    return rows.size();
+  }
+
+  int[] getParameterTypes() {
+    return parameterTypes;
+  }
+
+  Insert.@Nullable OnConflict getOnConflict() {
+    return insert.onConflict();
+  }
+
+  String getWithClause() {
+    return sql.substring(
+        insert.span().start(),
+        insert.with().isEmpty() ? insert.span().start() : insert.with().getLast().bodySpan().end());
+  }
+
+  /** Returns an INSERT of no rows with the same conflict target, or null if there is none. */
+  @Nullable String formatArbiterProbe() {
+    var cursor = new TokenCursor(requireNonNull(insert.onConflict()).span().getText(sql));
+    cursor.expectTokens("on", "conflict");
+    if (cursor.isAt("do")) {
+      return null;
+    }
+    while (!cursor.isAt("do")) {
+      cursor.skipBalanced();
+    }
+    return "INSERT INTO %s SELECT WHERE false %s DO NOTHING"
+        .formatted(
+            insert.table().span().getText(sql),
+            cursor.getSql().substring(0, cursor.getPreviousEnd()));
+  }
+
+  /** Returns SQL for the value that a row stores, or null if it cannot be evaluated beforehand. */
+  @Nullable String formatStoredValue(int rowIndex, Column column) {
+    String cell = findCell(rowIndex, column);
+    if (cell == null) {
+      cell =
+          column.generation() == Column.Generation.NONE
+              ? Objects.requireNonNullElse(column.defaultExpression(), "NULL")
+              : null;
+    }
+    return cell == null
+            || Lexer.tokenize(cell).stream()
+                .anyMatch(
+                    token ->
+                        token.isIdentifier()
+                            && (token.value().matches("select|table")
+                                || Functions.isVolatileName(token.value())))
+        ? null
+        : formatCast(cell, column);
+  }
+
+  /** Tests whether ON CONFLICT reads a column that {@link #planRows} replaces in a diverted row. */
+  boolean readsExcludedKeys() {
+    return !findExcludedKeys().isEmpty();
+  }
+
+  /**
+   * Plans the rows from {@code start} to before {@code end}. A row with an entry in {@code
+   * divertedKeys} takes that shard key, so that it meets the row with which it conflicts. If {@link
+   * #readsExcludedKeys}, such a row must be the only one.
+   */
+  CompletableFuture<BoundWrite> planRows(
+      QueryContext context,
+      Parameters clientParameters,
+      int start,
+      int end,
+      Map<Integer, String> divertedKeys) {
+    var splicer = new Splicer(sql);
+    var templates = new ArrayList<SqlTemplate>();
+    var arguments = new ArrayList<String>();
+    String clauses = suffix;
+    for (int rowIndex = start; rowIndex < end; rowIndex++) {
+      String shardKey = divertedKeys.get(rowIndex);
+      ValuesRow row = rows.get(rowIndex);
+      if (shardKey == null) {
+        templates.add(new SqlTemplate(row.span().getText(sql)));
+        continue;
+      }
+      if ("user".equals(insert.overriding())) {
+        throw createDiversionError("OVERRIDING USER VALUE");
+      }
+      arguments.add(shardKey);
+      splicer.replaceSpan(
+          getCell(row, table.shardKey()).span(), "$" + (parameterTypes.length + arguments.size()));
+      if (table.routingId() != null && !table.routingId().equals(table.shardKey())) {
+        splicer.replaceSpan(getCell(row, table.routingId()).span(), "DEFAULT");
+      }
+      templates.add(new SqlTemplate(splicer.renderSpan(row.span())));
+      clauses = restoreExcludedKeys(rowIndex);
+    }
+    String prefix =
+        sql.substring(insert.span().start(), insert.columnsSpan().end())
+            + " OVERRIDING %s VALUE VALUES "
+                .formatted(Objects.requireNonNullElse(insert.overriding(), "system"));
+    RenumberedSql text =
+        SqlTemplate.renderList(new SqlTemplate(prefix), templates, new SqlTemplate(clauses));
+    int[] types = Arrays.copyOf(parameterTypes, parameterTypes.length + arguments.size());
+    Arrays.fill(types, parameterTypes.length, types.length, table.getShardKeyColumn().typeOid());
+    Parameters parameters = text.selectParameters(appendTexts(clientParameters, arguments));
+    return planText(context, text.sql(), text.selectTypes(types))
+        .thenApply(query -> new BoundWrite(query, parameters));
+  }
+
+  private static Parameters appendTexts(Parameters parameters, List<String> texts) {
+    int oldCount = parameters.values().length;
+    short[] formats = new short[oldCount + texts.size()];
+    byte[][] values = Arrays.copyOf(parameters.values(), formats.length);
+    for (int index = 0; index < formats.length; index++) {
+      if (index < oldCount) {
+        formats[index] = parameters.getFormat(index);
+      } else {
+        values[index] = texts.get(index - oldCount).getBytes(UTF_8);
+      }
+    }
+    return new Parameters(formats, values, parameters.resultFormats());
+  }
+
+  private CompletableFuture<Operator> planText(QueryContext context, String text, int[] types) {
+    PlannedText planned = lastPlan;
+    return planned != null && planned.sql().equals(text) && rows.size() == 1
+        ? completedFuture(planned.query())
+        : engine
+            .planUnclaimedWrite(context, text, types)
+            .thenApply(
+                query -> {
+                  lastPlan = rows.size() == 1 ? new PlannedText(text, query) : null;
+                  return query;
+                });
+  }
+
+  /** Makes ON CONFLICT read the shard key and routing ID that the client has proposed. */
+  private String restoreExcludedKeys(int rowIndex) {
+    var splicer = new Splicer(suffix);
+    findExcludedKeys()
+        .forEach(
+            (span, name) -> {
+              Column column =
+                  table
+                      .findColumn(name)
+                      .orElseThrow(() -> createDiversionError("the whole row \"excluded\""));
+              String cell = findCell(rowIndex, column);
+              if (cell != null) {
+                splicer.replaceSpan(span, formatCast(cell, column));
+              } else if (name.equals(table.shardKey())) {
+                throw createDiversionError("the generated value of excluded." + name);
+              }
+            });
+    return splicer.renderSpan(new Span(0, suffix.length()));
+  }
+
+  /** Returns the column of each such reference in the suffix, or "" for a whole row. */
+  private Map<Span, String> findExcludedKeys() {
+    var references = new HashMap<Span, String>();
+    for (var cursor = new TokenCursor(suffix); !cursor.isAtEnd(); cursor.next()) {
+      if (cursor.peek().isIdentifier() && cursor.peek().value().equals("excluded")) {
+        String name =
+            cursor.peek(1).is(".") && cursor.peek(2).isIdentifier() ? cursor.peek(2).value() : "";
+        if (name.isEmpty() || name.equals(table.shardKey()) || name.equals(table.routingId())) {
+          references.put(new Span(cursor.peek().start(), cursor.peek(2).end()), name);
+        }
+      }
+    }
+    return references;
+  }
+
+  /** Returns null if the column gets its default. */
+  private @Nullable String findCell(int rowIndex, Column column) {
+    int index = insert.columns().indexOf(column.name());
+    boolean isOverridden =
+        "user".equals(insert.overriding()) && column.generation() != Column.Generation.NONE;
+    Expression cell = index < 0 || isOverridden ? null : rows.get(rowIndex).cells().get(index);
+    return cell == null || cell instanceof Expression.DefaultValue
+        ? null
+        : cell.span().getText(sql);
+  }
+
+  private Expression getCell(ValuesRow row, @Nullable String columnName) {
+    return row.cells().get(insert.columns().indexOf(columnName));
+  }
+
+  private static String formatCast(String expression, Column column) {
+    return "CAST((%s) AS %s)".formatted(expression, column.typeName())
+        + (column.collation() == null
+            ? ""
+            : " COLLATE " + SqlText.quoteIdentifier(column.collation()));
+  }
+
+  private SqlException createDiversionError(String construct) {
+    return SqlException.unsupported(
+        construct
+            + " is not supported when a row conflicts with one of another shard key in "
+            + table.name(),
+        "Name the needed columns, and pass their values as parameters.");
+  }
+}

@@ -1,0 +1,331 @@
+package io.kiloshard.proxy.engine.unique;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.kiloshard.core.catalog.Table;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.json.Json;
+import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.core.shard.Result;
+import io.kiloshard.core.shard.ShardCall;
+import io.kiloshard.core.shard.ShardStatement.Access;
+import io.kiloshard.proxy.engine.Operator;
+import io.kiloshard.proxy.engine.QueryContext;
+import io.kiloshard.proxy.engine.QueryEngine;
+import io.kiloshard.proxy.transport.Futures;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Reserves the keys of an INSERT before its rows are written, so that all inserts of one key queue
+ * at its claim. Under ON CONFLICT, a row whose key another shard key holds is diverted to the
+ * holder's shard, whose own index then resolves the conflict. Thread-safe.
+ *
+ * @param arbiters the keys whose conflicts ON CONFLICT handles
+ * @param maySkipRows whether something else than those keys can keep a row from being inserted
+ */
+public record UniqueInsert(
+    InsertText text,
+    KeyPredictor predictor,
+    List<ClaimStore> stores,
+    List<ClaimStore> arbiters,
+    boolean maySkipRows) {
+  private static final String CARDINALITY_VIOLATION = "21000";
+
+  static CompletableFuture<UniqueInsert> prepareInsert(
+      QueryEngine engine, QueryContext context, InsertText text, List<ClaimStore> stores) {
+    return findArbiterNames(context, text)
+        .thenCompose(
+            names -> {
+              List<ClaimStore> arbiters =
+                  stores.stream()
+                      .filter(
+                          store ->
+                              names.isEmpty() || names.get().contains(store.getSql().key().name()))
+                      .toList();
+              boolean maySkipRows =
+                  names.isEmpty()
+                      || names.get().size() > 1
+                      || text.getTable().hasTrait(Table.Trait.TRIGGERS);
+              return KeyPredictor.preparePredictor(engine, context, text, stores)
+                  .thenApply(
+                      predictor ->
+                          new UniqueInsert(text, predictor, stores, arbiters, maySkipRows));
+            });
+  }
+
+  /** Returns the indexes that PostgreSQL infers, or nothing if the clause applies to all. */
+  private static CompletableFuture<Optional<List<String>>> findArbiterNames(
+      QueryContext context, InsertText text) {
+    if (text.getOnConflict() == null) {
+      return completedFuture(Optional.of(List.of()));
+    }
+    String probe = text.formatArbiterProbe();
+    if (probe == null) {
+      return completedFuture(Optional.empty());
+    }
+    return context
+        .getGateway()
+        .executeOnAnyShard(ShardCall.ofText(Access.READ, "EXPLAIN (FORMAT JSON) " + probe))
+        .thenApply(
+            result -> {
+              var names = new ArrayList<String>();
+              Json.decode(result.rows().decodeRows().getFirst()[0], JsonNode.class)
+                  .findPath("Conflict Arbiter Indexes")
+                  .forEach(name -> names.add(name.asText()));
+              return Optional.of(names);
+            });
+  }
+
+  /** Returns the command tag. {@code whole} is the statement with all rows unchanged. */
+  CompletableFuture<String> insertRows(
+      QueryContext context, ClaimingWrite write, Operator whole, Parameters parameters) {
+    arbiters.forEach(write::trackArbiter);
+    return predictor
+        .predictClaims(context, parameters)
+        .thenCompose(
+            claims ->
+                new Execution(this, context, write, whole, parameters, claims).insertSegments());
+  }
+
+  /** The rows from {@code start} to before {@code end}. */
+  private record RowRange(int start, int end) {}
+
+  /** The state of one execution. */
+  private static final class Execution {
+    private final UniqueInsert plan;
+    private final QueryContext context;
+    private final ClaimingWrite write;
+    private final Operator whole;
+    private final Parameters parameters;
+    private final List<Map<Integer, Claim>> claimsByKey;
+
+    /** The rows that conflict with an existing row on an arbiter, and that row's shard key. */
+    private final Map<Integer, String> holdersByRow = new HashMap<>();
+
+    /** By constraint name, the error for a key that is known to be taken. */
+    private final Map<String, SqlException> violations = new HashMap<>();
+
+    private long affectedCount;
+
+    Execution(
+        UniqueInsert plan,
+        QueryContext context,
+        ClaimingWrite write,
+        Operator whole,
+        Parameters parameters,
+        List<Map<Integer, Claim>> claimsByKey) {
+      this.plan = plan;
+      this.context = context;
+      this.write = write;
+      this.whole = whole;
+      this.parameters = parameters;
+      this.claimsByKey = claimsByKey;
+    }
+
+    CompletableFuture<String> insertSegments() {
+      return Futures.runSequentially(splitAtDuplicates(), this::insertSegment)
+          .thenApply(_ -> "INSERT 0 " + affectedCount);
+    }
+
+    /** Whether a row conflicts with an earlier one is known only once that has been written. */
+    private List<RowRange> splitAtDuplicates() {
+      var segments = new ArrayList<RowRange>();
+      var keys = new HashSet<List<Object>>();
+      int start = 0;
+      for (int rowIndex = 0; rowIndex < plan.text.getRowCount(); rowIndex++) {
+        var rowKeys = new ArrayList<List<Object>>();
+        for (ClaimStore arbiter : plan.arbiters) {
+          listClaims(arbiter, new RowRange(rowIndex, rowIndex + 1))
+              .values()
+              .forEach(claim -> rowKeys.add(List.of(arbiter, claim.digest())));
+        }
+        if (rowKeys.stream().anyMatch(keys::contains)) {
+          segments.add(new RowRange(start, rowIndex));
+          start = rowIndex;
+          keys.clear();
+        }
+        keys.addAll(rowKeys);
+      }
+      segments.add(new RowRange(start, plan.text.getRowCount()));
+      return segments;
+    }
+
+    private CompletableFuture<?> insertSegment(RowRange segment) {
+      return Futures.runSequentially(plan.stores, store -> reserveKeys(store, segment))
+          .thenCompose(
+              _ ->
+                  Futures.runSequentially(
+                      plan.maySkipRows ? plan.arbiters : List.of(),
+                      arbiter ->
+                          requireNoCopies(
+                              arbiter,
+                              listFreeClaims(arbiter, segment)
+                                  .filter(claim -> claim.shardKey() != null)
+                                  .toList())))
+          .thenCompose(_ -> Futures.runSequentially(splitAtDiversions(segment), this::writeRows))
+          .thenCompose(
+              _ ->
+                  Futures.runSequentially(
+                      plan.arbiters, arbiter -> checkOutcome(arbiter, segment)));
+    }
+
+    private CompletableFuture<?> reserveKeys(ClaimStore store, RowRange segment) {
+      Map<Integer, Claim> claims = listClaims(store, segment);
+      boolean isArbiter = plan.arbiters.contains(store);
+      var distinct = new LinkedHashMap<UUID, Claim>();
+      for (Claim claim : claims.values()) {
+        if (distinct.putIfAbsent(claim.digest(), claim) != null) {
+          recordViolation(store, claim);
+        }
+        if (isArbiter
+            && updatesOnConflict()
+            && write.findWrittenKey(store, claim.digest()).isPresent()) {
+          throw new SqlException(
+              CARDINALITY_VIOLATION,
+              "ON CONFLICT DO UPDATE command cannot affect row a second time");
+        }
+      }
+      return store
+          .reserveKeys(context.getGateway(), List.copyOf(distinct.values()))
+          .thenAccept(
+              holders -> {
+                distinct.forEach(
+                    (digest, claim) ->
+                        write.recordReservation(
+                            store,
+                            claim.withShardKey(holders.getOrDefault(digest, claim.shardKey()))));
+                claims.forEach(
+                    (rowIndex, claim) -> {
+                      String holder = holders.get(claim.digest());
+                      if (holder != null && isArbiter) {
+                        holdersByRow.putIfAbsent(rowIndex, holder);
+                      } else if (holder != null) {
+                        recordViolation(store, claim);
+                      }
+                    });
+              });
+    }
+
+    /** The write still runs, because the row may be skipped or have an error that comes first. */
+    private void recordViolation(ClaimStore store, Claim claim) {
+      violations.computeIfAbsent(
+          store.getSql().key().name(), _ -> store.getSql().createViolation(claim.keyValues()));
+    }
+
+    private boolean updatesOnConflict() {
+      return !requireNonNull(plan.text.getOnConflict()).assignments().isEmpty();
+    }
+
+    private Map<Integer, String> findDiversions(RowRange range) {
+      var diversions = new HashMap<Integer, String>();
+      for (ClaimStore arbiter : plan.arbiters) {
+        listClaims(arbiter, range)
+            .forEach(
+                (rowIndex, claim) -> {
+                  String holder = holdersByRow.get(rowIndex);
+                  if (holder != null && !holder.equals(claim.shardKey())) {
+                    diversions.put(rowIndex, holder);
+                  }
+                });
+      }
+      return diversions;
+    }
+
+    private List<RowRange> splitAtDiversions(RowRange segment) {
+      Set<Integer> divertedRows = findDiversions(segment).keySet();
+      var bounds = new TreeSet<>(List.of(segment.end()));
+      if (!divertedRows.isEmpty() && plan.text.readsExcludedKeys()) {
+        divertedRows.forEach(rowIndex -> bounds.addAll(List.of(rowIndex, rowIndex + 1)));
+      }
+      bounds.remove(segment.start());
+      return bounds.stream()
+          .map(
+              end ->
+                  new RowRange(Objects.requireNonNullElse(bounds.lower(end), segment.start()), end))
+          .toList();
+    }
+
+    private CompletableFuture<?> writeRows(RowRange range) {
+      Map<Integer, String> diversions = findDiversions(range);
+      CompletableFuture<InsertText.BoundWrite> statement =
+          diversions.isEmpty() && range.end() - range.start() == plan.text.getRowCount()
+              ? completedFuture(new InsertText.BoundWrite(whole, parameters))
+              : plan.text.planRows(context, parameters, range.start(), range.end(), diversions);
+      return statement
+          .thenCompose(bound -> write.executeWrite(bound.query(), bound.parameters()))
+          .handle(
+              (commandTag, failure) -> {
+                if (failure != null) {
+                  // During a move, an agent cannot tell a duplicate from an outdated copy.
+                  SqlException error = SqlException.from(failure);
+                  throw error.hasSqlState(SqlState.SERIALIZATION_FAILURE)
+                      ? violations.getOrDefault(error.getFields().get('n'), error)
+                      : error;
+                }
+                return affectedCount += Result.ofCommand(commandTag).getAffectedRowCount();
+              });
+    }
+
+    /** A shard's index also holds the rows of moving buckets, which must not decide a conflict. */
+    private CompletableFuture<?> checkOutcome(ClaimStore arbiter, RowRange segment) {
+      Predicate<Claim> wasInserted =
+          claim -> write.findWrittenKey(arbiter, claim.digest()).orElse(false);
+      List<Claim> skipped = listFreeClaims(arbiter, segment).filter(wasInserted.negate()).toList();
+      if (!skipped.isEmpty() && !plan.maySkipRows) {
+        throw createOutdatedCopyError(arbiter);
+      }
+      return requireNoCopies(arbiter, skipped);
+    }
+
+    private CompletableFuture<?> requireNoCopies(ClaimStore arbiter, List<Claim> claims) {
+      return arbiter
+          .hasAnyCopy(context.getGateway(), claims)
+          .thenAccept(
+              hasCopy -> {
+                if (hasCopy) {
+                  throw createOutdatedCopyError(arbiter);
+                }
+              });
+    }
+
+    private Stream<Claim> listFreeClaims(ClaimStore arbiter, RowRange range) {
+      return listClaims(arbiter, range).entrySet().stream()
+          .filter(entry -> !holdersByRow.containsKey(entry.getKey()))
+          .map(Map.Entry::getValue);
+    }
+
+    private Map<Integer, Claim> listClaims(ClaimStore store, RowRange range) {
+      Map<Integer, Claim> all = claimsByKey.get(plan.stores.indexOf(store));
+      var claims = new LinkedHashMap<Integer, Claim>();
+      IntStream.range(range.start(), range.end())
+          .filter(all::containsKey)
+          .forEach(rowIndex -> claims.put(rowIndex, all.get(rowIndex)));
+      return claims;
+    }
+
+    private static SqlException createOutdatedCopyError(ClaimStore arbiter) {
+      return new SqlException(
+              SqlState.SERIALIZATION_FAILURE,
+              "could not check unique constraint \"%s\" during a bucket move"
+                  .formatted(arbiter.getSql().key().name()))
+          .withHint("The conflicting row is an outdated copy. Retry the transaction.");
+    }
+  }
+}

@@ -1,0 +1,28 @@
+package io.kiloshard.sql.plan;
+
+import io.kiloshard.core.catalog.GlobalUniqueKey;
+import io.kiloshard.core.catalog.Table;
+import io.kiloshard.sql.syntax.Modification;
+import io.kiloshard.sql.syntax.Statement;
+import java.util.List;
+
+/**
+ * Runs a write in a transaction, and claims or releases the global unique keys of its rows.
+ *
+ * @param sql the client's statement, which also returns for each row its shard key, whether it is
+ *     new, and {@link KeySql#formatKeyColumns} of each key
+ * @param input the plan of {@code sql}
+ */
+public record ClaimKeysNode(
+    Table table,
+    List<GlobalUniqueKey> keys,
+    Statement statement,
+    String sql,
+    int[] parameterTypes,
+    int visibleColumnCount,
+    PlanNode input)
+    implements PlanNode {
+  public boolean isDelete() {
+    return statement instanceof Modification modification && modification.mayDelete();
+  }
+}

@@ -1,0 +1,10 @@
+package io.kiloshard.sql.plan;
+
+/**
+ * Locks a limited number of rows. With the LIMIT on each shard, every shard would lock that many.
+ *
+ * @param candidates lists the bucket and the keys of each row, in order and without locks
+ * @param locker locks and returns the candidates that it is given
+ */
+public record LockRowsNode(Binding candidates, RowSourceNode locker, LimitClause range)
+    implements PlanNode {}

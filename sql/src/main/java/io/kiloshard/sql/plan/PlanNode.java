@@ -1,0 +1,33 @@
+package io.kiloshard.sql.plan;
+
+/**
+ * An operator of a plan. Nodes are immutable and hold no session state. To add one, write its
+ * record here, its {@code Operator} in the proxy's engine, and a statement in the golden files.
+ */
+public sealed interface PlanNode
+    permits ClaimKeysNode,
+        IndexLookupNode,
+        AlternativesNode,
+        AtomicNode,
+        BindLiteralsNode,
+        BindValueNode,
+        CheckTimeTextNode,
+        CheckViewsNode,
+        ChooseKeysetNode,
+        ChooseRouteNode,
+        ExplainNode,
+        InsertEntriesFirstNode,
+        InsertSelectNode,
+        InsertValuesNode,
+        LimitNode,
+        LockRowsNode,
+        LookupJoinNode,
+        MaintainIndexesNode,
+        ModifyNode,
+        ModifyReferenceNode,
+        ResolveTimesNode,
+        RouteNode,
+        RowSourceNode,
+        SelectParametersNode,
+        SumShardsNode,
+        WithNode {}

@@ -1,0 +1,15 @@
+package io.kiloshard.sql.plan;
+
+/**
+ * Runs a query on each owner of its buckets, and concatenates the rows.
+ *
+ * @param visibleColumnCount the number of columns before the hidden sort columns
+ * @param locking the FOR UPDATE clause, or an empty string
+ */
+public record ScatterNode(ShardQuery query, int visibleColumnCount, String locking)
+    implements RowSourceNode {
+  @Override
+  public ScatterNode getScatter() {
+    return this;
+  }
+}

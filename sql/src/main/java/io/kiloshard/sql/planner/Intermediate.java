@@ -1,0 +1,69 @@
+package io.kiloshard.sql.planner;
+
+import static io.kiloshard.core.catalog.SqlText.quoteIdentifier;
+import static java.util.stream.Collectors.joining;
+
+import io.kiloshard.sql.plan.Binding;
+import io.kiloshard.sql.plan.ResultColumn;
+import java.util.List;
+import java.util.StringJoiner;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A step whose result later steps read. Each column becomes one array parameter, so that a shard
+ * needs no temporary table.
+ *
+ * @param firstParameterIndex the zero-based index of the first column's parameter
+ * @param combiner a query over this result that shrinks it by merging the rows of equal groups
+ */
+record Intermediate(
+    Binding.Role role,
+    Step step,
+    List<ResultColumn> columns,
+    int firstParameterIndex,
+    @Nullable Step combiner) {
+  /** Returns a reference to a column of {@link #formatRelation}. */
+  static String formatColumn(int index) {
+    return "intermediate." + formatColumnName(index);
+  }
+
+  List<String> getColumnNames() {
+    return columns.stream().map(ResultColumn::name).toList();
+  }
+
+  /** Returns an entry for FROM that yields the rows in order, with their types and collations. */
+  String formatRelation() {
+    return formatRelation(columns, firstParameterIndex);
+  }
+
+  static String formatRelation(List<ResultColumn> columns, int firstParameterIndex) {
+    var values = new StringJoiner(", ");
+    var arrays = new StringJoiner(", ");
+    var names = new StringJoiner(", ");
+    for (int index = 0; index < columns.size(); index++) {
+      ResultColumn column = columns.get(index);
+      String collation = column.collation() == null ? "" : " COLLATE " + column.collation();
+      values.add(formatColumnName(index) + "::" + column.typeName() + collation);
+      arrays.add("$" + (firstParameterIndex + index + 1));
+      names.add(formatColumnName(index));
+    }
+    return "(SELECT %s FROM unnest(%s) u(%s)) intermediate".formatted(values, arrays, names);
+  }
+
+  /** Returns a query over the relation that gives {@code values} the {@code names}. */
+  String formatQuery(List<String> names, IntFunction<String> values) {
+    return "SELECT " + formatSelectList(names, values) + " FROM " + formatRelation();
+  }
+
+  static String formatSelectList(List<String> names, IntFunction<String> values) {
+    return IntStream.range(0, names.size())
+        .mapToObj(index -> values.apply(index) + " AS " + quoteIdentifier(names.get(index)))
+        .collect(joining(", "));
+  }
+
+  private static String formatColumnName(int index) {
+    return "c" + (index + 1);
+  }
+}

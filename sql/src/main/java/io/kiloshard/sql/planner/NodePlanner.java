@@ -1,0 +1,147 @@
+package io.kiloshard.sql.planner;
+
+import io.kiloshard.core.catalog.Table;
+import io.kiloshard.core.catalog.TypeOids;
+import io.kiloshard.core.shard.Description;
+import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.core.shard.ShardStatement.Access;
+import io.kiloshard.sql.analysis.Analysis;
+import io.kiloshard.sql.analysis.EffectAnalyzer;
+import io.kiloshard.sql.analysis.Source;
+import io.kiloshard.sql.plan.CheckTimeTextNode;
+import io.kiloshard.sql.plan.ChooseRouteNode;
+import io.kiloshard.sql.plan.Invalidation;
+import io.kiloshard.sql.plan.ModifyReferenceNode;
+import io.kiloshard.sql.plan.Plan;
+import io.kiloshard.sql.plan.PlanNode;
+import io.kiloshard.sql.plan.ReferenceWritePlan;
+import io.kiloshard.sql.plan.RouteNode;
+import io.kiloshard.sql.plan.ShardQuery;
+import io.kiloshard.sql.rewrite.InsertDefaults;
+import io.kiloshard.sql.rewrite.TimeDefaults;
+import io.kiloshard.sql.rewrite.TimeTextGuard;
+import io.kiloshard.sql.rewrite.WriteGuard;
+import io.kiloshard.sql.syntax.Insert;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/** Chooses the nodes for a statement that no longer has views, session values or time calls. */
+record NodePlanner(StatementPlanner planner) {
+  /** The types text, varchar and bpchar, and their arrays. */
+  private static final Set<Integer> STRING_TYPES =
+      Set.of(TypeOids.TEXT, TypeOids.VARCHAR, 1042, 1009, 1015, 1014);
+
+  /** Returns the planning of {@code statement}, and asks no shard before that. */
+  Supplier<Plan> matchStatement(ParsedStatement statement) {
+    Analysis analysis = statement.getAnalysis();
+    var timeGuard = new TimeTextGuard(analysis, analysis.catalog());
+    String checkedSql = timeGuard.getSql();
+    if (!checkedSql.equals(statement.getSql())) {
+      return () -> planner.planRewritten(statement, checkedSql);
+    }
+    String hoistedSql = ReadHoister.hoistReads(analysis);
+    if (hoistedSql != null) {
+      return () -> planReordered(statement, hoistedSql);
+    }
+    if (StagedWritePlanner.isApplicable(analysis)) {
+      return () ->
+          StagedWritePlanner.planStages(
+              planner, TypedStatement.describeStatement(planner, statement));
+    }
+    if (TimeDefaults.needsColumnCount(analysis)) {
+      return () ->
+          planner.planRewritten(
+              statement, InsertPlanner.addColumnList(planner.getContext(), statement));
+    }
+    String expandedSql = InsertDefaults.expandDefaults(analysis);
+    if (expandedSql != null) {
+      return () -> planner.planRewritten(statement, expandedSql);
+    }
+    Supplier<Plan> planning =
+        UniqueKeyPlanner.needsClaims(analysis)
+            ? () -> UniqueKeyPlanner.planClaims(planner, statement)
+            : matchGuardedWrite(statement);
+    return () ->
+        checkTimeText(
+            UniqueKeyPlanner.addLookup(planner, analysis, planning.get()),
+            timeGuard.getParameterCasts());
+  }
+
+  /** The first use of a parameter decides its type, and the rewrite changes the order of uses. */
+  private Plan planReordered(ParsedStatement statement, String rewrittenSql) {
+    Description description =
+        planner.getContext().describeStatement(statement.getSql(), statement.getDeclaredTypes());
+    return planner.planRewritten(statement, rewrittenSql, description.parameterTypes());
+  }
+
+  Supplier<Plan> matchGuardedWrite(ParsedStatement statement) {
+    String guardedSql = WriteGuard.guardWrites(statement.getAnalysis());
+    ParsedStatement guarded =
+        guardedSql.equals(statement.getSql())
+            ? statement
+            : planner.parseText(guardedSql, statement.getDeclaredTypes());
+    Analysis analysis = guarded.getAnalysis();
+    return () -> IndexPlanner.addMaintenance(this, analysis, planUnchanged(guarded));
+  }
+
+  /** Plans a statement to which all rewrites have been applied. */
+  Plan planUnchanged(ParsedStatement statement) {
+    TypedStatement typed = TypedStatement.describeStatement(planner, statement);
+    return new Plan(typed.description(), createNode(typed));
+  }
+
+  private PlanNode createNode(TypedStatement statement) {
+    Analysis analysis = statement.analysis();
+    Table target = analysis.findTarget();
+    if (target != null
+        && analysis.root().getStatement() instanceof Insert
+        && analysis.root().getSubtreeSources().stream().anyMatch(Source::isDistributed)) {
+      return InsertPlanner.planInsert(planner, statement, target);
+    }
+    if (target != null && target.kind() == Table.Kind.REFERENCE) {
+      var statements = new ReferenceWritePlan(analysis, target);
+      ShardStatement home =
+          ShardStatement.ofTableWrite(
+                  target, statements.getHomeSql(), statement.getParameterTypes())
+              .withEffects(new EffectAnalyzer(analysis).findStatementEffects());
+      return new ModifyReferenceNode(target, home, statements, statement.countColumns());
+    }
+    return planRoute(analysis, statement.description());
+  }
+
+  private static PlanNode planRoute(Analysis analysis, Description description) {
+    Routing routing = Routing.analyzeRouting(analysis);
+    Invalidation invalidation = Invalidation.planInvalidation(analysis, description);
+    boolean isQuery = analysis.writes().isEmpty();
+    String sql =
+        isQuery
+            ? analysis.sql()
+            : analysis.sql().substring(0, analysis.root().getStatement().span().end());
+    int[] types = description.parameterTypes();
+    var query =
+        new ShardQuery(
+            invalidation.createStatement(routing.access(), sql, types),
+            routing.buckets(),
+            types,
+            null);
+    return new ChooseRouteNode(
+        new RouteNode(
+            query,
+            new EffectAnalyzer(analysis).findSingleKey(),
+            invalidation,
+            analysis.readsNoState()),
+        context ->
+            DistributedPlanner.planStatement(analysis, description, context::describeColumns),
+        isQuery && routing.access() != Access.READ);
+  }
+
+  private static Plan checkTimeText(Plan plan, Set<TimeTextGuard.ParameterCast> casts) {
+    int[] types = plan.description().parameterTypes();
+    List<TimeTextGuard.ParameterCast> stringCasts =
+        casts.stream().filter(cast -> STRING_TYPES.contains(types[cast.index()])).toList();
+    return stringCasts.isEmpty()
+        ? plan
+        : plan.withRoot(new CheckTimeTextNode(stringCasts, plan.root()));
+  }
+}

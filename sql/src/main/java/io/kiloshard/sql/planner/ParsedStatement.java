@@ -1,0 +1,102 @@
+package io.kiloshard.sql.planner;
+
+import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.sql.analysis.Analysis;
+import io.kiloshard.sql.rewrite.InternalObjects;
+import io.kiloshard.sql.rewrite.LiteralTemplate;
+import io.kiloshard.sql.rewrite.NowLiterals;
+import io.kiloshard.sql.syntax.Lexer;
+import io.kiloshard.sql.syntax.Parser;
+import io.kiloshard.sql.syntax.Statement;
+import io.kiloshard.sql.syntax.Token;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One text on its way through the planner. It is tokenized, parsed and analyzed at most once. */
+public final class ParsedStatement {
+  private final String sql;
+  private final int[] declaredTypes;
+  private final Catalog catalog;
+  private final List<String> searchPath;
+  private @Nullable List<Token> tokens;
+  private @Nullable Statement statement;
+  private @Nullable Analysis analysis;
+  private boolean keepsLiterals;
+
+  /** Missing and zero entries of {@code declaredTypes} are inferred. */
+  public ParsedStatement(
+      String sql, int[] declaredTypes, Catalog catalog, List<String> searchPath) {
+    this.sql = sql;
+    this.declaredTypes = declaredTypes;
+    this.catalog = catalog;
+    this.searchPath = searchPath;
+  }
+
+  String getSql() {
+    return sql;
+  }
+
+  int[] getDeclaredTypes() {
+    return declaredTypes;
+  }
+
+  List<Token> getTokens() {
+    if (tokens == null) {
+      tokens = Lexer.tokenize(sql);
+    }
+    return tokens;
+  }
+
+  public Statement getStatement() {
+    if (statement == null) {
+      statement = Parser.parseStatement(sql, getTokens());
+    }
+    return statement;
+  }
+
+  Analysis getAnalysis() {
+    if (analysis == null) {
+      analysis = Analysis.analyzeStatement(sql, getStatement(), catalog, searchPath);
+    }
+    return analysis;
+  }
+
+  int countParameters() {
+    return Math.max(declaredTypes.length, Lexer.findParameters(getTokens()).length());
+  }
+
+  /** Returns the number of a parameter that a rewrite adds. */
+  int getNextParameterNumber() {
+    return countParameters() + 1;
+  }
+
+  /** Returns the template that can replace the statement before any other rewrite, or null. */
+  public @Nullable LiteralTemplate findSharedTemplate() {
+    return getTokens().isEmpty() || getTokens().getFirst().is("explain") || needsLiterals()
+        ? null
+        : extractTemplate();
+  }
+
+  /** Makes the literals stay, because parameters would mean something else. */
+  ParsedStatement withoutTemplate() {
+    keepsLiterals = true;
+    return this;
+  }
+
+  @Nullable LiteralTemplate extractTemplate() {
+    return !keepsLiterals && countParameters() == 0
+        ? LiteralTemplate.extractLiterals(sql, getStatement())
+        : null;
+  }
+
+  /** The rewrites of "now" and of system objects look at literals. */
+  boolean needsLiterals() {
+    for (Token token : getTokens()) {
+      if (token.isIdentifier()
+          && (token.value().startsWith("pg_") || InternalObjects.isFiltered(token.value()))) {
+        return true;
+      }
+    }
+    return NowLiterals.containsLiteral(getTokens());
+  }
+}

@@ -1,0 +1,219 @@
+package io.kiloshard.sql.planner;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
+
+import io.kiloshard.core.catalog.Column;
+import io.kiloshard.core.catalog.GlobalUniqueKey;
+import io.kiloshard.core.catalog.Table;
+import io.kiloshard.core.catalog.TypeOids;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.shard.Description;
+import io.kiloshard.sql.analysis.Analysis;
+import io.kiloshard.sql.analysis.Block;
+import io.kiloshard.sql.analysis.BucketConstraint;
+import io.kiloshard.sql.analysis.KeyKind;
+import io.kiloshard.sql.analysis.KeyValue;
+import io.kiloshard.sql.analysis.Source;
+import io.kiloshard.sql.analysis.SourceColumn;
+import io.kiloshard.sql.plan.ClaimKeysNode;
+import io.kiloshard.sql.plan.IndexLookupNode;
+import io.kiloshard.sql.plan.KeySql;
+import io.kiloshard.sql.plan.Plan;
+import io.kiloshard.sql.rewrite.InsertDefaults;
+import io.kiloshard.sql.rewrite.WhereClauses;
+import io.kiloshard.sql.syntax.Expression;
+import io.kiloshard.sql.syntax.Insert;
+import io.kiloshard.sql.syntax.Modification;
+import io.kiloshard.sql.syntax.Span;
+import io.kiloshard.sql.syntax.Splicer;
+import io.kiloshard.sql.syntax.Statement;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Plans the lookups by global unique keys, and the writes that change them. */
+final class UniqueKeyPlanner {
+  private UniqueKeyPlanner() {}
+
+  /**
+   * Tests whether the statement needs {@link #planClaims}, and refuses one that would bypass a key.
+   */
+  static boolean needsClaims(Analysis analysis) {
+    for (Block write : analysis.writes()) {
+      if (!write.equals(analysis.root())
+          && !isDelete(write.getStatement())
+          && !listAffectedKeys(write).isEmpty()) {
+        throw SqlException.unsupported(
+            "changing the key of unique constraint \"%s\" is not supported inside WITH"
+                .formatted(listAffectedKeys(write).getFirst().name()),
+            "Run the write as a separate statement in the same transaction.");
+      }
+    }
+    // INSERT ... SELECT runs as a series of VALUES lists, each of which is planned again.
+    return !listAffectedKeys(analysis.root()).isEmpty()
+        && !(analysis.root().getStatement() instanceof Insert insert
+            && InsertDefaults.findValuesRows(insert) == null);
+  }
+
+  static Plan planClaims(StatementPlanner planner, ParsedStatement parsed) {
+    Block root = parsed.getAnalysis().root();
+    Table table = requireNonNull(root.findWrittenTable());
+    Statement statement = root.getStatement();
+    List<GlobalUniqueKey> keys = listAffectedKeys(root);
+    String qualifier = root.getSources().getFirst().getQualifier();
+    String sql =
+        parsed.getSql().substring(0, statement.span().end())
+            + (root.getItems().isEmpty() ? " RETURNING " : ", ")
+            + KeySql.formatShardKey(table, qualifier)
+            + (statement instanceof Insert
+                ? ", (" + qualifier + ".xmax = 0)::pg_catalog.text, "
+                : ", 'false', ")
+            + keys.stream()
+                .map(key -> new KeySql(table, key).formatKeyColumns(qualifier))
+                .collect(joining(", "));
+    Description description =
+        planner.getContext().describeStatement(parsed.getSql(), parsed.getDeclaredTypes());
+    Plan write = planner.planUnclaimedWrite(sql, description.parameterTypes());
+    return new Plan(
+        description,
+        new ClaimKeysNode(
+            table,
+            keys,
+            statement,
+            sql,
+            description.parameterTypes(),
+            description.fields() == null ? 0 : description.fields().size(),
+            write.root()));
+  }
+
+  /** Returns {@code plain} unless a global unique key can route the statement. */
+  static Plan addLookup(StatementPlanner planner, Analysis analysis, Plan plain) {
+    Match match = findMatch(analysis);
+    if (match == null) {
+      return plain;
+    }
+    Table table = requireNonNull(match.source().getTable());
+    Block root = analysis.root();
+    int[] clientTypes = plain.description().parameterTypes();
+    int[] types = Arrays.copyOf(clientTypes, clientTypes.length + 1);
+    types[clientTypes.length] = table.getShardKeyColumn().typeOid();
+    String keySql =
+        match
+            .source()
+            .getColumns()
+            .get(table.columns().indexOf(table.getShardKeyColumn()))
+            .getSql();
+    var splicer = new Splicer(analysis.sql());
+    WhereClauses.addCondition(splicer, root, keySql + " = $" + types.length);
+    Plan routed =
+        planner.planStatement(splicer.renderSpan(new Span(0, analysis.sql().length())), types);
+    return plain.withRoot(
+        new IndexLookupNode(
+            table,
+            match.key(),
+            match.kinds(),
+            match.values(),
+            clientTypes,
+            root.getSelect() != null,
+            root.hasTrait(Block.Trait.AGGREGATED),
+            routed.root(),
+            plain.root()));
+  }
+
+  /** A table of the outermost block, and the value that its conditions give each part of a key. */
+  private record Match(
+      Source source, GlobalUniqueKey key, List<KeyKind> kinds, List<KeyValue> values) {}
+
+  /** Returns null unless a global unique key restricts a table that nothing else routes. */
+  private static @Nullable Match findMatch(Analysis analysis) {
+    Block root = analysis.root();
+    if (root.getStatement() instanceof Insert
+        || analysis.writes().stream().anyMatch(write -> !write.equals(root))) {
+      return null;
+    }
+    for (Source source : root.getSources()) {
+      Table table = source.getTable();
+      for (GlobalUniqueKey key :
+          table == null ? List.<GlobalUniqueKey>of() : table.globalUniqueKeys()) {
+        Match match =
+            source.getConstraint().equals(BucketConstraint.ALL) ? matchKey(source, key) : null;
+        if (match != null) {
+          return match;
+        }
+      }
+    }
+    return null;
+  }
+
+  private static @Nullable Match matchKey(Source source, GlobalUniqueKey key) {
+    var kinds = new ArrayList<KeyKind>();
+    var values = new ArrayList<KeyValue>();
+    for (GlobalUniqueKey.Part part : key.parts()) {
+      KeyKind kind = findKind(part, requireNonNull(source.getTable()));
+      KeyValue value = kind == null ? null : findValue(source, part, kind);
+      if (kind == null || value == null) {
+        return null;
+      }
+      kinds.add(kind);
+      values.add(value);
+    }
+    return key.predicate() == null ? new Match(source, key, kinds, values) : null;
+  }
+
+  /** The index must compare the column as the operator = does. */
+  private static @Nullable KeyKind findKind(GlobalUniqueKey.Part part, Table table) {
+    Column column = part.column() == null ? null : table.findColumn(part.column()).orElseThrow();
+    if (column == null
+        || column.collation() != null
+        || part.operandType().name().equals("bpchar")) {
+      return null;
+    }
+    return switch (column.typeOid()) {
+      case TypeOids.INT2, TypeOids.INT4, TypeOids.INT8 -> KeyKind.INTEGER;
+      case TypeOids.TEXT, TypeOids.VARCHAR -> KeyKind.TEXT;
+      case TypeOids.UUID -> KeyKind.UUID;
+      default -> null;
+    };
+  }
+
+  private static @Nullable KeyValue findValue(
+      Source source, GlobalUniqueKey.Part part, KeyKind kind) {
+    for (Expression filter : source.getFilters()) {
+      if (filter instanceof Expression.Operation equality
+          && equality.operator() == Expression.Operator.EQUAL
+          && equality.operands().size() == 2) {
+        for (List<Expression> operands :
+            List.of(equality.operands(), equality.operands().reversed())) {
+          SourceColumn column = source.getBlock().findColumn(operands.getFirst());
+          Column definition = column == null ? null : column.findDefinition();
+          KeyValue value = KeyValue.extractValue(operands.getLast(), kind);
+          if (value != null && definition != null && definition.name().equals(part.column())) {
+            return value;
+          }
+        }
+      }
+    }
+    return null;
+  }
+
+  private static boolean isDelete(Statement statement) {
+    return statement instanceof Modification modification && modification.mayDelete();
+  }
+
+  private static List<GlobalUniqueKey> listAffectedKeys(Block write) {
+    Table table = write.findWrittenTable();
+    Statement statement = write.getStatement();
+    return table == null
+        ? List.of()
+        : table.globalUniqueKeys().stream()
+            .filter(
+                key ->
+                    statement instanceof Insert
+                        || isDelete(statement)
+                        || key.isAssignedImplicitly()
+                        || statement.assignsAny(key.columns()))
+            .toList();
+  }
+}
