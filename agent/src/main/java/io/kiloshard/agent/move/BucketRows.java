@@ -3,6 +3,7 @@ package io.kiloshard.agent.move;
 import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.Table;
+import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;
@@ -15,7 +16,7 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** Identifies the rows that belong to buckets. */
-final class BucketRows {
+public final class BucketRows {
   /** Matches the rows of pg_constraint whose action updates the referencing row. */
   static final String UPDATING_FOREIGN_KEY_CONDITION =
       "(confupdtype IN ('c', 'n', 'd') OR confdeltype IN ('n', 'd'))";
@@ -38,16 +39,16 @@ final class BucketRows {
     return "FROM " + table.name().toSql() + " t WHERE " + table.formatBucketCondition("t", buckets);
   }
 
-  static long countPages(Connection connection, Table table) throws SQLException {
+  public static long countPages(Connection connection, TableName table) throws SQLException {
     return Queries.queryValue(
         connection,
         Long.class,
         "SELECT pg_catalog.pg_relation_size(?::regclass) / current_setting('block_size')::int",
-        table.name().toSql());
+        table.toSql());
   }
 
   /** Returns a condition to append to {@link #formatSelection}. {@code endPage} is exclusive. */
-  static String formatPageRange(long startPage, long endPage) {
+  public static String formatPageRange(long startPage, long endPage) {
     return " AND ctid >= '(%d,0)' AND ctid < '(%d,0)'".formatted(startPage, endPage);
   }
 

@@ -1,5 +1,6 @@
 package io.kiloshard.agent.move;
 
+import io.kiloshard.agent.move.PublishedRelation.Rows;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.catalog.SqlText;
@@ -9,14 +10,10 @@ import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.BucketSet;
-import io.kiloshard.pgwire.client.ResponseBodies;
 import io.netty.buffer.ByteBuf;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,20 +26,13 @@ import org.jspecify.annotations.Nullable;
  * ChangedRows} to copy again.
  */
 final class ChangeDecoder {
-  /** A published table. {@code identity} names the columns that identify a row. */
-  record Relation(
-      MovingTable moving, boolean fullIdentity, List<String> columns, Set<String> identity) {
+  record Relation(MovingTable moving, PublishedRelation published) {
     Table getTable() {
       return moving.table();
     }
   }
 
-  /** An insert has equal rows, as has a delete. */
-  record Change(
-      byte type,
-      Relation relation,
-      Map<String, @Nullable String> oldRow,
-      Map<String, @Nullable String> newRow) {}
+  record Change(byte type, Relation relation, Rows rows) {}
 
   private static final TableName CATALOG_TABLE = new TableName("kiloshard", "catalog");
 
@@ -92,13 +82,11 @@ final class ChangeDecoder {
     MovingTable moving = relation.moving;
     // An insert could conflict with an outdated row that is about to be copied again.
     if (!moving.inexactColumns().isEmpty()
-        || relation.fullIdentity && (change.type != 'I' || changedRows.containsKey(moving))) {
-      ChangedRows rows =
-          changedRows.computeIfAbsent(moving, _ -> new ChangedRows(moving, relation.identity));
-      var newRow = new HashMap<>(change.oldRow);
-      newRow.putAll(change.newRow);
-      rows.addRow(change.oldRow);
-      rows.addRow(newRow);
+        || relation.published.hasFullIdentity()
+            && (change.type != 'I' || changedRows.containsKey(moving))) {
+      changedRows
+          .computeIfAbsent(moving, _ -> moving.createChangedRows(relation.published.identity()))
+          .addRows(change.rows);
       hasRecopiedCascadingRow |=
           change.type == 'U' && moving.followsReferenceTable() && moving.table().hasCascades();
       return null;
@@ -109,17 +97,17 @@ final class ChangeDecoder {
           "INSERT INTO %s %s OVERRIDING SYSTEM VALUE %s"
               .formatted(
                   table,
-                  SqlText.formatColumnList(change.newRow.keySet().stream()),
-                  change.newRow.values().stream()
+                  SqlText.formatColumnList(change.rows.newRow().keySet().stream()),
+                  change.rows.newRow().values().stream()
                       .map(ChangeDecoder::formatValue)
                       .collect(Collectors.joining(",", "SELECT ", "")));
-      case 'U' -> formatUpdate(relation, change.oldRow, change.newRow);
+      case 'U' -> formatUpdate(relation, change.rows.oldRow(), change.rows.newRow());
       // RETURNING exempts the statement from the row count check of ImportWriter.
       default ->
           "DELETE FROM "
               + table
               + " WHERE "
-              + formatRowCondition(relation, change.oldRow)
+              + formatRowCondition(relation, change.rows.oldRow())
               + (moving.hasCascadedDeletes() ? " RETURNING 1" : "");
     };
   }
@@ -138,9 +126,9 @@ final class ChangeDecoder {
   }
 
   private void readRelation(ByteBuf message) {
-    int oid = message.readInt();
-    var name =
-        new TableName(ResponseBodies.readString(message), ResponseBodies.readString(message));
+    PublishedRelation published = PublishedRelation.readRelation(message);
+    int oid = published.oid();
+    TableName name = published.name();
     if (name.equals(CATALOG_TABLE)) {
       // Later changes use the names of the next catalog, which the target may only have prepared.
       throw Export.createSchemaChangeError();
@@ -156,46 +144,18 @@ final class ChangeDecoder {
       relations.remove(oid);
       return;
     }
-    var relation =
-        new Relation(moving, message.readByte() == 'f', new ArrayList<>(), new LinkedHashSet<>());
-    for (int remaining = message.readShort(); remaining > 0; remaining--) {
-      boolean isKey = (message.readByte() & 1) != 0;
-      relation.columns.add(ResponseBodies.readString(message));
-      if (isKey) {
-        relation.identity.add(relation.columns.getLast());
-      }
-      message.skipBytes(2 * Integer.BYTES);
-    }
-    relations.put(oid, relation);
+    relations.put(oid, new Relation(moving, published));
   }
 
   private @Nullable Change decodeChange(byte type, Relation relation, ByteBuf message) {
-    // An update has a single tuple when its key is unchanged.
-    Map<String, @Nullable String> oldRow = readTuple(relation, message);
-    Map<String, @Nullable String> newRow =
-        message.isReadable() ? readTuple(relation, message) : oldRow;
-    return buckets.contains(BucketRows.computeBucket(relation.getTable(), oldRow))
-        ? new Change(type, relation, oldRow, newRow)
-        : null;
-  }
-
-  /** Reads a tuple's text values. Unchanged TOAST values are left out. */
-  private static Map<String, @Nullable String> readTuple(Relation relation, ByteBuf message) {
-    var row = new LinkedHashMap<String, @Nullable String>();
-    message.skipBytes(1 + Short.BYTES);
-    for (String column : relation.columns) {
-      byte kind = message.readByte();
-      if (kind != 'u') {
-        row.put(
-            column,
-            kind == 'n' ? null : message.readString(message.readInt(), StandardCharsets.UTF_8));
-      }
-    }
+    Rows rows = relation.published.readRows(message);
     // PostgreSQL 18 also sends computed columns, which the target computes itself.
     relation.getTable().columns().stream()
         .filter(column -> column.generation() == Column.Generation.COMPUTED)
-        .forEach(column -> row.remove(column.name()));
-    return row;
+        .forEach(column -> rows.newRow().remove(column.name()));
+    return buckets.contains(BucketRows.computeBucket(relation.getTable(), rows.oldRow()))
+        ? new Change(type, relation, rows)
+        : null;
   }
 
   private static @Nullable String formatUpdate(
@@ -223,7 +183,7 @@ final class ChangeDecoder {
   }
 
   private static String formatRowCondition(Relation relation, Map<String, @Nullable String> row) {
-    return relation.identity.stream()
+    return relation.published.identity().stream()
         .map(column -> formatKeyEquality(relation.getTable().findColumn(column).orElseThrow(), row))
         .collect(Collectors.joining(" AND "));
   }

@@ -1,21 +1,19 @@
 package io.kiloshard.agent.move;
 
-import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.catalog.SqlText;
-import io.kiloshard.core.catalog.TypeOids;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * A condition that matches every old and new version of a table's changed rows, in bounded memory.
  * The target's matching rows are replaced by the source's, so a false match only costs time.
  */
-final class ChangedRows {
+public final class ChangedRows {
   private static final int HASH_MASK = (1 << 22) - 1;
 
   /** PostgreSQL's limit on the arguments of a function. */
@@ -31,19 +29,6 @@ final class ChangedRows {
 
   /** Beyond this, the condition has no value lists and takes one scan of the table. */
   private static final int MAX_VALUE_CHARACTERS = 1 << 20;
-
-  /** Comparing these is much faster than hashing a row, even without an index. */
-  private static final Set<Integer> FAST_TYPES =
-      Set.of(
-          TypeOids.INT2,
-          TypeOids.INT4,
-          TypeOids.INT8,
-          TypeOids.UUID,
-          TypeOids.DATE,
-          TypeOids.TIMESTAMP,
-          TypeOids.TIMESTAMPTZ,
-          TypeOids.VARCHAR,
-          TypeOids.TEXT);
 
   private final MessageDigest digest = createDigest();
   private final List<String> columnNames;
@@ -73,23 +58,31 @@ final class ChangedRows {
     }
   }
 
-  /** {@code identity} names the columns whose old values the stream has. */
-  ChangedRows(MovingTable moving, Collection<String> identity) {
-    List<String> storedNames = moving.table().listStoredColumnNames();
-    columnNames =
-        identity.stream()
-            // An action may have assigned these on the target, in a version that the source lacks.
-            .filter(name -> storedNames.contains(name) && !moving.actionColumns().contains(name))
-            .limit(MAX_COLUMN_COUNT)
-            .toList();
-    for (String name : columnNames) {
-      if (isSearchable(moving, moving.table().findColumn(name).orElseThrow())) {
-        valuesByColumn.put(name, new ValueList());
-      }
-    }
+  /**
+   * Creates an empty set.
+   *
+   * @param identity columns whose old and new values the stream has
+   * @param isSearchable tests whether a column can be compared with a list of literals
+   */
+  public ChangedRows(List<String> identity, Predicate<String> isSearchable) {
+    columnNames = identity.stream().limit(MAX_COLUMN_COUNT).toList();
+    columnNames.stream()
+        .filter(isSearchable)
+        .forEach(name -> valuesByColumn.put(name, new ValueList()));
   }
 
-  void addRow(Map<String, @Nullable String> row) {
+  public void addRows(PublishedRelation.Rows rows) {
+    var newRow = new HashMap<>(rows.oldRow());
+    newRow.putAll(rows.newRow());
+    addRow(rows.oldRow());
+    addRow(newRow);
+  }
+
+  public void addAllRows() {
+    hashes.set(0, HASH_MASK);
+  }
+
+  private void addRow(Map<String, @Nullable String> row) {
     for (String name : columnNames) {
       digest.update(Objects.requireNonNullElse(row.get(name), "").getBytes(StandardCharsets.UTF_8));
     }
@@ -100,7 +93,7 @@ final class ChangedRows {
   }
 
   /** Returns the condition, for the alias {@code t}. */
-  String formatCondition() {
+  public String formatCondition() {
     if (columnNames.isEmpty() || hashes.cardinality() > HASH_MASK / 2) {
       return "true";
     }
@@ -117,14 +110,6 @@ final class ChangedRows {
                 HASH_MASK,
                 hashes.stream().mapToObj(Integer::toString).collect(Collectors.joining(","))));
     return String.join(" AND ", conditions);
-  }
-
-  private static boolean isSearchable(MovingTable moving, Column column) {
-    return FAST_TYPES.contains(column.typeOid())
-        || !moving.inexactColumns().contains(column.name())
-            && !moving.compositeColumns().contains(column.name())
-            && moving.table().indexes().stream()
-                .anyMatch(index -> index.getColumnNames().contains(column.name()));
   }
 
   private static String formatColumn(String name) {

@@ -9,7 +9,6 @@ import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.agent.schema.ShardSchema;
 import io.kiloshard.core.catalog.Catalog;
-import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.move.BucketReport;
@@ -193,18 +192,11 @@ final class Export {
     return new SqlException(SqlState.SERIALIZATION_FAILURE, "the schema changed during the move");
   }
 
-  /** Returns statements that set the sequences' positions, which logical decoding omits. */
   private static List<String> listSequenceStatements(Connection source) throws SQLException {
-    List<String> queries =
-        Queries.queryColumn(source, String.class, LIST_SEQUENCES_SQL).stream()
-            .map(
-                name ->
-                    "SELECT format('SELECT setval(%%L, %%s, %%L)', %s, last_value, is_called) FROM %s"
-                        .formatted(SqlText.quoteLiteral(name), name))
-            .toList();
-    return queries.isEmpty()
-        ? List.of()
-        : Queries.queryColumn(source, String.class, String.join(" UNION ALL ", queries));
+    List<String> names = Queries.queryColumn(source, String.class, LIST_SEQUENCES_SQL);
+    return SequencePositions.listSetvalCalls(source, names).stream()
+        .map(call -> "SELECT " + call)
+        .toList();
   }
 
   private final class CutoverSteps implements Cutover.Steps {

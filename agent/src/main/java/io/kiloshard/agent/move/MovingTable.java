@@ -3,6 +3,7 @@ package io.kiloshard.agent.move;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.Table;
+import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.move.ExactText;
 import io.kiloshard.core.routing.BucketSet;
 import java.sql.Connection;
@@ -32,6 +33,19 @@ record MovingTable(
     Set<String> actionColumns,
     boolean followsReferenceTable,
     boolean hasCascadedDeletes) {
+
+  /** Comparing these is much faster than hashing a row, even without an index. */
+  private static final Set<Integer> FAST_TYPES =
+      Set.of(
+          TypeOids.INT2,
+          TypeOids.INT4,
+          TypeOids.INT8,
+          TypeOids.UUID,
+          TypeOids.DATE,
+          TypeOids.TIMESTAMP,
+          TypeOids.TIMESTAMPTZ,
+          TypeOids.VARCHAR,
+          TypeOids.TEXT);
 
   private static final String DESCRIBE_SQL =
       """
@@ -88,6 +102,24 @@ record MovingTable(
               return inexactColumns.contains(name) ? ExactText.formatExactValue(column) : column;
             })
         .collect(Collectors.joining(", "));
+  }
+
+  /** {@code identity} names the columns whose old values the stream has. */
+  ChangedRows createChangedRows(List<String> identity) {
+    List<String> storedNames = table.listStoredColumnNames();
+    // An action may have assigned a column on the target, in a version that the source lacks.
+    return new ChangedRows(
+        identity.stream()
+            .filter(name -> storedNames.contains(name) && !actionColumns.contains(name))
+            .toList(),
+        this::isSearchable);
+  }
+
+  private boolean isSearchable(String name) {
+    return FAST_TYPES.contains(table.findColumn(name).orElseThrow().typeOid())
+        || !inexactColumns.contains(name)
+            && !compositeColumns.contains(name)
+            && table.indexes().stream().anyMatch(index -> index.getColumnNames().contains(name));
   }
 
   private static String[] listNames(List<Table> tables) {

@@ -101,7 +101,7 @@ final class RowCleaner {
             + " AND (SELECT version FROM kiloshard.catalog) = "
             + catalogVersion;
     long fileNode = queryFileNode(connection, table);
-    long pageCount = BucketRows.countPages(connection, table);
+    long pageCount = BucketRows.countPages(connection, table.name());
     for (long end = PAGES_PER_STATEMENT; end < pageCount; end += PAGES_PER_STATEMENT) {
       long startNanos = System.nanoTime();
       Queries.execute(

@@ -9,9 +9,9 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The transactions that a snapshot of the source sees, by the 32-bit IDs of logical decoding. */
-record SourceSnapshot(int nextTransactionId, Set<Integer> runningTransactionIds) {
+public record SourceSnapshot(int nextTransactionId, Set<Integer> runningTransactionIds) {
   /** Returns the snapshot of the REPEATABLE READ transaction on {@code source}. */
-  static SourceSnapshot querySnapshot(Connection source) throws SQLException {
+  public static SourceSnapshot querySnapshot(Connection source) throws SQLException {
     return parseSnapshot(
         Queries.queryValue(source, String.class, "SELECT pg_catalog.pg_current_snapshot()::text"));
   }
@@ -29,7 +29,7 @@ record SourceSnapshot(int nextTransactionId, Set<Integer> runningTransactionIds)
         && runningTransactionIds.stream().noneMatch(other::seesTransaction);
   }
 
-  boolean seesTransaction(int committedId) {
+  public boolean seesTransaction(int committedId) {
     // The difference has the right sign across a wraparound.
     return committedId - nextTransactionId < 0 && !runningTransactionIds.contains(committedId);
   }

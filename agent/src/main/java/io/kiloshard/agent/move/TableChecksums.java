@@ -2,11 +2,8 @@ package io.kiloshard.agent.move;
 
 import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.routing.BucketSet;
-import java.math.BigDecimal;
 import java.sql.Connection;
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
@@ -21,18 +18,9 @@ record TableChecksums(
   /** Each range is one statement, so the target's table locks are brief. */
   private static final int PAGES_PER_STATEMENT = 512;
 
-  /** Independent of the order of the rows. */
-  record Checksum(long rowCount, BigDecimal hashSum) {}
-
   record Difference(MovingTable moving, Checksum source, Checksum target) {
     String formatMessage() {
-      return "the copy of table %s differs from the source: %d rows with checksum %s instead of %d with %s"
-          .formatted(
-              moving.table().name(),
-              target.rowCount,
-              target.hashSum,
-              source.rowCount,
-              source.hashSum);
+      return target.formatDifference(moving.table().name(), source);
     }
   }
 
@@ -69,24 +57,15 @@ record TableChecksums(
 
   private Checksum computeChecksum(Connection connection, MovingTable moving)
       throws SQLException, InterruptedException {
-    String sql =
-        "SELECT count(*), coalesce(sum(pg_catalog.hashtextextended(ROW(%s)::text COLLATE \"C\", 0)), 0) %s"
-            .formatted(
-                moving.formatExactValues(
-                    moving.table().columns().stream().map(Column::name).toList()),
-                BucketRows.formatSelection(moving.table(), buckets));
-    long pageCount = BucketRows.countPages(connection, moving.table());
-    var total = new Checksum(0, BigDecimal.ZERO);
+    String values =
+        moving.formatExactValues(moving.table().columns().stream().map(Column::name).toList());
+    String selection = BucketRows.formatSelection(moving.table(), buckets);
+    long pageCount = BucketRows.countPages(connection, moving.table().name());
+    Checksum total = Checksum.EMPTY;
     for (long startPage = 0; startPage < pageCount; startPage += PAGES_PER_STATEMENT) {
       long startNanos = System.nanoTime();
-      try (Statement statement = connection.createStatement()) {
-        ResultSet row =
-            statement.executeQuery(
-                sql + BucketRows.formatPageRange(startPage, startPage + PAGES_PER_STATEMENT));
-        row.next();
-        total =
-            new Checksum(total.rowCount + row.getLong(1), total.hashSum.add(row.getBigDecimal(2)));
-      }
+      String range = BucketRows.formatPageRange(startPage, startPage + PAGES_PER_STATEMENT);
+      total = total.add(Checksum.queryChecksum(connection, values, selection + range));
       if (pageCount > PAGES_PER_STATEMENT) {
         long busyNanos = Math.min(System.nanoTime() - startNanos, CopyBudget.MAX_BUSY_NANOS);
         TimeUnit.NANOSECONDS.sleep((long) (busyNanos * (1 / streamLimit.awaitStreamCount() - 1)));

@@ -1,25 +1,19 @@
 package io.kiloshard.agent.move;
 
 import io.kiloshard.agent.schema.ShardRoles;
-import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.move.ExactText;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.stream.Collectors;
 
 /** Makes the connections of a move independent of each server's configuration. */
-final class TransferSettings {
+public final class TransferSettings {
   /** The role keeps users' expressions from running as superuser. */
   static final String SET_OWNER_SQL = "SET SESSION AUTHORIZATION " + ShardRoles.OWNER_ROLE;
 
   /** The search path has the equality operators of extension types, which row conditions use. */
   private static final String SET_SQL =
-      ExactText.SETTINGS.entrySet().stream()
-              .map(
-                  setting ->
-                      "SET " + setting.getKey() + " = " + SqlText.quoteLiteral(setting.getValue()))
-              .collect(Collectors.joining(";"))
+      ExactText.formatSetStatements()
           + """
           ;SET default_transaction_isolation = 'read committed'; SET default_transaction_read_only = off;
           SET transform_null_equals = off; SET statement_timeout = 0; SET lock_timeout = 0;
@@ -33,7 +27,7 @@ final class TransferSettings {
 
   private TransferSettings() {}
 
-  static void applySettings(Connection connection) throws SQLException {
+  public static void applySettings(Connection connection) throws SQLException {
     try (Statement statement = connection.createStatement()) {
       statement.execute(SET_SQL);
     }

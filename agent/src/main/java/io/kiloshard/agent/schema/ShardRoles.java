@@ -37,13 +37,18 @@ public final class ShardRoles {
         Queries.execute(connection, "CREATE ROLE " + SqlText.quoteIdentifier(user.name()));
       }
       grantAccess(connection, user);
-      // The driver sends only a SCRAM verifier, so the password cannot reach the server's log.
-      connection
-          .unwrap(PGConnection.class)
-          .alterUserPassword(
-              user.name(), config.deriveShardPassword(user.name()).toCharArray(), "scram-sha-256");
+      setPassword(connection, config, user.name());
     }
+    setPassword(connection, config, ClusterConfig.IMPORT_USER_NAME);
     connection.setAutoCommit(true);
+  }
+
+  /** The driver sends only a SCRAM verifier, so the password cannot reach the server's log. */
+  private static void setPassword(Connection connection, ClusterConfig config, String name)
+      throws SQLException {
+    connection
+        .unwrap(PGConnection.class)
+        .alterUserPassword(name, config.deriveShardPassword(name).toCharArray(), "scram-sha-256");
   }
 
   private static void revokeAccess(Connection connection, String name) throws SQLException {

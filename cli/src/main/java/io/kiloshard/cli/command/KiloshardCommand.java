@@ -37,6 +37,7 @@ import picocli.CommandLine.ScopeType;
       IndexCommand.class,
       MetadataCommand.class,
       LocaleCommand.class,
+      ImportCommand.class,
       RunCommand.class,
       BenchCommand.class,
       SuperviseCommand.class,

@@ -51,6 +51,9 @@ public record ClusterConfig(
   /** The PostgreSQL superuser that agents and replication log in as. */
   public static final String SUPERUSER_NAME = "kiloshard_admin";
 
+  /** The built-in user of "kiloshard import", which may skip foreign keys and triggers. */
+  public static final String IMPORT_USER_NAME = "kiloshard_import";
+
   private static final int MIN_SECRET_LENGTH = 32;
 
   public ClusterConfig {
@@ -231,6 +234,11 @@ public record ClusterConfig(
                     .formatted(
                         user.name(), password, node.host(), node.port(), DATABASE_NAME, query))
         .toList();
+  }
+
+  /** Returns the password with which {@link #IMPORT_USER_NAME} logs in at a proxy. */
+  public String deriveImportPassword() {
+    return deriveSecret("import");
   }
 
   /** Returns ZooKeeper's connect string. */

@@ -1,8 +1,10 @@
 package io.kiloshard.core.move;
 
+import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.TypeOids;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** The text form in which rows travel between servers. It reads back as the identical value. */
 public final class ExactText {
@@ -31,6 +33,13 @@ public final class ExactText {
    */
   public static boolean hasExactBinaryForm(int typeOid) {
     return !TypeOids.isUserDefined(typeOid) && !INEXACT_BINARY_TYPES.contains(typeOid);
+  }
+
+  public static String formatSetStatements() {
+    return SETTINGS.entrySet().stream()
+        .map(
+            setting -> "SET " + setting.getKey() + " = " + SqlText.quoteLiteral(setting.getValue()))
+        .collect(Collectors.joining(";"));
   }
 
   /** Returns an expression for the text of {@code value}, also if its type prints inexactly. */

@@ -1,7 +1,6 @@
 package io.kiloshard.proxy.frontend;
 
 import io.kiloshard.core.config.ClusterConfig;
-import io.kiloshard.core.config.UserConfig;
 import io.kiloshard.pgwire.ScramKeys;
 import io.kiloshard.pgwire.server.ScramServer;
 import java.util.HashMap;
@@ -19,15 +18,16 @@ final class Credentials {
 
   Credentials(ClusterConfig config) {
     this.config = config;
-    for (UserConfig user : config.users()) {
-      keysByUser.put(
-          user.name(),
-          user.listPasswords().stream()
-              .map(
-                  password ->
-                      ScramKeys.deriveKeys(password, deriveSalt(user.name()), ITERATION_COUNT))
-              .toList());
-    }
+    config.users().forEach(user -> addUser(user.name(), user.listPasswords()));
+    addUser(ClusterConfig.IMPORT_USER_NAME, List.of(config.deriveImportPassword()));
+  }
+
+  private void addUser(String name, List<String> passwords) {
+    keysByUser.put(
+        name,
+        passwords.stream()
+            .map(password -> ScramKeys.deriveKeys(password, deriveSalt(name), ITERATION_COUNT))
+            .toList());
   }
 
   /** An unknown user gets an exchange that cannot be told from one with a wrong password. */

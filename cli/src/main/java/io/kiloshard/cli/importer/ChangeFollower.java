@@ -1,0 +1,210 @@
+package io.kiloshard.cli.importer;
+
+import io.kiloshard.agent.move.ChangedRows;
+import io.kiloshard.agent.move.PublishedRelation;
+import io.kiloshard.agent.move.SourceSnapshot;
+import io.kiloshard.agent.runtime.Queries;
+import io.kiloshard.core.catalog.TableName;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Brings the cluster to a snapshot of the source. Logical decoding only tells which rows have
+ * changed; they are deleted and copied again. A round is therefore safe to repeat, and the slot's
+ * position is all the state.
+ */
+final class ChangeFollower implements AutoCloseable {
+  private static final int CHANGES_PER_ROUND = 20_000;
+  private static final int MAX_TRY_COUNT = 30;
+
+  private static final String PEEK_SQL =
+      ("SELECT lsn::text, data FROM pg_logical_slot_peek_binary_changes("
+              + "%s, ?::pg_lsn, ?, 'proto_version', '1', 'publication_names', '%s')")
+          .formatted(SourceDatabase.SLOT_NAME_SQL, SourceDatabase.OBJECT_NAME);
+
+  private final SourceDatabase source;
+  private final TargetCluster target;
+  private final Map<TableName, SourceTable> tablesByName;
+  private @Nullable Connections connections;
+
+  /** {@code reader} has the snapshot, and {@code decoder} uses the slot. */
+  private record Connections(Connection reader, Connection decoder, Connection writer) {
+    void close() throws SQLException {
+      try (reader;
+          decoder) {
+        writer.close();
+      }
+    }
+  }
+
+  /** The changes that one round has decoded. */
+  private static final class Batch {
+    final Map<Integer, PublishedRelation> relations = new HashMap<>();
+    final Map<SourceTable, ChangedRows> changedRows = new LinkedHashMap<>();
+    int messageCount;
+
+    /** Whether a decoded transaction is newer than the snapshot, so that it must be read again. */
+    boolean hasInvisibleCommit;
+
+    @Nullable String appliedLsn;
+  }
+
+  ChangeFollower(SourceDatabase source, TargetCluster target, ImportPlan plan) {
+    this.source = source;
+    this.target = target;
+    tablesByName =
+        plan.listLeafTables().stream().collect(Collectors.toMap(SourceTable::name, table -> table));
+  }
+
+  /**
+   * Applies every change that was committed before the call. The result's open transaction sees the
+   * rows that the cluster has, until {@link #releaseSnapshot} or the next call.
+   */
+  Connection catchUp() throws SQLException, InterruptedException {
+    int changeLimit = CHANGES_PER_ROUND;
+    for (int failureCount = 0; ; ) {
+      try {
+        Connections current = getConnections();
+        if (runRound(current, changeLimit)) {
+          return current.reader;
+        }
+        changeLimit = CHANGES_PER_ROUND;
+        failureCount = 0;
+      } catch (SQLException e) {
+        close();
+        // A copied row can have taken a unique key from a row that a later change marks.
+        if ("23505".equals(e.getSQLState()) && changeLimit < Integer.MAX_VALUE / 4) {
+          changeLimit *= 4;
+        } else if (!TargetCluster.isTransient(e) || ++failureCount == MAX_TRY_COUNT) {
+          throw e;
+        } else {
+          Thread.sleep(100L * failureCount);
+        }
+      }
+    }
+  }
+
+  void releaseSnapshot() throws SQLException {
+    getConnections().reader.commit();
+  }
+
+  /** Returns whether the round has reached its snapshot. */
+  private boolean runRound(Connections current, int changeLimit) throws SQLException {
+    current.reader.commit();
+    SourceSnapshot snapshot = SourceSnapshot.querySnapshot(current.reader);
+    // Decoding sees only flushed WAL, and this commit flushes the asynchronous ones before it.
+    String endLsn =
+        Queries.queryValue(
+            current.decoder,
+            String.class,
+            "SELECT pg_logical_emit_message(true, ?, '')::text",
+            SourceDatabase.OBJECT_NAME);
+    current.decoder.commit();
+    Batch batch = decodeChanges(current.decoder, snapshot, endLsn, changeLimit);
+    var conditions = new LinkedHashMap<SourceTable, String>();
+    batch.changedRows.forEach((table, rows) -> conditions.put(table, rows.formatCondition()));
+    for (var entry : conditions.entrySet()) {
+      TargetCluster.executeScript(
+          current.writer, "DELETE " + entry.getKey().formatSelection(entry.getValue()));
+      TableCopier.copyRows(current.reader, current.writer, entry.getKey(), entry.getValue());
+    }
+    current.writer.commit();
+    boolean isComplete = batch.messageCount < changeLimit;
+    String appliedLsn = isComplete && !batch.hasInvisibleCommit ? endLsn : batch.appliedLsn;
+    if (appliedLsn != null) {
+      Queries.execute(
+          current.decoder,
+          "SELECT pg_replication_slot_advance(" + SourceDatabase.SLOT_NAME_SQL + ", ?::pg_lsn)",
+          appliedLsn);
+    }
+    current.decoder.commit();
+    return isComplete;
+  }
+
+  private Batch decodeChanges(
+      Connection decoder, SourceSnapshot snapshot, String endLsn, int changeLimit)
+      throws SQLException {
+    var batch = new Batch();
+    try (PreparedStatement statement = decoder.prepareStatement(PEEK_SQL)) {
+      statement.setString(1, endLsn);
+      statement.setInt(2, changeLimit);
+      statement.setFetchSize(1000);
+      for (ResultSet row = statement.executeQuery(); row.next(); batch.messageCount++) {
+        ByteBuf message = Unpooled.wrappedBuffer(row.getBytes(2));
+        switch (message.readByte()) {
+          case 'B' ->
+              batch.hasInvisibleCommit |=
+                  !snapshot.seesTransaction(message.getInt(1 + 2 * Long.BYTES));
+          case 'C' ->
+              batch.appliedLsn = batch.hasInvisibleCommit ? batch.appliedLsn : row.getString(1);
+          case 'R' -> {
+            PublishedRelation relation = PublishedRelation.readRelation(message);
+            batch.relations.put(relation.oid(), relation);
+          }
+          case 'I', 'U', 'D' -> {
+            PublishedRelation relation =
+                Objects.requireNonNull(batch.relations.get(message.readInt()));
+            getChangedRows(batch, relation).addRows(relation.readRows(message));
+          }
+          case 'T' -> {
+            int tableCount = message.readInt();
+            message.skipBytes(1);
+            for (int index = 0; index < tableCount; index++) {
+              getChangedRows(batch, Objects.requireNonNull(batch.relations.get(message.readInt())))
+                  .addAllRows();
+            }
+          }
+          default -> {}
+        }
+      }
+    }
+    return batch;
+  }
+
+  private ChangedRows getChangedRows(Batch batch, PublishedRelation relation) {
+    SourceTable table = tablesByName.get(relation.name());
+    if (table == null || !relation.columns().containsAll(table.storedColumns())) {
+      throw Importer.createSchemaChangeError();
+    }
+    return batch.changedRows.computeIfAbsent(
+        table,
+        _ -> {
+          List<String> identity =
+              relation.identity().stream().filter(table.storedColumns()::contains).toList();
+          return new ChangedRows(identity, table.searchableColumns()::contains);
+        });
+  }
+
+  private Connections getConnections() throws SQLException {
+    if (connections == null) {
+      Connection writer = target.openDataConnection();
+      connections = new Connections(source.openConnection(), source.openConnection(), writer);
+      Queries.execute(connections.decoder, "SET synchronous_commit = local");
+      connections.reader.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+      for (Connection connection : List.of(connections.reader, connections.decoder, writer)) {
+        connection.setAutoCommit(false);
+      }
+    }
+    return connections;
+  }
+
+  @Override
+  public void close() throws SQLException {
+    Connections closing = connections;
+    connections = null;
+    if (closing != null) {
+      closing.close();
+    }
+  }
+}

@@ -1,0 +1,195 @@
+package io.kiloshard.cli.importer;
+
+import io.kiloshard.agent.runtime.Queries;
+import io.kiloshard.cli.importer.SchemaDump.Entry;
+import io.kiloshard.core.catalog.SqlText;
+import io.kiloshard.core.catalog.TableName;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Savepoint;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.postgresql.util.PSQLException;
+import org.postgresql.util.ServerErrorMessage;
+
+/** Lists every change that an import needs. It changes neither database. */
+public final class ImportCheck {
+  /** Each query returns one message for each problem of the source. */
+  private static final List<String> SOURCE_QUERIES =
+      List.of(
+          "SELECT 'the source needs PostgreSQL 14 or newer' WHERE current_setting('server_version_num')::int < 140000",
+          "SELECT 'set wal_level = logical on the source, and restart it' WHERE current_setting('wal_level') <> 'logical'",
+          "SELECT 'the source is a standby; import from its primary' WHERE pg_is_in_recovery()",
+          """
+          SELECT 'raise max_replication_slots on the source; all are in use'
+           WHERE (SELECT count(*) FROM pg_replication_slots) >= current_setting('max_replication_slots')::int
+          """,
+          """
+          SELECT format('run ALTER ROLE %I REPLICATION on the source', rolname) FROM pg_roles
+           WHERE rolname = current_user AND NOT rolsuper AND NOT rolreplication
+          """,
+          """
+          SELECT format('run GRANT CREATE ON DATABASE %I TO %I on the source', current_database(), current_user)
+           WHERE NOT has_database_privilege(current_database(), 'CREATE')
+          """,
+          "SELECT 'large objects are not imported; store them in bytea columns' FROM pg_largeobject_metadata LIMIT 1");
+
+  private static final String LOCALE_SQL =
+      "SELECT datcollate::text FROM pg_catalog.pg_database WHERE datname = pg_catalog.current_database()";
+
+  private final ImportPlan plan;
+  private final Connection source;
+  private final Connection target;
+  private final List<String> problems = new ArrayList<>();
+  private final List<String> notes = new ArrayList<>();
+
+  /**
+   * The findings.
+   *
+   * @param problems what must change before an import can start
+   * @param notes what will differ from the source
+   */
+  public record Report(List<String> problems, List<String> notes) {}
+
+  private ImportCheck(ImportPlan plan, Connection source, Connection target) {
+    this.plan = plan;
+    this.source = source;
+    this.target = target;
+  }
+
+  static Report checkPlan(ImportPlan plan, SourceDatabase database, TargetCluster cluster)
+      throws SQLException {
+    try (Connection source = database.openConnection();
+        Connection target = cluster.openOwnerConnection()) {
+      var check = new ImportCheck(plan, source, target);
+      for (String sql : SOURCE_QUERIES) {
+        check.problems.addAll(Queries.queryColumn(source, String.class, sql));
+      }
+      check.checkPlacement();
+      for (SourceTable table : plan.listLeafTables()) {
+        check.checkTable(table);
+      }
+      check.checkLocale();
+      check.checkSchema();
+      return new Report(check.problems, check.notes);
+    }
+  }
+
+  private void checkPlacement() {
+    Set<TableName> names =
+        plan.tables().stream().map(SourceTable::name).collect(Collectors.toSet());
+    for (Map.Entry<String, PlacementFile.Entry> entry : plan.placement().tables().entrySet()) {
+      TableName name = PlacementFile.parseName(entry.getKey());
+      PlacementFile.Entry options = entry.getValue();
+      boolean isSharded = options.shardKey() != null || options.parent() != null;
+      String parent = options.parent();
+      if (!names.contains(name)) {
+        problems.add("the placement file names table %s, which the source lacks".formatted(name));
+      } else if (isSharded && options.reference()) {
+        problems.add("table %s cannot be both sharded and a reference table".formatted(name));
+      } else if (parent != null && !plan.shardKeys().containsKey(PlacementFile.parseName(parent))) {
+        problems.add("the parent %s of table %s is not a sharded table".formatted(parent, name));
+      } else if (isSharded && !plan.shardKeys().containsKey(name)) {
+        problems.add(
+            "give table %s a shard_key: it has no single foreign key to its parent"
+                .formatted(name));
+      } else if (parent != null) {
+        notes.add(
+            "existing IDs carry no bucket, so the rows of %s are stored with their parent only if they hold its shard key %s"
+                .formatted(name, plan.shardKeys().get(PlacementFile.parseName(parent))));
+      }
+    }
+    List<String> unshardedNames =
+        plan.tables().stream()
+            .map(SourceTable::rootName)
+            .distinct()
+            .filter(name -> plan.placement().findEntry(name).isEmpty())
+            .map(TableName::toString)
+            .toList();
+    if (!unshardedNames.isEmpty()) {
+      notes.add("these tables stay whole on one shard: " + String.join(", ", unshardedNames));
+    }
+  }
+
+  private void checkTable(SourceTable table) throws SQLException {
+    String name = table.name().toSql();
+    if (!Queries.queryValue(
+        source,
+        Boolean.class,
+        "SELECT pg_has_role(relowner, 'USAGE') FROM pg_class WHERE oid = ?::regclass",
+        name)) {
+      problems.add("connect to the source as the owner of table " + table.name());
+      return;
+    }
+    if (!table.hasIdentity()) {
+      problems.add(
+          "run ALTER TABLE %s REPLICA IDENTITY FULL on the source, or give it a primary key"
+              .formatted(name));
+    }
+    String shardKey = plan.shardKeys().get(table.rootName());
+    if (shardKey != null
+        && table.storedColumns().contains(shardKey)
+        && hasRow(table.formatSelection(SqlText.quoteIdentifier(shardKey) + " IS NULL"))) {
+      problems.add(
+          "table %s has rows whose shard key %s is NULL".formatted(table.name(), shardKey));
+    }
+  }
+
+  private boolean hasRow(String selection) throws SQLException {
+    return Queries.queryValue(source, Boolean.class, "SELECT EXISTS (SELECT " + selection + ")");
+  }
+
+  private void checkLocale() throws SQLException {
+    String sourceLocale = Queries.queryValue(source, String.class, LOCALE_SQL);
+    String targetLocale = Queries.queryValue(target, String.class, LOCALE_SQL);
+    if (!sourceLocale.equals(targetLocale)) {
+      notes.add(
+          "text sorts by %s on the source and by %s here; 'kiloshard locale set' changes that"
+              .formatted(sourceLocale, targetLocale));
+    }
+  }
+
+  /** The cluster itself judges each statement, in a transaction that is rolled back. */
+  private void checkSchema() throws SQLException {
+    long nextId = Queries.queryValue(target, Long.class, "SELECT kiloshard.next_id()");
+    var failedNames = new HashSet<List<String>>();
+    target.setAutoCommit(false);
+    for (Entry entry :
+        Stream.concat(plan.beforeRows().stream(), plan.afterRows().stream()).toList()) {
+      Savepoint savepoint = target.setSavepoint();
+      try {
+        TargetCluster.executeScript(target, entry.sql());
+        target.releaseSavepoint(savepoint);
+      } catch (PSQLException e) {
+        ServerErrorMessage error = e.getServerErrorMessage();
+        if (error == null || TargetCluster.isTransient(e)) {
+          throw e;
+        }
+        target.rollback(savepoint);
+        // Further entries of the same object only repeat its problem.
+        if (failedNames.add(List.of(entry.schema(), entry.name()))) {
+          problems.add(
+              entry.getLabel()
+                  + ": "
+                  + error.getMessage()
+                  + (error.getHint() == null ? "" : ". " + error.getHint()));
+        }
+      }
+    }
+    for (Sequences.IdColumn column : Sequences.listGlobalIdColumns(target, plan)) {
+      if (hasRow(
+          "FROM %s WHERE %s >= %d"
+              .formatted(column.table().toSql(), SqlText.quoteIdentifier(column.name()), nextId))) {
+        problems.add(
+            "new global IDs could collide with column %s of %s, which has values above %d; give its sequence an option such as MAXVALUE, so that it keeps using the sequence"
+                .formatted(column.name(), column.table(), nextId));
+      }
+    }
+    target.rollback();
+  }
+}

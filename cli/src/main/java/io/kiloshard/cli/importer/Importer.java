@@ -1,0 +1,286 @@
+package io.kiloshard.cli.importer;
+
+import io.kiloshard.agent.move.Checksum;
+import io.kiloshard.agent.runtime.Queries;
+import io.kiloshard.bench.data.Endpoint;
+import io.kiloshard.cli.importer.SchemaDump.Entry;
+import io.kiloshard.core.config.ClusterConfig;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+
+/** Imports a running PostgreSQL through the proxies. Every method resumes after an interruption. */
+public final class Importer {
+  // The steps whose values describe the import.
+  private static final String SOURCE_STEP = "source";
+  private static final String SCRIPT_STEP = "script";
+  private static final String DROP_SCRIPT_STEP = "drop script";
+  private static final String ANALYZE_STEP = "analyze";
+
+  /** The cutover begins once catching up is this fast, or no longer gets faster. */
+  private static final Duration MAX_CUTOVER_LAG = Duration.ofMillis(200);
+
+  private static final Duration FOLLOW_INTERVAL = Duration.ofSeconds(1);
+
+  /** Receives the import's progress. */
+  public interface Progress {
+    void reportPhase(String description);
+
+    void reportCopy(int rangeCount, int totalRangeCount, long rowCount, double rowsPerSecond);
+  }
+
+  private final SourceDatabase source;
+  private final TargetCluster target;
+  private final Progress progress;
+
+  public Importer(Endpoint source, ClusterConfig config, Progress progress) {
+    this.source = new SourceDatabase(source);
+    this.progress = progress;
+    target = new TargetCluster(config);
+  }
+
+  public ImportCheck.Report checkImport(PlacementFile placement) throws IOException, SQLException {
+    if (isInProgress()) {
+      throw new IllegalStateException("an import is in progress; continue it with 'import start'");
+    }
+    return ImportCheck.checkPlan(ImportPlan.createPlan(source, placement), source, target);
+  }
+
+  public boolean isInProgress() throws SQLException {
+    return !target.readSteps().isEmpty();
+  }
+
+  /** Creates the schema, copies the rows and catches up. Returns the number of verified rows. */
+  public long startImport(PlacementFile placement, int jobCount)
+      throws IOException, SQLException, InterruptedException, ExecutionException {
+    try (Connection _ = source.lockImport()) {
+      return copyDatabase(ImportPlan.createPlan(source, placement), jobCount);
+    }
+  }
+
+  private long copyDatabase(ImportPlan plan, int jobCount)
+      throws SQLException, InterruptedException, ExecutionException {
+    if (!isInProgress()) {
+      beginImport(plan);
+    }
+    Map<String, String> steps = readValidSteps(plan);
+    applyEntries(plan.beforeRows(), "before", steps, "Creating the tables");
+    new TableCopier(source, target, plan).copyTables(jobCount, steps.keySet(), progress);
+    try (var follower = new ChangeFollower(source, target, plan)) {
+      progress.reportPhase("Applying the changes since the copy began");
+      follower.catchUp();
+      follower.releaseSnapshot();
+      applyEntries(plan.afterRows(), "after", steps, "Creating indexes, constraints and triggers");
+      if (!steps.containsKey(ANALYZE_STEP)) {
+        analyzeTables(plan);
+      }
+      return verifyRows(plan, follower);
+    }
+  }
+
+  /** Applies the source's changes until the thread is interrupted, or a cutover has ended. */
+  public void followChanges(PlacementFile placement)
+      throws IOException, SQLException, InterruptedException {
+    ImportPlan plan = ImportPlan.createPlan(source, placement);
+    progress.reportPhase("Following the source's changes");
+    try (var follower = new ChangeFollower(source, target, plan)) {
+      while (true) {
+        try (Connection lock = source.lockImport()) {
+          if (!SourceDatabase.hasSlot(lock)) {
+            return;
+          }
+          follower.catchUp();
+          follower.releaseSnapshot();
+        }
+        Thread.sleep(FOLLOW_INTERVAL);
+      }
+    }
+  }
+
+  /** Stops the source's writes for good, once the cluster has them all. Returns their pause. */
+  public Duration cutOver(PlacementFile placement)
+      throws IOException, SQLException, InterruptedException, ExecutionException {
+    ImportPlan plan = ImportPlan.createPlan(source, placement);
+    try (var follower = new ChangeFollower(source, target, plan);
+        Connection blocker = source.lockImport();
+        Connection owner = target.openOwnerConnection()) {
+      if (!readValidSteps(plan).containsKey(ANALYZE_STEP)) {
+        throw new IllegalStateException("the copy is incomplete; continue it with 'import start'");
+      }
+      verifyRows(plan, follower);
+      // Verification can take hours.
+      readValidSteps(ImportPlan.createPlan(source, placement));
+      List<String> sequenceNames = Sequences.listUsedSequences(blocker, owner, plan);
+      progress.reportPhase("Stopping the source's writes");
+      reduceLag(follower);
+      long startNanos = SourceDatabase.blockWrites(blocker, plan.tables());
+      follower.catchUp();
+      Sequences.copyPositions(blocker, owner, sequenceNames);
+      blocker.commit();
+      Duration pause = Duration.ofNanos(System.nanoTime() - startNanos);
+      blocker.setAutoCommit(true);
+      follower.releaseSnapshot();
+      TargetCluster.dropStepTable(owner);
+      SourceDatabase.stopReplication(blocker);
+      return pause;
+    }
+  }
+
+  /** Removes the slot from the source, and what an unfinished import has created in the cluster. */
+  public void abortImport() throws SQLException {
+    Map<String, String> steps = target.readSteps();
+    if (!steps.isEmpty()) {
+      checkSource(steps);
+    }
+    try (Connection connection = source.lockImport();
+        Connection owner = target.openOwnerConnection()) {
+      SourceDatabase.stopReplication(connection);
+      owner.setAutoCommit(false);
+      for (String sql : steps.getOrDefault(DROP_SCRIPT_STEP, "").lines().toList()) {
+        // The cluster may have had the schema or the extension before.
+        if (!sql.matches("DROP (SCHEMA|EXTENSION) .*")) {
+          TargetCluster.executeScript(owner, sql.replaceFirst(";$", " CASCADE"));
+        }
+      }
+      TargetCluster.dropStepTable(owner);
+      owner.commit();
+    }
+  }
+
+  static IllegalStateException createSchemaChangeError() {
+    return new IllegalStateException(
+        "the source's schema or the placement file has changed since the import began; undo that, or run 'import abort'");
+  }
+
+  private void beginImport(ImportPlan plan) throws SQLException, InterruptedException {
+    progress.reportPhase(
+        "Creating the replication slot, after the source's open write transactions");
+    try (Connection connection = source.openConnection()) {
+      SourceDatabase.startReplication(connection, plan.listLeafTables());
+    }
+    Map<String, String> values =
+        Map.of(
+            SOURCE_STEP, queryIdentity(),
+            SCRIPT_STEP, plan.formatScript(),
+            DROP_SCRIPT_STEP, String.join("\n", plan.dropStatements()));
+    TargetCluster.runTransaction(
+        target::openOwnerConnection, owner -> TargetCluster.createStepTable(owner, values));
+  }
+
+  private Map<String, String> readValidSteps(ImportPlan plan) throws SQLException {
+    Map<String, String> steps = target.readSteps();
+    if (steps.isEmpty()) {
+      throw new IllegalStateException("no import is in progress; begin one with 'import start'");
+    }
+    checkSource(steps);
+    if (!plan.formatScript().equals(steps.get(SCRIPT_STEP))) {
+      throw createSchemaChangeError();
+    }
+    try (Connection connection = source.openConnection()) {
+      if (!SourceDatabase.hasSlot(connection)) {
+        throw new IllegalStateException(
+            "the source has lost the import's replication slot; run 'import abort'");
+      }
+    }
+    return steps;
+  }
+
+  private void checkSource(Map<String, String> steps) throws SQLException {
+    if (!queryIdentity().equals(steps.get(SOURCE_STEP))) {
+      throw new IllegalStateException(
+          "the import in progress has another source than " + source.endpoint());
+    }
+  }
+
+  private String queryIdentity() throws SQLException {
+    try (Connection connection = source.openConnection()) {
+      return Queries.queryValue(
+          connection,
+          String.class,
+          "SELECT system_identifier || ' ' || current_database() FROM pg_control_system()");
+    }
+  }
+
+  private void applyEntries(
+      List<Entry> entries, String section, Map<String, String> steps, String description)
+      throws SQLException, InterruptedException {
+    progress.reportPhase(description);
+    for (int index = 0; index < entries.size(); index++) {
+      Entry entry = entries.get(index);
+      String step = section + " rows " + index;
+      try {
+        if (!steps.containsKey(step)) {
+          TargetCluster.runStep(
+              target::openOwnerConnection,
+              step,
+              owner -> TargetCluster.executeScript(owner, entry.sql()));
+        }
+      } catch (SQLException e) {
+        throw new SQLException(entry.getLabel() + " failed", e.getSQLState(), e);
+      }
+    }
+  }
+
+  private void analyzeTables(ImportPlan plan) throws SQLException, InterruptedException {
+    try (Connection owner = target.openOwnerConnection()) {
+      for (SourceTable table : plan.listLeafTables()) {
+        TargetCluster.executeScript(owner, "ANALYZE " + table.name().toSql());
+      }
+    }
+    TargetCluster.runStep(target::openOwnerConnection, ANALYZE_STEP, _ -> {});
+  }
+
+  /** Compares each table under one snapshot of the source, and returns the number of rows. */
+  private long verifyRows(ImportPlan plan, ChangeFollower follower)
+      throws SQLException, InterruptedException, ExecutionException {
+    progress.reportPhase("Comparing checksums");
+    Connection snapshot = follower.catchUp();
+    long rowCount = 0;
+    var differences = new ArrayList<String>();
+    try (Connection reader = target.openDataConnection();
+        ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (SourceTable table : plan.listLeafTables()) {
+        Future<Checksum> actual =
+            executor.submit(
+                () ->
+                    Checksum.queryChecksum(
+                        reader, table.formatValues(), table.formatSelection("true")));
+        Checksum expected =
+            Checksum.queryChecksum(snapshot, table.formatValues(), table.formatSelection("true"));
+        if (!actual.get().equals(expected)) {
+          differences.add(actual.get().formatDifference(table.name(), expected));
+        }
+        rowCount += expected.rowCount();
+      }
+    }
+    follower.releaseSnapshot();
+    if (!differences.isEmpty()) {
+      throw new IllegalStateException(
+          String.join("; ", differences)
+              + ". A client has written to the cluster, or the source rewrote a table during its copy; run 'import abort'");
+    }
+    return rowCount;
+  }
+
+  private static void reduceLag(ChangeFollower follower) throws SQLException, InterruptedException {
+    long previousNanos = Long.MAX_VALUE;
+    while (true) {
+      long startNanos = System.nanoTime();
+      follower.catchUp();
+      follower.releaseSnapshot();
+      long lagNanos = System.nanoTime() - startNanos;
+      if (lagNanos < MAX_CUTOVER_LAG.toNanos() || lagNanos >= previousNanos) {
+        return;
+      }
+      previousNanos = lagNanos;
+    }
+  }
+}

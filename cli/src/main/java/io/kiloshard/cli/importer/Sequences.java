@@ -1,0 +1,74 @@
+package io.kiloshard.cli.importer;
+
+import io.kiloshard.agent.move.SequencePositions;
+import io.kiloshard.agent.runtime.Queries;
+import io.kiloshard.core.catalog.TableName;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Carries over the positions of sequences, which logical decoding omits. */
+final class Sequences {
+  private static final int MAX_CALLS_PER_STATEMENT = 500;
+
+  /** A column that gets global IDs instead of the values of its sequence. */
+  record IdColumn(TableName table, String name) {}
+
+  private Sequences() {}
+
+  static List<IdColumn> listGlobalIdColumns(Connection target, ImportPlan plan)
+      throws SQLException {
+    Set<TableName> names =
+        plan.tables().stream().map(SourceTable::rootName).collect(Collectors.toSet());
+    var columns = new ArrayList<IdColumn>();
+    try (Statement statement = target.createStatement();
+        ResultSet row =
+            statement.executeQuery(
+                "SELECT table_schema, table_name, pg_catalog.unnest(global_id_columns) FROM kiloshard.tables")) {
+      while (row.next()) {
+        var table = new TableName(row.getString(1), row.getString(2));
+        if (names.contains(table)) {
+          columns.add(new IdColumn(table, row.getString(3)));
+        }
+      }
+    }
+    return columns;
+  }
+
+  /** Returns the quoted names of the imported sequences that the cluster draws values from. */
+  static List<String> listUsedSequences(Connection source, Connection target, ImportPlan plan)
+      throws SQLException {
+    var unusedNames = new HashSet<String>();
+    for (IdColumn column : listGlobalIdColumns(target, plan)) {
+      unusedNames.add(
+          Queries.queryValue(
+              source,
+              String.class,
+              "SELECT pg_get_serial_sequence(?, ?)",
+              column.table().toSql(),
+              column.name()));
+    }
+    String listSql =
+        "SELECT pg_catalog.format('%I.%I', schemaname, sequencename) FROM pg_catalog.pg_sequences";
+    Set<String> targetNames = Set.copyOf(Queries.queryColumn(target, String.class, listSql));
+    return Queries.queryColumn(source, String.class, listSql).stream()
+        .filter(name -> targetNames.contains(name) && !unusedNames.contains(name))
+        .toList();
+  }
+
+  static void copyPositions(Connection source, Connection target, List<String> names)
+      throws SQLException {
+    for (int start = 0; start < names.size(); start += MAX_CALLS_PER_STATEMENT) {
+      List<String> batch =
+          names.subList(start, Math.min(names.size(), start + MAX_CALLS_PER_STATEMENT));
+      List<String> calls = SequencePositions.listSetvalCalls(source, batch);
+      TargetCluster.executeScript(target, "SELECT " + String.join(", ", calls));
+    }
+  }
+}

@@ -1,0 +1,129 @@
+package io.kiloshard.cli.importer;
+
+import static java.util.stream.Collectors.joining;
+
+import io.kiloshard.agent.move.TransferSettings;
+import io.kiloshard.agent.runtime.Queries;
+import io.kiloshard.bench.data.Endpoint;
+import io.kiloshard.core.catalog.SqlText;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Set;
+
+/** The imported database, and the objects that an import creates in it. */
+record SourceDatabase(Endpoint endpoint) {
+  /** Names the publication, and the schema and triggers that reject writes after a cutover. */
+  static final String OBJECT_NAME = "kiloshard_import";
+
+  /** Slots belong to the server, so the name has the database's OID. */
+  static final String SLOT_NAME_SQL =
+      "(SELECT '%s_' || oid FROM pg_catalog.pg_database WHERE datname = current_database())::name"
+          .formatted(OBJECT_NAME);
+
+  /** Below the default deadlock timeout, so that the application's transaction never fails. */
+  private static final int LOCK_TIMEOUT_MILLIS = 500;
+
+  private static final int MAX_LOCK_TRY_COUNT = 40;
+  private static final Set<String> LOCK_SQL_STATES = Set.of("57014", "40P01");
+
+  Connection openConnection() throws SQLException {
+    Connection connection = endpoint.openConnection();
+    try {
+      TransferSettings.applySettings(connection);
+      return connection;
+    } catch (SQLException e) {
+      connection.close();
+      throw e;
+    }
+  }
+
+  /** Opens a connection that excludes other import commands until it closes. */
+  Connection lockImport() throws SQLException {
+    Connection connection = openConnection();
+    Queries.execute(connection, "SELECT pg_advisory_lock(hashtext(?), 0)", OBJECT_NAME);
+    return connection;
+  }
+
+  static boolean hasSlot(Connection source) throws SQLException {
+    return Queries.queryValue(
+        source,
+        Boolean.class,
+        "SELECT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = " + SLOT_NAME_SQL + ")");
+  }
+
+  /** Makes the source retain all later changes. It waits for the open write transactions. */
+  static void startReplication(Connection source, List<SourceTable> tables) throws SQLException {
+    stopReplication(source);
+    // PostgreSQL 18 rejects UPDATE and DELETE while a replica identity has an unpublished column.
+    boolean publishesGenerated = source.getMetaData().getDatabaseMajorVersion() >= 18;
+    Queries.execute(
+        source,
+        "CREATE PUBLICATION %s %s %s"
+            .formatted(
+                OBJECT_NAME,
+                tables.isEmpty() ? "" : "FOR TABLE " + formatNames(tables),
+                publishesGenerated ? "WITH (publish_generated_columns = stored)" : ""));
+    Queries.execute(
+        source, "SELECT pg_create_logical_replication_slot(" + SLOT_NAME_SQL + ", 'pgoutput')");
+  }
+
+  static void stopReplication(Connection source) throws SQLException {
+    if (hasSlot(source)) {
+      Queries.execute(source, "SELECT pg_drop_replication_slot(" + SLOT_NAME_SQL + ")");
+    }
+    Queries.execute(source, "DROP PUBLICATION IF EXISTS " + OBJECT_NAME);
+  }
+
+  /**
+   * Starts a transaction that has waited for the tables' writers and blocks new ones. If it
+   * commits, they fail; if it ends otherwise, they continue.
+   *
+   * @return the {@link System#nanoTime} from which writes have waited
+   */
+  static long blockWrites(Connection source, List<SourceTable> tables)
+      throws SQLException, InterruptedException {
+    source.setAutoCommit(false);
+    for (int tryNumber = 1; ; tryNumber++) {
+      long startNanos = System.nanoTime();
+      try {
+        Queries.execute(source, "SET LOCAL statement_timeout = " + LOCK_TIMEOUT_MILLIS);
+        Queries.execute(source, "LOCK " + formatNames(tables) + " IN EXCLUSIVE MODE");
+        Queries.execute(
+            source, "SET LOCAL statement_timeout = 0; " + formatRejectingTriggers(tables));
+        return startNanos;
+      } catch (SQLException e) {
+        source.rollback();
+        if (!LOCK_SQL_STATES.contains(String.valueOf(e.getSQLState()))) {
+          throw e;
+        }
+        if (tryNumber == MAX_LOCK_TRY_COUNT) {
+          throw new IllegalStateException(
+              "write transactions on the source outlasted %d tries of %d ms to lock its tables"
+                  .formatted(MAX_LOCK_TRY_COUNT, LOCK_TIMEOUT_MILLIS));
+        }
+        Thread.sleep(LOCK_TIMEOUT_MILLIS);
+      }
+    }
+  }
+
+  private static String formatRejectingTriggers(List<SourceTable> tables) {
+    String body =
+        "BEGIN RAISE read_only_sql_transaction USING MESSAGE = 'this database has moved to Kiloshard',"
+            + " HINT = 'DROP SCHEMA %s CASCADE makes it writable again.'; END"
+                .formatted(OBJECT_NAME);
+    return "CREATE SCHEMA IF NOT EXISTS %1$s; CREATE OR REPLACE FUNCTION %1$s.reject_write() RETURNS trigger LANGUAGE plpgsql AS %2$s"
+            .formatted(OBJECT_NAME, SqlText.quoteLiteral(body))
+        + tables.stream()
+            .map(
+                table ->
+                    ("; CREATE OR REPLACE TRIGGER %1$s BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %2$s"
+                            + " EXECUTE FUNCTION %1$s.reject_write()")
+                        .formatted(OBJECT_NAME, table.name().toSql()))
+            .collect(joining());
+  }
+
+  private static String formatNames(List<SourceTable> tables) {
+    return tables.stream().map(table -> table.name().toSql()).collect(joining(", "));
+  }
+}

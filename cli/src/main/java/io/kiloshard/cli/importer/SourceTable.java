@@ -1,0 +1,93 @@
+package io.kiloshard.cli.importer;
+
+import io.kiloshard.core.catalog.SqlText;
+import io.kiloshard.core.catalog.TableName;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * A table or partition of the source.
+ *
+ * @param rootName its own name, unless it is a partition
+ * @param storedColumns those that a copy of a row supplies
+ * @param values for each stored column, an expression whose text reads back as its value
+ * @param searchableColumns those that can be compared with a list of literals
+ * @param hasIdentity whether logical decoding identifies its updated and deleted rows
+ */
+record SourceTable(
+    TableName name,
+    TableName rootName,
+    boolean isPartitioned,
+    List<String> storedColumns,
+    List<String> values,
+    Set<String> searchableColumns,
+    boolean hasIdentity) {
+
+  private static final String LIST_SQL =
+      """
+      SELECT n.nspname, c.relname, rn.nspname, r.relname, c.relkind = 'p', columns.*,
+             c.relreplident = 'f' OR EXISTS (
+               SELECT FROM pg_index WHERE indrelid = c.oid AND indimmediate
+                  AND CASE c.relreplident WHEN 'd' THEN indisprimary ELSE indisreplident END)
+        FROM pg_class c
+        JOIN pg_namespace n ON n.oid = c.relnamespace
+        JOIN pg_class r ON r.oid = coalesce(pg_partition_root(c.oid), c.oid)
+        JOIN pg_namespace rn ON rn.oid = r.relnamespace,
+             LATERAL (
+               SELECT coalesce(array_agg(attname::text ORDER BY attnum), '{}'),
+                      -- The output function of xml drops a declaration.
+                      coalesce(array_agg('t.' || quote_ident(attname) || CASE WHEN typoutput = 'xml_out'::regproc THEN '::text'
+                                              WHEN atttypid = 'xml[]'::regtype THEN '::text[]' ELSE '' END
+                                         ORDER BY attnum), '{}'),
+                      coalesce(array_agg(attname::text) FILTER (
+                                 WHERE typcategory IN ('D', 'E', 'I', 'N', 'S') OR atttypid IN ('uuid'::regtype, 'bytea'::regtype)), '{}')
+                 FROM pg_attribute JOIN pg_type y ON y.oid = atttypid
+                WHERE attrelid = c.oid AND attnum > 0 AND attgenerated = '') columns
+       WHERE c.relkind IN ('r', 'p') ORDER BY 1, 2
+      """;
+
+  static List<SourceTable> listTables(Connection source, Set<TableName> names) throws SQLException {
+    var tables = new ArrayList<SourceTable>();
+    try (Statement statement = source.createStatement();
+        ResultSet row = statement.executeQuery(LIST_SQL)) {
+      while (row.next()) {
+        var name = new TableName(row.getString(1), row.getString(2));
+        if (names.contains(name)) {
+          tables.add(
+              new SourceTable(
+                  name,
+                  new TableName(row.getString(3), row.getString(4)),
+                  row.getBoolean(5),
+                  readStrings(row, 6),
+                  readStrings(row, 7),
+                  Set.copyOf(readStrings(row, 8)),
+                  row.getBoolean(9)));
+        }
+      }
+    }
+    return tables;
+  }
+
+  /** Returns the FROM and WHERE clauses that select rows, with the alias {@code t}. */
+  String formatSelection(String condition) {
+    return "FROM " + name.toSql() + " t WHERE " + condition;
+  }
+
+  String formatValues() {
+    return String.join(", ", values);
+  }
+
+  String formatCopyIn() {
+    return "COPY %s %s FROM STDIN"
+        .formatted(name.toSql(), SqlText.formatColumnList(storedColumns.stream()));
+  }
+
+  private static List<String> readStrings(ResultSet row, int columnNumber) throws SQLException {
+    return List.of((String[]) row.getArray(columnNumber).getArray());
+  }
+}

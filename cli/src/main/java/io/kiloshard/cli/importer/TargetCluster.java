@@ -1,0 +1,170 @@
+package io.kiloshard.cli.importer;
+
+import io.kiloshard.agent.runtime.Queries;
+import io.kiloshard.bench.data.Endpoint;
+import io.kiloshard.core.config.AccessLevel;
+import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.config.NodeConfig;
+import io.kiloshard.core.config.Role;
+import io.kiloshard.core.config.UserConfig;
+import io.kiloshard.core.move.ExactText;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** The cluster's proxies, and the record of the import's completed steps. Thread-safe. */
+final class TargetCluster {
+  private static final String STATE_SCHEMA = "import_progress";
+  private static final String STEP_TABLE = STATE_SCHEMA + ".steps";
+  private static final String TRANSIENT_SQL_STATES = "(08|40|53|57)...|55P03";
+  private static final int MAX_TRY_COUNT = 30;
+  private static final long RETRY_DELAY_MILLIS = 1000;
+
+  /** Work that is safe to repeat after its transaction has failed. */
+  interface Work {
+    void run(Connection connection) throws SQLException, InterruptedException;
+  }
+
+  interface Connector {
+    Connection openConnection() throws SQLException;
+  }
+
+  private final ClusterConfig config;
+  private final AtomicInteger proxyIndex = new AtomicInteger();
+
+  TargetCluster(ClusterConfig config) {
+    this.config = config;
+  }
+
+  /** Opens a connection that may change the schema, with the settings that pg_dump assumes. */
+  Connection openOwnerConnection() throws SQLException {
+    UserConfig owner =
+        config.users().stream()
+            .filter(user -> user.access() == AccessLevel.MIGRATION)
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    new IllegalStateException(
+                        "an import needs a user with access level migration"));
+    return openConnection(
+        owner.name(), owner.password(), "SET search_path = ''; SET check_function_bodies = off");
+  }
+
+  /** Opens a connection whose writes skip foreign keys and triggers. */
+  Connection openDataConnection() throws SQLException {
+    return openConnection(
+        ClusterConfig.IMPORT_USER_NAME,
+        config.deriveImportPassword(),
+        "SET session_replication_role = replica");
+  }
+
+  private Connection openConnection(String user, String password, String setupSql)
+      throws SQLException {
+    List<NodeConfig> proxies = config.getNodes(Role.PROXY);
+    NodeConfig proxy = proxies.get(proxyIndex.getAndIncrement() % proxies.size());
+    Connection connection =
+        new Endpoint(
+                proxy.host(),
+                proxy.port(),
+                ClusterConfig.DATABASE_NAME,
+                user,
+                password,
+                config.tls().clients())
+            .openConnection();
+    try {
+      executeScript(
+          connection,
+          ExactText.formatSetStatements()
+              + "; SET statement_timeout = 0; SET idle_in_transaction_session_timeout = 0;"
+              + " SET default_transaction_isolation = 'read committed'; "
+              + setupSql);
+      return connection;
+    } catch (SQLException e) {
+      connection.close();
+      throw e;
+    }
+  }
+
+  static void executeScript(Connection connection, String sql) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.setEscapeProcessing(false);
+      statement.execute(sql);
+    }
+  }
+
+  /** Commits {@code work}, and repeats it on a new connection after a transient error. */
+  static void runTransaction(Connector connector, Work work)
+      throws SQLException, InterruptedException {
+    for (int tryNumber = 1; ; tryNumber++) {
+      try (Connection connection = connector.openConnection()) {
+        connection.setAutoCommit(false);
+        work.run(connection);
+        connection.commit();
+        return;
+      } catch (SQLException e) {
+        if (!isTransient(e) || tryNumber == MAX_TRY_COUNT) {
+          throw e;
+        }
+        Thread.sleep(RETRY_DELAY_MILLIS);
+      }
+    }
+  }
+
+  static boolean isTransient(SQLException error) {
+    return String.valueOf(error.getSQLState()).matches(TRANSIENT_SQL_STATES);
+  }
+
+  /** Commits {@code work} together with its {@code name}, unless that is recorded. */
+  static void runStep(Connector connector, String name, Work work)
+      throws SQLException, InterruptedException {
+    runTransaction(
+        connector,
+        connection -> {
+          String sql =
+              "INSERT INTO "
+                  + STEP_TABLE
+                  + " (name) VALUES (?) ON CONFLICT DO NOTHING RETURNING name";
+          if (!Queries.queryColumn(connection, String.class, sql, name).isEmpty()) {
+            work.run(connection);
+          }
+        });
+  }
+
+  /** Returns the values of the recorded steps by name, or nothing if no import is in progress. */
+  Map<String, String> readSteps() throws SQLException {
+    try (Connection connection = openOwnerConnection()) {
+      var steps = new HashMap<String, String>();
+      if (Queries.queryValue(
+          connection, Boolean.class, "SELECT pg_catalog.to_regclass(?) IS NOT NULL", STEP_TABLE)) {
+        try (Statement statement = connection.createStatement();
+            ResultSet row = statement.executeQuery("SELECT name, value FROM " + STEP_TABLE)) {
+          while (row.next()) {
+            steps.put(row.getString(1), row.getString(2));
+          }
+        }
+      }
+      return steps;
+    }
+  }
+
+  static void createStepTable(Connection owner, Map<String, String> initialValues)
+      throws SQLException {
+    executeScript(
+        owner,
+        "CREATE SCHEMA %s; CREATE TABLE %s (name text PRIMARY KEY, value text NOT NULL DEFAULT '')"
+            .formatted(STATE_SCHEMA, STEP_TABLE));
+    for (Map.Entry<String, String> entry : initialValues.entrySet()) {
+      Queries.execute(
+          owner, "INSERT INTO " + STEP_TABLE + " VALUES (?, ?)", entry.getKey(), entry.getValue());
+    }
+  }
+
+  static void dropStepTable(Connection owner) throws SQLException {
+    executeScript(owner, "DROP SCHEMA IF EXISTS " + STATE_SCHEMA + " CASCADE");
+  }
+}
