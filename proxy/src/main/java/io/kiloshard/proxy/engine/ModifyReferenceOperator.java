@@ -52,7 +52,7 @@ final class ModifyReferenceOperator implements Operator {
         .getGateway()
         .runAtomically(
             gateway ->
-                ReferenceCopies.lockCopies(gateway, table)
+                ReferenceCopies.lockMembership(gateway, table)
                     .thenCompose(
                         _ -> gateway.scatterCall(BucketSet.of(Buckets.HOME_BUCKET), _ -> call))
                     .thenCompose(replies -> replicateResult(gateway, replies.getFirst())));

@@ -22,6 +22,8 @@ import io.kiloshard.sql.plan.InsertSelectNode;
 import io.kiloshard.sql.plan.InsertValuesNode;
 import io.kiloshard.sql.plan.LimitClause;
 import io.kiloshard.sql.plan.LimitNode;
+import io.kiloshard.sql.plan.LockReferenceRowsNode;
+import io.kiloshard.sql.plan.LockReferenceTablesNode;
 import io.kiloshard.sql.plan.LockRowsNode;
 import io.kiloshard.sql.plan.LookupJoinNode;
 import io.kiloshard.sql.plan.MaintainIndexesNode;
@@ -36,6 +38,7 @@ import io.kiloshard.sql.plan.SelectParametersNode;
 import io.kiloshard.sql.plan.SumShardsNode;
 import io.kiloshard.sql.plan.WithNode;
 import java.util.IdentityHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** Creates the operator of each node of a plan. */
 final class PlanCompiler {
@@ -86,6 +89,15 @@ final class PlanCompiler {
               compileRowSource(node.locker()),
               node.range(),
               memory);
+      case LockReferenceRowsNode node ->
+          new LockReferenceRowsOperator(
+              node.locks(),
+              node.visibleColumnCount(),
+              compileNode(node.input()),
+              compileOptional(node.probe()),
+              maxBytes);
+      case LockReferenceTablesNode node ->
+          new LockReferenceTablesOperator(node.tables(), compileNode(node.input()));
       case ModifyNode node -> new ModifyOperator(node.query());
       case WithNode node ->
           new WithOperator(
@@ -154,8 +166,11 @@ final class PlanCompiler {
   }
 
   private CompiledBinding compileBinding(Binding binding) {
-    PlanNode combiner = binding.combiner();
     return new CompiledBinding(
-        binding, compileNode(binding.input()), combiner == null ? null : compileNode(combiner));
+        binding, compileNode(binding.input()), compileOptional(binding.combiner()));
+  }
+
+  private @Nullable Operator compileOptional(@Nullable PlanNode node) {
+    return node == null ? null : compileNode(node);
   }
 }

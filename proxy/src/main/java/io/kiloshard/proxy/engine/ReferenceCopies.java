@@ -13,19 +13,34 @@ import java.util.concurrent.CompletableFuture;
 public final class ReferenceCopies {
   private ReferenceCopies() {}
 
-  /**
-   * Excludes other writers from every copy, but not readers. All writers queue on the first shard,
-   * so the other copies can be locked in parallel without a deadlock.
-   */
+  /** Excludes other writers from every copy, but not readers. */
   public static CompletableFuture<?> lockCopies(ShardGateway gateway, Table table) {
-    String sql = "LOCK TABLE " + table.name().toSql() + " IN SHARE ROW EXCLUSIVE MODE";
-    ShardStatement lock = ShardStatement.ofTableWrite(table, sql);
-    var call =
-        new ShardCall(lock, Parameters.EMPTY)
-            .withEffects(lock.effects().withFlags(Effects.Flag.LOCKS_TABLES));
+    return lockCopies(gateway, table, "SHARE ROW EXCLUSIVE");
+  }
+
+  /** All lockers queue on the first shard, so the other copies can be locked in parallel. */
+  static CompletableFuture<?> lockCopies(ShardGateway gateway, Table table, String mode) {
+    ShardCall call = createLockCall(table, mode);
     List<Integer> shardIds = gateway.getCatalog().shardIds();
     return gateway
         .executeOnShard(shardIds.getFirst(), call)
         .thenCompose(_ -> gateway.executeOnShards(shardIds.subList(1, shardIds.size()), call));
+  }
+
+  /**
+   * Keeps the set of copies fixed: a joining shard copies the table under a SHARE lock on the
+   * first.
+   */
+  static CompletableFuture<?> lockMembership(ShardGateway gateway, Table table) {
+    return gateway.executeOnShard(
+        gateway.getCatalog().shardIds().getFirst(), createLockCall(table, "ROW EXCLUSIVE"));
+  }
+
+  private static ShardCall createLockCall(Table table, String mode) {
+    ShardStatement lock =
+        ShardStatement.ofTableWrite(
+            table, "LOCK TABLE " + table.name().toSql() + " IN " + mode + " MODE");
+    return new ShardCall(lock, Parameters.EMPTY)
+        .withEffects(lock.effects().withFlags(Effects.Flag.LOCKS_TABLES));
   }
 }

@@ -5,7 +5,9 @@ package io.kiloshard.sql.plan;
  * record here, its {@code Operator} in the proxy's engine, and a statement in the golden files.
  */
 public sealed interface PlanNode
-    permits ClaimKeysNode,
+    permits LockReferenceRowsNode,
+        LockReferenceTablesNode,
+        ClaimKeysNode,
         IndexLookupNode,
         AlternativesNode,
         AtomicNode,

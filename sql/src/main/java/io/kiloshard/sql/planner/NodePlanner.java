@@ -99,6 +99,12 @@ record NodePlanner(StatementPlanner planner) {
         && analysis.root().getSubtreeSources().stream().anyMatch(Source::isDistributed)) {
       return InsertPlanner.planInsert(planner, statement, target);
     }
+    return ReferenceLockPlanner.addLocks(planner, statement, NodePlanner::createUnsplitNode);
+  }
+
+  private static PlanNode createUnsplitNode(TypedStatement statement) {
+    Analysis analysis = statement.analysis();
+    Table target = analysis.findTarget();
     if (target != null && target.kind() == Table.Kind.REFERENCE) {
       var statements = new ReferenceWritePlan(analysis, target);
       ShardStatement home =

@@ -20,7 +20,7 @@ record Routing(BucketConstraint buckets, Access access) {
     var parts = new ArrayList<BucketConstraint>();
     sources.stream().filter(Source::isDistributed).map(Source::getConstraint).forEach(parts::add);
     Access access = chooseAccess(analysis);
-    // A write to a reference table locks every copy, so row locks on the home copy exclude it.
+    // Writers and lockers of a reference row queue on its home copy.
     boolean prefersHome = analysis.hasFeature(Feature.PREFERS_HOME) || access != Access.READ;
     if (sources.stream().anyMatch(Source::isHome)
         || analysis.hasFeature(Feature.WRITES_HOME)

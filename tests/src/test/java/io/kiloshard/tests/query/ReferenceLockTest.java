@@ -1,0 +1,162 @@
+package io.kiloshard.tests.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kiloshard.tests.harness.Sql;
+import io.kiloshard.tests.harness.TestCluster;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A row lock on a reference table holds against every copy, and against nothing else. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class ReferenceLockTest {
+  private static final int ACCOUNT_COUNT = 12;
+  private static final String JOIN =
+      "SELECT c.uses FROM coupons c JOIN accounts a ON a.id = %d WHERE c.id = 1 ";
+
+  private final TestCluster cluster = TestCluster.getShared();
+  private final Connection holder = openConnection();
+  private final Connection other = openConnection();
+
+  ReferenceLockTest() throws SQLException {
+    Sql.executeSql(
+        holder,
+        "CREATE SCHEMA reference_locks",
+        "CREATE TABLE coupons (id int PRIMARY KEY, uses int) WITH (reference = true)",
+        "CREATE TABLE rates (region text, day date, PRIMARY KEY (region, day)) WITH (reference = true)",
+        "CREATE TABLE accounts (id int PRIMARY KEY, coupon_id int REFERENCES coupons) WITH (shard_key = 'id')",
+        "INSERT INTO coupons VALUES (1, 0), (2, 0)",
+        "INSERT INTO rates VALUES ('a\"b', '2030-01-02')",
+        "INSERT INTO accounts SELECT generate_series(1, " + ACCOUNT_COUNT + ")");
+  }
+
+  @AfterEach
+  void rollBack() throws SQLException {
+    Sql.executeSql(holder, "ROLLBACK");
+    Sql.executeSql(other, "ROLLBACK", "RESET lock_timeout");
+  }
+
+  @AfterAll
+  void dropSchema() throws SQLException {
+    try (holder;
+        other) {
+      Sql.executeSql(holder, "DROP SCHEMA reference_locks CASCADE");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "UPDATE accounts SET coupon_id = 1 WHERE id = %d | SELECT FROM coupons WHERE id = 1 FOR UPDATE NOWAIT",
+        "TABLE coupons FOR UPDATE | UPDATE accounts SET coupon_id = 1 WHERE id = %d",
+        JOIN + "FOR SHARE | SELECT * FROM coupons FOR NO KEY UPDATE NOWAIT",
+        JOIN
+            + "FOR UPDATE OF c | SELECT FROM coupons c, accounts a WHERE a.id = 1 AND c.id = 1 FOR KEY SHARE OF c NOWAIT",
+        JOIN + "FOR SHARE OF c | UPDATE coupons SET uses = 1 WHERE id = 1",
+        "SELECT count(*) FROM (SELECT FROM coupons FOR UPDATE) locked | " + JOIN + "FOR SHARE OF c",
+        "SELECT FROM rates r, accounts FOR UPDATE OF r | SELECT FROM rates r, accounts WHERE id = %d FOR SHARE OF r NOWAIT"
+      })
+  void conflictsOnEveryCopy(String heldSql, String blockedSql) throws SQLException {
+    Sql.executeSql(other, "SET lock_timeout = '20ms'");
+    for (int accountId = 1; accountId <= ACCOUNT_COUNT; accountId++) {
+      Sql.executeSql(holder, "BEGIN", heldSql.formatted(accountId));
+      Sql.assertSqlState("55P03", other, blockedSql.formatted(accountId));
+      Sql.executeSql(holder, "ROLLBACK");
+    }
+  }
+
+  @Test
+  void otherRowsStayFree() throws SQLException {
+    Sql.executeSql(
+        holder,
+        "BEGIN",
+        JOIN.formatted(1) + "FOR UPDATE OF c",
+        "UPDATE coupons SET uses = uses WHERE id = 1");
+    Sql.executeSql(
+        other,
+        "SET lock_timeout = '20s'",
+        "BEGIN",
+        "UPDATE coupons SET uses = 1 WHERE id = 2",
+        "UPDATE accounts SET coupon_id = 2");
+    assertThat(
+            Sql.queryRows(
+                other,
+                "SELECT c.id FROM coupons c, accounts a WHERE a.id = 2 FOR UPDATE OF c SKIP LOCKED"))
+        .containsExactly(List.of("2"));
+  }
+
+  @Test
+  void lockersOnDifferentShardsLoseNoIncrement() throws Exception {
+    long before = Sql.queryLong(holder, "SELECT uses FROM coupons WHERE id = 1");
+    runClients(
+        (connection, accountId) -> {
+          Sql.executeSql(connection, "BEGIN");
+          long uses = Sql.queryLong(connection, JOIN.formatted(accountId) + "FOR UPDATE OF c");
+          Sql.executeSql(
+              connection, "UPDATE coupons SET uses = " + (uses + 1) + " WHERE id = 1", "COMMIT");
+        });
+    assertThat(Sql.queryLong(holder, "SELECT uses FROM coupons WHERE id = 1"))
+        .isEqualTo(before + 10 * ACCOUNT_COUNT);
+  }
+
+  @Test
+  void concurrentWritesKeepCopiesEqual() throws Exception {
+    runClients(
+        (connection, accountId) ->
+            Sql.executeSql(
+                connection,
+                "INSERT INTO coupons VALUES (%d, 1) ON CONFLICT (id) DO UPDATE SET uses = coupons.uses + 1"
+                    .formatted(10 + accountId % 3),
+                "UPDATE coupons SET uses = uses * 2 % 1000 WHERE id = "
+                    + (10 + (accountId + 1) % 3),
+                "DELETE FROM coupons WHERE uses % 4 = 0 AND id = " + (10 + (accountId + 2) % 3)));
+    assertThat(
+            Sql.queryLong(
+                holder,
+                "SELECT count(DISTINCT rows) FROM (SELECT string_agg(c::text, '' ORDER BY c.id) AS rows FROM accounts a, coupons c GROUP BY a.id) copies"))
+        .isOne();
+    Sql.executeSql(holder, "DELETE FROM coupons WHERE id >= 10");
+  }
+
+  private interface ClientAction {
+    void runOnce(Connection connection, int accountId) throws SQLException;
+  }
+
+  private void runClients(ClientAction action) throws Exception {
+    List<Callable<Integer>> clients =
+        IntStream.rangeClosed(1, ACCOUNT_COUNT)
+            .<Callable<Integer>>mapToObj(
+                accountId ->
+                    () -> {
+                      try (Connection connection = openConnection()) {
+                        for (int round = 0; round < 10; round++) {
+                          action.runOnce(connection, accountId);
+                        }
+                      }
+                      return accountId;
+                    })
+            .toList();
+    try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (var result : executor.invokeAll(clients)) {
+        result.get();
+      }
+    }
+  }
+
+  private Connection openConnection() throws SQLException {
+    Connection connection = cluster.openConnection();
+    connection.setSchema("reference_locks");
+    return connection;
+  }
+}
