@@ -37,7 +37,7 @@ public final class CapacityProbe {
   private volatile ShardCapacity capacity =
       new ShardCapacity(Runtime.getRuntime().availableProcessors(), List.of(), 0, null);
   private volatile boolean isRunning;
-  private volatile long lastProbeNanos;
+  private long lastProbeNanos = Long.MIN_VALUE;
 
   private CapacityProbe(ShardRuntime runtime) {
     this.runtime = runtime;
@@ -50,7 +50,7 @@ public final class CapacityProbe {
           var probe = new CapacityProbe(runtime);
           runtime.putService(CapacityProbe.class, probe);
           // The plan for a new shard follows at once, and needs its free space.
-          probe.startProbe();
+          probe.capacity = runtime.withConnection(probe::measureCapacity);
         });
     return new PeriodicTask(INTERVAL, () -> probeNextShard(agent)).startThread("capacity-probe");
   }

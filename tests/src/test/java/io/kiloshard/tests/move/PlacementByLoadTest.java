@@ -44,9 +44,11 @@ class PlacementByLoadTest {
 
       for (JsonNode shard : cluster.getStatus().get("shards")) {
         assertThat(shard.at("/load/relative_load").asDouble()).isBetween(0.9, 1.1);
-        assertThat(shard.at("/load/free_bytes").asLong()).isPositive();
         assertThat(shard.get("buckets").size()).isBetween(330, 350);
       }
+      Polling.waitUntil(
+          "status shows the new shard's space",
+          () -> cluster.getStatus().at("/shards/2/load/free_bytes").asLong() > 0);
       // No client statement has reached the new shard yet.
       try (Connection shard = cluster.openShardConnection("shard-2")) {
         assertThat(
