@@ -1,5 +1,6 @@
 package io.kiloshard.agent;
 
+import io.kiloshard.agent.server.Drain;
 import io.kiloshard.agent.cache.ChangePublisher;
 import io.kiloshard.agent.cache.LeaseGrantor;
 import io.kiloshard.agent.cache.PageService;
@@ -75,6 +76,15 @@ public final class AgentServer implements AutoCloseable {
 
   public AgentContext getContext() {
     return context;
+  }
+
+  /** Lets the running statements and open transactions finish, for a few seconds, and stops. */
+  public void drainAndClose() throws InterruptedException {
+    try {
+      var _ = new Drain(context.listShards()).waitUntilIdle();
+    } finally {
+      close();
+    }
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.kiloshard.agent.replication;
 
+import java.util.List;
+import io.kiloshard.agent.server.Drain;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.ShardRuntime;
@@ -17,11 +19,6 @@ import java.util.concurrent.TimeUnit;
 /** The agent's part in replication: it renews the read lease, and drains for a switchover. */
 public final class ReplicatedPrimary {
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(200);
-
-  /** Longer than the recovery of an orphaned transaction. */
-  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(4);
-
-  private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(10);
 
   /** A drained shard admits work again if the controller has not stopped it within this time. */
   private static final Duration RESUME_DELAY = Duration.ofSeconds(3);
@@ -102,24 +99,15 @@ public final class ReplicatedPrimary {
   }
 
   private static Empty drainShard(ShardRuntime shard) throws InterruptedException {
-    ShardExecutor executor = shard.getService(ShardExecutor.class);
-
-    shard.getEventLoop().execute(() -> executor.setDraining(true));
-    long deadlineNanos = System.nanoTime() + DRAIN_TIMEOUT.toNanos();
-    while (!shard.callOnLoop(executor::isIdle)) {
-      if (System.nanoTime() - deadlineNanos > 0) {
-        shard.getEventLoop().execute(() -> executor.setDraining(false));
-        throw new SqlException(
-            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-            "%s still has running statements or open transactions after %d ms"
-                .formatted(shard.getInfo().name(), DRAIN_TIMEOUT.toMillis()));
-      }
-      Thread.sleep(DRAIN_POLL_INTERVAL);
+    var drain = new Drain(List.of(shard));
+    if (!drain.waitUntilIdle()) {
+      drain.cancel();
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "%s still has running statements or open transactions after %d ms"
+              .formatted(shard.getInfo().name(), Drain.TIMEOUT.toMillis()));
     }
-    shard
-        .getEventLoop()
-        .schedule(
-            () -> executor.setDraining(false), RESUME_DELAY.toMillis(), TimeUnit.MILLISECONDS);
+    shard.getEventLoop().schedule(drain::cancel, RESUME_DELAY.toMillis(), TimeUnit.MILLISECONDS);
     return new Empty();
   }
 }

@@ -80,6 +80,7 @@ public final class ShardExecutor {
   private final IsolationCheck isolationCheck;
 
   private boolean draining;
+  private long maxStartMillis = Long.MAX_VALUE;
 
   private ShardExecutor(ShardResources shard) {
     this.shard = shard;
@@ -193,8 +194,17 @@ public final class ShardExecutor {
   }
 
   /** While set, requests that would start a transaction or an autocommit statement are refused. */
-  public void setDraining(boolean value) {
+  void setDraining(boolean value) {
     draining = value;
+  }
+
+  /** Refuses the transactions that began after {@code millis}. */
+  void setMaxStartMillis(long millis) {
+    maxStartMillis = millis;
+  }
+
+  boolean hasTransactions() {
+    return !transactions.isEmpty();
   }
 
   public boolean hasBacklog() {
@@ -207,9 +217,14 @@ public final class ShardExecutor {
 
   /** Returns false for new work while the shard drains or may have been deposed. */
   boolean admitsRequest(ShardRequest request) {
-    return acceptsNewWork()
-        || !(request instanceof Execute execute)
-        || (execute.transaction() != null && transactions.contains(execute.transaction().id()));
+    if (!(request instanceof Execute execute)) {
+      return true;
+    }
+    Participation transaction = execute.transaction();
+    return transaction == null
+        ? acceptsNewWork()
+        : (acceptsNewWork() && transaction.id().startMillis() <= maxStartMillis)
+            || transactions.contains(transaction.id());
   }
 
   public boolean acceptsNewWork() {

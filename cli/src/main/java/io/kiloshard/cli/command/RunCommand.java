@@ -96,7 +96,7 @@ final class RunCommand implements Callable<Integer> {
   private static AutoCloseable startServer(ClusterConfig config, Role role, String name)
       throws Exception {
     return switch (role) {
-      case AGENT -> AgentServer.start(config, name);
+      case AGENT -> AgentServer.start(config, name)::drainAndClose;
       case PROXY -> ProxyServer.start(config, name);
       case ID_SERVER -> IdServer.start(config, name);
       case METADATA -> MetadataServer.start(config, name);

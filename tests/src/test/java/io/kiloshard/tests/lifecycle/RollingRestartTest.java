@@ -1,0 +1,93 @@
+package io.kiloshard.tests.lifecycle;
+
+import io.kiloshard.core.config.NodeConfig;
+import io.kiloshard.core.config.Role;
+import io.kiloshard.core.config.TlsConfig;
+import io.kiloshard.core.postgres.PostgresInstallation;
+import io.kiloshard.tests.harness.TestCluster;
+import io.kiloshard.tests.harness.TransferLoad;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.sql.Connection;
+import java.util.Map;
+import java.util.Properties;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+class RollingRestartTest {
+  private static final String NEW_PASSWORD = "rotated-password";
+
+  @TempDir Path directory;
+
+  @Test
+  void rotatesPasswordAndCertificateWithoutFailingStatements() throws Exception {
+    Path certificate = directory.resolve("host.crt");
+    Path key = directory.resolve("host.key");
+    createCertificate("next");
+    createCertificate("host");
+    Path authorities =
+        Files.writeString(
+            directory.resolve("ca.crt"),
+            Files.readString(certificate) + Files.readString(directory.resolve("next.crt")));
+    var tls = new TlsConfig(true, true, certificate.toString(), key.toString(), authorities.toString());
+    try (TestCluster cluster = TestCluster.builder().withShards(3).withTls(tls).start()) {
+      // The shards of agent-0 have no standby, and that of agent-1 has one.
+      cluster.runCommand("shard", "add-standby", "shard-1");
+      String oldPassword = cluster.getUser().password();
+      Map<String, Long> oldPids = readPids(cluster);
+      var credentials = new Properties();
+      credentials.setProperty("password", oldPassword);
+      long stepCount;
+      try (var load = TransferLoad.start(cluster, credentials)) {
+        Files.move(directory.resolve("next.crt"), certificate, StandardCopyOption.REPLACE_EXISTING);
+        Files.move(directory.resolve("next.key"), key, StandardCopyOption.REPLACE_EXISTING);
+        Files.writeString(
+            cluster.getConfigFile(),
+            Files.readString(cluster.getConfigFile())
+                .replace(oldPassword, NEW_PASSWORD + "\"\n  previous_password: \"" + oldPassword));
+        load.waitForProgress();
+
+        cluster.runCommand("restart");
+
+        load.waitForProgress();
+        // A draining proxy closes its idle connections, and then refuses new ones.
+        assertThat(load.getErrors())
+            .allSatisfy(error -> assertThat(error.getSQLState()).as("%s", error).isIn("57P01", "57P03", "08001", "08006"));
+        stepCount = load.countSteps();
+      }
+      readPids(cluster).forEach((name, pid) -> assertThat(pid).as(name).isNotEqualTo(oldPids.get(name)));
+      assertThat(cluster.getStatus().at("/shards/1/primary").asText()).isEqualTo("shard-1");
+      credentials.setProperty("password", NEW_PASSWORD);
+      credentials.setProperty("sslmode", "verify-full");
+      credentials.setProperty("sslrootcert", certificate.toString());
+      try (Connection connection = cluster.openConnection(0, credentials)) {
+        assertThat(TransferLoad.checkState(connection)).isGreaterThanOrEqualTo(stepCount);
+      }
+      for (NodeConfig node : cluster.getConfig().getNodes(Role.SHARD)) {
+        assertThat(cluster.getConfig().getNodeDirectory(node.name()).resolve("server.crt"))
+            .hasSameTextualContentAs(certificate);
+      }
+      credentials.setProperty("password", "neither-password");
+      assertThatThrownBy(() -> cluster.openConnection(0, credentials).close())
+          .hasMessageContaining("password authentication failed");
+    }
+  }
+
+  private void createCertificate(String name) throws IOException {
+    String command =
+        "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=%1$s -addext subjectAltName=IP:127.0.0.1 -keyout %1$s.key -out %1$s.crt"
+            .formatted(name);
+    PostgresInstallation.runToCompletion(
+        new ProcessBuilder(command.split(" ", -1)).directory(directory.toFile()), "");
+  }
+
+  private static Map<String, Long> readPids(TestCluster cluster) {
+    return cluster.getConfig().nodes().stream()
+        .collect(Collectors.toMap(NodeConfig::name, node -> cluster.getPid(node.name())));
+  }
+}
