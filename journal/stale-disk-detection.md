@@ -55,6 +55,30 @@ transaction IDs and asks a returning disk for their status. Those IDs cannot hav
 mark's WAL record carries them. The next mark passes this knowledge on to the other witnesses, and
 `CommitMarker` makes one when writes stop.
 
+## A crash of the whole host
+
+The agent saves its counters once a second. A transfer, a crash of all processes within that second, and one disk
+from before the transfer left no witness, and half of the transfer was served for good. The other shard of the transfer
+knows that it happened, so each part now stores its partners' counters in `kiloshard.partner_commits`.
+
+| Old shard | Witness | How the row becomes durable |
+|---|---|---|
+| A prepared shard | The decision shard, which gets the counters of the PREPARE replies | In the decision's commit |
+| The decision shard | Each prepared shard, which gets the counter of the decision's reply, or of an inquiry | The mark before `COMMIT PREPARED` now commits asynchronously instead of rolling back, and that command flushes it |
+
+Neither adds a message or a flush. Updating one row for each partner would serialize commits until their flush, and `setval`
+can store two values in the wrong order, so rows are inserted, and compacted every 30 s.
+
+Agents exchange the highest counters before they first serve a shard. Waiting for every witness without limit would let one
+dead shard stop all others after a restart, so the wait ends after 5 s. The exchange goes both ways for that reason: a late
+witness has the old shard stopped before it serves its own half. A shard with a standby does not wait, since that would delay failovers.
+
+The first test of a late witness expected the current disk to serve again once it was put back. It is refused, rightly: the
+old disk has served in an epoch that the current one lacks, and could have acknowledged writes. `node accept-data-loss` resolves it.
+
+Two cases remain. Two agents that cannot reach each other for 5 s both serve until they can. A copy that ends between the mark
+and the commit record of the last cross-shard commit before the crash passes the check.
+
 ## Repair after an accepted loss
 
 An accepted disk first served at once. Its reference tables then differed from the other shards', and

@@ -1,6 +1,5 @@
 package io.kiloshard.agent;
 
-import io.kiloshard.agent.server.Drain;
 import io.kiloshard.agent.cache.ChangePublisher;
 import io.kiloshard.agent.cache.LeaseGrantor;
 import io.kiloshard.agent.cache.PageService;
@@ -14,6 +13,7 @@ import io.kiloshard.agent.recovery.Recovery;
 import io.kiloshard.agent.replication.ReplicatedPrimary;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.server.AgentLoad;
+import io.kiloshard.agent.server.Drain;
 import io.kiloshard.agent.server.ProxyConnection;
 import io.kiloshard.agent.server.ShardExecutor;
 import io.kiloshard.core.config.ClusterConfig;

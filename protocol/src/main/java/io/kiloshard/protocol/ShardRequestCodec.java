@@ -116,7 +116,8 @@ public final class ShardRequestCodec {
             .setStep(STEPS.encodeValue(end.step()))
             .setTransactionId(encodeTransactionId(end.transactionId()))
             .setDecisionShardId(end.decisionShardId())
-            .setTimestamp(end.timestamp());
+            .setTimestamp(end.timestamp())
+            .putAllPartnerCounters(end.partnerCounters());
     encodeTableSet(end.remoteTables(), builder::setRemoteTables);
     return builder.build();
   }
@@ -128,7 +129,8 @@ public final class ShardRequestCodec {
         decodeTransactionId(end.getTransactionId()),
         end.getDecisionShardId(),
         end.getTimestamp(),
-        decodeTableSet(end.hasRemoteTables(), end.getRemoteTables()));
+        decodeTableSet(end.hasRemoteTables(), end.getRemoteTables()),
+        end.getPartnerCountersMap());
   }
 
   private static Requests.ReserveCut encodeReserveCut(ReserveCut reserve) {

@@ -17,6 +17,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
@@ -67,7 +68,13 @@ class MessageSchemaTest {
                 parseHex("00000017080342130803120b08051106000000000000001802200e")))
         .isEqualTo(
             new ShardRequest.End(
-                3, ShardRequest.Step.PREPARE, new TransactionId(5, 6), 2, 7, TableSet.ALL));
+                3,
+                ShardRequest.Step.PREPARE,
+                new TransactionId(5, 6),
+                2,
+                7,
+                TableSet.ALL,
+                Map.of()));
     assertThat(
             ShardReplyCodec.decodeReply(parseHex("000000130a111206434f4d4d4954290900000000000000")))
         .usingRecursiveComparison()

@@ -38,6 +38,9 @@ final class RandomMessages {
         && random.nextInt(3) == 0) {
       return null;
     }
+    if (type.getType() instanceof ParameterizedType generic && generic.getRawType() == Map.class) {
+      return random.nextBoolean() ? Map.of() : Map.of(random.nextInt(), random.nextLong());
+    }
     if (type instanceof AnnotatedParameterizedType collection) {
       List<Object> elements =
           Stream.generate(() -> createValue(collection.getAnnotatedActualTypeArguments()[0]))

@@ -3,6 +3,7 @@ package io.kiloshard.agent.durability;
 import io.kiloshard.agent.backend.Command;
 import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.core.shard.InternalCall;
+import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.PreparedName;
 import io.kiloshard.core.shard.ShardStatement;
 import java.nio.charset.StandardCharsets;
@@ -29,7 +30,8 @@ public final class CommitCounter {
 
   private static final int EPOCH_SHIFT = 32;
   private static final long OFFSET_MASK = (1L << EPOCH_SHIFT) - 1;
-  private static final ShardStatement MARK = Command.createStatement(MARK_SQL);
+  private static final ShardStatement MARK_PREPARED =
+      Command.createStatement(InternalCall.createSql("mark_prepared_commit($1, $2)"));
   private static final ShardStatement MARK_IF_WRITTEN =
       Command.createStatement(
           """
@@ -38,7 +40,7 @@ public final class CommitCounter {
           """
               .formatted(MARK_SQL));
   private static final ShardStatement BEGIN = Command.createStatement("BEGIN READ WRITE");
-  private static final ShardStatement ROLLBACK = Command.createStatement("ROLLBACK");
+  private static final ShardStatement COMMIT = Command.createStatement("COMMIT");
 
   private final long epoch;
   private final long startMark;
@@ -76,11 +78,16 @@ public final class CommitCounter {
   }
 
   /**
-   * Creates the commands that must precede COMMIT PREPARED. Their rollback keeps the mark and waits
-   * for no flush.
+   * Creates the commands that must precede COMMIT PREPARED. They store the decision shard's
+   * counter, and wait for no flush.
    */
-  public static List<Command> createPreparedMarkCommands() {
-    return List.of(new Command(BEGIN), new Command(MARK), new Command(ROLLBACK));
+  public static List<Command> createPreparedMarkCommands(
+      int decisionShardId, long decisionCounter) {
+    var mark =
+        new Command(
+            MARK_PREPARED,
+            Parameters.ofText(Integer.toString(decisionShardId), Long.toString(decisionCounter)));
+    return List.of(new Command(BEGIN), mark, new Command(COMMIT));
   }
 
   /** Returns the counter after the transaction of {@code markCommand} has durably committed. */
@@ -124,6 +131,10 @@ public final class CommitCounter {
 
   public static long extractEpoch(long counter) {
     return counter >>> EPOCH_SHIFT;
+  }
+
+  boolean isFirstEpoch() {
+    return startMarkByEpoch.size() == 1;
   }
 
   /** Whether a new epoch must begin before the low bits saturate. */

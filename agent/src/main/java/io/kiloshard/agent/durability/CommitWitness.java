@@ -26,7 +26,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Remembers the last commit of each of an agent's shards outside that shard, and keeps a shard from
  * serving when its disk lacks that commit. The counters are in memory, and every second they are
- * copied to a local file and to ZooKeeper. Thread-safe.
+ * copied to a local file and to ZooKeeper. {@link PartnerWitness} adds those that other shards
+ * store. Thread-safe.
  */
 public final class CommitWitness implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(CommitWitness.class);
@@ -42,11 +43,15 @@ public final class CommitWitness implements AutoCloseable {
     }
   }
 
+  private record CheckedShard(ShardRuntime runtime, CommitCounter history) {}
+
   private final AgentContext agent;
+  private final PartnerWitness partners;
   private final Path file;
   private final String recordPath;
   private final Map<Integer, Long> counters = new ConcurrentHashMap<>();
   private final Map<Integer, CommitCounter> histories = new ConcurrentHashMap<>();
+  private final Map<Integer, CheckedShard> checkedShards = new ConcurrentHashMap<>();
   private final CountDownLatch metadataLoaded = new CountDownLatch(1);
   private final long metadataDeadlineNanos = System.nanoTime() + METADATA_TIMEOUT_NANOS;
   private final List<Thread> threads = new ArrayList<>();
@@ -55,6 +60,7 @@ public final class CommitWitness implements AutoCloseable {
 
   private CommitWitness(AgentContext agent) {
     this.agent = agent;
+    partners = new PartnerWitness(agent, this::checkActiveShard);
     file = agent.getConfig().getNodeDirectory(agent.getName()).resolve("commit-counters.json");
     recordPath = "commit-counters/" + agent.getName();
   }
@@ -62,6 +68,7 @@ public final class CommitWitness implements AutoCloseable {
   public static CommitWitness start(AgentContext agent) {
     var witness = new CommitWitness(agent);
     witness.loadFile();
+    witness.threads.add(witness.partners.start());
     witness.threads.add(
         new PeriodicTask(SAVE_INTERVAL, witness::saveFile).startThread("commit-counter-file"));
     witness.threads.add(
@@ -84,20 +91,31 @@ public final class CommitWitness implements AutoCloseable {
   public void checkShard(ShardRuntime runtime, CommitCounter history) throws SQLException {
     try {
       var _ = metadataLoaded.await(metadataDeadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+      partners.exchangeCounters(runtime, history.isFirstEpoch());
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw runtime.createClosedError();
     }
     int shardId = runtime.getShardId();
     CommitCounter previous = histories.get(shardId);
+    // A counter that is reported after the check below finds the runtime.
+    checkedShards.put(shardId, new CheckedShard(runtime, history));
     if ((previous != null
             && !runtime.withConnection(connection -> history.hasLastCommits(previous, connection)))
         || !history.hasCommit(collectCounters().getOrDefault(shardId, 0L))
-        || !history.hasCommit(metadataCounters.getOrDefault(shardId, 0L))) {
+        || !history.hasCommit(metadataCounters.getOrDefault(shardId, 0L))
+        || !history.hasCommit(agent.getPartnerCounters().getCounter(shardId))) {
       throw runtime.withConnection(
           connection -> ShardSchema.markStale(connection, runtime.getInfo()));
     }
     histories.put(shardId, history);
+  }
+
+  private void checkActiveShard(int shardId, long counter) {
+    CheckedShard shard = checkedShards.get(shardId);
+    if (shard != null && shard.runtime().isOpen() && !shard.history().hasCommit(counter)) {
+      reportMissingCommit(shard.runtime(), counter);
+    }
   }
 
   /** Restarts a runtime that lacks a commit. Its successor decides, from the shard's own tables. */
@@ -167,12 +185,6 @@ public final class CommitWitness implements AutoCloseable {
     metadataCounters =
         store.readRecord(recordPath, StoredCounters.class).orElseThrow().value().counters();
     metadataLoaded.countDown();
-    for (ShardRuntime runtime : agent.listShards()) {
-      long counter = metadataCounters.getOrDefault(runtime.getShardId(), 0L);
-      CommitCounter history = histories.get(runtime.getShardId());
-      if (history != null && !history.hasCommit(counter)) {
-        reportMissingCommit(runtime, counter);
-      }
-    }
+    metadataCounters.forEach(this::checkActiveShard);
   }
 }

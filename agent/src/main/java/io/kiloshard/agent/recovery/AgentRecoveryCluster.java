@@ -1,5 +1,6 @@
 package io.kiloshard.agent.recovery;
 
+import io.kiloshard.agent.durability.CommitCounter;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.ShardRuntime;
@@ -28,6 +29,8 @@ final class AgentRecoveryCluster implements RecoveryCluster {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
   private static final int MAX_DECISIONS_PER_ROUND = 1_000_000;
 
+  private record Outcome(boolean isCommitted, long commitCounter) {}
+
   private final AgentContext agent;
 
   AgentRecoveryCluster(AgentContext agent) {
@@ -40,14 +43,17 @@ final class AgentRecoveryCluster implements RecoveryCluster {
 
   @Override
   public boolean resolveOutcome(PreparedName name) {
-    return agent
-        .getControlClient()
-        .call(
-            agent.getAgentAddress(name.decisionShardId()),
-            RESOLVE_METHOD,
-            name,
-            Boolean.class,
-            CALL_TIMEOUT);
+    Outcome outcome =
+        agent
+            .getControlClient()
+            .call(
+                agent.getAgentAddress(name.decisionShardId()),
+                RESOLVE_METHOD,
+                name,
+                Outcome.class,
+                CALL_TIMEOUT);
+    agent.getPartnerCounters().addCounter(name.decisionShardId(), outcome.commitCounter());
+    return outcome.isCommitted();
   }
 
   @Override
@@ -111,12 +117,12 @@ final class AgentRecoveryCluster implements RecoveryCluster {
             });
   }
 
-  private boolean resolveLocally(PreparedName name) {
+  private Outcome resolveLocally(PreparedName name) {
     ShardRuntime shard = agent.getShard(name.decisionShardId());
     boolean committed =
         shard.getService(TransactionControl.class).resolveTransaction(name.transactionId());
     shard.confirmPrimary();
-    return committed;
+    return new Outcome(committed, shard.getService(CommitCounter.class).getValue());
   }
 
   private PreparedTransactions listLocalPrepared() {

@@ -1,11 +1,9 @@
 package io.kiloshard.agent.replication;
 
-import java.util.List;
-import io.kiloshard.agent.server.Drain;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.ShardRuntime;
-import io.kiloshard.agent.server.ShardExecutor;
+import io.kiloshard.agent.server.Drain;
 import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
@@ -14,6 +12,7 @@ import io.kiloshard.core.rpc.Empty;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /** The agent's part in replication: it renews the read lease, and drains for a switchover. */

@@ -33,6 +33,7 @@ public final class AgentContext {
   private final MetadataStore metadataStore;
   private final MeterRegistry meterRegistry;
   private final ControlMethods controlMethods = new ControlMethods();
+  private final PartnerCounters partnerCounters = new PartnerCounters();
   private final List<ActivationHook> activationHooks = new CopyOnWriteArrayList<>();
   private final Map<Integer, ShardRuntime> activeShards = new ConcurrentHashMap<>();
   private final List<Runnable> routingListeners = new ArrayList<>();
@@ -69,6 +70,10 @@ public final class AgentContext {
 
   public ControlMethods getControlMethods() {
     return controlMethods;
+  }
+
+  public PartnerCounters getPartnerCounters() {
+    return partnerCounters;
   }
 
   public ControlClient getControlClient() {

@@ -30,7 +30,8 @@ public final class Drain {
     long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
     // An open transaction may still need any of the shards, so only later ones are refused.
     long limitMillis = 0;
-    while (!testAll(executor -> !executor.hasTransactions(), executor -> executor.setDraining(true))) {
+    while (!testAll(
+        executor -> !executor.hasTransactions(), executor -> executor.setDraining(true))) {
       long nowMillis = System.currentTimeMillis();
       if (Math.abs(nowMillis - limitMillis) >= LIMIT_INTERVAL_MILLIS) {
         limitMillis = nowMillis;

@@ -1,6 +1,7 @@
 package io.kiloshard.agent.transaction;
 
 import io.kiloshard.agent.backend.BackendPool;
+import io.kiloshard.agent.durability.CommitCounter;
 import io.kiloshard.agent.isolation.Decision;
 import io.kiloshard.agent.isolation.IsolationHost;
 import io.kiloshard.agent.runtime.AgentContext;
@@ -16,6 +17,8 @@ public final class RuntimeIsolationHost implements IsolationHost {
   private static final Duration INQUIRY_TIMEOUT = Duration.ofSeconds(1);
 
   private record Inquiry(PreparedName name, long minTimestamp) {}
+
+  private record Answer(Decision decision, long commitCounter) {}
 
   private final ShardRuntime runtime;
   private final SnapshotExporter exporter;
@@ -41,7 +44,7 @@ public final class RuntimeIsolationHost implements IsolationHost {
                           transactions.answerInquiry(
                               inquiry.name().transactionId(), inquiry.minTimestamp()));
               shard.confirmPrimary();
-              return decision;
+              return new Answer(decision, shard.getService(CommitCounter.class).getValue());
             });
   }
 
@@ -76,8 +79,13 @@ public final class RuntimeIsolationHost implements IsolationHost {
                         agent.getAgentAddress(shardId),
                         INQUIRE_METHOD,
                         new Inquiry(name, minTimestamp),
-                        Decision.class,
+                        Answer.class,
                         INQUIRY_TIMEOUT))
+        .thenApply(
+            answer -> {
+              agent.getPartnerCounters().addCounter(name.decisionShardId(), answer.commitCounter());
+              return answer.decision();
+            })
         .whenCompleteAsync((_, _) -> {}, runtime.getEventLoop());
   }
 

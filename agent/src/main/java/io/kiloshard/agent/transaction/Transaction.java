@@ -375,7 +375,11 @@ public final class Transaction {
   }
 
   private CompletableFuture<ShardReply> sendCommitPrepared(Command commit, PreparedName name) {
-    var commands = new ArrayList<>(CommitCounter.createPreparedMarkCommands());
+    int decisionShardId = name.decisionShardId();
+    long decisionCounter =
+        shard.runtime().getAgent().getPartnerCounters().getCounter(decisionShardId);
+    var commands =
+        new ArrayList<>(CommitCounter.createPreparedMarkCommands(decisionShardId, decisionCounter));
     commands.add(commit);
     return runReserved(commands)
         .thenApply(

@@ -30,6 +30,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -41,7 +42,7 @@ import java.util.function.Function;
  */
 public final class TransactionTable implements TransactionControl {
   private static final ShardStatement RECORD_DECISION =
-      Command.createStatement(InternalCall.createSql("record_decision($1)"));
+      Command.createStatement(InternalCall.createSql("record_decision($1, $2, $3)"));
   private static final ShardStatement SELECT_DECISION =
       Command.createStatement("SELECT FROM kiloshard.decisions WHERE transaction_id = $1");
   private static final long LONG_TRANSACTION_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -123,6 +124,7 @@ public final class TransactionTable implements TransactionControl {
   }
 
   public void endTransaction(PendingRequest request, End end) {
+    end.partnerCounters().forEach(shard.runtime().getAgent().getPartnerCounters()::addCounter);
     Transaction transaction = transactions.get(end.transactionId());
     if (transaction == null) {
       replyAfterEnd(request, end);
@@ -131,10 +133,7 @@ public final class TransactionTable implements TransactionControl {
     switch (end.step()) {
       case COMMIT -> transaction.commit(request);
       case COMMIT_WITH_DECISION ->
-          transaction.commitDecision(
-              request,
-              end,
-              new Command(RECORD_DECISION, Parameters.ofText(end.transactionId().toString())));
+          transaction.commitDecision(request, end, createDecisionCommand(end));
       case PREPARE -> transaction.prepareCommit(request, end);
       case COMMIT_PREPARED -> transaction.commitPrepared(request, end.timestamp());
       case ROLLBACK_PREPARED -> transaction.rollbackPrepared(request);
@@ -162,7 +161,23 @@ public final class TransactionTable implements TransactionControl {
             name.transactionId(),
             name.decisionShardId(),
             decision.timestamp(),
-            TableSet.ALL));
+            TableSet.ALL,
+            Map.of()));
+  }
+
+  private static Command createDecisionCommand(End end) {
+    var shardIds = new StringJoiner(",", "{", "}");
+    var counters = new StringJoiner(",", "{", "}");
+    end.partnerCounters()
+        .forEach(
+            (shardId, counter) -> {
+              shardIds.add(shardId.toString());
+              counters.add(counter.toString());
+            });
+    return new Command(
+        RECORD_DECISION,
+        Parameters.ofText(
+            end.transactionId().toString(), shardIds.toString(), counters.toString()));
   }
 
   private CompletableFuture<Boolean> readDecision(TransactionId id) {
@@ -274,7 +289,9 @@ public final class TransactionTable implements TransactionControl {
                       request.completeWithReply(
                           failure != null
                               ? new NotExecuted(Reason.UNAVAILABLE)
-                              : Completed.ofCommand(isCommitted ? COMMIT_TAG : ROLLBACK_TAG, 0)
+                              : Completed.ofCommand(
+                                      isCommitted ? COMMIT_TAG : ROLLBACK_TAG,
+                                      shard.commitCounter().getValue())
                                   .withTimestamp(
                                       shard.isolation().findTimestamp(end.transactionId()))));
     }

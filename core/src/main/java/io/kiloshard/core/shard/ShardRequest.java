@@ -1,6 +1,7 @@
 package io.kiloshard.core.shard;
 
 import io.kiloshard.core.routing.BucketSet;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -162,6 +163,7 @@ public sealed interface ShardRequest {
    * @param timestamp the commit timestamp for COMMIT_PREPARED, and its lower bound for
    *     COMMIT_WITH_DECISION
    * @param remoteTables those that the transaction wrote on its other shards
+   * @param partnerCounters by shard ID, the commit counters of the parts that this step depends on
    */
   record End(
       int shardId,
@@ -169,14 +171,16 @@ public sealed interface ShardRequest {
       TransactionId transactionId,
       int decisionShardId,
       long timestamp,
-      TableSet remoteTables)
+      TableSet remoteTables,
+      Map<Integer, Long> partnerCounters)
       implements ShardRequest {
     /** The decision shard has restarted or forgotten the timestamp. */
     public static final long UNKNOWN_TIMESTAMP = -1;
 
     /** Creates a step that assumes nothing about the transaction's other parts. */
     public End(int shardId, Step step, TransactionId transactionId, int decisionShardId) {
-      this(shardId, step, transactionId, decisionShardId, UNKNOWN_TIMESTAMP, TableSet.ALL);
+      this(
+          shardId, step, transactionId, decisionShardId, UNKNOWN_TIMESTAMP, TableSet.ALL, Map.of());
     }
 
     public PreparedName getPreparedName() {

@@ -10,6 +10,7 @@ import io.kiloshard.core.shard.TransactionId;
 import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.proxy.transport.RetryState;
 import io.kiloshard.proxy.transport.ShardTransport;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -31,6 +32,9 @@ public final class CommitCoordinator {
   private final int decisionShardId;
   private final List<Integer> preparedShardIds;
   private @Nullable CompletableFuture<Void> retryTimeout;
+
+  /** The commit counters of the previous step's shards, which the next step stores as a witness. */
+  private Map<Integer, Long> partnerCounters = new HashMap<>();
 
   /** The highest clock among the prepared parts, and then the commit timestamp. */
   private long timestamp;
@@ -74,6 +78,7 @@ public final class CommitCoordinator {
             reply -> {
               if (reply instanceof ShardReply.Completed completed) {
                 timestamp = Math.max(timestamp, completed.timestamp());
+                partnerCounters.put(shardId, completed.commitCounter());
               }
               return reply;
             });
@@ -111,6 +116,7 @@ public final class CommitCoordinator {
 
   private CompletableFuture<Void> commitPreparedShards(ShardReply.Completed decision) {
     timestamp = decision.timestamp();
+    partnerCounters = Map.of(decisionShardId, decision.commitCounter());
     return sendToPreparedShards(shardId -> sendUntilCompleted(shardId, Step.COMMIT_PREPARED))
         .thenAccept(
             failure -> {
@@ -169,7 +175,13 @@ public final class CommitCoordinator {
   private CompletableFuture<ShardReply> sendStep(int shardId, Step step) {
     return transport.sendRequest(
         new ShardRequest.End(
-            shardId, step, transactionId, decisionShardId, timestamp, findRemoteTables(shardId)));
+            shardId,
+            step,
+            transactionId,
+            decisionShardId,
+            timestamp,
+            findRemoteTables(shardId),
+            Map.copyOf(partnerCounters)));
   }
 
   private TableSet findRemoteTables(int shardId) {

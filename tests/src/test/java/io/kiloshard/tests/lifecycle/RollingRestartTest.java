@@ -1,5 +1,8 @@
 package io.kiloshard.tests.lifecycle;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Role;
 import io.kiloshard.core.config.TlsConfig;
@@ -16,8 +19,6 @@ import java.util.Properties;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 class RollingRestartTest {
   private static final String NEW_PASSWORD = "rotated-password";
@@ -34,7 +35,8 @@ class RollingRestartTest {
         Files.writeString(
             directory.resolve("ca.crt"),
             Files.readString(certificate) + Files.readString(directory.resolve("next.crt")));
-    var tls = new TlsConfig(true, true, certificate.toString(), key.toString(), authorities.toString());
+    var tls =
+        new TlsConfig(true, true, certificate.toString(), key.toString(), authorities.toString());
     try (TestCluster cluster = TestCluster.builder().withShards(3).withTls(tls).start()) {
       // The shards of agent-0 have no standby, and that of agent-1 has one.
       cluster.runCommand("shard", "add-standby", "shard-1");
@@ -57,10 +59,15 @@ class RollingRestartTest {
         load.waitForProgress();
         // A draining proxy closes its idle connections, and then refuses new ones.
         assertThat(load.getErrors())
-            .allSatisfy(error -> assertThat(error.getSQLState()).as("%s", error).isIn("57P01", "57P03", "08001", "08006"));
+            .allSatisfy(
+                error ->
+                    assertThat(error.getSQLState())
+                        .as("%s", error)
+                        .isIn("57P01", "57P03", "08001", "08006"));
         stepCount = load.countSteps();
       }
-      readPids(cluster).forEach((name, pid) -> assertThat(pid).as(name).isNotEqualTo(oldPids.get(name)));
+      readPids(cluster)
+          .forEach((name, pid) -> assertThat(pid).as(name).isNotEqualTo(oldPids.get(name)));
       assertThat(cluster.getStatus().at("/shards/1/primary").asText()).isEqualTo("shard-1");
       credentials.setProperty("password", NEW_PASSWORD);
       credentials.setProperty("sslmode", "verify-full");

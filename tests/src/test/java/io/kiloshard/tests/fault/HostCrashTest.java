@@ -1,0 +1,141 @@
+package io.kiloshard.tests.fault;
+
+import static io.kiloshard.tests.harness.Sql.assertSqlState;
+import static io.kiloshard.tests.harness.Sql.executeSql;
+import static io.kiloshard.tests.harness.Sql.queryLong;
+import static io.kiloshard.tests.harness.Sql.queryString;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.file.DurableFiles;
+import io.kiloshard.core.testing.Polling;
+import io.kiloshard.metadata.MetadataStore;
+import io.kiloshard.tests.harness.TestCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** An old disk returns after the proxy, the agents and their saved commit counters were lost. */
+class HostCrashTest {
+  private static final List<String> AGENT_NAMES = List.of("agent-0", "agent-1");
+  private static final String BALANCE = "SELECT balance FROM accounts WHERE account_id = ";
+
+  /** An account of each shard, by shard ID. */
+  private static final long[] ACCOUNT_IDS = new long[2];
+
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void startCluster() throws SQLException {
+    cluster = TestCluster.builder().withShards(2).withProxies(1).start();
+    try (Connection connection = cluster.openConnection()) {
+      executeSql(
+          connection,
+          "CREATE TABLE accounts (account_id bigint PRIMARY KEY, balance bigint) WITH (shard_key = 'account_id')",
+          "INSERT INTO accounts SELECT n, 100 FROM generate_series(1, 20) n");
+    }
+    for (int shardId = 0; shardId < 2; shardId++) {
+      try (Connection shard = cluster.openShardConnection("shard-" + shardId)) {
+        ACCOUNT_IDS[shardId] = queryLong(shard, "SELECT min(account_id) FROM accounts");
+      }
+    }
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  /** The transfer writes shard 0 first, which makes it the decision shard. */
+  @ParameterizedTest
+  @CsvSource({"0, false", "1, false", "0, true"})
+  void refusesDiskThatLacksItsPartOfATransfer(int oldShardId, boolean isWitnessLate)
+      throws Exception {
+    String oldNode = "shard-" + oldShardId;
+    String witnessNode = "shard-" + (1 - oldShardId);
+    Path oldCopy = OldDisks.copyDisk(cluster, oldNode, ".old");
+    try (Connection connection = cluster.openConnection()) {
+      executeSql(
+          connection,
+          "BEGIN",
+          "UPDATE accounts SET balance = balance - 10 WHERE account_id = " + ACCOUNT_IDS[0],
+          "UPDATE accounts SET balance = balance + 10 WHERE account_id = " + ACCOUNT_IDS[1],
+          "COMMIT");
+      assertThat(queryLong(connection, "SELECT sum(balance) FROM accounts")).isEqualTo(2000);
+    }
+    eraseOtherWitnesses();
+    Path currentCopy = OldDisks.copyDisk(cluster, oldNode, ".current");
+    OldDisks.restoreDisk(cluster, oldNode, oldCopy);
+    Polling.waitUntil(oldNode + " is ready", () -> cluster.isReady(oldNode));
+    if (isWitnessLate) {
+      cluster.stopNode(witnessNode);
+    }
+    startAgentsAndProxy();
+    if (isWitnessLate) {
+      String agentName = cluster.getConfig().getNode(oldNode).agent();
+      Polling.waitUntil("the old disk serves without a witness", () -> cluster.isReady(agentName));
+      cluster.startNode(witnessNode);
+    }
+
+    Polling.waitUntil("the witness serves", () -> tryReadBalance(1 - oldShardId));
+    try (Connection connection = cluster.openConnection();
+        Connection shard = cluster.openShardConnection(oldNode)) {
+      assertSqlState(SqlState.UNAVAILABLE, connection, BALANCE + ACCOUNT_IDS[oldShardId]);
+      assertThat(queryString(shard, "SELECT stale FROM kiloshard.shard")).isEqualTo("t");
+    }
+
+    OldDisks.restoreDisk(cluster, oldNode, currentCopy);
+    if (isWitnessLate) {
+      // The current disk lacks the epoch in which the old one has served.
+      Polling.waitUntil(
+          "the loss of that epoch is accepted",
+          () ->
+              cluster
+                  .tryCommand("node", "accept-data-loss", oldNode)
+                  .errorOutput()
+                  .contains("Accepted"));
+    }
+    cluster.waitUntilReady();
+    try (Connection connection = cluster.openConnection()) {
+      assertThat(queryLong(connection, "SELECT sum(balance) FROM accounts")).isEqualTo(2000);
+    }
+  }
+
+  private static boolean tryReadBalance(int shardId) {
+    try (Connection connection = cluster.openConnection()) {
+      return queryLong(connection, BALANCE + ACCOUNT_IDS[shardId]) != 100;
+    } catch (SQLException e) {
+      return false;
+    }
+  }
+
+  /** Deletes the saved counters, as if the crash had come within a second of the transfer. */
+  private static void eraseOtherWitnesses() throws IOException {
+    cluster.crashNode("proxy-0");
+    try (MetadataStore store = MetadataStore.connect(cluster.getConfig())) {
+      Polling.waitUntil("ZooKeeper is connected", store::isConnected);
+      for (String name : AGENT_NAMES) {
+        cluster.crashNode(name);
+        DurableFiles.deleteTree(cluster.getConfig().getNodeDirectory(name));
+        store.updateRecord(
+            "commit-counters/" + name,
+            Object.class,
+            _ -> Map.of("format_version", 1, "counters", Map.of()));
+      }
+    }
+  }
+
+  private static void startAgentsAndProxy() throws IOException {
+    for (String name : AGENT_NAMES) {
+      cluster.startNode(name);
+    }
+    cluster.startNode("proxy-0");
+  }
+}
