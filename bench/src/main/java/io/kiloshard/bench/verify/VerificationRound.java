@@ -53,7 +53,7 @@ public final class VerificationRound {
                 new SchemaWorkload(),
                 new PagingWorkload(usesGlobalIndex),
                 new StaticQueryWorkload(),
-                new LockWorkload(),
+                new LockWorkload(), new UniqueWorkload(),
                 new VersionWorkload(false),
                 new VersionWorkload(true)));
     for (var table : CounterWorkload.CounterTable.values()) {

@@ -62,6 +62,13 @@ enum VersionRead {
       """
       SELECT b.group_key, 0, b.version
       FROM {table} a JOIN {table}_copies b ON b.group_key = ? WHERE a.group_key >= 0
+      """),
+  /** A write on several shards that also reads. */
+  UPDATE_FROM(
+      LISTING_SIZE,
+      """
+      UPDATE {table}_mirror m SET copied_version = version FROM {table} a
+      WHERE a.item = m.item AND listing = ? RETURNING {columns}
       """);
 
   static final List<VersionRead> ALL = List.of(values());
@@ -79,7 +86,7 @@ enum VersionRead {
     return switch (this) {
       case ROW -> item;
       case KEY_LIST, SELF_JOIN, SUBQUERY -> item - item % LISTING_SIZE;
-      case LISTING, INSERT_SELECT -> item / LISTING_SIZE;
+      case LISTING, INSERT_SELECT, UPDATE_FROM -> item / LISTING_SIZE;
       case OFFSET_PAGE -> random.nextInt(VersionWorkload.ROW_COUNT - rowCount);
       case PARTNER_ROW, PARTNER_JOIN -> item - item % 16 + VersionWorkload.PARTNER_GROUP;
       case REFERENCE_ROW, REFERENCE_JOIN -> item - item % 16 + VersionWorkload.REFERENCE_GROUP;

@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
  *
  * <p>All operations return (group, position, versions...). Their first argument is 1 for the table
  * with a global index, or 0. The others are WRITE_GROUP[group], READ_VERSIONS[index of a {@link
- * VersionRead}, its parameter], and READ_SNAPSHOT[end time of the first statement].
+ * VersionRead}, its parameter, key of an earlier write in the transaction if any], and READ_SNAPSHOT[end time of the first statement].
  */
 final class VersionWorkload implements Workload {
   static final String COLUMNS = "group_key, position, version";
@@ -63,7 +63,7 @@ final class VersionWorkload implements Workload {
                             item, item / LISTING_SIZE, getGroup(item), formatPosition("" + item)))
             .collect(Collectors.joining(", "));
     return List.of(
-            "DROP TABLE IF EXISTS {table}, {table}_partners, {table}_copies, {table}_log",
+            "DROP TABLE IF EXISTS {table}, {table}_partners, {table}_copies, {table}_log, {table}_mirror",
             """
             CREATE TABLE {table} (item bigint PRIMARY KEY, listing bigint NOT NULL,
               group_key bigint NOT NULL, position bigint NOT NULL, version bigint DEFAULT 0)
@@ -84,6 +84,8 @@ final class VersionWorkload implements Workload {
             CREATE TABLE {table}_log (group_key bigint NOT NULL, position bigint, version bigint)
               WITH (shard_key = 'group_key')
             """,
+            "CREATE TABLE {table}_mirror (item bigint PRIMARY KEY, copied_version bigint) WITH (shard_key = 'item')",
+            "INSERT INTO {table}_mirror SELECT generate_series(0, %d)".formatted(KEY_COUNT - 1),
             "INSERT INTO {table} VALUES " + items,
             "INSERT INTO {table} SELECT %d + p, -1, -1, p FROM generate_series(0, %d) p WHERE p %% %d > 0"
                 .formatted(KEY_COUNT, ROW_COUNT - 1, POSITION_STEP),
@@ -120,7 +122,12 @@ final class VersionWorkload implements Workload {
       }
     } else {
       VersionRead read = drawRead(random);
-      readVersions(client, read, read.drawParameter(random));
+      long parameter = read.drawParameter(random);
+      if (random.nextInt(4) == 0) {
+        readAfterWrite(client, read, parameter, random.nextInt(KEY_COUNT));
+      } else {
+        readVersions(client, read, parameter);
+      }
     }
   }
 
@@ -214,6 +221,20 @@ final class VersionWorkload implements Workload {
         OperationType.READ_VERSIONS,
         new long[] {tableIndex, VersionRead.ALL.indexOf(read), parameter},
         read.needsTransaction() ? () -> client.runTransaction(request) : request);
+  }
+
+  /** On a shard where its transaction has written, a read cannot use an exported snapshot. */
+  private void readAfterWrite(RecordingClient client, VersionRead read, long parameter, int logKey)
+      throws InterruptedException {
+    client.recordOperation(
+        OperationType.READ_VERSIONS,
+        new long[] {tableIndex, VersionRead.ALL.indexOf(read), parameter, logKey},
+        () ->
+            client.runTransaction(
+                () -> {
+                  client.executeStatement("INSERT INTO " + tableName + "_log VALUES (?)", logKey);
+                  return read.readRows(client, tableName, parameter);
+                }));
   }
 
   /** Reads with random statements, and at last all groups, in one REPEATABLE READ transaction. */
