@@ -66,7 +66,9 @@ final class UniqueWorkload implements Workload {
   public boolean readFinalState(RecordingClient client) throws InterruptedException {
     return client
         .recordOperation(
-            OperationType.READ_FINAL_UNIQUE, new long[0], () -> client.executeStatement(SELECT_ROWS))
+            OperationType.READ_FINAL_UNIQUE,
+            new long[0],
+            () -> client.executeStatement(SELECT_ROWS))
         .isAcknowledged();
   }
 

@@ -53,7 +53,8 @@ public final class VerificationRound {
                 new SchemaWorkload(),
                 new PagingWorkload(usesGlobalIndex),
                 new StaticQueryWorkload(),
-                new LockWorkload(), new UniqueWorkload(),
+                new LockWorkload(),
+                new UniqueWorkload(),
                 new VersionWorkload(false),
                 new VersionWorkload(true)));
     for (var table : CounterWorkload.CounterTable.values()) {

@@ -23,7 +23,8 @@ import java.util.stream.IntStream;
  *
  * <p>All operations return (group, position, versions...). Their first argument is 1 for the table
  * with a global index, or 0. The others are WRITE_GROUP[group], READ_VERSIONS[index of a {@link
- * VersionRead}, its parameter, key of an earlier write in the transaction if any], and READ_SNAPSHOT[end time of the first statement].
+ * VersionRead}, its parameter, key of an earlier write in the transaction if any], and
+ * READ_SNAPSHOT[end time of the first statement].
  */
 final class VersionWorkload implements Workload {
   static final String COLUMNS = "group_key, position, version";

@@ -112,7 +112,9 @@ final class CopyOptionsBuilder {
   private List<String> removeColumns(String name) {
     List<String> columns = arguments.remove(name);
     if (columns != null && (columns.isEmpty() || columns.contains("*"))) {
-      throw createValueError("argument to option \"" + name + "\" must be a list of column names");
+      throw SqlException.unsupported(
+          "COPY option \"" + name + "\" is supported only with column names",
+          "List the columns in parentheses.");
     }
     return columns == null ? List.of() : columns;
   }
