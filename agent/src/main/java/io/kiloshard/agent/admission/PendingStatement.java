@@ -39,6 +39,9 @@ public final class PendingStatement extends PendingRequest {
   public final StatementProfile profile;
   public final boolean describeOnly;
 
+  /** Whether the statement is a read that has recently needed much CPU time. */
+  public final boolean isReport;
+
   /** Null if the catalog version check does not apply. */
   @Nullable Catalog admittedCatalog;
 
@@ -79,6 +82,7 @@ public final class PendingStatement extends PendingRequest {
     this.request = request;
     this.profile = profile;
     this.describeOnly = describeOnly;
+    isReport = !describeOnly && profile.isReport();
     inputBytes = ShardConnection.getInputBytes(request);
   }
 
@@ -200,7 +204,11 @@ public final class PendingStatement extends PendingRequest {
   }
 
   public boolean isBatchable() {
-    return profile.batchable && getSnapshotName() == null && !profile.isSlow() && !isCopy();
+    return profile.batchable
+        && getSnapshotName() == null
+        && !profile.isSlow()
+        && !isReport
+        && !isCopy();
   }
 
   /**
@@ -243,6 +251,9 @@ public final class PendingStatement extends PendingRequest {
 
   @Override
   void releaseResources() {
+    if (!describeOnly) {
+      profile.recordRun();
+    }
     finishBatchedCommit();
     if (ticket != null) {
       ticket.release();

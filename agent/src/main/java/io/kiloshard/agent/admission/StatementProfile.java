@@ -15,6 +15,8 @@ public final class StatementProfile {
   /** A longer text usually has inlined values and runs once. */
   private static final int MAX_PREPARED_LENGTH = 16 * 1024;
 
+  private static final int MAX_RUN_COUNT = 16;
+
   public final ShardStatement statement;
 
   /** The variant with the bucket filter, whose last parameter has an explicit cast. */
@@ -39,6 +41,11 @@ public final class StatementProfile {
 
   /** The slow executions since the statement last ran alone and was fast. */
   private int slowCount;
+
+  /** The recently finished executions, and how many of them used the CPU time of a report. */
+  private int runCount;
+
+  private int reportRunCount;
 
   public StatementProfile(ShardStatement statement) {
     this.statement = statement;
@@ -81,6 +88,21 @@ public final class StatementProfile {
   public void recordIsolatedRun(long durationNanos) {
     boolean slow = TimeUnit.NANOSECONDS.toMillis(durationNanos) >= BATCH_TIMEOUT_MILLIS / 2;
     slowCount = slow && slowCount > 0 ? 2 : 0;
+  }
+
+  boolean isReport() {
+    return reportRunCount > 0 && 2 * reportRunCount >= runCount;
+  }
+
+  void recordRun() {
+    if (++runCount == MAX_RUN_COUNT) {
+      runCount /= 2;
+      reportRunCount /= 2;
+    }
+  }
+
+  public void recordReportRun() {
+    reportRunCount++;
   }
 
   public boolean isWorthPreparing() {

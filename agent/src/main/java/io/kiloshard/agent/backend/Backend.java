@@ -34,6 +34,7 @@ public final class Backend {
 
   private final Channel channel;
   private final int pid;
+  private final BackendProcess process;
   private final Supplier<CompletableFuture<Void>> cancelSender;
   private final Consumer<String> lossListener;
   private final CommandEncoder encoder = new CommandEncoder();
@@ -62,7 +63,8 @@ public final class Backend {
       Consumer<String> lossListener) {
     this.channel = channel;
     this.pid = pid;
-    affinity = new BackendAffinity(channel, pid);
+    process = new BackendProcess(channel, pid);
+    affinity = new BackendAffinity(process, pid);
     this.cancelSender = cancelSender;
     this.lossListener = lossListener;
     settings = new SessionSettings(user, Map.of());
@@ -72,6 +74,10 @@ public final class Backend {
 
   public int getPid() {
     return pid;
+  }
+
+  public BackendProcess getProcess() {
+    return process;
   }
 
   public SessionSettings getSettings() {

@@ -2,18 +2,14 @@ package io.kiloshard.agent.backend;
 
 import io.kiloshard.core.cpu.CpuAffinity;
 import io.kiloshard.core.cpu.LoopPinner;
-import io.netty.channel.Channel;
-import io.netty.channel.epoll.EpollDomainSocketChannel;
-import java.io.IOException;
 import java.util.BitSet;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a local backend off the CPU of the event loop that wakes it. See journal/cpu-affinity.md.
  */
 final class BackendAffinity {
-  private final Channel channel;
+  private final BackendProcess process;
   private final int pid;
 
   /** Is looked up on first use, and empty unless the backend is a local process. */
@@ -21,14 +17,15 @@ final class BackendAffinity {
 
   private int excludedCpu;
 
-  BackendAffinity(Channel channel, int pid) {
-    this.channel = channel;
+  BackendAffinity(BackendProcess process, int pid) {
+    this.process = process;
     this.pid = pid;
   }
 
   void excludeCpu(int cpu) {
     if (allowedCpus == null) {
-      allowedCpus = findServerPid().map(BackendAffinity::findBackendCpus).orElseGet(BitSet::new);
+      allowedCpus =
+          process.findServerPid().map(BackendAffinity::findBackendCpus).orElseGet(BitSet::new);
     } else if (cpu == excludedCpu) {
       return;
     }
@@ -51,21 +48,5 @@ final class BackendAffinity {
                 parent -> parent.info().command().equals(ProcessHandle.current().info().command()))
             .map(supervisor -> (int) supervisor.pid())
             .orElse(serverPid));
-  }
-
-  /** Is empty unless the backend's PID is valid here, and not one of another host or namespace. */
-  private Optional<Integer> findServerPid() {
-    if (!(channel instanceof EpollDomainSocketChannel socket)) {
-      return Optional.empty();
-    }
-    try {
-      int peerPid = socket.peerCredentials().pid();
-      return ProcessHandle.of(pid)
-          .flatMap(ProcessHandle::parent)
-          .filter(parent -> parent.pid() == peerPid)
-          .map(_ -> peerPid);
-    } catch (IOException closed) {
-      return Optional.empty();
-    }
   }
 }

@@ -61,7 +61,9 @@ public final class BackendPool {
      */
     READING,
     /** Belongs to one transaction, or to one statement that may wait or be slow. */
-    EXCLUSIVE
+    EXCLUSIVE,
+    /** As {@link #EXCLUSIVE}, with whose leases it is counted, for an autocommit report. */
+    REPORT
   }
 
   private record Waiter(
@@ -134,7 +136,8 @@ public final class BackendPool {
           // Batches rarely need half of their limit, and can wait for each other.
           new Quota(exclusiveCount + sharedCount / 2, transactionCount),
           new Quota(exclusiveCount, transactionCount, exclusiveCount * 3 / 4),
-          new Quota(exclusiveCount, transactionCount)
+          new Quota(exclusiveCount, transactionCount),
+          new Quota(exclusiveCount, transactionCount, Math.max(1, exclusiveCount / 6))
         };
   }
 
@@ -268,7 +271,13 @@ public final class BackendPool {
     }
     quota.overloadDetector.recordCompletion(quota.waiters.size(), System.nanoTime());
     backend.hasBeenLeased = true;
-    addIdle(backend);
+    if (backend.getProcess().hasIdlePriority()) {
+      openBackends.remove(backend);
+      backend.close();
+      serveWaiters();
+    } else {
+      addIdle(backend);
+    }
   }
 
   private void addIdle(Backend backend) {

@@ -391,6 +391,12 @@ public final class ShardExecutor {
         && nowNanos - statement.waitStartNanos < COPY_BACKEND_TIMEOUT_NANOS;
   }
 
+  /** Reports wait for each other for as long as they would share the CPU of one PostgreSQL. */
+  private boolean isQueuedReport(PendingStatement statement) {
+    return statement.awaitedPurpose == BackendPool.Purpose.REPORT
+        && shard.pool().isExhausted(BackendPool.Purpose.REPORT);
+  }
+
   private void removeExpired() {
     long nowNanos = System.nanoTime();
     long deadlineNanos = nowNanos - TimeUnit.MILLISECONDS.toNanos(QUEUE_TIMEOUT_MILLIS);
@@ -401,7 +407,8 @@ public final class ShardExecutor {
                 request instanceof PendingStatement statement
                     && !statement.running
                     && statement.waitStartNanos - deadlineNanos < 0
-                    && !isCopyAwaitingNewBackend(statement, nowNanos))
+                    && !isCopyAwaitingNewBackend(statement, nowNanos)
+                    && !isQueuedReport(statement))
         .forEach(
             request ->
                 request.abort(

@@ -8,6 +8,7 @@ import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.backend.BackendPool.Purpose;
 import io.kiloshard.agent.backend.Command;
 import io.kiloshard.agent.backend.Outcome;
+import io.kiloshard.agent.backend.SettingCommands;
 import io.kiloshard.agent.durability.CommitCounter;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
@@ -54,10 +55,13 @@ final class PinnedBackend {
   private static final ShardStatement WRITE_WAL =
       Command.createStatement(InternalCall.createSql("write_wal()"));
 
+  private static final String PARALLEL_WORKERS = "max_parallel_workers";
+
   private record Lease(Backend backend, TransactionSettings settings, Portals portals) {}
 
   private final ShardResources shard;
   private @Nullable Lease lease;
+  private @Nullable ReportMonitor reportMonitor;
   private Purpose purpose = Purpose.EXCLUSIVE;
   private boolean acquiring;
   private boolean needsReset;
@@ -85,6 +89,9 @@ final class PinnedBackend {
   CompletableFuture<ShardReply> runStatement(PendingStatement statement, Command command) {
     var commands = new ArrayList<Command>(2);
     if (lease != null) {
+      if (statement.mayWrite()) {
+        stopReportMonitor();
+      }
       return sendStatement(lease, statement, command, commands);
     }
     Participation participation = statement.request.transaction();
@@ -113,6 +120,14 @@ final class PinnedBackend {
                     new Command(BEGIN_BY_ISOLATION.get(participation.isolation().ordinal())));
               } else if (statement.needsCommit() || statement.getSnapshotName() != null) {
                 commands.add(new Command(BEGIN));
+              }
+              if (!statement.mayWrite()) {
+                reportMonitor =
+                    new ReportMonitor(
+                        shard.runtime().getEventLoop(),
+                        backend.getProcess(),
+                        statement.profile,
+                        statement.isReport);
               }
               return sendStatement(lease, statement, command, commands);
             })
@@ -179,6 +194,7 @@ final class PinnedBackend {
     if (lease == null) {
       return idle;
     }
+    stopReportMonitor();
     Backend backend = lease.backend();
     lease = null;
     hasImportedSnapshot = false;
@@ -191,10 +207,17 @@ final class PinnedBackend {
     return idle.thenRun(() -> shard.pool().releaseBackend(purpose, backend));
   }
 
+  private void stopReportMonitor() {
+    if (reportMonitor != null) {
+      reportMonitor.stop();
+      reportMonitor = null;
+    }
+  }
+
   private static Purpose selectPurpose(
       PendingStatement statement, @Nullable Participation participation) {
     if (participation == null) {
-      return Purpose.EXCLUSIVE;
+      return statement.isReport ? Purpose.REPORT : Purpose.EXCLUSIVE;
     }
     if (!statement.mayWrite()) {
       return Purpose.READING;
@@ -232,6 +255,11 @@ final class PinnedBackend {
     needsReset |= statement.profile.mayChangeSession;
     if (statement.profile.callsNextval && statement.getAccess() == Access.WRITE) {
       commands.add(new Command(WRITE_WAL));
+    }
+    if (statement.isReport
+        && !statement.request.settings().getValues().containsKey(PARALLEL_WORKERS)) {
+      // Parallel workers are new processes, which would run at normal priority.
+      commands.add(SettingCommands.setForTransaction(PARALLEL_WORKERS, "0"));
     }
     statement.appendStartTimes(commands);
     commands.add(command);
