@@ -6,6 +6,7 @@ import io.kiloshard.bench.run.CpuMeter;
 import io.kiloshard.bench.run.LoadRun;
 import io.kiloshard.bench.run.OperationClass;
 import io.kiloshard.bench.run.RunOptions;
+import io.kiloshard.core.routing.BucketSet;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -47,6 +48,13 @@ final class ClientOptions {
       description = "Count the CPU time of a local process and its children toward ROLE.")
   private Map<Long, String> roleByPid = new HashMap<>();
 
+  @Option(
+      names = "--affected-buckets",
+      split = ",",
+      paramLabel = "BUCKET",
+      description = "Report the operations that need these buckets in a separate timeline.")
+  private int[] affectedBuckets = {};
+
   LoadRun createRun(
       Dataset dataset, double rate, Map<OperationClass, Double> mix, boolean audited) {
     if (dataset.getVariant() == Variant.SMALL_POOL && connectionCount != Variant.SMALL_POOL_SIZE) {
@@ -63,7 +71,8 @@ final class ClientOptions {
             getWarmUp(),
             mix,
             simpleProtocol,
-            audited);
+            audited,
+            BucketSet.of(affectedBuckets));
     return new LoadRun(dataset, options, new CpuMeter(roleByPid));
   }
 

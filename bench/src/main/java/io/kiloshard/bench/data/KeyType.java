@@ -26,7 +26,7 @@ public enum KeyType {
     return this == BIGINT ? digits : prefix + "0".repeat(DIGIT_COUNT - digits.length()) + digits;
   }
 
-  int computeBucket(long buyerId) {
+  public int computeBucket(long buyerId) {
     return switch (this) {
       case BIGINT -> Buckets.hashInteger(buyerId);
       case TEXT -> Buckets.hashText(formatKey(buyerId));

@@ -15,6 +15,7 @@ final class Client {
 
   final IdLog idLog = new IdLog();
 
+  private final FaultScope faultScope;
   private final Generator generator;
   private final ClientConnector connector;
   private @Nullable ClientConnection connection;
@@ -25,6 +26,7 @@ final class Client {
   Client(Generator generator, ClientConnector connector) {
     this.generator = generator;
     this.connector = connector;
+    faultScope = new FaultScope(generator.options.affectedBuckets());
   }
 
   CompletableFuture<Void> connect() {
@@ -45,6 +47,7 @@ final class Client {
                       generator.ledger,
                       generator.audit,
                       idLog,
+                      faultScope,
                       generator.random,
                       this::handleCompletion);
             },
@@ -58,12 +61,14 @@ final class Client {
   void startOperation(OperationClass next, long intendedNanos) {
     operation = next;
     intendedStartNanos = intendedNanos;
+    faultScope.startOperation();
     Objects.requireNonNull(operations).startOperation(next);
   }
 
   private void handleCompletion(@Nullable String violation) {
     if (violation == null) {
-      generator.recordLatency(Objects.requireNonNull(operation), intendedStartNanos);
+      generator.recordLatency(
+          Objects.requireNonNull(operation), intendedStartNanos, faultScope.isAffected());
     } else {
       generator.recorder.recordWrongAnswer(operation + ": " + violation);
     }
@@ -78,7 +83,7 @@ final class Client {
     } else if (error.hasSqlState(SqlState.PROTOCOL_VIOLATION)) {
       generator.recorder.recordWrongAnswer(operation + ": " + error.getMessage());
     } else {
-      generator.recordError(operation, error);
+      generator.recordError(operation, error, faultScope.isAffected());
     }
     finishOperation();
   }

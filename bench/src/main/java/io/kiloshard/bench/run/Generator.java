@@ -130,26 +130,27 @@ final class Generator {
     drained.thenRun(() -> timer.cancel(false));
   }
 
-  void recordLatency(OperationClass operation, long intendedStartNanos) {
+  void recordLatency(OperationClass operation, long intendedStartNanos, boolean isAffected) {
     long now = System.nanoTime();
     if (now - measurementStartNanos >= 0) {
       recorder.getLatencies(operation).recordNanos(now - intendedStartNanos);
       if (operation != OperationClass.REPORT) {
-        getInterval(now).latencies.recordNanos(now - intendedStartNanos);
+        getInterval(now, isAffected).latencies.recordNanos(now - intendedStartNanos);
       }
     }
   }
 
-  void recordError(OperationClass operation, SqlException error) {
+  void recordError(OperationClass operation, SqlException error, boolean isAffected) {
     recorder.recordError(operation, error);
     long now = System.nanoTime();
     if (now - measurementStartNanos >= 0) {
-      getInterval(now).errorCount++;
+      getInterval(now, isAffected).errorCount++;
     }
   }
 
-  private Recorder.Interval getInterval(long nowNanos) {
-    return recorder.getInterval(
+  private Recorder.Interval getInterval(long nowNanos, boolean isAffected) {
+    return Recorder.getInterval(
+        isAffected ? recorder.affectedTimeline : recorder.timeline,
         (int) TimeUnit.NANOSECONDS.toSeconds(nowNanos - measurementStartNanos));
   }
 

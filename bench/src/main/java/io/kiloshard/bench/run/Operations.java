@@ -42,6 +42,7 @@ final class Operations {
   private final Dataset dataset;
   private final OrderWrites writes;
   private final IdLog idLog;
+  private final FaultScope faultScope;
   private final RandomGenerator random;
   private final Consumer<@Nullable String> completionHandler;
   private final Map<OperationClass, Cursor> cursors = new HashMap<>();
@@ -52,11 +53,13 @@ final class Operations {
       Ledger ledger,
       Audit audit,
       IdLog idLog,
+      FaultScope faultScope,
       RandomGenerator random,
       Consumer<@Nullable String> completionHandler) {
     this.connection = connection;
     this.ledger = ledger;
-    writes = new OrderWrites(connection, ledger, audit, random, completionHandler);
+    writes = new OrderWrites(connection, ledger, audit, faultScope, random, completionHandler);
+    this.faultScope = faultScope;
     this.idLog = idLog;
     this.random = random;
     this.completionHandler = completionHandler;
@@ -64,6 +67,11 @@ final class Operations {
   }
 
   void startOperation(OperationClass operation) {
+    switch (operation) {
+      case MERCHANT_PAGE, FILTERED_MERCHANT_PAGE, MERCHANT_TOTAL, REPORT ->
+          faultScope.recordAllBuckets();
+      default -> {}
+    }
     switch (operation) {
       case GET_ORDER -> getOrder(false, completionHandler);
       case GET_ORDER_BY_ID -> getOrder(true, completionHandler);
@@ -111,6 +119,7 @@ final class Operations {
     int orderIndex = random.nextInt(ledger.getOrderCount());
     long orderId = ledger.getOrderId(orderIndex);
     long buyerId = ledger.getBuyerId(orderIndex);
+    faultScope.recordKey(dataset.getKeyType(), buyerId);
     ReadCheck check = ReadCheck.expectOrder(ledger, orderIndex, orderId, buyerId);
     Runnable onSuccess = () -> onChecked.accept(check.findViolation(connection.getRows()));
     if (byIdAlone) {
@@ -152,6 +161,9 @@ final class Operations {
   }
 
   private Runnable createPageHandler(OperationClass operation, Cursor start) {
+    if (operation == OperationClass.BUYER_PAGE) {
+      faultScope.recordKey(dataset.getKeyType(), start.key());
+    }
     PageIndex index = ledger.getPageIndex(operation == OperationClass.MERCHANT_PAGE);
     var check =
         new PageCheck(

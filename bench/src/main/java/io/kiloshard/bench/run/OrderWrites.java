@@ -5,6 +5,7 @@ import io.kiloshard.bench.check.Audit.Total;
 import io.kiloshard.bench.check.Ledger;
 import io.kiloshard.bench.check.ReadCheck;
 import io.kiloshard.bench.data.Dataset;
+import io.kiloshard.bench.data.KeyType;
 import io.kiloshard.bench.data.Variant;
 import io.kiloshard.core.error.SqlException;
 import java.time.Instant;
@@ -26,6 +27,7 @@ final class OrderWrites {
   private final Dataset dataset;
   private final Variant variant;
   private final Audit audit;
+  private final FaultScope faultScope;
   private final RandomGenerator random;
   private final Consumer<@Nullable String> completionHandler;
 
@@ -39,11 +41,13 @@ final class OrderWrites {
       ClientConnection connection,
       Ledger ledger,
       Audit audit,
+      FaultScope faultScope,
       RandomGenerator random,
       Consumer<@Nullable String> completionHandler) {
     this.connection = connection;
     this.ledger = ledger;
     this.audit = audit;
+    this.faultScope = faultScope;
     this.random = random;
     this.completionHandler = completionHandler;
     dataset = ledger.getDataset();
@@ -59,6 +63,7 @@ final class OrderWrites {
   }
 
   void placeOrder(int buyerId) {
+    faultScope.recordKey(dataset.getKeyType(), buyerId);
     beginOperation(variant.hasCheckout(), () -> insertOrder(buyerId));
   }
 
@@ -104,6 +109,7 @@ final class OrderWrites {
         variant == Variant.HOT_STOCK && random.nextBoolean()
             ? 1 + random.nextInt(dataset.getHotProductCount())
             : dataset.drawProductId(random.nextLong());
+    faultScope.recordKey(KeyType.BIGINT, productId);
     pendingIncreases.put(Total.ITEM_COUNT, (long) ITEMS_PER_ORDER);
     pendingIncreases.put(Total.ITEM_PRODUCT_SUM, ITEMS_PER_ORDER * productId);
     pendingIncreases.put(Total.ITEM_ORDER_SUM, ITEMS_PER_ORDER * (orderId % Audit.ID_MODULUS));
@@ -126,6 +132,7 @@ final class OrderWrites {
     int orderIndex = drawUpdatedOrder();
     long orderId = ledger.getOrderId(orderIndex);
     long buyerId = ledger.getBuyerId(orderIndex);
+    faultScope.recordKey(dataset.getKeyType(), buyerId);
     Argument[] keys = {Argument.ofKey(dataset.getKeyType(), buyerId), Argument.ofLong(orderId)};
     Argument[] arguments =
         byNumber
@@ -180,6 +187,7 @@ final class OrderWrites {
   }
 
   private void addToBalance(int accountId, long amountCents, Runnable next) {
+    faultScope.recordKey(KeyType.BIGINT, accountId);
     updateOneRow(
         WorkloadStatement.ADD_TO_BALANCE,
         next,

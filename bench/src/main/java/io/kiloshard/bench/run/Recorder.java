@@ -20,6 +20,7 @@ final class Recorder {
 
   final Map<OperationClass, Latencies> latencies = new TreeMap<>();
   final List<Interval> timeline = new ArrayList<>();
+  final List<Interval> affectedTimeline = new ArrayList<>();
   final Map<String, Long> cpuMicrosByRole = new TreeMap<>();
   final Map<String, Long> errorCounts = new TreeMap<>();
   final Set<String> failureSamples = new LinkedHashSet<>();
@@ -32,7 +33,7 @@ final class Recorder {
     return latencies.computeIfAbsent(operation, _ -> new Latencies(3));
   }
 
-  Interval getInterval(int second) {
+  static Interval getInterval(List<Interval> timeline, int second) {
     while (timeline.size() <= second) {
       timeline.add(new Interval());
     }
@@ -55,12 +56,17 @@ final class Recorder {
     }
   }
 
+  private static void addTimeline(List<Interval> total, List<Interval> part) {
+    for (int second = 0; second < part.size(); second++) {
+      getInterval(total, second).latencies.addAll(part.get(second).latencies);
+      getInterval(total, second).errorCount += part.get(second).errorCount;
+    }
+  }
+
   void addAll(Recorder other) {
     other.latencies.forEach((operation, values) -> getLatencies(operation).addAll(values));
-    for (int second = 0; second < other.timeline.size(); second++) {
-      getInterval(second).latencies.addAll(other.timeline.get(second).latencies);
-      getInterval(second).errorCount += other.timeline.get(second).errorCount;
-    }
+    addTimeline(timeline, other.timeline);
+    addTimeline(affectedTimeline, other.affectedTimeline);
     other.cpuMicrosByRole.forEach((role, micros) -> cpuMicrosByRole.merge(role, micros, Long::sum));
     other.errorCounts.forEach((sqlState, count) -> errorCounts.merge(sqlState, count, Long::sum));
     other.failureSamples.forEach(this::addSample);

@@ -1,6 +1,7 @@
 package io.kiloshard.bench.run;
 
 import io.kiloshard.bench.data.Endpoint;
+import io.kiloshard.core.routing.BucketSet;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,7 @@ import java.util.Map;
  * @param rate operations per second of an open loop with Poisson arrivals, or 0 for a closed loop
  * @param mix the relative weight of each operation class
  * @param audited whether to check the table totals, which is only valid without other writers
+ * @param affectedBuckets operations that need one of them are reported in a separate timeline
  */
 public record RunOptions(
     List<Endpoint> endpoints,
@@ -20,7 +22,8 @@ public record RunOptions(
     Duration warmUp,
     Map<OperationClass, Double> mix,
     boolean simpleProtocol,
-    boolean audited) {
+    boolean audited,
+    BucketSet affectedBuckets) {
   public RunOptions {
     if (connectionCount < 1 || threadCount < 1 || rate < 0) {
       throw new IllegalArgumentException(

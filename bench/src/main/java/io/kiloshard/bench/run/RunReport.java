@@ -9,6 +9,7 @@ import java.util.TreeMap;
  *
  * @param errorCounts by SQLSTATE
  * @param cpuMicrosPerOperation by process role
+ * @param affectedTimeline the operations that need an affected bucket, which {@code timeline} omits
  */
 public record RunReport(
     double seconds,
@@ -19,7 +20,8 @@ public record RunReport(
     long unsentCount,
     List<String> failureSamples,
     Map<String, Double> cpuMicrosPerOperation,
-    List<IntervalReport> timeline) {
+    List<IntervalReport> timeline,
+    List<IntervalReport> affectedTimeline) {
 
   /** The operations of all classes that ended in one second. */
   public record IntervalReport(
@@ -72,7 +74,8 @@ public record RunReport(
         recorder.unsentCount,
         List.copyOf(recorder.failureSamples),
         cpuMicros,
-        recorder.timeline.stream().map(IntervalReport::create).toList());
+        recorder.timeline.stream().map(IntervalReport::create).toList(),
+        recorder.affectedTimeline.stream().map(IntervalReport::create).toList());
   }
 
   public long getErrorCount() {

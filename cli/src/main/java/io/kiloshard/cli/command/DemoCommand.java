@@ -9,6 +9,7 @@ import io.kiloshard.bench.run.RunOptions;
 import io.kiloshard.bench.run.RunReport;
 import io.kiloshard.core.config.ConfigFile;
 import io.kiloshard.core.file.DurableFiles;
+import io.kiloshard.core.routing.BucketSet;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
@@ -114,7 +115,8 @@ final class DemoCommand implements Callable<Integer> {
             phaseDuration,
             OperationClass.getMainJobMix(),
             /* simpleProtocol= */ false,
-            /* audited= */ true);
+            /* audited= */ true,
+            BucketSet.EMPTY);
     try (var run = new LoadRun(dataset, options)) {
       printProgress(
           "Running %,d operations per second through %d proxies".formatted(rate, endpoints.size()));
