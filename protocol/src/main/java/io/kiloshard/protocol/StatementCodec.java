@@ -47,6 +47,7 @@ final class StatementCodec {
     ifPresent(effects.readTables(), tables -> builder.setReadTables(encodeTables(tables)));
     ifPresent(effects.writtenTables(), tables -> builder.setWrittenTables(encodeTables(tables)));
     effects.flags().forEach(flag -> builder.addFlags(FLAGS.encodeValue(flag)));
+    ifPresent(effects.rowTarget(), row -> builder.setRowTarget(RowTargetCodec.encodeTarget(row)));
     return builder.build();
   }
 
@@ -54,7 +55,8 @@ final class StatementCodec {
     return new Effects(
         effects.hasReadTables() ? decodeTables(effects.getReadTables()) : null,
         effects.hasWrittenTables() ? decodeTables(effects.getWrittenTables()) : null,
-        Set.copyOf(mapList(effects.getFlagsList(), FLAGS::decodeValue)));
+        Set.copyOf(mapList(effects.getFlagsList(), FLAGS::decodeValue)),
+        effects.hasRowTarget() ? RowTargetCodec.decodeTarget(effects.getRowTarget()) : null);
   }
 
   private static Values.WriteScope encodeScope(WriteScope scope) {

@@ -61,7 +61,8 @@ public record Admission(
   @Override
   public long getHoldBudgetMillis() {
     return statement.request.holdBudgetMillis()
-        - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - statement.receivedNanos);
+        - TimeUnit.NANOSECONDS.toMillis(
+            System.nanoTime() - statement.receivedNanos - statement.rowWaitNanos);
   }
 
   @Override
@@ -73,6 +74,9 @@ public record Admission(
   public void accept(BucketGate.Ticket ticket, boolean needsFilter) {
     ticket.setAbortHandler(statement::abort);
     statement.ticket = ticket;
+    if (statement.rowWaiter != null) {
+      statement.rowWaiter.recordAdmission();
+    }
     statement.needsFilter =
         needsFilter
             || statement.cut != null && statement.cut.maySeeForeignRows()

@@ -65,8 +65,16 @@ public final class PendingStatement extends PendingRequest {
   /** The kind of exclusive backend that the statement is waiting for, if any. */
   public BackendPool.@Nullable Purpose awaitedPurpose;
 
-  /** Lets the next statement of a {@link HotBucketQueue} run. */
-  @Nullable Runnable permitRelease;
+  /** The statement's entry in {@link RowQueues}, as the head or behind it. */
+  public RowQueues.@Nullable Waiter rowWaiter;
+
+  /** The time spent behind other statements for the same row, which no cutover has caused. */
+  long rowWaitNanos;
+
+  /** Whether another statement asked for the same row at the same time. */
+  boolean hasWaitedForRow;
+
+  private @Nullable RowKey rowKey;
 
   private final ShardIsolation isolation;
 
@@ -122,6 +130,18 @@ public final class PendingStatement extends PendingRequest {
         !describeOnly
             && (access == Access.READ || access == Access.WRITE || access == Access.BATCHED_WRITE);
     return createFootprint(usesRows ? profile.accessedTables : TableSet.EMPTY);
+  }
+
+  /** Returns the one row for whose lock the statement can wait, if that is known. */
+  public @Nullable RowKey findRowKey() {
+    if (rowKey == null && profile.isQueuedByRow && !describeOnly) {
+      rowKey = RowKey.findKey(request.call());
+    }
+    return rowKey;
+  }
+
+  public boolean hasWaitedForRow() {
+    return hasWaitedForRow;
   }
 
   public Footprint getWrittenFootprint() {
@@ -258,8 +278,8 @@ public final class PendingStatement extends PendingRequest {
     if (ticket != null) {
       ticket.release();
     }
-    if (permitRelease != null) {
-      permitRelease.run();
+    if (rowWaiter != null) {
+      rowWaiter.leaveQueue();
     }
   }
 

@@ -21,7 +21,7 @@ public record ShardResources(
     CommitCounter commitCounter,
     CommitWitness witness,
     RequestRegistry requests,
-    HotBucketQueue hotBuckets,
+    RowQueues rowQueues,
     ShardMetrics metrics,
     BatchSizer sizer,
     BatchPacer pacer,

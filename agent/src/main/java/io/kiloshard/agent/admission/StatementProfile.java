@@ -31,6 +31,10 @@ public final class StatementProfile {
   final TableSet writtenTables;
 
   final boolean batchable;
+
+  /** Whether the statement has a row target, and a {@link LockProbe} may run it. */
+  final boolean isQueuedByRow;
+
   public final boolean callsNextval;
 
   /** PostgreSQL converts a string literal once, with the TimeZone and DateStyle at Parse. */
@@ -69,6 +73,10 @@ public final class StatementProfile {
     callsNextval = effects.hasFlag(Effects.Flag.CALLS_NEXTVAL);
     hasStringLiteral = effects.hasFlag(Effects.Flag.STRING_LITERAL);
     hasContainerLiteral = effects.hasFlag(Effects.Flag.CONTAINER_LITERAL);
+    isQueuedByRow =
+        effects.rowTarget() != null
+            && !mayChangeSession
+            && !effects.hasFlag(Effects.Flag.UNBATCHABLE);
     batchable =
         (statement.access() == Access.READ || statement.access() == Access.BATCHED_WRITE)
             && isWorthPreparing()

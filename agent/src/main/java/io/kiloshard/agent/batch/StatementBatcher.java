@@ -249,6 +249,8 @@ final class StatementBatcher {
         statement.completeWithReply(new NotExecuted(Reason.STALE_CATALOG));
       } else if (!statement.mayWrite()) {
         reads.add(statement);
+      } else if (shard.rowQueues().isContended(statement)) {
+        isolatedRunner.accept(statement);
       } else if (busyBuckets.intersects(statement.request.buckets())) {
         blocked.add(statement);
       } else {

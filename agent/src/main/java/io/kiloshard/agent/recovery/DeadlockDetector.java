@@ -56,12 +56,10 @@ final class DeadlockDetector {
     try {
       List<BackendUse> uses = shard.getService(TransactionControl.class).listBackends();
       Map<Integer, BackendUse> usesByPid = new HashMap<>();
-      uses.stream()
-          .filter(use -> !use.waitingForBackend())
-          .forEach(use -> usesByPid.put(use.pid(), use));
+      uses.stream().filter(use -> use.pid() != 0).forEach(use -> usesByPid.put(use.pid(), use));
       List<Integer> slowPids = new ArrayList<>();
       for (BackendUse use : uses) {
-        if (use.statementMillis() < MIN_WAIT_MILLIS) {
+        if (use.statementMillis() < MIN_WAIT_MILLIS || use.queueHeadId() != null) {
           continue;
         }
         if (use.waitingForBackend()) {
@@ -75,6 +73,7 @@ final class DeadlockDetector {
             shard.withConnection(
                 connection -> queryLockWaits(connection, shard.getShardId(), slowPids, usesByPid)));
       }
+      waits.addAll(listQueuedWaits(uses, waits));
     } finally {
       waitsByShard.put(shard.getShardId(), waits);
     }
@@ -99,6 +98,27 @@ final class DeadlockDetector {
             .abortTransaction(wait.waiter(), error);
       }
     }
+  }
+
+  /** An edge to the head would make the head a victim, although the cycle remains without it. */
+  private static List<Wait> listQueuedWaits(List<BackendUse> uses, List<Wait> waits) {
+    Map<TransactionId, Wait> waitsById = new HashMap<>();
+    waits.forEach(wait -> waitsById.put(wait.waiter(), wait));
+    List<Wait> queuedWaits = new ArrayList<>();
+    for (BackendUse use : uses) {
+      Wait head = waitsById.get(use.queueHeadId());
+      if (head != null) {
+        queuedWaits.add(
+            new Wait(
+                head.shardId(),
+                use.transactionId(),
+                use.sessionId(),
+                true,
+                head.forBackend(),
+                head.blockers()));
+      }
+    }
+    return queuedWaits;
   }
 
   private List<Wait> gatherWaits() {

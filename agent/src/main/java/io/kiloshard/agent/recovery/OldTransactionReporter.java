@@ -9,6 +9,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,19 +18,22 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Lists the transactions that have been open for a second, and their blockers, for status. */
 public final class OldTransactionReporter {
   /** A shard that does not answer must not hide the others. */
   private static final long TIMEOUT_MILLIS = 500;
 
+  private static final long MIN_AGE_MILLIS = 1000;
+  private static final int MAX_ENTRY_COUNT = 20;
+
   private static final String QUERY =
       """
       SELECT pid, (1000 * extract(epoch FROM now() - xact_start))::int8, usename, state,
-             pg_blocking_pids(pid), left(query, 200)
+             pg_blocking_pids(pid), query
       FROM pg_stat_activity
-      WHERE backend_type = 'client backend' AND xact_start < now() - interval '1 s'
-      ORDER BY xact_start LIMIT 20""";
+      WHERE backend_type = 'client backend' AND xact_start IS NOT NULL""";
 
   private OldTransactionReporter() {}
 
@@ -68,8 +72,17 @@ public final class OldTransactionReporter {
           .listBackends()
           .forEach(use -> idsByPid.put(use.pid(), use.transactionId().toString()));
       idsByPid.put(0, "prepared");
-      return shard.withConnection(
-          connection -> queryEntries(connection, pid -> idsByPid.getOrDefault(pid, "pid " + pid)));
+      List<OldTransactions.Entry> running =
+          shard.withConnection(
+              connection ->
+                  queryEntries(connection, pid -> idsByPid.getOrDefault(pid, "pid " + pid)));
+      return Stream.concat(
+              running.stream(),
+              shard.getService(TransactionControl.class).listWithoutBackend().stream())
+          .filter(entry -> entry.ageMillis() >= MIN_AGE_MILLIS)
+          .sorted(Comparator.comparingLong(OldTransactions.Entry::ageMillis).reversed())
+          .limit(MAX_ENTRY_COUNT)
+          .toList();
     };
   }
 

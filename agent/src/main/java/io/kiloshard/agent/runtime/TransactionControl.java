@@ -1,19 +1,22 @@
 package io.kiloshard.agent.runtime;
 
 import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.shard.OldTransactions;
 import io.kiloshard.core.shard.PreparedName;
 import io.kiloshard.core.shard.TransactionId;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What recovery needs from the transactions of one shard. Every method blocks the caller. */
 public interface TransactionControl {
   /**
    * An open transaction, or an autocommit statement that runs alone under a local ID.
    *
-   * @param pid the backend's process ID, or 0 while {@code waitingForBackend}
+   * @param pid the backend's process ID, or 0 if it has no backend
    * @param waitingForBackend whether it waits for any other listed transaction to free a backend
    * @param statementMillis how long the current statement has been running, or 0 when idle
+   * @param queueHeadId the transaction whose wait for a row this one shares, without a backend
    */
   record BackendUse(
       int pid,
@@ -22,7 +25,8 @@ public interface TransactionControl {
       boolean isAutocommit,
       boolean isCommitting,
       boolean waitingForBackend,
-      long statementMillis) {}
+      long statementMillis,
+      @Nullable TransactionId queueHeadId) {}
 
   /**
    * A prepared transaction. The age of an inherited one counts from the activation.
@@ -36,6 +40,9 @@ public interface TransactionControl {
 
   /** Whether some transaction has lasted longer than a typical one. Does not block. */
   boolean hasLongTransaction();
+
+  /** Describes the open transactions that PostgreSQL does not know. */
+  List<OldTransactions.Entry> listWithoutBackend();
 
   List<PreparedTransaction> listPrepared();
 

@@ -3,11 +3,12 @@ package io.kiloshard.agent.server;
 import io.kiloshard.agent.admission.Admission;
 import io.kiloshard.agent.admission.CatalogBarrier;
 import io.kiloshard.agent.admission.DeferrableTables;
-import io.kiloshard.agent.admission.HotBucketQueue;
 import io.kiloshard.agent.admission.IsolationCheck;
+import io.kiloshard.agent.admission.LockProbe;
 import io.kiloshard.agent.admission.PendingRequest;
 import io.kiloshard.agent.admission.PendingStatement;
 import io.kiloshard.agent.admission.RequestRegistry;
+import io.kiloshard.agent.admission.RowQueues;
 import io.kiloshard.agent.admission.ShardResources;
 import io.kiloshard.agent.admission.StatementProfile;
 import io.kiloshard.agent.backend.BackendConnector;
@@ -84,7 +85,7 @@ public final class ShardExecutor {
 
   private ShardExecutor(ShardResources shard) {
     this.shard = shard;
-    transactions = new TransactionTable(shard);
+    transactions = new TransactionTable(shard, this::runAutocommit);
     isolationCheck = new IsolationCheck(shard.isolation());
     batchQueues = new BatchQueues(shard, transactions::executeAlone);
     stallDetector = new StallDetector(shard.runtime(), shard.requests());
@@ -117,7 +118,7 @@ public final class ShardExecutor {
             commitCounter,
             witness,
             new RequestRegistry(),
-            new HotBucketQueue(),
+            new RowQueues(new LockProbe(pool, runtime.getEventLoop())),
             metrics,
             BatchSizer.start(runtime, metrics),
             pacer,
@@ -415,7 +416,7 @@ public final class ShardExecutor {
                     shard.createOverloadError(
                         "did not run the statement within " + QUEUE_TIMEOUT_MILLIS + " ms")));
     transactions.findLongTransactions(nowNanos);
-    shard.hotBuckets().removeExpired(nowNanos);
+    shard.rowQueues().checkQueues(nowNanos);
     shard.pool().removeExpired(nowNanos);
     shard.barrier().removeFinished();
     batchQueues.removeFinished();

@@ -4,6 +4,8 @@ import io.kiloshard.agent.admission.Admission;
 import io.kiloshard.agent.admission.IsolationCheck;
 import io.kiloshard.agent.admission.PendingRequest;
 import io.kiloshard.agent.admission.PendingStatement;
+import io.kiloshard.agent.admission.RowQueues;
+import io.kiloshard.agent.admission.RowQueues.Turn;
 import io.kiloshard.agent.admission.ShardResources;
 import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.backend.Command;
@@ -19,9 +21,12 @@ import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.error.StaleCatalogException;
 import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.shard.Isolation;
+import io.kiloshard.core.shard.OldTransactions;
 import io.kiloshard.core.shard.PreparedName;
 import io.kiloshard.core.shard.QueryIds;
 import io.kiloshard.core.shard.SessionSettings;
+import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardReply.Completed;
 import io.kiloshard.core.shard.ShardReply.Failed;
@@ -80,6 +85,7 @@ public final class Transaction {
   private boolean isAutocommit;
   private State state = State.OPEN;
   private @Nullable PendingRequest currentRequest;
+  private @Nullable PendingStatement lastStatement;
   private @Nullable SqlException abortError;
   private @Nullable PreparedName preparedName;
   private SessionSettings finishSettings = BackendPool.SUPERUSER_SETTINGS;
@@ -136,59 +142,86 @@ public final class Transaction {
         () ->
             isolationCheck.admitStatement(
                 statement, () -> admission.admitStatement(changesCatalog));
+    lastStatement = statement;
     enqueueOpenRequest(
         statement,
-        participation.mayBegin() && !participation.usesOtherShards()
-            ? () -> runWithPermit(statement, admit)
-            : admit);
+        () -> {
+          // A probe has no snapshot, and a transaction with a backend may hold the row itself.
+          if (participation.isolation() != Isolation.READ_COMMITTED
+              || backend.getPid() != 0
+              || statement.request.call().rowLimit() == ShardCall.NO_ROWS) {
+            admit.run();
+            return;
+          }
+          shard
+              .rowQueues()
+              .awaitTurn(
+                  statement,
+                  id,
+                  turn -> {
+                    if (turn == Turn.RUN) {
+                      admit.run();
+                    }
+                  });
+        });
   }
 
-  private void runWithPermit(PendingStatement statement, Runnable action) {
-    if (statement.mayWrite() && shard.hotBuckets().isOverloaded(statement.request.buckets())) {
-      statement.completeWithError(
-          shard.createOverloadError("has too many transactions waiting for one bucket"));
-    } else {
-      shard.hotBuckets().runWithPermit(statement, action);
-    }
-  }
-
-  /** Runs an admitted autocommit statement as the whole transaction. */
-  void executeAlone(PendingStatement statement) {
+  /** Runs an admitted autocommit statement as the whole transaction, or gives it back. */
+  void executeAlone(PendingStatement statement, Consumer<PendingStatement> autocommitRunner) {
     sessionId = QueryIds.getSessionId(statement.queryId);
     isAutocommit = true;
+    lastStatement = statement;
     recordWrites(statement);
     enqueueRequest(
         statement,
-        () -> {
-          long startNanos = System.nanoTime();
-          runAndValidate(
-              statement,
-              statement.createCommand(),
-              (reply, stale) -> {
-                statement.profile.recordIsolatedRun(System.nanoTime() - startNanos);
-                ShardReply validReply =
-                    stale && statement.getAccess() != Access.MAINTENANCE
-                        ? new NotExecuted(Reason.STALE_CATALOG)
-                        : reply;
-                state = State.COMMITTING;
-                if (statement.needsCommit() && validReply instanceof Completed result) {
-                  endWithReply(
-                      statement,
-                      commitLocally()
-                          .thenApply(
-                              commitReply ->
-                                  commitReply instanceof Completed commit
-                                      ? new Completed(
-                                          result.rows(),
-                                          result.commandTag(),
-                                          0,
-                                          result.notices(),
-                                          commit.commitCounter())
-                                      : commitReply));
-                } else {
-                  endWithReply(statement, backend.rollback().thenApply(_ -> validReply));
-                }
-              });
+        () ->
+            shard
+                .rowQueues()
+                .awaitTurn(
+                    statement,
+                    id,
+                    turn -> {
+                      if (turn == Turn.RUN) {
+                        runAlone(statement);
+                        return;
+                      }
+                      markEnded(/* isCommitted= */ false);
+                      if (turn == Turn.JOIN_BATCH) {
+                        statement.finishListener = null;
+                        autocommitRunner.accept(statement);
+                      }
+                    }));
+  }
+
+  private void runAlone(PendingStatement statement) {
+    long startNanos = System.nanoTime();
+    runAndValidate(
+        statement,
+        statement.createCommand(),
+        (reply, stale) -> {
+          statement.profile.recordIsolatedRun(System.nanoTime() - startNanos);
+          ShardReply validReply =
+              stale && statement.getAccess() != Access.MAINTENANCE
+                  ? new NotExecuted(Reason.STALE_CATALOG)
+                  : reply;
+          state = State.COMMITTING;
+          if (statement.needsCommit() && validReply instanceof Completed result) {
+            endWithReply(
+                statement,
+                commitLocally()
+                    .thenApply(
+                        commitReply ->
+                            commitReply instanceof Completed commit
+                                ? new Completed(
+                                    result.rows(),
+                                    result.commandTag(),
+                                    0,
+                                    result.notices(),
+                                    commit.commitCounter())
+                                : commitReply));
+          } else {
+            endWithReply(statement, backend.rollback().thenApply(_ -> validReply));
+          }
         });
   }
 
@@ -416,7 +449,9 @@ public final class Transaction {
   }
 
   Optional<TransactionControl.BackendUse> describeBackend(long nowNanos) {
-    if (backend.getPid() == 0 && !backend.isWaitingForPool()) {
+    RowQueues.Waiter waiter = findRowWaiter();
+    TransactionId headId = waiter != null && waiter.sharesBlockers() ? waiter.findHeadId() : null;
+    if (backend.getPid() == 0 && !backend.isWaitingForPool() && headId == null) {
       return Optional.empty();
     }
     long statementMillis =
@@ -431,7 +466,28 @@ public final class Transaction {
             isAutocommit,
             state != State.OPEN,
             backend.isWaitingForPool(),
-            statementMillis));
+            statementMillis,
+            headId));
+  }
+
+  /** Describes a transaction that waits for a row without a backend. */
+  Optional<OldTransactions.Entry> describeState(long nowNanos) {
+    RowQueues.Waiter waiter = findRowWaiter();
+    TransactionId headId = waiter == null ? null : waiter.findHeadId();
+    return headId == null || lastStatement == null
+        ? Optional.empty()
+        : Optional.of(
+            new OldTransactions.Entry(
+                id.toString(),
+                TimeUnit.NANOSECONDS.toMillis(nowNanos - startNanos),
+                lastStatement.request.settings().getUser(),
+                "waiting for a row",
+                List.of(headId.toString()),
+                lastStatement.profile.statement.sql()));
+  }
+
+  private RowQueues.@Nullable Waiter findRowWaiter() {
+    return currentRequest instanceof PendingStatement statement ? statement.rowWaiter : null;
   }
 
   Optional<TransactionControl.PreparedTransaction> describePrepared(long nowNanos) {

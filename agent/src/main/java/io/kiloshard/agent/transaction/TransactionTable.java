@@ -11,6 +11,7 @@ import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.InternalCall;
 import io.kiloshard.core.shard.Isolation;
+import io.kiloshard.core.shard.OldTransactions;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.PreparedName;
 import io.kiloshard.core.shard.ShardReply;
@@ -34,6 +35,7 @@ import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
@@ -50,13 +52,16 @@ public final class TransactionTable implements TransactionControl {
   private static final String ROLLBACK_TAG = "ROLLBACK";
 
   private final ShardResources shard;
+  private final Consumer<PendingStatement> autocommitRunner;
   private final Map<TransactionId, Transaction> transactions = new HashMap<>();
 
   /** Lets the periodic recovery tasks skip the event loop, which would pay for waking them. */
   private volatile boolean hasLongTransaction;
 
-  public TransactionTable(ShardResources shard) {
+  /** {@code autocommitRunner} takes back an admitted statement that need not run alone any more. */
+  public TransactionTable(ShardResources shard, Consumer<PendingStatement> autocommitRunner) {
     this.shard = shard;
+    this.autocommitRunner = autocommitRunner;
   }
 
   public boolean isEmpty() {
@@ -102,7 +107,7 @@ public final class TransactionTable implements TransactionControl {
     shard.metrics().isolatedStatements.increment();
     var localId =
         new TransactionId(System.currentTimeMillis(), ThreadLocalRandom.current().nextLong());
-    createTransaction(localId, statement.origin).executeAlone(statement);
+    createTransaction(localId, statement.origin).executeAlone(statement, autocommitRunner);
   }
 
   public void fetchRows(PendingRequest request, Fetch fetch) {
@@ -211,6 +216,11 @@ public final class TransactionTable implements TransactionControl {
     return hasLongTransaction
         ? describeTransactions(transaction -> transaction.describeBackend(System.nanoTime()))
         : List.of();
+  }
+
+  @Override
+  public List<OldTransactions.Entry> listWithoutBackend() {
+    return describeTransactions(transaction -> transaction.describeState(System.nanoTime()));
   }
 
   @Override

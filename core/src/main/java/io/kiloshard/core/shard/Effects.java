@@ -15,11 +15,13 @@ import org.jspecify.annotations.Nullable;
  *     any table
  * @param writtenTables the user tables whose rows it can change or lock, through foreign key
  *     actions too, or null for any table
+ * @param rowTarget null unless the statement waits for one row that a unique key names
  */
 public record Effects(
     @Nullable List<TableName> readTables,
     @Nullable List<TableName> writtenTables,
-    Set<Flag> flags) {
+    Set<Flag> flags,
+    @Nullable RowTarget rowTarget) {
 
   /** The properties that decide how a backend may run the statement. */
   public enum Flag {
@@ -62,6 +64,17 @@ public record Effects(
     flags = Set.copyOf(flags);
   }
 
+  public Effects(
+      @Nullable List<TableName> readTables,
+      @Nullable List<TableName> writtenTables,
+      Set<Flag> flags) {
+    this(readTables, writtenTables, flags, null);
+  }
+
+  public Effects withRowTarget(@Nullable RowTarget target) {
+    return new Effects(readTables, writtenTables, flags, target);
+  }
+
   public boolean hasFlag(Flag flag) {
     return flags.contains(flag);
   }
@@ -83,7 +96,7 @@ public record Effects(
   public Effects withFlags(Flag... addedFlags) {
     var allFlags = new HashSet<>(flags);
     allFlags.addAll(List.of(addedFlags));
-    return new Effects(readTables, writtenTables, allFlags);
+    return new Effects(readTables, writtenTables, allFlags, rowTarget);
   }
 
   /** Returns the tables that the statement can read, write or lock. */

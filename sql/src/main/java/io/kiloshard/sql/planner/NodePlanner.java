@@ -7,6 +7,7 @@ import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.ShardStatement.Access;
 import io.kiloshard.sql.analysis.Analysis;
 import io.kiloshard.sql.analysis.EffectAnalyzer;
+import io.kiloshard.sql.analysis.RowTargets;
 import io.kiloshard.sql.analysis.Source;
 import io.kiloshard.sql.plan.CheckTimeTextNode;
 import io.kiloshard.sql.plan.ChooseRouteNode;
@@ -127,7 +128,9 @@ record NodePlanner(StatementPlanner planner) {
     int[] types = description.parameterTypes();
     var query =
         new ShardQuery(
-            invalidation.createStatement(routing.access(), sql, types),
+            invalidation
+                .createStatement(routing.access(), sql, types)
+                .withEffects(invalidation.effects().withRowTarget(RowTargets.findTarget(analysis))),
             routing.buckets(),
             types,
             null);

@@ -3,6 +3,7 @@ package io.kiloshard.agent.recovery;
 import io.kiloshard.agent.runtime.TransactionControl;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.shard.OldTransactions;
 import io.kiloshard.core.shard.PreparedName;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardRequest;
@@ -54,6 +55,11 @@ final class SimulatedShard implements TransactionControl {
 
   @Override
   public List<BackendUse> listBackends() {
+    return List.of();
+  }
+
+  @Override
+  public List<OldTransactions.Entry> listWithoutBackend() {
     return List.of();
   }
 

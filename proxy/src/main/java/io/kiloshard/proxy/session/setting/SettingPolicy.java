@@ -4,6 +4,7 @@ import static io.kiloshard.core.config.SessionParameters.FIXED_VALUES;
 import static io.kiloshard.core.config.SessionParameters.PROXY_DEFAULTS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.kiloshard.core.config.DurationSyntax;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import java.nio.ByteBuffer;
@@ -66,7 +67,7 @@ public final class SettingPolicy {
           IDLE_TRANSACTION_TIMEOUT,
           IDLE_SESSION_TIMEOUT,
           "client_connection_check_interval" ->
-          SettingSyntax.formatMillis(SettingSyntax.parseMillis(name, value));
+          DurationSyntax.formatMillis(SettingSyntax.parseMillis(name, value));
       case "tcp_user_timeout" -> Long.toString(SettingSyntax.parseMillis(name, value));
       case "tcp_keepalives_idle", "tcp_keepalives_interval" ->
           Long.toString(SettingSyntax.parseDuration(name, value, "s", MAX_KEEPALIVE_SECONDS));

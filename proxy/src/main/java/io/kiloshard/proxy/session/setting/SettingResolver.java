@@ -7,6 +7,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.config.DurationSyntax;
 import io.kiloshard.core.config.SessionParameters;
 import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.error.SqlException;
@@ -86,10 +87,10 @@ public final class SettingResolver {
     proxyDefaults.putAll(SessionParameters.FIXED_VALUES);
     proxyDefaults.put(
         SettingPolicy.STATEMENT_TIMEOUT,
-        SettingSyntax.formatMillis(config.getLong(Setting.STATEMENT_TIMEOUT_MILLIS)));
+        DurationSyntax.formatMillis(config.getLong(Setting.STATEMENT_TIMEOUT_MILLIS)));
     proxyDefaults.put(
         SettingPolicy.IDLE_TRANSACTION_TIMEOUT,
-        SettingSyntax.formatMillis(config.getLong(Setting.IDLE_TRANSACTION_TIMEOUT_MILLIS)));
+        DurationSyntax.formatMillis(config.getLong(Setting.IDLE_TRANSACTION_TIMEOUT_MILLIS)));
   }
 
   /** Returns the parameters that ParameterStatus messages report, in PostgreSQL's spelling. */

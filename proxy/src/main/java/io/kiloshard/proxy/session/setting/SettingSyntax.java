@@ -1,23 +1,18 @@
 package io.kiloshard.proxy.session.setting;
 
 import com.google.common.primitives.Ints;
+import io.kiloshard.core.config.DurationSyntax;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
-import java.util.List;
 import java.util.Locale;
+import java.util.OptionalLong;
 import java.util.regex.MatchResult;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Parses and prints parameter values by PostgreSQL's rules. */
 public final class SettingSyntax {
-  private static final Pattern DURATION =
-      Pattern.compile("\\s*\\+?(\\d{1,18}(?:\\.\\d{0,18})?)\\s*+(us|ms|s|min|h|d)?\\s*");
-  private static final List<String> UNITS = List.of("d", "h", "min", "s", "ms", "us");
-  private static final double[] UNIT_MILLIS = {86_400_000, 3_600_000, 60_000, 1000, 1, 0.001};
-
   private static final Pattern DATE_FORMAT = Pattern.compile("(?i)iso|sql|postgres|german|default");
   private static final Pattern DATE_ORDER =
       Pattern.compile("(?i)ymd|dmy|mdy|euro|us|german|default");
@@ -72,28 +67,11 @@ public final class SettingSyntax {
 
   /** Returns a count of {@code baseUnit}, which is also the unit of a plain number. */
   static long parseDuration(String name, String value, String baseUnit, int maximum) {
-    Matcher matcher = DURATION.matcher(value);
-    if (matcher.matches()) {
-      String unit = matcher.group(2) == null ? baseUnit : matcher.group(2);
-      double count =
-          Math.rint(
-              Double.parseDouble(matcher.group(1))
-                  * UNIT_MILLIS[UNITS.indexOf(unit)]
-                  / UNIT_MILLIS[UNITS.indexOf(baseUnit)]);
-      if (count <= maximum) {
-        return (long) count;
-      }
+    OptionalLong count = DurationSyntax.parseDuration(value, baseUnit);
+    if (count.isEmpty() || count.getAsLong() > maximum) {
+      throw createInvalidValueError(name, value);
     }
-    throw createInvalidValueError(name, value);
-  }
-
-  /** Prints a duration in the largest unit that divides it. */
-  static String formatMillis(long millis) {
-    int index = 0;
-    while (millis % (long) UNIT_MILLIS[index] != 0) {
-      index++;
-    }
-    return millis == 0 ? "0" : millis / (long) UNIT_MILLIS[index] + UNITS.get(index);
+    return count.getAsLong();
   }
 
   /** Adds the half of DateStyle that {@code value} omits, because that half keeps its value. */

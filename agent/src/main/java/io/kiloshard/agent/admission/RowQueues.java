@@ -1,0 +1,270 @@
+package io.kiloshard.agent.admission;
+
+import io.kiloshard.core.shard.TransactionId;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets one statement at a time ask PostgreSQL for the lock on a row. The others wait behind this
+ * head in arrival order, without a backend. Only a transaction that has no lock on the shard may
+ * join a queue, so a head never waits for a statement behind it. See journal/hot-rows.md. Confined
+ * to the event loop.
+ *
+ * <p>PostgreSQL does not wait for a locked row that fails the statement's other conditions. A
+ * waiter is therefore probed before it counts as blocked, and leaves the queue if it is not.
+ */
+public final class RowQueues {
+  /** A head that has run for this long is assumed to wait for a long transaction. */
+  private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  private static final int MAX_PROBE_COUNT = 2;
+
+  /** How a wait in a queue ends. */
+  public enum Turn {
+    RUN,
+    /** The row is free and only batchable statements wait, so they can share a commit again. */
+    JOIN_BATCH,
+    /** The statement has its reply, as after a cancellation. */
+    FINISHED
+  }
+
+  /** What the queues need from PostgreSQL and the event loop. */
+  public interface Host {
+    /** Completes with whether {@code statement} would wait for a lock now. Never fails. */
+    CompletableFuture<Boolean> probeLock(PendingStatement statement);
+
+    /** Returns null if {@code statement} has no lock_timeout. */
+    @Nullable Future<?> scheduleLockTimeout(PendingStatement statement, Runnable task);
+  }
+
+  private final Host host;
+  private final Map<RowKey, RowQueue> queues = new HashMap<>();
+  private int probeCount;
+
+  public RowQueues(Host host) {
+    this.host = host;
+  }
+
+  /** Calls {@code listener} once. After {@link Turn#RUN}, the turn ends with the statement. */
+  public void awaitTurn(
+      PendingStatement statement, TransactionId transactionId, Consumer<Turn> listener) {
+    RowKey key = statement.findRowKey();
+    if (key == null) {
+      listener.accept(Turn.RUN);
+    } else {
+      RowQueue queue = queues.computeIfAbsent(key, RowQueue::new);
+      queue.addWaiter(new Waiter(queue, statement, transactionId, listener));
+    }
+  }
+
+  /** Whether a batch would probably have to wait for the row of {@code statement}. */
+  public boolean isContended(PendingStatement statement) {
+    return !queues.isEmpty() && queues.containsKey(statement.findRowKey());
+  }
+
+  /** Must be called periodically. */
+  public void checkQueues(long nowNanos) {
+    queues.values().forEach(queue -> queue.extendTimeouts(nowNanos));
+    startProbes();
+  }
+
+  private void startProbes() {
+    while (probeCount < MAX_PROBE_COUNT) {
+      long nowNanos = System.nanoTime();
+      Optional<Waiter> unprobed =
+          queues.values().stream()
+              .filter(queue -> queue.isStalled(nowNanos))
+              .flatMap(queue -> queue.waiters.stream())
+              .filter(waiter -> waiter.probe == null)
+              .findFirst();
+      if (unprobed.isEmpty()) {
+        return;
+      }
+      probeCount++;
+      unprobed
+          .get()
+          .startProbe()
+          .thenRun(
+              () -> {
+                probeCount--;
+                startProbes();
+              });
+    }
+  }
+
+  /** A statement from its arrival in a queue until it finishes or leaves the queue. */
+  public final class Waiter {
+    private final RowQueue queue;
+    private final PendingStatement statement;
+    private final TransactionId transactionId;
+    private final Consumer<Turn> listener;
+    private final boolean canJoinBatch;
+    private final long arrivalNanos = System.nanoTime();
+    private final long earlierHoldNanos;
+    private @Nullable CompletableFuture<Void> probe;
+    private @Nullable Future<?> lockTimer;
+    private boolean isBlocked;
+
+    private Waiter(
+        RowQueue queue,
+        PendingStatement statement,
+        TransactionId transactionId,
+        Consumer<Turn> listener) {
+      this.queue = queue;
+      this.statement = statement;
+      this.transactionId = transactionId;
+      this.listener = listener;
+      canJoinBatch = statement.request.transaction() == null && statement.isBatchable();
+      earlierHoldNanos = queue.holdNanos;
+    }
+
+    /** Returns the transaction of the head, unless this is the head. */
+    public @Nullable TransactionId findHeadId() {
+      return queue.head == null || isHead() ? null : queue.head.transactionId;
+    }
+
+    /** Whether it is certain that whatever blocks the head also blocks this statement. */
+    public boolean sharesBlockers() {
+      return isBlocked || queue.head == null || !queue.head.statement.running;
+    }
+
+    /** Called when the bucket gate admits the statement. */
+    void recordAdmission() {
+      if (isHead()) {
+        queue.holdNanos += System.nanoTime() - queue.turnStartNanos;
+      }
+    }
+
+    /** Called when the statement finishes. */
+    void leaveQueue() {
+      if (isHead()) {
+        queue.endTurn(canJoinBatch);
+      } else {
+        endWait(Turn.FINISHED);
+      }
+    }
+
+    private boolean isHead() {
+      return equals(queue.head);
+    }
+
+    private void endWait(Turn turn) {
+      if (!queue.waiters.remove(this)) {
+        return;
+      }
+      queue.unbatchableCount -= canJoinBatch ? 0 : 1;
+      if (lockTimer != null) {
+        lockTimer.cancel(false);
+      }
+      long nowNanos = System.nanoTime();
+      statement.waitStartNanos = nowNanos;
+      statement.rowWaitNanos += nowNanos - arrivalNanos - (queue.holdNanos - earlierHoldNanos);
+      statement.rowWaiter = isHead() ? this : null;
+      listener.accept(turn);
+    }
+
+    private CompletableFuture<Void> startProbe() {
+      if (probe == null) {
+        probe =
+            host.probeLock(statement)
+                .thenAccept(
+                    wouldWait -> {
+                      isBlocked = wouldWait;
+                      if (!wouldWait) {
+                        endWait(Turn.RUN);
+                      }
+                    });
+      }
+      return probe;
+    }
+
+    private void failIfBlocked() {
+      startProbe()
+          .thenRun(
+              () -> {
+                if (queue.waiters.contains(this)) {
+                  statement.abort(LockProbe.createTimeoutError());
+                }
+              });
+    }
+  }
+
+  private final class RowQueue {
+    final RowKey key;
+    final LinkedHashSet<Waiter> waiters = new LinkedHashSet<>();
+    @Nullable Waiter head;
+    int unbatchableCount;
+    long turnStartNanos;
+
+    /** How long heads have waited for admission, which counts against each waiter's hold budget. */
+    long holdNanos;
+
+    boolean hasAdvanced;
+
+    /** Statements that finish at once would otherwise start each other recursively. */
+    boolean isStarting;
+
+    RowQueue(RowKey key) {
+      this.key = key;
+    }
+
+    void addWaiter(Waiter waiter) {
+      waiters.add(waiter);
+      unbatchableCount += waiter.canJoinBatch ? 0 : 1;
+      waiter.statement.rowWaiter = waiter;
+      if (head != null) {
+        head.statement.hasWaitedForRow = true;
+        waiter.statement.hasWaitedForRow = true;
+        waiter.lockTimer = host.scheduleLockTimeout(waiter.statement, waiter::failIfBlocked);
+      }
+      startHead();
+    }
+
+    void endTurn(boolean isRowFree) {
+      head = null;
+      hasAdvanced = true;
+      if (isRowFree && unbatchableCount == 0 && !isStarting) {
+        queues.remove(key, this);
+        List.copyOf(waiters).forEach(waiter -> waiter.endWait(Turn.JOIN_BATCH));
+      } else {
+        startHead();
+      }
+    }
+
+    void startHead() {
+      if (isStarting) {
+        return;
+      }
+      isStarting = true;
+      while (head == null && !waiters.isEmpty()) {
+        head = waiters.getFirst();
+        turnStartNanos = System.nanoTime();
+        head.endWait(Turn.RUN);
+      }
+      isStarting = false;
+      if (head == null) {
+        queues.remove(key, this);
+      }
+    }
+
+    boolean isStalled(long nowNanos) {
+      return head != null && head.statement.running && nowNanos - turnStartNanos > STALL_NANOS;
+    }
+
+    /** A wait for a row has no timeout. A wait for a backend or a fence keeps its own. */
+    void extendTimeouts(long nowNanos) {
+      if (hasAdvanced || (head != null && head.statement.running)) {
+        waiters.forEach(waiter -> waiter.statement.waitStartNanos = nowNanos);
+      }
+      hasAdvanced = false;
+    }
+  }
+}

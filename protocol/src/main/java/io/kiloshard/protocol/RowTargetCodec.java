@@ -1,0 +1,49 @@
+package io.kiloshard.protocol;
+
+import static io.kiloshard.protocol.ValueCodec.mapList;
+
+import io.kiloshard.core.shard.RowTarget;
+import io.kiloshard.protocol.wire.Values;
+
+/** Converts a {@link RowTarget}. */
+final class RowTargetCodec {
+  private RowTargetCodec() {}
+
+  static Values.RowTarget encodeTarget(RowTarget target) {
+    var builder =
+        Values.RowTarget.newBuilder()
+            .setTable(ValueCodec.encodeTableName(target.table()))
+            .setIndexName(target.indexName());
+    for (RowTarget.KeyOperand key : target.keyValues()) {
+      builder
+          .addKeyValuesBuilder()
+          .setColumnTypeOid(key.columnTypeOid())
+          .setValue(encodeOperand(key.value()));
+    }
+    return builder.build();
+  }
+
+  static RowTarget decodeTarget(Values.RowTarget target) {
+    return new RowTarget(
+        ValueCodec.decodeTableName(target.getTable()),
+        target.getIndexName(),
+        mapList(
+            target.getKeyValuesList(),
+            key ->
+                new RowTarget.KeyOperand(key.getColumnTypeOid(), decodeOperand(key.getValue()))));
+  }
+
+  private static Values.RowTarget.Operand encodeOperand(RowTarget.Operand operand) {
+    var builder = Values.RowTarget.Operand.newBuilder();
+    return switch (operand) {
+      case RowTarget.Constant(String text) -> builder.setConstant(text).build();
+      case RowTarget.Parameter(int index) -> builder.setParameterIndex(index).build();
+    };
+  }
+
+  private static RowTarget.Operand decodeOperand(Values.RowTarget.Operand operand) {
+    return operand.hasConstant()
+        ? new RowTarget.Constant(operand.getConstant())
+        : new RowTarget.Parameter(operand.getParameterIndex());
+  }
+}
