@@ -50,6 +50,7 @@ final class StatementRequestCodec {
         .setKeyHash(call.keyHash())
         .setIsWholeStatement(call.isWholeStatement())
         .setRowLimit(call.rowLimit())
+        .setRepetitionCount(call.executionCount() - 1)
         .setHasCopyData(call.copyData() != null)
         .build();
   }
@@ -65,7 +66,8 @@ final class StatementRequestCodec {
                 : null,
             execute.getRowLimit(),
             execute.getKeyHash(),
-            execute.getIsWholeStatement());
+            execute.getIsWholeStatement(),
+            execute.getRepetitionCount() + 1);
     return new Execute(
         shardId,
         call,

@@ -14,6 +14,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** One statement of an exchange with a backend, and the result that it collects. */
@@ -62,6 +63,14 @@ public final class Command {
   /** Creates one of the agent's own statements. */
   public static ShardStatement createStatement(String sql) {
     return ShardStatement.of(Access.TRANSACTION_CONTROL, sql);
+  }
+
+  /** Returns a command that prepares the same statement in the same way. */
+  public Command copyWithParameters(UnaryOperator<Parameters> mapper) {
+    var copy = new Command(statement, mapper.apply(parameters));
+    copy.parseSettings = parseSettings;
+    copy.unnamed = unnamed;
+    return copy;
   }
 
   public Command withUnnamedStatement() {

@@ -69,7 +69,8 @@ record ObservedWrite(
     }
     if (!scope.returnsRows()
         && completed.rows().rowCount() >= WriteScope.MAX_LISTED_ROWS
-        && !completed.commandTag().endsWith(" " + WriteScope.MAX_LISTED_ROWS)) {
+        && (request.call().executionCount() > 1
+            || !completed.commandTag().endsWith(" " + WriteScope.MAX_LISTED_ROWS))) {
       extractTables(sink);
       return replaceRows(completed, RowBatch.EMPTY);
     }

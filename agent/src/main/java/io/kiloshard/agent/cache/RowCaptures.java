@@ -96,7 +96,7 @@ final class RowCaptures {
       formats[index] = format.resultFormats().get(index - ownFormats.length);
     }
     return new CapturingWrite(
-        new ShardCall(statement.get(), call.parameters().withResultFormats(formats)), format);
+        call.withStatement(statement.get(), call.parameters().withResultFormats(formats)), format);
   }
 
   /** Returns false, and stops capturing, if the row is too large to be worth returning. */

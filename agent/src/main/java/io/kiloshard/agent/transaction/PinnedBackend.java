@@ -262,6 +262,12 @@ final class PinnedBackend {
       commands.add(SettingCommands.setForTransaction(PARALLEL_WORKERS, "0"));
     }
     statement.appendStartTimes(commands);
+    if (statement.request.call().executionCount() > 1) {
+      var executions = Executions.splitCommand(statement.request.call(), command);
+      commands.addAll(executions.commands());
+      return runCancellable(current.backend(), statement, commands)
+          .thenApply(outcome -> executions.createReply(findError(statement, outcome)));
+    }
     commands.add(command);
     boolean autocommit = statement.request.transaction() == null;
     if (!autocommit && !statement.describeOnly) {

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *     hash with seed 0, and in a child table the parent's ID
  * @param isWholeStatement whether this is the only call that touches user tables for its client
  *     statement
+ * @param executionCount above 1 only for a {@link RepeatedCalls repeated call}
  */
 public record ShardCall(
     ShardStatement statement,
@@ -20,7 +21,8 @@ public record ShardCall(
     byte @Nullable [] copyData,
     int rowLimit,
     long keyHash,
-    boolean isWholeStatement) {
+    boolean isWholeStatement,
+    int executionCount) {
   public static final long ANY_KEY = -1;
 
   /** A row limit with which a query takes its snapshot, but neither reads nor locks a row yet. */
@@ -32,16 +34,21 @@ public record ShardCall(
 
   public ShardCall(
       ShardStatement statement, Parameters parameters, byte @Nullable [] copyData, int rowLimit) {
-    this(statement, parameters, copyData, rowLimit, ANY_KEY, false);
+    this(statement, parameters, copyData, rowLimit, ANY_KEY, false, 1);
   }
 
   public ShardCall withRouting(long newKeyHash, boolean isOnlyCall) {
-    return new ShardCall(statement, parameters, copyData, rowLimit, newKeyHash, isOnlyCall);
+    return new ShardCall(
+        statement, parameters, copyData, rowLimit, newKeyHash, isOnlyCall, executionCount);
   }
 
   public ShardCall withEffects(Effects effects) {
+    return withStatement(statement.withEffects(effects), parameters);
+  }
+
+  public ShardCall withStatement(ShardStatement newStatement, Parameters newParameters) {
     return new ShardCall(
-        statement.withEffects(effects), parameters, copyData, rowLimit, keyHash, isWholeStatement);
+        newStatement, newParameters, copyData, rowLimit, keyHash, isWholeStatement, executionCount);
   }
 
   /** Creates a call with text arguments of inferred types, text results and no bucket filter. */
@@ -60,7 +67,7 @@ public record ShardCall(
             statement.access(),
             scope,
             statement.effects());
-    return new ShardCall(scoped, parameters, copyData, rowLimit, keyHash, isWholeStatement);
+    return withStatement(scoped, parameters);
   }
 
   /** Returns this call with a portal that evaluates only the rows that are requested from it. */
@@ -71,6 +78,7 @@ public record ShardCall(
         copyData,
         rowCount == 0 ? NO_ROWS : Math.clamp(rowCount, 1, Integer.MAX_VALUE),
         keyHash,
-        isWholeStatement);
+        isWholeStatement,
+        executionCount);
   }
 }

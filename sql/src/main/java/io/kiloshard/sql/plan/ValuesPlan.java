@@ -10,13 +10,15 @@ import org.jspecify.annotations.Nullable;
  * parameters are followed by one for each generated ID, then by one for each evaluated cell.
  *
  * @param evaluatedCells the expressions to evaluate before the rows can be routed
+ * @param updatesOnConflict whether it has ON CONFLICT DO UPDATE
  */
 public record ValuesPlan(
     SqlTemplate prefix,
     List<Row> rows,
     SqlTemplate suffix,
     int generatedIdCount,
-    List<SqlTemplate> evaluatedCells) {
+    List<SqlTemplate> evaluatedCells,
+    boolean updatesOnConflict) {
   /**
    * One row.
    *

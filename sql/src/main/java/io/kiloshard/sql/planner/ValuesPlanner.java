@@ -73,7 +73,8 @@ public final class ValuesPlanner {
         plannedRows,
         suffix,
         generatedIdCount,
-        evaluatedCells);
+        evaluatedCells,
+        !insert.getAssignments().isEmpty());
   }
 
   private ValuesPlan.Row planRow(ValuesRow row) {
