@@ -29,10 +29,10 @@ public final class InternalObjects {
       "('kiloshard', '" + GlobalUniqueKey.CLAIM_SCHEMA + "')";
   private static final String RELATION_PATTERN = "'^kiloshard_(index|build)_'";
   private static final String SCHEMA_OIDS =
-      "(SELECT oid FROM pg_catalog.pg_namespace %s WHERE nspname IN %s)"
+      "(SELECT %1$s.oid FROM pg_catalog.pg_namespace %1$s WHERE %1$s.nspname IN %2$s)"
           .formatted(MARKER, SCHEMA_NAMES);
   private static final String RELATION_OIDS =
-      "(SELECT oid FROM pg_catalog.pg_class %s WHERE relnamespace IN %s OR relname ~ %s)"
+      "(SELECT %1$s.oid FROM pg_catalog.pg_class %1$s WHERE %1$s.relnamespace IN %2$s OR %1$s.relname ~ %3$s)"
           .formatted(MARKER, SCHEMA_OIDS, RELATION_PATTERN);
 
   /**

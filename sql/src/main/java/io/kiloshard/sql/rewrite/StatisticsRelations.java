@@ -1,6 +1,7 @@
 package io.kiloshard.sql.rewrite;
 
 import io.kiloshard.sql.analysis.Analysis;
+import io.kiloshard.sql.analysis.Block;
 import io.kiloshard.sql.analysis.ServerState;
 import io.kiloshard.sql.analysis.Source;
 import io.kiloshard.sql.analysis.SourceColumn;
@@ -46,11 +47,7 @@ public final class StatisticsRelations {
   private void rewriteSource(Source source) {
     String name = source.getSystemRelationName();
     if (name.equals("pg_class") || name.equals("pg_database")) {
-      for (SourceColumn column : source.getBlock().getReferences().values()) {
-        if (column.getSource() == null && FREEZE_COLUMNS.contains(column.getName())) {
-          throw ServerState.createError("column " + column.getName());
-        }
-      }
+      checkFreezeColumns(source.getBlock());
     }
     if (ServerState.SUMMED_VIEWS.matcher(name).matches()
         || (name.equals("pg_class") && source.isReadAsWhole())) {
@@ -84,5 +81,23 @@ public final class StatisticsRelations {
           "kiloshard.%s($%d, %s.oid)"
               .formatted(column.getName(), parameterNumber, source.getQualifier()));
     }
+  }
+
+  /**
+   * pg_dump lists the home shard's values, but an age computed from them would hide other shards.
+   */
+  private void checkFreezeColumns(Block block) {
+    List<Span> outputSpans =
+        analysis.root().getItems().stream().map(item -> item.expression().span()).toList();
+    block
+        .getReferences()
+        .forEach(
+            (span, column) -> {
+              if (column.getSource() == null
+                  && FREEZE_COLUMNS.contains(column.getName())
+                  && !outputSpans.contains(span)) {
+                throw ServerState.createError("an expression over column " + column.getName());
+              }
+            });
   }
 }
