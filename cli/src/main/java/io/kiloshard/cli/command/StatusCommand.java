@@ -15,6 +15,7 @@ import io.kiloshard.core.config.Role;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.json.Json;
 import io.kiloshard.core.rpc.Empty;
+import io.kiloshard.proxy.frontend.ScatteredStatement;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -61,19 +62,25 @@ final class StatusCommand implements Callable<Integer> {
     LocalCluster cluster = options.openCluster();
     CompletableFuture<List<NodeStatus>> nodes =
         CompletableFuture.supplyAsync(() -> probeNodes(cluster));
+    CompletableFuture<List<ScatteredStatement>> scattered =
+        CompletableFuture.supplyAsync(() -> ScatterReport.fetchStatements(cluster.getConfig()));
     ClusterStatus status = fetchStatus(cluster.getConfig());
     BackupState backup =
         status.shards().isEmpty() ? BackupState.NONE : fetchBackupState(cluster.getConfig());
     List<String> urls = cluster.getConfig().formatProxyUrls();
     if (json) {
       ObjectNode root = Json.MAPPER.valueToTree(status);
-      root.putPOJO("backup", backup).putPOJO("urls", urls).putPOJO("nodes", nodes.join());
+      root.putPOJO("backup", backup)
+          .putPOJO("urls", urls)
+          .putPOJO("nodes", nodes.join())
+          .putPOJO("scattered_statements", scattered.join());
       options
           .getOutput()
           .println(Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(root));
     } else {
       printNodes(nodes.join());
       printClusterStatus(status);
+      ScatterReport.printStatements(options.getOutput(), scattered.join());
       printBackupState(backup);
       urls.forEach(options.getOutput()::println);
     }

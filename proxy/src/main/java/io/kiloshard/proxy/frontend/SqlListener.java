@@ -38,13 +38,14 @@ public final class SqlListener {
     var connections =
         new ConnectionRegistry(
             config.getNodeIndex(node.name()), config.getInt(Setting.PROXY_MAX_CONNECTIONS));
+    var metrics = new StatementMetrics(registry, config.getLong(Setting.SLOW_QUERY_MILLIS));
     context =
         new ListenerContext(
             config.tls().createFrontendContext(),
             new Credentials(config),
             connections,
             new CancelRouter(config, connections, controlClient, methods),
-            new StatementMetrics(registry, config.getLong(Setting.SLOW_QUERY_MILLIS)),
+            metrics,
             new MessageBudget(
                 config.getInt(Setting.MAX_MESSAGE_BYTES), Runtime.getRuntime().maxMemory()),
             new SpoolFile.Storage(
@@ -58,6 +59,8 @@ public final class SqlListener {
         SessionActivity.INTERRUPT_METHOD,
         SessionActivity.Interruption.class,
         connections::interruptSession);
+    methods.registerMethod(
+        ScatteredStatement.LIST_METHOD, Empty.class, _ -> metrics.scatterProfiler.listStatements());
     var initializer =
         new ChannelInitializer<Channel>() {
           @Override
