@@ -5,6 +5,7 @@ import static io.kiloshard.cli.command.ClusterOptions.checkRange;
 import io.kiloshard.cli.local.LocalCluster;
 import io.kiloshard.cli.local.LocalTopology;
 import io.kiloshard.cli.local.NodeProbe;
+import io.kiloshard.cli.local.UnservedShardException;
 import io.kiloshard.cli.node.HostResources;
 import io.kiloshard.controller.backup.RestoredState;
 import io.kiloshard.controller.status.ClusterStatus;
@@ -197,8 +198,14 @@ final class UpCommand implements Callable<Integer> {
                 wasDown ? cluster::stopCluster : () -> cluster.stopNodes(stoppedNodes));
         var progress = new ProgressBar(options.getProgressOutput(), "Starting")) {
       cluster.startNodes(nodes);
-      cluster.waitUntilReady(
-          nodes, readyCount -> progress.updateProgress(readyCount, nodes.size(), "nodes ready"));
+      try {
+        cluster.waitUntilReady(
+            nodes, readyCount -> progress.updateProgress(readyCount, nodes.size(), "nodes ready"));
+      } catch (UnservedShardException e) {
+        // The other shards serve, and a repair needs the running nodes.
+        rollback.cancel();
+        throw new IOException("the cluster runs, but not all shards serve: " + e.getMessage(), e);
+      }
       rollback.cancel();
     }
   }

@@ -25,6 +25,7 @@ public final class LocalCluster {
   /** Start-up fails when no further node becomes ready for this long. */
   private static final Duration PROGRESS_TIMEOUT = Duration.ofMinutes(3);
 
+  private static final Duration STALE_CHECK_INTERVAL = Duration.ofSeconds(5);
   private static final int MAX_START_FAILURES = 3;
 
   /** Each role stops before the roles that it calls. */
@@ -113,15 +114,42 @@ public final class LocalCluster {
    */
   public void waitUntilReady(List<NodeConfig> nodes, IntConsumer progressListener)
       throws IOException, InterruptedException {
-    List<NodeConfig> unreadyNodes = waitForNodes(nodes, PROGRESS_TIMEOUT, progressListener);
-    if (!unreadyNodes.isEmpty()) {
-      throw createStartError(
-          unreadyNodes.getLast().name(),
-          "nodes %s are not ready after %d s"
-              .formatted(
-                  unreadyNodes.stream().map(NodeConfig::name).toList(),
-                  PROGRESS_TIMEOUT.toSeconds()));
+    List<NodeConfig> unreadyNodes = nodes;
+    for (long waitedSeconds = 0; waitedSeconds < PROGRESS_TIMEOUT.toSeconds(); ) {
+      int readyCount = nodes.size() - unreadyNodes.size();
+      List<NodeConfig> remainingNodes =
+          waitForNodes(
+              unreadyNodes,
+              STALE_CHECK_INTERVAL,
+              count -> progressListener.accept(readyCount + count));
+      if (remainingNodes.isEmpty()) {
+        return;
+      }
+      waitedSeconds =
+          STALE_CHECK_INTERVAL.toSeconds()
+              + (remainingNodes.equals(unreadyNodes) ? waitedSeconds : 0);
+      unreadyNodes = remainingNodes;
+      if (unreadyNodes.stream().allMatch(this::refusesStaleDisk)) {
+        break;
+      }
     }
+    String message =
+        describeFailure(
+            unreadyNodes.getLast().name(),
+            "nodes %s are not ready"
+                .formatted(unreadyNodes.stream().map(NodeConfig::name).toList()));
+    throw unreadyNodes.stream().allMatch(node -> node.role() == Role.AGENT)
+        ? new UnservedShardException(message)
+        : new IOException(message);
+  }
+
+  /** Only an operator can end that state, unless a standby replaces the disk. */
+  private boolean refusesStaleDisk(NodeConfig agent) {
+    List<NodeConfig> shards = config.getNodes(Role.SHARD);
+    return shards.stream()
+        .filter(shard -> agent.name().equals(shard.agent()) && shard.standbyOf() == null)
+        .filter(shard -> shards.stream().noneMatch(other -> shard.name().equals(other.standbyOf())))
+        .anyMatch(shard -> NodeProbe.hasStaleDisk(config, shard));
   }
 
   /** Returns the nodes that are still unready when none has become ready for {@code timeout}. */
@@ -203,19 +231,19 @@ public final class LocalCluster {
 
   private void checkStartFailures(List<NodeConfig> nodes) throws IOException {
     if (runDirectory.findProcess(Supervisor.PROCESS_NAME).isEmpty()) {
-      throw createStartError(Supervisor.PROCESS_NAME, "the supervisor exited");
+      throw new IOException(describeFailure(Supervisor.PROCESS_NAME, "the supervisor exited"));
     }
     for (NodeConfig node : nodes) {
       if (runDirectory.getFailureCount(node.name()) >= MAX_START_FAILURES) {
-        throw createStartError(node.name(), "node " + node.name() + " failed to start");
+        throw new IOException(
+            describeFailure(node.name(), "node " + node.name() + " failed to start"));
       }
     }
   }
 
-  private IOException createStartError(String name, String message) throws IOException {
-    return new IOException(
-        "%s. End of %s:%n%s"
-            .formatted(message, runDirectory.getLogFile(name), runDirectory.readLogTail(name)));
+  private String describeFailure(String name, String message) throws IOException {
+    return "%s. End of %s:%n%s"
+        .formatted(message, runDirectory.getLogFile(name), runDirectory.readLogTail(name));
   }
 
   private static void stopProcesses(Map<ProcessIdentity, String> signals)

@@ -15,7 +15,9 @@ import java.net.ServerSocket;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.security.GeneralSecurityException;
+import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Gatherers;
@@ -56,6 +58,18 @@ public final class NodeProbe {
                 node -> Optional.of(node).filter(_ -> !isReady(config, node))))
         .flatMap(Optional::stream)
         .toList();
+  }
+
+  /** Returns whether an agent has recorded that the disk of {@code shard} lacks commits. */
+  static boolean hasStaleDisk(ClusterConfig config, NodeConfig shard) {
+    try (Connection connection =
+            SuperuserConnections.openConnection(
+                config, new Address(shard.host(), shard.port()), TIMEOUT_SECONDS);
+        Statement statement = connection.createStatement()) {
+      return statement.executeQuery("SELECT FROM kiloshard.shard WHERE stale").next();
+    } catch (SQLException uninitialized) {
+      return false;
+    }
   }
 
   /** Returns whether {@code host} resolves to an address of this machine. */

@@ -10,6 +10,7 @@ import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.file.DurableFiles;
 import io.kiloshard.core.testing.Polling;
 import io.kiloshard.metadata.MetadataStore;
+import io.kiloshard.tests.harness.CommandResult;
 import io.kiloshard.tests.harness.TestCluster;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -90,6 +91,9 @@ class HostCrashTest {
       assertSqlState(SqlState.UNAVAILABLE, connection, BALANCE + ACCOUNT_IDS[oldShardId]);
       assertThat(queryString(shard, "SELECT stale FROM kiloshard.shard")).isEqualTo("t");
     }
+    if (oldShardId == 1) {
+      assertRestartKeepsOtherShardServing(oldNode);
+    }
 
     OldDisks.restoreDisk(cluster, oldNode, currentCopy);
     if (isWitnessLate) {
@@ -106,6 +110,15 @@ class HostCrashTest {
     try (Connection connection = cluster.openConnection()) {
       assertThat(queryLong(connection, "SELECT sum(balance) FROM accounts")).isEqualTo(2000);
     }
+  }
+
+  private static void assertRestartKeepsOtherShardServing(String oldNode) {
+    cluster.runCommand("down");
+    CommandResult result = cluster.tryCommand("up");
+    assertThat(result.exitCode()).isOne();
+    assertThat(result.errorOutput())
+        .contains("the cluster runs", oldNode + " lacks acknowledged commits");
+    assertThat(tryReadBalance(0)).isTrue();
   }
 
   private static boolean tryReadBalance(int shardId) {
