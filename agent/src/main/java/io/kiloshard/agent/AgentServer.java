@@ -32,6 +32,7 @@ import io.kiloshard.metadata.MetadataStore;
 import io.netty.channel.EventLoopGroup;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** An agent process. It serves the shards whose primary the routing table assigns to it. */
 public final class AgentServer implements AutoCloseable {
@@ -43,6 +44,7 @@ public final class AgentServer implements AutoCloseable {
   private final SharedPageService sharedPages;
   private final ChangePublisher publisher;
   private final List<Runnable> closeActions = new ArrayList<>();
+  private @Nullable RpcServer server;
 
   private AgentServer(ClusterConfig config, String nodeName) {
     metrics = MetricsServer.start(config, nodeName);
@@ -82,6 +84,9 @@ public final class AgentServer implements AutoCloseable {
   public void drainAndClose() throws InterruptedException {
     try {
       var _ = new Drain(context.listShards()).waitUntilIdle();
+      if (server != null) {
+        server.drainConnections();
+      }
     } finally {
       close();
     }
@@ -130,7 +135,7 @@ public final class AgentServer implements AutoCloseable {
 
   private void startServing() {
     NodeConfig node = context.getConfig().getNode(context.getName());
-    RpcServer server =
+    server =
         RpcServer.start(
             group,
             node.getListenAddress(node.rpcPort()),

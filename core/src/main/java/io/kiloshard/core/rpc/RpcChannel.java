@@ -31,6 +31,10 @@ final class RpcChannel extends ByteToMessageDecoder {
   static final byte CONTROL = -5;
   static final byte FRAGMENT = -6;
   static final byte FRAGMENT_ACK = -7;
+
+  /** Asks the client to send no further call, and to close once it has all replies. */
+  static final byte GO_AWAY = -8;
+
   static final int MAX_PAYLOAD_BYTES = 256 << 20;
 
   private static final Logger LOG = LoggerFactory.getLogger(RpcChannel.class);
@@ -139,6 +143,14 @@ final class RpcChannel extends ByteToMessageDecoder {
 
   void flush() {
     writer.flush();
+  }
+
+  void sendGoAway() {
+    if (handshake == null) {
+      writeFrame(GO_AWAY, 0, _ -> {});
+    } else {
+      close("the server is stopping");
+    }
   }
 
   void close(String reason) {

@@ -36,6 +36,7 @@ public final class RpcConnection {
   private final Map<Integer, PendingCall<?>> pendingCalls = new HashMap<>();
   private String closeReason = "connection closed";
   private int lastRequestId;
+  private boolean isPeerStopping;
   private BiConsumer<Byte, ByteBuf> notificationHandler = (_, _) -> {};
 
   private RpcConnection(
@@ -118,7 +119,7 @@ public final class RpcConnection {
 
   private <T extends @Nullable Object> CompletableFuture<T> startCall(
       Function<ByteBuf, T> decoder, IntConsumer sender) {
-    if (!isOpen()) {
+    if (!isOpen() || isPeerStopping) {
       return CompletableFuture.failedFuture(createUnreachableError(peerName, closeReason));
     }
     int requestId = allocateRequestId();
@@ -227,13 +228,19 @@ public final class RpcConnection {
 
     @Override
     public void handleFrame(byte type, int requestId, ByteBuf payload) {
-      if (requestId == 0) {
+      if (type == RpcChannel.GO_AWAY) {
+        isPeerStopping = true;
+        closeReason = "the peer is stopping";
+      } else if (requestId == 0) {
         notificationHandler.accept(type, payload);
-        return;
+      } else {
+        PendingCall<?> call = pendingCalls.remove(requestId);
+        if (call != null) {
+          call.decodeReply(type, payload);
+        }
       }
-      PendingCall<?> call = pendingCalls.remove(requestId);
-      if (call != null) {
-        call.decodeReply(type, payload);
+      if (isPeerStopping && pendingCalls.isEmpty()) {
+        channel.close(closeReason);
       }
     }
 

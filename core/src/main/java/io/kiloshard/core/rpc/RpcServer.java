@@ -102,6 +102,28 @@ public final class RpcServer implements AutoCloseable {
     return address;
   }
 
+  /**
+   * Lets each client close its connection when it has no call in flight, whose outcome would
+   * otherwise be unknown.
+   */
+  public void drainConnections() {
+    var closed = channels.newCloseFuture();
+    for (Channel socket : channels) {
+      socket
+          .eventLoop()
+          .execute(
+              () -> {
+                RpcChannel channel = socket.pipeline().get(RpcChannel.class);
+                if (channel == null) {
+                  socket.close();
+                } else {
+                  channel.sendGoAway();
+                }
+              });
+    }
+    closed.awaitUninterruptibly(2, TimeUnit.SECONDS);
+  }
+
   @Override
   public void close() {
     channels.close().awaitUninterruptibly(2, TimeUnit.SECONDS);

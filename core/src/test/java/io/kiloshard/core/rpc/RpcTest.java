@@ -44,14 +44,14 @@ class RpcTest {
   private final CompletableFuture<Void> unblocked = new CompletableFuture<>();
   private final CompletableFuture<Byte> firstRequestType = new CompletableFuture<>();
   private final AtomicInteger requestCount = new AtomicInteger();
-  private final InetSocketAddress address =
+  private final RpcServer server =
       RpcServer.start(
-              serverGroup,
-              new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-              SECURITY,
-              methods,
-              this::createHandler)
-          .getAddress();
+          serverGroup,
+          new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+          SECURITY,
+          methods,
+          this::createHandler);
+  private final InetSocketAddress address = server.getAddress();
 
   @AfterEach
   void stopEventLoops() {
@@ -73,6 +73,29 @@ class RpcTest {
     RpcConnection connection = RpcConnection.connect(loop, address, SECURITY).join();
     assertThat(getFailure(sendRequest(connection, BLOCK_EVENT_LOOP, 0)).wasSent()).isTrue();
     assertThat(getFailure(sendRequest(connection, ECHO_LENGTH, 0)).wasSent()).isFalse();
+  }
+
+  @Test
+  void drainingServerLeavesNoCallWithUnknownOutcome() {
+    RpcConnection connection = RpcConnection.connect(loop, address, SECURITY).join();
+    var drained =
+        CompletableFuture.runAsync(
+            () -> {
+              server.drainConnections();
+              server.close();
+            });
+    var calls = new ArrayList<CompletableFuture<?>>();
+    while (!drained.isDone() && calls.size() < 20_000) {
+      calls.add(sendRequest(connection, ECHO_LENGTH, 100));
+    }
+    drained.join();
+    calls.add(sendRequest(connection, ECHO_LENGTH, 100));
+    assertThat(getFailure(calls.getLast()).wasSent()).isFalse();
+    for (CompletableFuture<?> call : calls) {
+      if (call.handle((_, failure) -> failure != null).join()) {
+        assertThat(getFailure(call).wasSent()).isFalse();
+      }
+    }
   }
 
   @Test
