@@ -23,7 +23,9 @@ point passed the flag before the second round began, so everything that had fini
 Triggers make the two writes without a mark wait too: changes of ownership, and the deletion of decision rows. Prepared
 transactions may span the point, and the agents resolve them as after a crash.
 
-The flag is an unlogged sequence: setting it needs no flush, and it is visible under any snapshot. Two other forms were
+The flag is a sequence, set with an asynchronous commit: that needs no flush, and it is visible under any snapshot. It was first an unlogged
+one. On PostgreSQL 15.18, a standby that was promoted soon after the sequence's creation then failed every commit with `bad magic number in
+sequence`. A logged flag is set in every restored cluster instead, so a starting agent clears it. Two other forms were
 dropped on paper. An advisory lock shares its key space with clients, and a wait for it fails under a client's
 `lock_timeout`. A deadline in the flag would block commits for as long as the clock had stepped back. Instead, a commit
 that has polled 250 times clears the flag, and a point counts only if the flag still has the controller's value after it.

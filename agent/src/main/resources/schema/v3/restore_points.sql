@@ -1,5 +1,6 @@
 -- Not 0 while commits wait for a restore point. See functions/restore_points.sql.
-CREATE UNLOGGED SEQUENCE kiloshard.commit_pause MINVALUE 0;
+-- It is logged, because an unlogged sequence can be unreadable on a promoted standby.
+CREATE SEQUENCE kiloshard.commit_pause MINVALUE 0;
 
 -- These writes depend on another shard's commit, and have no commit mark of their own.
 CREATE FUNCTION kiloshard.pause_write() RETURNS trigger LANGUAGE plpgsql AS $$

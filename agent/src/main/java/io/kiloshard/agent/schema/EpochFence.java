@@ -54,6 +54,8 @@ public final class EpochFence {
       Thread.sleep(POLL_INTERVAL_MILLIS);
     }
     Queries.execute(connection, MARK_FENCED, epoch);
+    // A restored or promoted server can have the pause of a restore point.
+    Queries.execute(connection, "SELECT setval(to_regclass('kiloshard.commit_pause'), 0)");
     return epoch;
   }
 

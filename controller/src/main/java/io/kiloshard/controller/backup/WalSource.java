@@ -75,7 +75,10 @@ final class WalSource implements AutoCloseable {
 
   /** Makes commits wait for {@link #createRestorePoint}. */
   void pauseCommits(long pauseId) throws SQLException {
-    execute("SELECT setval('kiloshard.commit_pause', ?)", pauseId);
+    // The flag need not be durable, and commits would wait during its flush.
+    execute(
+        "SELECT set_config('synchronous_commit', 'off', true), setval('kiloshard.commit_pause', ?)",
+        pauseId);
   }
 
   /** Resumes commits, and returns the end of the point's record. */
