@@ -278,11 +278,12 @@ final class CatalogBuilder {
           attribute, root.findColumn(attribute.column().name()).orElseThrow());
     }
     Relation.Attribute old = previous == null ? null : previous.findAttribute(attribute.number());
+    // After DDL that bypassed the proxies, the catalog can lack a column of the shard.
     return SequenceRules.defineColumn(
         attribute,
         previous == null || old == null
             ? null
-            : old.withColumn(previous.table().findColumn(old.column().name()).orElseThrow()),
+            : previous.table().findColumn(old.column().name()).map(old::withColumn).orElse(null),
         hasRestart);
   }
 
