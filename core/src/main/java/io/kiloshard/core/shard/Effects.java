@@ -43,6 +43,8 @@ public record Effects(
     SCANS_ROWS,
     /** Is LOCK TABLE, which takes no snapshot. */
     LOCKS_TABLES,
+    /** Takes an ACCESS EXCLUSIVE lock, for which PostgreSQL assigns a transaction ID. */
+    LOCKS_EXCLUSIVELY,
     /** Is a client's statement, whose plan depends on the definitions of its tables. */
     PLANNED
   }

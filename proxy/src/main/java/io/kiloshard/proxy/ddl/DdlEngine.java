@@ -69,7 +69,7 @@ public final class DdlEngine {
         requireAutocommit(context, "DROP INDEX CONCURRENTLY");
         yield executeStatement(context, drop);
       }
-      case DdlStatement.Lock(String sql) -> lockTables(context, sql);
+      case DdlStatement.Lock lock -> lockTables(context, lock);
       case DdlStatement.Maintenance maintenance -> runMaintenance(context, maintenance);
       case DdlStatement.GlobalIndex index -> createGlobalIndex(context, index);
       case DdlStatement.Reindex(String sql, List<String> indexName) ->
@@ -153,15 +153,20 @@ public final class DdlEngine {
         .runAtomically(transaction -> body.apply(new CatalogAccess(transaction)));
   }
 
-  private static CompletableFuture<Result> lockTables(QueryContext context, String sql) {
+  private static CompletableFuture<Result> lockTables(
+      QueryContext context, DdlStatement.Lock lock) {
     if (!context.isInTransactionBlock()) {
       throw new SqlException(
           SqlState.NO_ACTIVE_TRANSACTION, "LOCK TABLE can only be used in transaction blocks");
     }
+    Effects effects = Effects.UNKNOWN.withFlags(Effects.Flag.LOCKS_TABLES);
     ShardCall call =
-        ShardCall.ofText(Access.WRITE, sql)
+        ShardCall.ofText(Access.WRITE, lock.sql())
             .withWriteScope(WriteScope.EMPTY)
-            .withEffects(Effects.UNKNOWN.withFlags(Effects.Flag.LOCKS_TABLES));
+            .withEffects(
+                lock.isAccessExclusive()
+                    ? effects.withFlags(Effects.Flag.LOCKS_EXCLUSIVELY)
+                    : effects);
     return context
         .getGateway()
         .runAtomically(

@@ -68,6 +68,9 @@ final class TransactionSnapshot {
             "a schema change is not supported at isolation level repeatable read",
             "Use READ COMMITTED.");
       }
+      if (!isTaken && statement.effects().hasFlag(Effects.Flag.LOCKS_EXCLUSIVELY)) {
+        return admitExclusiveLock(shardId);
+      }
       if (!isTaken && precedesSnapshot(statement, hasSavepoints)) {
         return CompletableFuture.allOf();
       }
@@ -96,6 +99,17 @@ final class TransactionSnapshot {
       recordUse(shardCount > 1);
     }
     isReleased = true;
+  }
+
+  /** PostgreSQL imports no snapshot into a transaction that has an ID. */
+  private CompletableFuture<?> admitExclusiveLock(int shardId) {
+    if (client.getView().getCatalog().shardIds().size() > 1) {
+      throw SqlException.unsupported(
+          "at isolation level repeatable read, an ACCESS EXCLUSIVE lock cannot precede the first query",
+          "Use LOCK TABLE ... IN EXCLUSIVE MODE, or a weaker mode.");
+    }
+    localShardId = shardId;
+    return CompletableFuture.allOf();
   }
 
   /** A LOCK takes no snapshot, but PostgreSQL imports one only outside a subtransaction. */

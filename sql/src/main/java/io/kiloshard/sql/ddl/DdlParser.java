@@ -52,6 +52,14 @@ public final class DdlParser {
     return new DdlParser(sql).parseStatement();
   }
 
+  private DdlStatement parseLock(String lockSql) {
+    while (!cursor.isAtEnd() && !cursor.isAt("in")) {
+      cursor.next();
+    }
+    return new DdlStatement.Lock(
+        lockSql, cursor.isAtEnd() || cursor.isAt("in", "access", "exclusive"));
+  }
+
   private DdlStatement parseStatement() {
     String command = cursor.next().value().toUpperCase(Locale.ROOT);
     StatementRules.checkStatement(sql);
@@ -61,7 +69,7 @@ public final class DdlParser {
       case "DO" -> DoBlockParser.parseBlock(cursor);
       case "DROP" -> parseDrop();
       case "TRUNCATE" -> new DdlStatement.Truncate(sql);
-      case "LOCK" -> new DdlStatement.Lock(command + sql.substring(cursor.getPreviousEnd()));
+      case "LOCK" -> parseLock(command + sql.substring(cursor.getPreviousEnd()));
       case "REINDEX" -> parseReindex();
       case "VACUUM" -> new DdlStatement.Maintenance(sql, command);
       case "ANALYZE", "ANALYSE" -> new DdlStatement.Maintenance(sql, "ANALYZE");

@@ -44,7 +44,7 @@ public sealed interface DdlStatement {
   record ConcurrentDrop(SchemaChange drop) implements DdlStatement {}
 
   /** Takes table locks on every shard. */
-  record Lock(String sql) implements DdlStatement {}
+  record Lock(String sql, boolean isAccessExclusive) implements DdlStatement {}
 
   /** Runs on every shard, outside a transaction. */
   record Maintenance(String sql, String command) implements DdlStatement {}

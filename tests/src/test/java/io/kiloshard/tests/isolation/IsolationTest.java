@@ -222,7 +222,8 @@ class IsolationTest {
       strings = {
         "SELECT 1",
         "SAVEPOINT first; SELECT 1",
-        "LOCK savings; SELECT count(*) FROM savings"
+        "LOCK savings IN EXCLUSIVE MODE; SELECT count(*) FROM savings",
+        "SELECT 1; LOCK savings"
       })
   void repeatableReadTakesSnapshotAtFirstQuery(String start) throws SQLException {
     try (Connection reader = bank.openConnection(0);
@@ -232,6 +233,18 @@ class IsolationTest {
       assertThat(queryLong(reader, SELECT_TOTAL)).isZero();
       executeSql(reader, formatUpdate("accounts", bank.getKey(0), 1));
       assertSqlState("40001", reader, formatUpdate("accounts", bank.getKey(1), 1));
+    }
+  }
+
+  @Test
+  void repeatableReadSeesCommitsBetweenLockAndFirstQuery() throws SQLException {
+    try (Connection reader = bank.openConnection(0);
+        Connection writer = bank.openConnection(1)) {
+      executeSql(reader, BEGIN_REPEATABLE_READ, "LOCK savings IN SHARE MODE");
+      executeSql(writer, formatUpdate("accounts", bank.getKey(1), 5));
+      assertThat(queryLong(reader, SELECT_TOTAL)).isEqualTo(5);
+      executeSql(reader, "ROLLBACK", BEGIN_REPEATABLE_READ);
+      assertSqlState("0A000", reader, "LOCK savings");
     }
   }
 
