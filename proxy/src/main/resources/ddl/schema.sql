@@ -4,10 +4,44 @@ WITH RECURSIVE user_check AS MATERIALIZED (
   SELECT conname, conrelid, contypid, conbin, pg_get_constraintdef(oid) AS definition
     FROM pg_catalog.pg_constraint
    WHERE oid >= 16384 AND contype = 'c' AND connamespace <> 'kiloshard'::regnamespace
+), user_trigger AS (
+  SELECT * FROM pg_catalog.pg_trigger
+   WHERE NOT tgisinternal AND tgenabled <> 'D' AND NOT starts_with(tgname, 'kiloshard_index_')
+), routine AS MATERIALIZED (
+  SELECT p.oid::int8, proname AS name, lanname = 'plpgsql' AS is_plpgsql,
+         prorettype = 'pg_catalog.trigger'::regtype AS is_trigger, proretset AS returns_set,
+         prokind = 'a' AS is_aggregate,
+         EXISTS (SELECT FROM pg_catalog.pg_type
+                  WHERE oid = proargtypes[0] AND typtype IN ('c', 'd', 'p')) AS accepts_row,
+         -- An aggregate is analyzed as a query that calls its support functions.
+         coalesce((SELECT 'SELECT ' || string_agg(support || '()', ', ')
+                     FROM pg_catalog.pg_aggregate,
+                          unnest(ARRAY[aggtransfn, aggfinalfn, aggcombinefn, aggmtransfn, aggminvtransfn, aggmfinalfn]) support
+                    WHERE aggfnoid = p.oid AND support::oid <> 0),
+                  pg_get_function_sqlbody(p.oid), prosrc) AS source,
+         pg_get_function_arguments(p.oid) AS signature,
+         ARRAY(SELECT coalesce(name, '') FROM unnest(proargnames, proargmodes, coalesce(proallargtypes, proargtypes::oid[])) a(name, mode)
+                WHERE coalesce(mode, 'i') IN ('i', 'b', 'v')) AS argument_names,
+         proargtypes::oid[]::int4[] AS argument_types,
+         (SELECT substr(setting, 13) FROM unnest(proconfig) setting
+           WHERE starts_with(setting, 'search_path=')) AS search_path
+    FROM pg_catalog.pg_proc p JOIN pg_catalog.pg_language l ON l.oid = prolang
+   WHERE p.oid >= 16384 AND (lanname IN ('sql', 'plpgsql') OR prokind = 'a')
+     AND pronamespace NOT IN ('kiloshard'::regnamespace, 'kiloshard_claims'::regnamespace)
+     AND NOT EXISTS (SELECT FROM pg_catalog.pg_depend
+                      WHERE (classid, objid) = (p.tableoid, p.oid) AND deptype = 'e')
+), time_routine(oid, name, is_trigger) AS (
+  SELECT oid, name, is_trigger FROM routine WHERE source || signature ~ '''kiloshard\.\w+_time'''
+   UNION
+  SELECT r.oid, r.name, r.is_trigger FROM time_routine t JOIN routine r
+      ON NOT t.is_trigger AND strpos(lower(r.source || r.signature), lower(t.name)) > 0
 ), time_check AS (
   SELECT * FROM user_check WHERE definition ~ '''kiloshard\.\w+_time'''
 ), time_checked_table(oid) AS (
   SELECT conrelid FROM time_check WHERE conrelid <> 0
+   UNION
+  SELECT tgrelid FROM user_trigger
+   WHERE tgfoid IN (SELECT oid::oid FROM time_routine)
    UNION
   SELECT confrelid FROM time_checked_table t JOIN pg_catalog.pg_constraint ON conrelid = t.oid
    WHERE contype = 'f' AND (confupdtype NOT IN ('a', 'r') OR confdeltype NOT IN ('a', 'r'))
@@ -71,8 +105,9 @@ WITH RECURSIVE user_check AS MATERIALIZED (
               WHEN c.relkind = 'r' AND c.relhassubclass THEN 'table inheritance'
               WHEN c.relpersistence <> 'p' THEN 'an unlogged table'
               WHEN c.relrowsecurity THEN 'row-level security'
-              WHEN EXISTS (SELECT FROM pg_catalog.pg_trigger WHERE tgrelid = c.oid AND NOT tgisinternal)
-                THEN 'a trigger'
+              WHEN EXISTS (SELECT FROM pg_catalog.pg_trigger
+                            WHERE tgrelid = c.oid AND starts_with(tgname, 'kiloshard_index_') AND tgenabled = 'D')
+                THEN 'disabling the trigger of a global index'
          END AS unsupported_feature,
          c.relkind = 'p' AS is_partitioned,
          CASE WHEN c.relispartition THEN pg_partition_root(c.oid)::oid::int8 ELSE 0 END AS root_oid,
@@ -171,7 +206,16 @@ WITH RECURSIVE user_check AS MATERIALIZED (
              JOIN pg_catalog.pg_attribute a ON a.attrelid = c.oid AND a.attnum = k.source
              JOIN pg_catalog.pg_attribute ta ON ta.attrelid = t.oid AND ta.attnum = k.target
             WHERE f.conrelid = c.oid AND f.contype = 'f'
-            GROUP BY f.conname, tn.nspname, t.relname) AS foreign_keys
+            GROUP BY f.conname, tn.nspname, t.relname) AS foreign_keys,
+         ARRAY(
+           SELECT json_build_object(
+                    'name', tgname, 'function_oid', tgfoid::int8, 'function_name', proname,
+                    'first_argument', split_part(encode(tgargs, 'escape'), E'\\000', 1),
+                    'is_row_level', tgtype & 1 <> 0,
+                    'precedes_insert', tgtype & 6 = 6, 'precedes_update', tgtype & 18 = 18,
+                    'has_guard', pg_get_triggerdef(t.oid) ~ 'kiloshard\.applies_copy', 'fires_on_replica', tgenabled <> 'O')
+             FROM user_trigger t JOIN pg_catalog.pg_proc p ON p.oid = tgfoid
+            WHERE tgrelid = c.oid ORDER BY tgname) AS triggers
     FROM pg_catalog.pg_class c
     JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace
    WHERE c.oid >= 16384 AND n.nspname <> 'kiloshard' AND c.relkind IN ('r', 'p', 'm', 'f')
@@ -203,8 +247,19 @@ SELECT json_build_object('relations', coalesce(json_agg(relation), '[]'),
                          'time_checks', json_build_object(
                            'table_names', ARRAY(SELECT DISTINCT relname FROM time_checked_table
                                                   JOIN pg_catalog.pg_class USING (oid) ORDER BY 1),
-                           'type_names', ARRAY(SELECT DISTINCT typname FROM time_checked_type
-                                                 JOIN pg_catalog.pg_type USING (oid) ORDER BY 1)),
+                           'type_names', ARRAY(SELECT typname FROM time_checked_type JOIN pg_catalog.pg_type USING (oid)
+                                                UNION SELECT name FROM time_routine WHERE NOT is_trigger ORDER BY 1)),
+                         'routines', ARRAY(SELECT to_json(routine) FROM routine ORDER BY name, signature),
+                         'routine_uses', ARRAY(
+                           SELECT json_build_object(
+                                    'name', r.name, 'user', pg_describe_object(classid, objid, objsubid),
+                                    'default_table_oid', coalesce(adrelid::int8, 0))
+                             FROM routine r
+                             JOIN pg_catalog.pg_depend ON refclassid = 'pg_catalog.pg_proc'::regclass AND refobjid = r.oid::oid
+                             LEFT JOIN pg_catalog.pg_attrdef d ON (d.tableoid, d.oid) = (classid, objid)
+                            WHERE NOT r.is_trigger
+                              AND classid NOT IN ('pg_catalog.pg_proc'::regclass, 'pg_catalog.pg_rewrite'::regclass)),
+                         'sequence_names', ARRAY(SELECT relname FROM pg_catalog.pg_class WHERE relkind = 'S'),
                          'domain_defaults', ARRAY(
                            SELECT json_build_object(
                                     'name', name, 'expression', kiloshard.format_expression(typdefaultbin, 0))

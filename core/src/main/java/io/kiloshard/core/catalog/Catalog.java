@@ -3,6 +3,7 @@ package io.kiloshard.core.catalog;
 import io.kiloshard.core.json.Json;
 import io.kiloshard.core.routing.BucketSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 
 /**
@@ -22,7 +23,8 @@ public record Catalog(
     List<Table> tables,
     List<View> views,
     List<String> timeTypeNames,
-    TimeChecks timeChecks) {
+    TimeChecks timeChecks,
+    List<Routine> routines) {
   public static final int FORMAT_VERSION = 1;
 
   public Catalog {
@@ -30,12 +32,21 @@ public record Catalog(
     shardIds = shardIds.stream().sorted().toList();
     tables = List.copyOf(tables);
     views = List.copyOf(views);
+    routines = Objects.requireNonNullElse(routines, List.of());
     timeTypeNames = List.copyOf(timeTypeNames);
   }
 
   public static Catalog createInitial(List<Integer> shardIds) {
     return new Catalog(
-        FORMAT_VERSION, 1, 1, shardIds, List.of(), List.of(), List.of(), TimeChecks.NONE);
+        FORMAT_VERSION,
+        1,
+        1,
+        shardIds,
+        List.of(),
+        List.of(),
+        List.of(),
+        TimeChecks.NONE,
+        List.of());
   }
 
   public Catalog changeSchema(List<Table> newTables) {
@@ -47,13 +58,22 @@ public record Catalog(
         newTables,
         views,
         timeTypeNames,
-        timeChecks);
+        timeChecks,
+        routines);
   }
 
   /** Returns this catalog with {@code newVersion} as both its version and its schema version. */
   public Catalog withVersion(long newVersion) {
     return new Catalog(
-        formatVersion, newVersion, newVersion, shardIds, tables, views, timeTypeNames, timeChecks);
+        formatVersion,
+        newVersion,
+        newVersion,
+        shardIds,
+        tables,
+        views,
+        timeTypeNames,
+        timeChecks,
+        routines);
   }
 
   /**
@@ -77,17 +97,51 @@ public record Catalog(
         tables,
         newViews,
         timeTypeNames,
-        timeChecks);
+        timeChecks,
+        routines);
   }
 
   public Catalog withTimeTypeNames(List<String> names) {
     return new Catalog(
-        formatVersion, version, schemaVersion, shardIds, tables, views, names, timeChecks);
+        formatVersion,
+        version,
+        schemaVersion,
+        shardIds,
+        tables,
+        views,
+        names,
+        timeChecks,
+        routines);
   }
 
   public Catalog withTimeChecks(TimeChecks checks) {
     return new Catalog(
-        formatVersion, version, schemaVersion, shardIds, tables, views, timeTypeNames, checks);
+        formatVersion,
+        version,
+        schemaVersion,
+        shardIds,
+        tables,
+        views,
+        timeTypeNames,
+        checks,
+        routines);
+  }
+
+  public Catalog withRoutines(List<Routine> newRoutines) {
+    return new Catalog(
+        formatVersion,
+        version,
+        schemaVersion,
+        shardIds,
+        tables,
+        views,
+        timeTypeNames,
+        timeChecks,
+        newRoutines);
+  }
+
+  public Optional<Routine> findRoutine(String name) {
+    return routines.stream().filter(routine -> routine.name().equals(name)).findAny();
   }
 
   public Catalog changeMembers(List<Integer> newShardIds) {
@@ -99,7 +153,8 @@ public record Catalog(
         tables,
         views,
         timeTypeNames,
-        timeChecks);
+        timeChecks,
+        routines);
   }
 
   /**

@@ -4,12 +4,13 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The objects through which a statement can evaluate a CHECK constraint that reads the time. Names
- * have no schema.
+ * The objects through which a statement can evaluate a CHECK constraint or a function that reads
+ * the time. Names have no schema.
  *
- * @param tableNames the tables with such a constraint, and those whose foreign key actions reach
- *     one
- * @param typeNames the domains with such a constraint, and the types and tables that contain one
+ * @param tableNames the tables with such a constraint or trigger, and those whose foreign key
+ *     actions reach one
+ * @param typeNames the domains with such a constraint, and the types and tables that contain one,
+ *     and such functions other than triggers
  */
 public record TimeChecks(List<String> tableNames, List<String> typeNames) {
   public static final TimeChecks NONE = new TimeChecks(List.of(), List.of());

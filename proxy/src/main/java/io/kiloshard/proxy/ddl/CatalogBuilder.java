@@ -53,15 +53,16 @@ final class CatalogBuilder {
    * #listTablesWithNewRoutingId} fit their routing IDs.
    */
   Catalog buildCatalog() {
-    Catalog next =
+    Catalog withTables =
         catalog
             .changeSchema(after.relations().stream().map(this::getTable).toList())
             .withViews(after.views())
             .withTimeTypeNames(after.timeTypeNames())
             .withTimeChecks(after.timeChecks());
     ClockRules.requireClientTime(after);
+    after.relations().forEach(relation -> PlacementRules.checkRelation(withTables, relation));
+    Catalog next = RoutineRules.addRoutines(withTables, after, change.sql());
     next.views().forEach(view -> ViewExpander.checkSupported(view, next));
-    after.relations().forEach(relation -> PlacementRules.checkRelation(next, relation));
     ClockRules.createCastCheck(change.sql()).ifPresent(rowChecks::add);
     if (change.sql().toLowerCase(Locale.ROOT).contains("cache")) {
       rowChecks.add(OptionRules.createSequenceCacheCheck());
@@ -248,7 +249,7 @@ final class CatalogBuilder {
                     shardKey != null
                         && key.listExactColumns().stream()
                             .noneMatch(name -> name.equals(shardKey) || name.equals(routingId)))
-            .map(key -> UniqueKeyRules.defineKey(relation, key, chooseClaims(key, previous)))
+            .map(key -> UniqueKeyRules.defineKey(relation, after, key, chooseClaims(key, previous)))
             .toList();
     var table =
         new Table(
@@ -287,7 +288,7 @@ final class CatalogBuilder {
         hasRestart);
   }
 
-  private static List<Table.Trait> listTraits(Relation relation, TablePlacement placement) {
+  private List<Table.Trait> listTraits(Relation relation, TablePlacement placement) {
     return Stream.of(Table.Trait.values())
         .filter(
             trait ->
@@ -295,7 +296,13 @@ final class CatalogBuilder {
                   case KEEPS_IDS -> placement.keepsIds();
                   case PARTITIONED -> relation.isPartitioned();
                   case PARTITION -> relation.rootOid() != 0;
-                  case TRIGGERS -> false;
+                  case TRIGGERS ->
+                      !relation.triggers().isEmpty()
+                          || after.relations().stream()
+                              .anyMatch(
+                                  other ->
+                                      other.rootOid() == relation.oid()
+                                          && !other.triggers().isEmpty());
                 })
         .toList();
   }

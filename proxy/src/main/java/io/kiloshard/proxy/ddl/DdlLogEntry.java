@@ -21,6 +21,7 @@ record DdlLogEntry(
           "datestyle",
           "intervalstyle",
           "array_nulls",
+          "check_function_bodies",
           "transform_null_equals");
 
   DdlLogEntry {

@@ -32,7 +32,20 @@ record Relation(
     List<Attribute> attributes,
     List<Index> indexes,
     List<UniqueKey> uniqueKeys,
-    List<ForeignKey> foreignKeys) {
+    List<ForeignKey> foreignKeys,
+    List<Trigger> triggers) {
+  /** A user's trigger that is not disabled. */
+  record Trigger(
+      String name,
+      long functionOid,
+      String functionName,
+      String firstArgument,
+      boolean isRowLevel,
+      boolean precedesInsert,
+      boolean precedesUpdate,
+      boolean hasGuard,
+      boolean firesOnReplica) {}
+
   /**
    * One column.
    *

@@ -17,6 +17,7 @@ import io.kiloshard.sql.ddl.CheckTime;
 import io.kiloshard.sql.ddl.DdlStatement;
 import io.kiloshard.sql.ddl.ObjectKind;
 import io.kiloshard.sql.ddl.SequenceRestarts;
+import io.kiloshard.sql.ddl.TriggerGuard;
 import io.kiloshard.sql.syntax.StatementSplitter;
 import java.util.HashSet;
 import java.util.List;
@@ -60,6 +61,11 @@ final class SchemaChanger {
   CompletableFuture<Result> applyChange(
       DdlStatement.SchemaChange change, List<String> replayStatements) {
     var outdatedClaims = new HashSet<TableName>();
+    String guardedSql = TriggerGuard.addGuard(change.sql(), catalog, context.getSearchPath());
+    if (!guardedSql.equals(change.sql())) {
+      return applyChange(
+          new DdlStatement.SchemaChange(guardedSql, change.objectKind()), List.of(guardedSql));
+    }
     return applyStatement(change, replayStatements, outdatedClaims)
         .thenCompose(
             result ->

@@ -7,12 +7,14 @@ import io.kiloshard.core.json.Json;
 import io.kiloshard.sql.ddl.BackfillTime;
 import io.kiloshard.sql.ddl.DdlStatement;
 import io.kiloshard.sql.ddl.Placement;
+import io.kiloshard.sql.ddl.RoutineDefinition;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -32,9 +34,20 @@ record ShardSchema(
     List<String> timeParsingCheckNames,
     TimeChecks timeChecks,
     List<BackfillTime.DomainDefault> domainDefaults,
+    List<RoutineDefinition> routines,
+    List<RoutineUse> routineUses,
+    Set<String> sequenceNames,
     long targetOid,
     long parentOid,
     boolean isRestoringDump) {
+  /**
+   * A call of function {@code name} in a stored expression.
+   *
+   * @param user describes the object that has the expression
+   * @param defaultTableOid the table, if the expression is a column's default, or 0
+   */
+  record RoutineUse(String name, String user, long defaultTableOid) {}
+
   private static final String QUERY = loadQuery();
 
   static CompletableFuture<ShardSchema> readSchema(
@@ -48,6 +61,10 @@ record ShardSchema(
             placement == null ? null : placement.parent(),
             IndexBuilder.NAME_PREFIX)
         .thenApply(json -> Json.decode(json.getBytes(StandardCharsets.UTF_8), ShardSchema.class));
+  }
+
+  Optional<RoutineDefinition> findRoutine(long oid) {
+    return routines.stream().filter(routine -> routine.oid() == oid).findAny();
   }
 
   Optional<Relation> findRelation(long oid) {

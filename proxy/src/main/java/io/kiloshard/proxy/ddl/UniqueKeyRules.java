@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 final class UniqueKeyRules {
   private UniqueKeyRules() {}
 
-  static GlobalUniqueKey defineKey(Relation relation, Relation.UniqueKey key, TableName claims) {
+  static GlobalUniqueKey defineKey(
+      Relation relation, ShardSchema schema, Relation.UniqueKey key, TableName claims) {
     Iterator<String> expressions = splitExpressions(key.expressions()).iterator();
     var parts = new ArrayList<GlobalUniqueKey.Part>();
     for (Relation.KeyPart part : key.parts()) {
@@ -56,7 +57,11 @@ final class UniqueKeyRules {
             key.predicate(),
             columns,
             key.nullsDistinct(),
-            columns.stream().anyMatch(relation::isComputed));
+            columns.stream()
+                .anyMatch(
+                    name ->
+                        relation.isComputed(name)
+                            || RoutineRules.isAssignedByTrigger(relation, schema, name)));
     checkKey(relation, key, defined);
     return defined;
   }

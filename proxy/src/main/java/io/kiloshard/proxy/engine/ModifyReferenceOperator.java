@@ -13,6 +13,7 @@ import io.kiloshard.pgwire.value.RowBatchBuilder;
 import io.kiloshard.proxy.engine.merge.Results;
 import io.kiloshard.proxy.routing.ShardGateway;
 import io.kiloshard.proxy.routing.ShardResult;
+import io.kiloshard.sql.ddl.TriggerGuard;
 import io.kiloshard.sql.plan.ModifyReferenceNode;
 import io.kiloshard.sql.plan.ReferenceWritePlan;
 import java.util.Arrays;
@@ -107,7 +108,7 @@ final class ModifyReferenceOperator implements Operator {
     }
     var call = new ShardCall(statement, new Parameters(formats, values, ALL_BINARY));
     return gateway
-        .withSettings(Map.of("xmloption", "content"))
+        .withSettings(Map.of("xmloption", "content", TriggerGuard.SETTING, "on"))
         .executeOnShards(shardIds, call)
         .thenCompose(
             results -> {

@@ -42,7 +42,8 @@ public final class ClusterView {
             List.of(),
             List.of(),
             List.of(),
-            TimeChecks.NONE);
+            TimeChecks.NONE,
+            List.of());
     catalogs = new Catalogs(empty, empty);
   }
 

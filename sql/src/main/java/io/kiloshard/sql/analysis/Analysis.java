@@ -23,6 +23,7 @@ public record Analysis(
     List<Block> writes,
     List<Block> lockingBlocks,
     List<Conversion> conversions,
+    RoutineCalls routineCalls,
     Set<Feature> features) {
   /**
    * An expression that may convert text to another type, with the block that resolves its columns.
@@ -46,7 +47,9 @@ public record Analysis(
     /** Calls pg_typeof, which can tell a table's row from a subquery's. */
     INSPECTS_TYPES,
     /** Has an unqualified name that may belong to a relation with unknown columns. */
-    AMBIGUOUS_NAMES
+    AMBIGUOUS_NAMES,
+    /** Calls a function that a user has defined. */
+    CALLS_ROUTINE
   }
 
   public static Analysis analyzeStatement(
@@ -62,6 +65,7 @@ public record Analysis(
         binder.writes,
         binder.lockingBlocks,
         binder.conversions,
+        binder.routineCalls,
         binder.features);
   }
 

@@ -43,6 +43,7 @@ final class Binder {
   final List<Block> writes = new ArrayList<>();
   final List<Block> lockingBlocks = new ArrayList<>();
   final List<Analysis.Conversion> conversions = new ArrayList<>();
+  final RoutineCalls routineCalls;
   final ExpressionBinder expressions = new ExpressionBinder(this);
   private final FromBinder fromItems = new FromBinder(this);
   private int relationCount;
@@ -52,6 +53,7 @@ final class Binder {
     this.sql = sql;
     this.catalog = catalog;
     this.searchPath = searchPath;
+    routineCalls = new RoutineCalls(sql);
   }
 
   void bindBlock(Block block, @Nullable Scope outer) {

@@ -75,6 +75,19 @@ public final class EffectAnalyzer {
       flags.add(Effects.Flag.UNBATCHABLE);
     }
 
+    if (analysis.hasFeature(Analysis.Feature.CALLS_ROUTINE)) {
+      // A function's body can observe anything that a batch shares.
+      flags.add(Effects.Flag.UNBATCHABLE);
+    }
+    if (analysis.routineCalls().readsTables()) {
+      flags.add(Effects.Flag.SCANS_ROWS);
+      return new Effects(
+          null,
+          analysis.routineCalls().writesTables()
+              ? null
+              : isReadOnly ? List.of() : findWrittenTables(),
+          flags);
+    }
     return isReadOnly
         ? new Effects(listTables(sources, Set.of()), List.of(), flags)
         : new Effects(
@@ -83,9 +96,11 @@ public final class EffectAnalyzer {
             flags);
   }
 
-  /** Tests whether a foreign key or a trigger can reach sharded rows of another shard key. */
+  /**
+   * Tests whether a foreign key, trigger or function can reach sharded rows of another shard key.
+   */
   public boolean crossesShardKeys() {
-    return reach.crossesShardKeys;
+    return reach.crossesShardKeys || analysis.routineCalls().readsTables();
   }
 
   /** Returns the one shard key value of every sharded row that the statement touches, or null. */

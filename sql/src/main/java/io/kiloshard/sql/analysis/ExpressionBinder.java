@@ -1,5 +1,6 @@
 package io.kiloshard.sql.analysis;
 
+import io.kiloshard.core.catalog.Routine;
 import io.kiloshard.sql.analysis.Analysis.Feature;
 import io.kiloshard.sql.analysis.Block.Trait;
 import io.kiloshard.sql.analysis.Namespace.Relation;
@@ -44,7 +45,7 @@ final class ExpressionBinder {
       }
 
       case Expression.FieldSelection selection ->
-          bindFieldOrCall(Objects.toString(selection.field(), ""), scope.block());
+          bindFieldOrCall(Objects.toString(selection.field(), ""), selection, scope.block());
       case Expression.Cast cast -> {
         binder.conversions.add(new Analysis.Conversion(cast, scope.block()));
         ObjectIdentifiers.checkCast(cast, scope.block());
@@ -108,10 +109,12 @@ final class ExpressionBinder {
     int referenceCount = block.references.size();
     int outerReferenceCount = block.outerReferenceCount;
     bindExpressions(call.getChildren(), scope);
+    Routine routine = binder.catalog.findRoutine(call.getName()).orElse(null);
+    bindRoutine(routine, call, block);
     if (call.window() != null) {
       block.windows.add(call.window());
       block.markNondeterministic();
-    } else if (Functions.isAggregate(call)) {
+    } else if (Functions.isAggregate(call) || routine != null && routine.isAggregate()) {
       block.aggregates.add(call);
       block.traits.add(Trait.AGGREGATED);
       if (block.references.size() == referenceCount
@@ -141,12 +144,21 @@ final class ExpressionBinder {
   /**
    * Unless the value has such a field, PostgreSQL reads {@code value.name} as {@code name(value)}.
    */
-  private void bindFieldOrCall(String name, Block block) {
+  private void bindFieldOrCall(String name, Expression expression, Block block) {
     Functions.checkAllowed(name);
-    if (Functions.isAggregateName(name)) {
+    Routine routine = binder.catalog.findRoutine(name).filter(Routine::acceptsRow).orElse(null);
+    bindRoutine(routine, expression, block);
+    if (Functions.isAggregateName(name) || routine != null && routine.isAggregate()) {
       block.traits.addAll(List.of(Trait.AGGREGATED, Trait.INDIVISIBLE));
     } else if (Functions.isHomeWriterName(name)) {
       binder.features.add(Feature.WRITES_HOME);
+    }
+  }
+
+  private void bindRoutine(@Nullable Routine routine, Expression expression, Block block) {
+    if (routine != null) {
+      binder.features.add(Feature.CALLS_ROUTINE);
+      binder.routineCalls.addCall(routine, expression, block);
     }
   }
 
@@ -178,7 +190,7 @@ final class ExpressionBinder {
     if (column == null) {
       SystemColumns.bindColumn(
           reference, owner.namespace().findSources(qualifier), binder.features);
-      bindFieldOrCall(reference.names().getLast(), owner.block());
+      bindFieldOrCall(reference.names().getLast(), reference, owner.block());
     }
     addReference(reference, column, owner.block());
   }

@@ -6,8 +6,8 @@ import io.kiloshard.sql.syntax.Expression.FunctionCall;
 import java.util.regex.Pattern;
 
 /**
- * Classifies by name the functions of PostgreSQL and its trusted extensions. Users cannot define
- * others.
+ * Classifies by name the functions of PostgreSQL and its trusted extensions. {@link RoutineCalls}
+ * handles the user's.
  */
 public final class Functions {
   private static final Pattern AGGREGATES =
@@ -67,7 +67,7 @@ public final class Functions {
     return call.window() == null && (!call.orderBy().isEmpty() || isAggregateName(call.getName()));
   }
 
-  static boolean isAggregateName(String name) {
+  public static boolean isAggregateName(String name) {
     return AGGREGATES.matcher(name).matches();
   }
 
@@ -99,7 +99,11 @@ public final class Functions {
   }
 
   static boolean readsHome(FunctionCall call) {
-    return HOME_READERS.matcher(call.getName()).matches();
+    return isHomeReaderName(call.getName());
+  }
+
+  public static boolean isHomeReaderName(String name) {
+    return HOME_READERS.matcher(name).matches();
   }
 
   /** Throws 0A000 for a function that a shard must not run for a client. */

@@ -1,5 +1,6 @@
 package io.kiloshard.sql.ddl;
 
+import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.shard.StartTimes;
 import io.kiloshard.sql.rewrite.CallReplacer;
 import io.kiloshard.sql.rewrite.TransactionTime;
@@ -8,14 +9,15 @@ import io.kiloshard.sql.syntax.Span;
 import io.kiloshard.sql.syntax.Splicer;
 import io.kiloshard.sql.syntax.Token;
 import io.kiloshard.sql.syntax.TokenCursor;
+import io.kiloshard.sql.syntax.TokenKind;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes CHECK constraints read the client's {@link StartTimes} from transaction-local settings.
- * Each declared call remains as the fallback, and only built-in functions are added, so a shard's
- * dump has the declared meaning on any PostgreSQL. The SQL function {@code
+ * Makes CHECK constraints and functions read the client's {@link StartTimes} from transaction-local
+ * settings. Each declared call remains as the fallback, and only built-in functions are added, so a
+ * shard's dump has the declared meaning on any PostgreSQL. The SQL function {@code
  * kiloshard.restore_time_calls} is the inverse.
  */
 public final class CheckTime {
@@ -25,9 +27,34 @@ public final class CheckTime {
 
   private CheckTime() {}
 
-  /** Rewrites each CHECK clause of a schema statement or of a constraint's definition. */
+  /** Rewrites CREATE FUNCTION, or each CHECK clause of a statement or a constraint's definition. */
   public static String rewriteChecks(String sql) {
-    return DoBlockParser.rewriteStatement(sql, CheckTime::rewriteClauses);
+    var cursor = new TokenCursor(sql);
+    boolean isFunction =
+        cursor.isAt("create", "function") || cursor.isAt("create", "or", "replace", "function");
+    return isFunction
+        ? rewriteFunction(cursor)
+        : DoBlockParser.rewriteStatement(sql, CheckTime::rewriteClauses);
+  }
+
+  /** Tests whether a stored function body has a call that the rewrite has not replaced. */
+  static boolean readsShardClock(String source) {
+    return !rewriteExpression(source).equals(source);
+  }
+
+  /** The outer rewrite reaches the defaults of arguments and a body in the form RETURN. */
+  private static String rewriteFunction(TokenCursor cursor) {
+    var splicer = new Splicer(cursor.getSql());
+    while (!cursor.isAtEnd()) {
+      if (cursor.next().is("as") && cursor.peek().kind() == TokenKind.STRING) {
+        Token body = cursor.next();
+        String rewritten = rewriteExpression(body.value());
+        if (!rewritten.equals(body.value())) {
+          splicer.replaceSpan(new Span(body.start(), body.end()), SqlText.quoteLiteral(rewritten));
+        }
+      }
+    }
+    return rewriteExpression(splicer.renderSpan(new Span(0, cursor.getSql().length())));
   }
 
   private static String rewriteClauses(String sql) {

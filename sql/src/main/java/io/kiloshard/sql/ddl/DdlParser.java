@@ -130,11 +130,19 @@ public final class DdlParser {
 
   private DdlStatement parseDrop() {
     // A plain drop is atomic across shards, and its lock wait is bounded.
-    return cursor.acceptTokens("index", "concurrently")
-        ? new DdlStatement.ConcurrentDrop(
-            new SchemaChange(
-                "DROP INDEX" + sql.substring(cursor.getPreviousEnd()), ObjectKind.INDEX))
-        : parseOtherObject("DROP");
+    if (!cursor.acceptTokens("index", "concurrently")) {
+      return parseOtherObject("DROP");
+    }
+    var drop =
+        new SchemaChange("DROP INDEX" + sql.substring(cursor.getPreviousEnd()), ObjectKind.INDEX);
+    cursor.acceptTokens("if", "exists");
+    cursor.expectQualifiedName();
+    if (cursor.isAtAny(",", "cascade")) {
+      throw SqlException.unsupported(
+          "DROP INDEX CONCURRENTLY does not support several indexes or CASCADE",
+          "Drop one index at a time.");
+    }
+    return new DdlStatement.ConcurrentDrop(drop);
   }
 
   private DdlStatement parseOtherObject(String command) {
@@ -148,7 +156,13 @@ public final class DdlParser {
             "type",
             "domain",
             "extension",
-            "statistics")
+            "statistics",
+            "function",
+            "procedure",
+            "routine",
+            "aggregate",
+            "trigger")
+        || cursor.isAt("constraint", "trigger")
         || cursor.isAt("recursive", "view")
         || cursor.isAt("default", "privileges")) {
       return new SchemaChange(
@@ -166,7 +180,7 @@ public final class DdlParser {
     }
     throw SqlException.unsupported(
         command + " " + objectKind.toUpperCase(Locale.ROOT) + " is not supported across shards",
-        "Use permanent tables, views, indexes, sequences, schemas, types and domains, and keep other logic in the application.");
+        "Use permanent tables, views, indexes, sequences, schemas, types, domains, functions and row triggers.");
   }
 
   private DdlStatement parseCreateTable() {
@@ -269,6 +283,9 @@ public final class DdlParser {
         cursor.skipBalanced();
       }
     } while (cursor.acceptTokens(","));
+    if (cursor.acceptTokens(")", "include")) {
+      columns.addAll(cursor.expectIdentifierList());
+    }
     return new DdlStatement.ConcurrentIndex(name, unique, ifNotExists, table, definition, columns);
   }
 

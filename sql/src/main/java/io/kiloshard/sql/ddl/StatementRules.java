@@ -7,6 +7,7 @@ import io.kiloshard.sql.rewrite.TransactionTime;
 import io.kiloshard.sql.syntax.Lexer;
 import io.kiloshard.sql.syntax.Token;
 import io.kiloshard.sql.syntax.TokenCursor;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -19,8 +20,10 @@ public final class StatementRules {
   private StatementRules() {}
 
   static void checkStatement(String sql) {
+    checkConversion(listConversionNames(sql));
     var cursor = new TokenCursor(sql);
     boolean isMaintenance = cursor.isAtAny("vacuum", "analyze", "analyse");
+    boolean isCreate = cursor.isAt("create");
     boolean isDrop = cursor.isAt("drop");
     boolean isAlter = cursor.isAt("alter");
     while (!cursor.isAtEnd()) {
@@ -30,14 +33,34 @@ public final class StatementRules {
             "the name " + token.value() + " is reserved for global indexes",
             "Use CREATE INDEX, REINDEX INDEX or DROP INDEX.");
       }
+      if (isCreate && token.is("pg_temp") && cursor.isAt(".")) {
+        throw SqlException.unsupported(
+            "temporary objects are not supported, because sessions share backends",
+            "Use a permanent schema.");
+      }
       if (isAlter && token.is("reset") && cursor.isAt("(")) {
         checkReset(cursor);
-      } else if (isAlter && token.is("using")) {
-        checkConversion(listClauseTokens(cursor, ","));
+
       } else if (token.is("for") && cursor.acceptTokens("values")) {
         checkPartitionBounds(sql, listClauseTokens(cursor, "partition"));
       }
     }
+  }
+
+  /** Returns the identifiers in the USING clauses of an ALTER statement. */
+  public static List<String> listConversionNames(String sql) {
+    var names = new ArrayList<String>();
+    var cursor = new TokenCursor(sql);
+    boolean isAlter = cursor.isAt("alter");
+    while (isAlter && !cursor.isAtEnd()) {
+      if (cursor.next().is("using")) {
+        listClauseTokens(cursor, ",").stream()
+            .filter(Token::isIdentifier)
+            .map(Token::value)
+            .forEach(names::add);
+      }
+    }
+    return names;
   }
 
   /** Tests for the keyword RESTART, of a sequence or of TRUNCATE. */
@@ -60,9 +83,8 @@ public final class StatementRules {
   }
 
   /** Each shard would read its own copy of a sequence. */
-  private static void checkConversion(List<Token> tokens) {
-    if (tokens.stream()
-        .anyMatch(token -> token.isIdentifier() && token.value().matches("(next|set)val"))) {
+  private static void checkConversion(List<String> names) {
+    if (names.contains("nextval") || names.contains("setval")) {
       throw SqlException.unsupported(
           "a sequence function in USING is not supported across shards",
           "Change the type, then fill the column with UPDATE.");

@@ -53,6 +53,9 @@ public record Invalidation(
 
   /** Returns the scope that names only the written tables, or null if they are not all known. */
   public static @Nullable WriteScope findTableScope(Analysis analysis) {
+    if (analysis.routineCalls().writesTables()) {
+      return null;
+    }
     var tables = new ArrayList<Table>();
     for (Block write : analysis.writes()) {
       Table table = write.findWrittenTable();

@@ -38,9 +38,20 @@ public final class ReferenceWritePlan {
     isInsert = statement instanceof Insert;
     List<String> storedNames = table.listStoredColumnNames();
     keyNames = table.findPrimaryKey().orElseThrow().getColumnNames();
+    // A trigger runs on the home copy alone, and can set any column but the key.
+    Stream<String> triggerNames =
+        table.hasTrait(Table.Trait.TRIGGERS) && !statement.getAssignments().isEmpty()
+            ? storedNames.stream()
+                .filter(
+                    name ->
+                        !keyNames.contains(name)
+                            && !hasGeneration(name, Column.Generation.IDENTITY_ALWAYS))
+            : Stream.empty();
     assignedNames =
-        statement.getAssignments().stream()
-            .flatMap(assignment -> assignment.columns().stream())
+        Stream.concat(
+                statement.getAssignments().stream()
+                    .flatMap(assignment -> assignment.columns().stream()),
+                triggerNames)
             .distinct()
             .toList();
     shippedNames =
@@ -115,6 +126,7 @@ public final class ReferenceWritePlan {
   }
 
   private void checkSupported(Analysis analysis) {
+    analysis.routineCalls().checkReferenceWrite(table);
     if (analysis.root().getSubtreeSources().stream().anyMatch(Source::isDistributed)) {
       throw SqlException.unsupported(
           "reading a sharded table is not supported in this write to reference table "

@@ -77,6 +77,7 @@ final class DistributedPlanner {
   }
 
   private void checkSupported() {
+    analysis.routineCalls().checkDistributable(root);
     if (analysis.writes().stream().anyMatch(write -> write != root)) {
       throw SqlException.unsupported(
           "a write inside WITH is not supported across shards", SINGLE_KEY_HINT);

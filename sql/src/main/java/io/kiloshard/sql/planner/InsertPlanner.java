@@ -222,6 +222,7 @@ final class InsertPlanner {
    * ON CONFLICT and RETURNING run on the row's shard, which has only the reference tables in full.
    */
   private static void checkSupported(Analysis analysis, Insert insert) {
+    analysis.routineCalls().checkInsert(analysis.root());
     if (analysis.writes().size() > 1) {
       throw SqlException.unsupported(
           "a write inside WITH is not supported in an INSERT across shards",

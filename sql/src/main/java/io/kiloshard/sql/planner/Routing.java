@@ -19,6 +19,7 @@ record Routing(BucketConstraint buckets, Access access) {
     List<Source> sources = analysis.root().getSubtreeSources();
     var parts = new ArrayList<BucketConstraint>();
     sources.stream().filter(Source::isDistributed).map(Source::getConstraint).forEach(parts::add);
+    parts.addAll(analysis.routineCalls().getBuckets());
     Access access = chooseAccess(analysis);
     // Writers and lockers of a reference row queue on its home copy.
     boolean prefersHome = analysis.hasFeature(Feature.PREFERS_HOME) || access != Access.READ;
@@ -31,7 +32,9 @@ record Routing(BucketConstraint buckets, Access access) {
   }
 
   private static Access chooseAccess(Analysis analysis) {
-    if (!analysis.lockingBlocks().isEmpty() || analysis.hasFeature(Feature.WRITES_HOME)) {
+    if (!analysis.lockingBlocks().isEmpty()
+        || analysis.routineCalls().writesTables()
+        || analysis.hasFeature(Feature.WRITES_HOME)) {
 
       return Access.WRITE;
     }

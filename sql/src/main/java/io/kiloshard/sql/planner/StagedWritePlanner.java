@@ -66,9 +66,10 @@ final class StagedWritePlanner {
       return Stream.empty();
     }
     boolean cascades =
-        table.hasCascades()
-            && !(write.getStatement() instanceof Insert insert
-                && insert.getAssignments().isEmpty());
+        table.hasTrait(Table.Trait.TRIGGERS)
+            || table.hasCascades()
+                && !(write.getStatement() instanceof Insert insert
+                    && insert.getAssignments().isEmpty());
     return analysis.root().getSubtreeSources().stream()
         .filter(
             source ->

@@ -56,7 +56,10 @@ public final class InternalObjects {
         relationOid,
         "pg_type.typrelid pg_constraint.conrelid pg_index.indrelid pg_index.indexrelid pg_trigger.tgrelid"
             + " pg_attribute.attrelid pg_attrdef.adrelid pg_sequence.seqrelid pg_rewrite.ev_class");
-    addConditions(relationName, "pg_class.relname pg_tables.tablename pg_indexes.indexname");
+    addConditions(
+        relationName,
+        "pg_class.relname pg_tables.tablename pg_indexes.indexname"
+            + " pg_trigger.tgname triggers.trigger_name");
     addConditions("<> 'kiloshard_moves'", "pg_publication.pubname pg_publication_tables.pubname");
     for (String view : "pg_tables pg_views pg_indexes pg_sequences".split(" ", -1)) {
       addConditions(schemaName, view + ".schemaname");

@@ -20,7 +20,7 @@ class SchemaScriptTest {
   private static final String REFUSED = "REFUSED ";
 
   @ParameterizedTest
-  @ValueSource(strings = {"sequences", "options", "partitions", "unique_keys"})
+  @ValueSource(strings = {"sequences", "options", "partitions", "unique_keys", "routines"})
   void matchesOnePostgresql(String name) throws SQLException, IOException {
     var softly = new org.assertj.core.api.SoftAssertions();
     try (var schema = new MirroredSchema(TestCluster.getShared(), "script_" + name);

@@ -79,7 +79,8 @@ final class CopyDistributor {
     if (batch.getRowCount() == 0) {
       return CompletableFuture.completedFuture(0L);
     }
-    if (!table.globalUniqueKeys().isEmpty()) {
+    if (!table.globalUniqueKeys().isEmpty()
+        || table.kind() == Table.Kind.REFERENCE && table.hasTrait(Table.Trait.TRIGGERS)) {
       return new CopyAsInsert(plan, context)
           .insertRows(
               IntStream.range(0, batch.getRowCount())

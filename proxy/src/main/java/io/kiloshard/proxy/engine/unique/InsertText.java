@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.Column;
+import io.kiloshard.core.catalog.Routine;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.error.SqlException;
@@ -100,7 +102,7 @@ final class InsertText {
   }
 
   /** Returns SQL for the value that a row stores, or null if it cannot be evaluated beforehand. */
-  @Nullable String formatStoredValue(int rowIndex, Column column) {
+  @Nullable String formatStoredValue(int rowIndex, Column column, Catalog catalog) {
     String cell = findCell(rowIndex, column);
     if (cell == null) {
       cell =
@@ -114,7 +116,11 @@ final class InsertText {
                     token ->
                         token.isIdentifier()
                             && (token.value().matches("select|table")
-                                || Functions.isVolatileName(token.value())))
+                                || Functions.isVolatileName(token.value())
+                                || catalog
+                                    .findRoutine(token.value())
+                                    .filter(Routine::isVolatile)
+                                    .isPresent()))
         ? null
         : formatCast(cell, column);
   }

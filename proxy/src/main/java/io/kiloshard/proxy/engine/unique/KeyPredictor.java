@@ -52,7 +52,8 @@ final class KeyPredictor {
     for (int rowIndex = 0; rowIndex < insert.getRowCount(); rowIndex++) {
       var cells = new StringJoiner(", ", "(", ")");
       for (Column column : columns) {
-        String value = insert.formatStoredValue(rowIndex, column);
+        String value =
+            insert.formatStoredValue(rowIndex, column, context.getGateway().getCatalog());
         // Unlike a cast of NULL, a field of a NULL row passes the constraints of a domain.
         cells.add(
             value != null

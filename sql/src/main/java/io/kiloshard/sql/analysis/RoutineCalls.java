@@ -1,0 +1,129 @@
+package io.kiloshard.sql.analysis;
+
+import io.kiloshard.core.catalog.Routine;
+import io.kiloshard.core.catalog.Table;
+import io.kiloshard.sql.syntax.Expression;
+import io.kiloshard.sql.syntax.Expression.FunctionCall;
+import io.kiloshard.sql.syntax.Insert;
+import io.kiloshard.sql.syntax.Lexer;
+import io.kiloshard.sql.syntax.Query;
+import io.kiloshard.sql.syntax.QueryBody;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The calls of the user's functions in one statement, and what they require of its plan. */
+public final class RoutineCalls {
+  private record Call(Routine routine, Expression expression, Block block) {}
+
+  private final String sql;
+  private final List<Call> calls = new ArrayList<>();
+  private final List<BucketConstraint> buckets = new ArrayList<>();
+
+  RoutineCalls(String sql) {
+    this.sql = sql;
+  }
+
+  /** {@code expression} is a call, or a field selection that PostgreSQL may read as one. */
+  void addCall(Routine routine, Expression expression, Block block) {
+    if (routine.scope() == Routine.Scope.REFUSED) {
+      throw routine.createRefusal("across shards");
+    }
+    if (routine.scope() == Routine.Scope.HOME) {
+      buckets.add(BucketConstraint.HOME);
+    } else if (routine.key() != null) {
+      buckets.add(findBucket(routine, routine.key(), expression));
+    }
+    if (routine.isVolatile()) {
+      block.markNondeterministic();
+    }
+    if (routine.isAggregate()
+        && !(expression instanceof FunctionCall call && call.window() != null)) {
+      block.traits.add(Block.Trait.INDIVISIBLE);
+    }
+    calls.add(new Call(routine, expression, block));
+  }
+
+  private BucketConstraint findBucket(Routine routine, Routine.Key key, Expression expression) {
+    KeyKind kind = KeyKind.valueOf(key.kind());
+    KeyValue value =
+        expression instanceof FunctionCall call
+                && Lexer.tokenize(call.span().getText(sql)).stream()
+                    .noneMatch(token -> token.is("=>") || token.is(":="))
+                && key.argumentIndex() < call.arguments().size()
+            ? KeyValue.extractValue(call.arguments().get(key.argumentIndex()), kind)
+            : null;
+    if (value == null) {
+      throw routine.createRefusal(
+          "unless argument %d is a positional literal or parameter"
+              .formatted(key.argumentIndex() + 1));
+    }
+    return new BucketConstraint.Key(kind, value);
+  }
+
+  /** Returns the buckets in which the functions must run. */
+  public List<BucketConstraint> getBuckets() {
+    return buckets;
+  }
+
+  public boolean readsTables() {
+    return findCall(call -> call.routine.readsTables()) != null;
+  }
+
+  /** Tests whether a function writes or locks rows, or advances a sequence. */
+  public boolean writesTables() {
+    return findCall(call -> call.routine.writesTables()) != null;
+  }
+
+  /**
+   * Throws 0A000 unless the statement {@code root} may be divided between shards. A plan can
+   * evaluate an expression again, and assumes one value for each row.
+   */
+  public void checkDistributable(Block root) {
+    boolean isEvaluatedOncePerRow =
+        !(root.statement instanceof Query) && root.subtreeSources.size() == 1;
+    refuseCall(
+        call ->
+            call.routine.scope() != Routine.Scope.ANY_SHARD
+                || call.routine.returnsSet()
+                || call.routine.isVolatile() && !isEvaluatedOncePerRow,
+        "in a statement on several buckets");
+  }
+
+  /** The query of the INSERT {@code root} and its subqueries are planned by themselves. */
+  public void checkInsert(Block root) {
+    var insert = (Insert) root.statement;
+    Query source = insert.source();
+    refuseCall(
+        call -> {
+          boolean isInValues =
+              source != null
+                  && source.body() instanceof QueryBody.Values
+                  && (call.block == root || call.block.statement.span().equals(source.span()));
+          boolean runsWithRow =
+              isInValues || call.expression.span().start() >= insert.sourceSpan().end();
+          return runsWithRow
+              && (call.routine.scope() != Routine.Scope.ANY_SHARD || call.routine.returnsSet());
+        },
+        "outside the SELECT of an INSERT that uses a sharded table");
+  }
+
+  /** The statement runs in the home bucket. */
+  public void checkReferenceWrite(Table table) {
+    refuseCall(
+        call -> call.routine.scope() == Routine.Scope.BUCKET || call.routine.writesTables(),
+        "in a write to reference table " + table.name());
+  }
+
+  private void refuseCall(Predicate<Call> isRefused, String use) {
+    Call call = findCall(isRefused);
+    if (call != null) {
+      throw call.routine.createRefusal(use);
+    }
+  }
+
+  private @Nullable Call findCall(Predicate<Call> predicate) {
+    return calls.stream().filter(predicate).findFirst().orElse(null);
+  }
+}

@@ -1,0 +1,25 @@
+package io.kiloshard.sql.ddl;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A user's function in SQL or PL/pgSQL, as a shard stores it.
+ *
+ * @param signature the arguments with their defaults, as SQL
+ * @param argumentNames of the input arguments; an empty string for one without a name
+ * @param searchPath the function's own setting, if it has one
+ */
+public record RoutineDefinition(
+    long oid,
+    String name,
+    boolean isPlpgsql,
+    boolean isTrigger,
+    boolean returnsSet,
+    boolean isAggregate,
+    boolean acceptsRow,
+    String source,
+    String signature,
+    List<String> argumentNames,
+    List<Integer> argumentTypes,
+    @Nullable String searchPath) {}
