@@ -14,6 +14,7 @@ public final class SqlState {
   public static final String INVALID_BINARY_REPRESENTATION = "22P03";
   public static final String BAD_COPY_FILE_FORMAT = "22P04";
   public static final String NOT_NULL_VIOLATION = "23502";
+  public static final String CARDINALITY_VIOLATION = "21000";
   public static final String FOREIGN_KEY_VIOLATION = "23503";
   public static final String UNIQUE_VIOLATION = "23505";
   public static final String CHECK_VIOLATION = "23514";

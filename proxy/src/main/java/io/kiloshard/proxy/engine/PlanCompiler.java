@@ -15,6 +15,7 @@ import io.kiloshard.sql.plan.CheckViewsNode;
 import io.kiloshard.sql.plan.ChooseKeysetNode;
 import io.kiloshard.sql.plan.ChooseRouteNode;
 import io.kiloshard.sql.plan.ClaimKeysNode;
+import io.kiloshard.sql.plan.DeferWritesNode;
 import io.kiloshard.sql.plan.ExplainNode;
 import io.kiloshard.sql.plan.IndexLookupNode;
 import io.kiloshard.sql.plan.InsertEntriesFirstNode;
@@ -27,6 +28,7 @@ import io.kiloshard.sql.plan.LockReferenceTablesNode;
 import io.kiloshard.sql.plan.LockRowsNode;
 import io.kiloshard.sql.plan.LookupJoinNode;
 import io.kiloshard.sql.plan.MaintainIndexesNode;
+import io.kiloshard.sql.plan.MergeNode;
 import io.kiloshard.sql.plan.ModifyNode;
 import io.kiloshard.sql.plan.ModifyReferenceNode;
 import io.kiloshard.sql.plan.Plan;
@@ -36,8 +38,10 @@ import io.kiloshard.sql.plan.RouteNode;
 import io.kiloshard.sql.plan.RowSourceNode;
 import io.kiloshard.sql.plan.SelectParametersNode;
 import io.kiloshard.sql.plan.SumShardsNode;
+import io.kiloshard.sql.plan.TranslateErrorNode;
 import io.kiloshard.sql.plan.WithNode;
 import java.util.IdentityHashMap;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Creates the operator of each node of a plan. */
@@ -110,8 +114,12 @@ final class PlanCompiler {
               compileRowSource(node.driver().input()),
               (WithOperator) compileNode(node.join()),
               node.range());
-      case AlternativesNode node ->
-          new AlternativesOperator(node.plans().stream().map(this::compileNode).toList());
+      case AlternativesNode node -> new AlternativesOperator(compileNodes(node.plans()));
+      case MergeNode node -> new MergeOperator(compileNodes(node.actions()));
+      case DeferWritesNode node ->
+          new DeferWritesOperator(compileNode(node.input()), compileNodes(node.writes()), maxBytes);
+      case TranslateErrorNode node ->
+          new TranslateErrorOperator(node.translator(), compileNode(node.input()), maxBytes);
       case AtomicNode node -> new AtomicOperator(compileNode(node.input()));
       case SelectParametersNode node ->
           new MapParametersOperator(node.sql()::selectParameters, compileNode(node.input()));
@@ -159,6 +167,10 @@ final class PlanCompiler {
       case ExplainNode node ->
           new ExplainOperator(engine, compileNode(node.input()), node.analyzes());
     };
+  }
+
+  private List<Operator> compileNodes(List<PlanNode> nodes) {
+    return nodes.stream().map(this::compileNode).toList();
   }
 
   private ScatterOperator compileRowSource(PlanNode node) {

@@ -58,6 +58,7 @@ public record Analysis(
     var root = new Block(statement, null);
     binder.bindBlock(root, null);
     SystemColumns.checkCopies(binder.features, root);
+    ConstantPropagation.propagateConstants(sql, root);
     return new Analysis(
         sql,
         catalog,

@@ -9,6 +9,7 @@ import io.kiloshard.sql.syntax.Assignment;
 import io.kiloshard.sql.syntax.CommonTable;
 import io.kiloshard.sql.syntax.Expression;
 import io.kiloshard.sql.syntax.Insert;
+import io.kiloshard.sql.syntax.LockingClause;
 import io.kiloshard.sql.syntax.Modification;
 import io.kiloshard.sql.syntax.Parser;
 import io.kiloshard.sql.syntax.Query;
@@ -124,11 +125,16 @@ final class Binder {
     }
     expressions.bindExpression(query.limit(), outerScope);
     expressions.bindExpression(query.offset(), outerScope);
-    if (query.hasRowLimit()) {
+    if (query.hasRowLimit() || query.locking() != null) {
       block.markNondeterministic();
     }
     if (query.locking() != null) {
       lockingBlocks.add(block);
+      String clauses = query.locking().getText(sql);
+      block.sources.forEach(
+          source ->
+              source.isLocked =
+                  LockingClause.findClause(clauses, source.item.getVisibleName()) != null);
     }
   }
 

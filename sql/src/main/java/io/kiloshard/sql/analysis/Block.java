@@ -55,6 +55,8 @@ public final class Block {
     UNKNOWN_OUTPUTS,
     /** Is used where duplicate rows make no difference, as in IN and UNION. */
     IGNORES_DUPLICATES,
+    /** Itself calls a function that must run on the home shard, such as nextval. */
+    WRITES_HOME,
     /** Is the operand of EXISTS. */
     TESTED_FOR_EXISTENCE,
     /** Uses its rows in a way that named columns cannot carry, such as a whole-row reference. */
@@ -187,6 +189,11 @@ public final class Block {
 
   public List<FunctionCall> getAggregates() {
     return aggregates;
+  }
+
+  /** Tests for FOR UPDATE or FOR SHARE. */
+  public boolean locksRows() {
+    return statement instanceof Query query && query.locking() != null;
   }
 
   public boolean hasWindows() {

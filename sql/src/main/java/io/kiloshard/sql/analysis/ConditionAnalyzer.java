@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,6 +65,14 @@ final class ConditionAnalyzer {
     if (column.source != null && column.source != partner.source && isRestricted(column)) {
       column.source.lookups.add(new Source.Lookup(column, partner));
       addLeader(column.key, partner.key);
+      restrictKey(column, kind -> ListedValues.findBuckets(partner, kind));
+    }
+  }
+
+  private static void restrictKey(
+      SourceColumn column, Function<KeyKind, BucketConstraint> bucketFinder) {
+    if (column.key != null && column.key.isRestrictable()) {
+      column.key.table().constraints.add(bucketFinder.apply(column.key.kind()));
     }
   }
 
@@ -83,6 +92,10 @@ final class ConditionAnalyzer {
       SourceColumn outer = block.findColumn(fields.get(index));
       SourceColumn inner = subquery.outputs.get(index).term().column();
       SourceColumn.Key innerKey = inner == null ? null : inner.key;
+      if (outer != null && isRestricted(outer)) {
+        int outputIndex = index;
+        restrictKey(outer, kind -> ListedValues.findOutputBuckets(subquery, outputIndex, kind));
+      }
       if (outer == null
           || innerKey == null
           || !subquery.subtreeSources.contains(innerKey.table())) {

@@ -135,6 +135,7 @@ final class ExpressionBinder {
     }
 
     if (Functions.writesHome(call)) {
+      block.traits.add(Trait.WRITES_HOME);
       binder.features.add(Feature.WRITES_HOME);
     } else if (Functions.readsHome(call)) {
       binder.features.add(Feature.PREFERS_HOME);

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +44,8 @@ public final class Source {
   final List<Expression> filters = new ArrayList<>();
   final List<BucketConstraint> constraints = new ArrayList<>();
   final List<Lookup> lookups = new ArrayList<>();
+  final Set<String> impliedFilters = new LinkedHashSet<>();
+  final Set<String> pushedFilters = new LinkedHashSet<>();
 
   /** A row of this table matters only together with a row of each leader from the same bucket. */
   final Set<Source> leaders = new LinkedHashSet<>();
@@ -52,6 +55,7 @@ public final class Source {
   @Nullable Block subquery;
   boolean isHome;
   boolean isNullable;
+  boolean isLocked;
   boolean isReadAsWhole;
 
   Source(Block block, FromItem item) {
@@ -119,6 +123,11 @@ public final class Source {
     return isNullable;
   }
 
+  /** Tests whether a locking clause of its block applies to this source. */
+  public boolean isLocked() {
+    return isLocked;
+  }
+
   /** Returns the leading columns whose names are known. */
   public List<SourceColumn> getColumns() {
     return columns;
@@ -145,9 +154,11 @@ public final class Source {
         && !block.hasTrait(Block.Trait.NONDETERMINISTIC)
         && getReferencedColumns().stream()
             .map(column -> declared.get(columns.indexOf(column)))
-            .allMatch(
-                column ->
-                    EXACT_EQUALITY_TYPES.contains(column.typeOid()) && column.collation() == null);
+            .allMatch(Source::hasExactEquality);
+  }
+
+  static boolean hasExactEquality(Column column) {
+    return EXACT_EQUALITY_TYPES.contains(column.typeOid()) && column.collation() == null;
   }
 
   /** Returns the primary key's columns, or an empty list. */
@@ -165,6 +176,26 @@ public final class Source {
   /** Returns deterministic conditions on this source alone that every relevant row satisfies. */
   public List<Expression> getFilters() {
     return filters;
+  }
+
+  /** Returns as SQL the conditions of {@link #getFilters}, and those that joins imply. */
+  public List<String> formatFilters(String sql) {
+    return Stream.of(
+            filters.stream().map(filter -> '(' + filter.span().getText(sql) + ')'),
+            impliedFilters.stream(),
+            pushedFilters.stream())
+        .flatMap(conditions -> conditions)
+        .toList();
+  }
+
+  /** Tests whether a join to a filtered table implies that a column equals a constant. */
+  public boolean hasImpliedEquality() {
+    return !impliedFilters.isEmpty() || !pushedFilters.isEmpty();
+  }
+
+  /** Returns the implied conditions that come from an enclosing block, as SQL. */
+  public Set<String> getPushedFilters() {
+    return pushedFilters;
   }
 
   public List<Lookup> getLookups() {

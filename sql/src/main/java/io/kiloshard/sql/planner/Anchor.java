@@ -43,6 +43,13 @@ record Anchor(List<Source> tables) {
         : tables.isEmpty() || !source.isHome();
   }
 
+  /** Tests whether a step with this anchor reads in place every table that {@code block} locks. */
+  boolean coversLocks(Block block) {
+    return block.getSources().stream()
+        .filter(Source::isLocked)
+        .allMatch(source -> source.getSubquery() == null && coversSource(source));
+  }
+
   boolean groupsWithinBuckets(Block block) {
     return block.getSelect() == null || block.groupsWithinBuckets(tables.getFirst());
   }
@@ -53,7 +60,8 @@ record Anchor(List<Source> tables) {
             anchor -> block.getSubtreeSources().stream().filter(anchor::coversSource).count());
     return candidates.stream()
         .max(
-            byCoveredCount
+            Comparator.<Anchor, Boolean>comparing(anchor -> anchor.coversLocks(block))
+                .thenComparing(byCoveredCount)
                 .thenComparing(anchor -> !anchor.isLookupTarget())
                 .thenComparing(anchor -> anchor.groupsWithinBuckets(block)))
         .orElse(null);
@@ -102,7 +110,10 @@ record Anchor(List<Source> tables) {
 
   /** Returns the candidates whose buckets also divide the block's result. */
   private static List<Anchor> findDividingCandidates(Block block) {
-    if (((Query) block.getStatement()).hasRowLimit() || block.isEvaluatedOnce()) {
+    if (((Query) block.getStatement()).hasRowLimit()
+        || block.isEvaluatedOnce()
+        || block.locksRows()
+        || block.hasTrait(Trait.WRITES_HOME)) {
       return List.of();
     }
     return findCandidates(block).stream()

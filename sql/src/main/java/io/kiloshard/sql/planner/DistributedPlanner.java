@@ -66,12 +66,14 @@ final class DistributedPlanner {
             .map(plan -> new PlanLowering(plan.parameterTypes()).createTree(plan, page))
             .toList();
     PlanNode root = trees.size() == 1 ? trees.getFirst() : new AlternativesNode(trees);
-    return locksBeforeLastCall(plans.getFirst()) ? new AtomicNode(root) : root;
+    return needsTransaction(plans.getFirst()) ? new AtomicNode(root) : root;
   }
 
-  private static boolean locksBeforeLastCall(DistributedPlan plan) {
+  private static boolean needsTransaction(DistributedPlan plan) {
     Merge merge = plan.lastStep().merge();
-    return (merge != null && merge.lockCandidates() != null)
+    return (merge != null
+            && (merge.lockCandidates() != null
+                || !merge.locking().isEmpty() && !plan.intermediates().isEmpty()))
         || plan.intermediates().stream()
             .anyMatch(rows -> rows.step().statement().access() != Access.READ);
   }
@@ -82,11 +84,7 @@ final class DistributedPlanner {
       throw SqlException.unsupported(
           "a write inside WITH is not supported across shards", SINGLE_KEY_HINT);
     }
-    if (analysis.hasFeature(Feature.WRITES_HOME)) {
-      throw SqlException.unsupported(
-          "sequence, advisory lock and transaction ID functions are not supported together with sharded tables",
-          "Call the function in a separate statement.");
-    }
+
     if (analysis.hasFeature(Feature.SHARD_LOCAL_VALUE)) {
       throw SqlException.unsupported(
           "ctid, tableoid and functions of one server are not supported across shards",
@@ -112,6 +110,12 @@ final class DistributedPlanner {
                 null,
                 BucketConstraint.HOME,
                 Access.WRITE);
+    // A correlated subquery runs inside the step, which takes locks anyway.
+    if (target.isDistributed()) {
+      analysis.lockingBlocks().stream()
+          .filter(block -> block.hasTrait(Trait.CORRELATED))
+          .forEach(block -> planner.recordLocks(block, new Anchor(List.of(target))));
+    }
     planner.checkLocks();
     return builder.buildPlan(step, false);
   }
@@ -169,6 +173,7 @@ final class DistributedPlanner {
     if (range == null
         || query.limit() == null
         || query.withTies()
+        || analysis.hasFeature(Feature.WRITES_HOME)
         || root.hasTrait(Trait.AGGREGATED)
         || root.hasTrait(Trait.UNKNOWN_OUTPUTS)
         || root.hasWindows()
@@ -236,7 +241,8 @@ final class DistributedPlanner {
             description.parameterTypes(),
             describer,
             Invalidation.findTableScope(analysis),
-            new EffectAnalyzer(analysis)),
+            new EffectAnalyzer(analysis),
+            analysis.hasFeature(Feature.WRITES_HOME)),
         broadcastsTables);
   }
 

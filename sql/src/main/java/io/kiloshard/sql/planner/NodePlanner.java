@@ -59,6 +59,10 @@ record NodePlanner(StatementPlanner planner) {
     if (expandedSql != null) {
       return () -> planner.planRewritten(statement, expandedSql);
     }
+    String lockingSql = HomeCallHoister.hoistCalls(analysis);
+    if (lockingSql != null) {
+      return () -> planReordered(statement, lockingSql);
+    }
     Supplier<Plan> planning =
         UniqueKeyPlanner.needsClaims(analysis)
             ? () -> UniqueKeyPlanner.planClaims(planner, statement)

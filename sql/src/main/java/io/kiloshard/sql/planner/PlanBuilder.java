@@ -11,6 +11,7 @@ import io.kiloshard.core.shard.SortKey;
 import io.kiloshard.core.shard.WriteScope;
 import io.kiloshard.sql.analysis.BucketConstraint;
 import io.kiloshard.sql.analysis.EffectAnalyzer;
+import io.kiloshard.sql.analysis.Functions;
 import io.kiloshard.sql.analysis.ObjectIdentifiers;
 import io.kiloshard.sql.plan.Binding;
 import io.kiloshard.sql.plan.LimitClause;
@@ -34,14 +35,17 @@ final class PlanBuilder {
   private final List<Intermediate> intermediates = new ArrayList<>();
   private final @Nullable WriteScope writeScope;
   private final EffectAnalyzer effects;
+  private final boolean mayWriteHome;
   private int[] parameterTypes;
 
   PlanBuilder(
       int[] clientParameterTypes,
       ColumnDescriber describer,
       @Nullable WriteScope writeScope,
-      EffectAnalyzer effects) {
+      EffectAnalyzer effects,
+      boolean mayWriteHome) {
     this.effects = effects;
+    this.mayWriteHome = mayWriteHome;
     this.writeScope = writeScope;
     this.parameterTypes = clientParameterTypes;
     this.describer = describer;
@@ -54,6 +58,16 @@ final class PlanBuilder {
   Step createStep(
       String sql, @Nullable String filteredSql, BucketConstraint buckets, Access access) {
     List<Token> tokens = Lexer.tokenize(sql);
+    boolean writesHome =
+        mayWriteHome
+            && tokens.stream()
+                .anyMatch(
+                    token -> token.isIdentifier() && Functions.isHomeWriterName(token.value()));
+    if (writesHome && filteredSql != null) {
+      throw SqlException.unsupported(
+          "sequence, advisory lock and transaction ID functions are not supported in a clause that several shards evaluate",
+          "Call the function in the select list, in the SET list of a table with a primary key, or in a separate statement.");
+    }
     BitSet usedParameters = Lexer.findParameters(tokens);
     // A shard cannot infer the type of a parameter that the step does not use.
     int[] types = new int[parameterTypes.length];
@@ -64,11 +78,11 @@ final class PlanBuilder {
             sql,
             filteredSql,
             types,
-            access,
+            writesHome ? Access.WRITE : access,
             writeScope,
             effects.findEffects(tokens, access == Access.READ)),
         usedParameters,
-        buckets,
+        writesHome ? BucketConstraint.HOME : buckets,
         null);
   }
 
@@ -106,7 +120,11 @@ final class PlanBuilder {
   }
 
   Step concatenateRows(Step scatter) {
-    return requireNonNull(mergeRows(scatter, List.of(), LimitClause.ALL, "", null));
+    return concatenateRows(scatter, "");
+  }
+
+  Step concatenateRows(Step scatter, String locking) {
+    return requireNonNull(mergeRows(scatter, List.of(), LimitClause.ALL, locking, null));
   }
 
   /** Appends {@code step} to the plan and makes its result available to later steps. */

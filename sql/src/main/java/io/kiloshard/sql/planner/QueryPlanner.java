@@ -25,7 +25,7 @@ final class QueryPlanner {
   private final boolean broadcastsTables;
   private final TableFetcher fetcher = new TableFetcher(this);
   private final Map<Block, Step> plannedBlocks = new HashMap<>();
-  private final Set<Block> blocksLockedInPlace = new HashSet<>();
+  private final Set<Span> blocksLockedInPlace = new HashSet<>();
   private final Map<Block, Intermediate> materializedBlocks = new HashMap<>();
   private final Map<Span, Block> evaluatedCommonTables = new HashMap<>();
 
@@ -77,8 +77,18 @@ final class QueryPlanner {
 
   /** A locking clause has no effect on an intermediate result, so it must be part of a scatter. */
   void checkLocks() {
-    if (!blocksLockedInPlace.containsAll(analysis.lockingBlocks())) {
+    if (!analysis.lockingBlocks().stream()
+        .allMatch(block -> blocksLockedInPlace.contains(block.getStatement().span()))) {
       throw createLockError();
+    }
+  }
+
+  /**
+   * Accepts the locking clause of {@code block} if a step with {@code anchor} has all its tables.
+   */
+  void recordLocks(Block block, Anchor anchor) {
+    if (anchor.coversLocks(block)) {
+      blocksLockedInPlace.add(block.getStatement().span());
     }
   }
 
@@ -151,15 +161,9 @@ final class QueryPlanner {
     if (joinsSystemRelation || (!broadcastsTables && joinsAcrossBuckets(block, anchor))) {
       return null;
     }
-    if (anchor.groupsWithinBuckets(block)) {
-      Step step = new ScatterPlanner(this, block, anchor).planScatter();
-      if (step != null
-          && step.isScatter()
-          && block.getSources().stream()
-              .allMatch(source -> source.getSubquery() == null && anchor.coversSource(source))) {
-        blocksLockedInPlace.add(block);
-      }
-      return step;
+    if (block.getSelect() == null
+        || anchor.groupsWithinBuckets(block) && !block.hasTrait(Block.Trait.WRITES_HOME)) {
+      return new ScatterPlanner(this, block, anchor).planScatter();
     }
     return SplitPlanner.planSplit(this, block, anchor);
   }

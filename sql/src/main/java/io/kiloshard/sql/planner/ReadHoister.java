@@ -92,9 +92,7 @@ final class ReadHoister {
    * Returns the conditions on {@code read} alone, and its joins to entries before the first write.
    */
   private static List<String> listConditions(Analysis analysis, Source read) {
-    var conditions = new ArrayList<String>();
-    read.getFilters()
-        .forEach(filter -> conditions.add('(' + filter.span().getText(analysis.sql()) + ')'));
+    var conditions = new ArrayList<>(read.formatFilters(analysis.sql()));
     for (Source.Lookup lookup : read.getLookups()) {
       Source partner = lookup.partner().getSource();
       if (partner != null && precedesWrites(analysis, partner)) {

@@ -48,12 +48,7 @@ final class ReferenceLockPlanner {
       String clauses =
           requireNonNull(((Query) block.getStatement()).locking()).getText(analysis.sql());
       for (Source source : block.getSources()) {
-        FromItem item = source.getItem();
-        String name =
-            item instanceof FromItem.TableReference table
-                ? table.getVisibleName()
-                : item.alias() == null ? "" : requireNonNull(item.alias()).name();
-        LockingClause clause = LockingClause.findClause(clauses, name);
+        LockingClause clause = LockingClause.findClause(clauses, source.getItem().getVisibleName());
         if (clause != null && clause.strength().isExclusive()) {
           addSource(source, clause);
         }

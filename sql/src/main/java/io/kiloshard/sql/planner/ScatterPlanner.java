@@ -89,7 +89,11 @@ final class ScatterPlanner {
             anchor,
             locking.isEmpty() ? Access.READ : Access.WRITE,
             writer -> renderSelect(writer.withCondition(condition), block.getSortTerms()));
-    return builder.mergeRows(scatter, query.orderBy(), range, locking, candidates);
+    Step merged = builder.mergeRows(scatter, query.orderBy(), range, locking, candidates);
+    if (merged != null) {
+      planner.recordLocks(block, anchor);
+    }
+    return merged;
   }
 
   /** With the LIMIT on each shard, every shard would lock that many rows. */
@@ -225,7 +229,10 @@ final class ScatterPlanner {
       items.add(writer.renderTerm(block, hidden.get(index)) + " AS kiloshard_sort_" + (index + 1));
     }
     String distinct = createShardClauses(writer, hidden).formatDistinct();
-    if (distinct.isEmpty() && block.hasTrait(Trait.IGNORES_DUPLICATES) && !query.hasRowLimit()) {
+    if (distinct.isEmpty()
+        && block.hasTrait(Trait.IGNORES_DUPLICATES)
+        && !query.hasRowLimit()
+        && !block.locksRows()) {
       distinct = "DISTINCT ";
     }
     return "SELECT " + distinct + String.join(", ", items) + " FROM " + input;

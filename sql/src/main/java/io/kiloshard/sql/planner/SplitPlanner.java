@@ -3,6 +3,7 @@ package io.kiloshard.sql.planner;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
+import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.sql.analysis.Block;
 import io.kiloshard.sql.analysis.Block.Trait;
 import io.kiloshard.sql.analysis.Functions;
@@ -12,6 +13,7 @@ import io.kiloshard.sql.analysis.TermSignature;
 import io.kiloshard.sql.plan.Binding;
 import io.kiloshard.sql.syntax.Expression;
 import io.kiloshard.sql.syntax.Expression.FunctionCall;
+import io.kiloshard.sql.syntax.Query;
 import io.kiloshard.sql.syntax.QueryBody;
 import io.kiloshard.sql.syntax.Span;
 import io.kiloshard.sql.syntax.Splicer;
@@ -276,11 +278,21 @@ final class SplitPlanner {
 
   private Step createSteps() {
     PlanBuilder builder = planner.getBuilder();
-    Step scatter = planner.createScatter(anchor, this::renderShardQuery);
+    var query = (Query) block.getStatement();
+    Span locking = query.hasRowLimit() ? null : query.locking();
+    if (locking != null) {
+      planner.recordLocks(block, anchor);
+    }
+    Step scatter =
+        planner.createScatter(
+            anchor,
+            locking == null ? ShardStatement.Access.READ : ShardStatement.Access.WRITE,
+            this::renderShardQuery);
     Intermediate rows =
         builder.addIntermediate(
             aggregatesOnShards ? Binding.Role.PARTIAL_AGGREGATE : Binding.Role.GATHER,
-            builder.concatenateRows(scatter));
+            builder.concatenateRows(
+                scatter, locking == null ? "" : locking.getText(planner.getSql())));
     if (aggregatesOnShards && !valueIndexes.isEmpty()) {
       builder.setCombiner(
           formatPartialQuery(index -> formatCombined(rows, index), rows.formatRelation()));

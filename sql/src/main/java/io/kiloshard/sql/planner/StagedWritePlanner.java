@@ -5,29 +5,27 @@ import static java.util.stream.Collectors.joining;
 
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.error.SqlException;
-import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.sql.analysis.Analysis;
 import io.kiloshard.sql.analysis.Block;
 import io.kiloshard.sql.analysis.BucketConstraint;
 import io.kiloshard.sql.analysis.Source;
-import io.kiloshard.sql.plan.AtomicNode;
-import io.kiloshard.sql.plan.Binding;
+import io.kiloshard.sql.plan.DeferWritesNode;
 import io.kiloshard.sql.plan.Plan;
-import io.kiloshard.sql.plan.ResultColumn;
-import io.kiloshard.sql.plan.SqlTemplate;
-import io.kiloshard.sql.plan.WithNode;
+import io.kiloshard.sql.plan.PlanNode;
 import io.kiloshard.sql.syntax.CommonTable;
 import io.kiloshard.sql.syntax.FromItem;
 import io.kiloshard.sql.syntax.Insert;
 import io.kiloshard.sql.syntax.Modification;
 import io.kiloshard.sql.syntax.Query;
-import io.kiloshard.sql.syntax.SelectItem;
 import io.kiloshard.sql.syntax.Span;
 import io.kiloshard.sql.syntax.Splicer;
 import io.kiloshard.sql.syntax.Statement;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -36,8 +34,16 @@ import java.util.stream.Stream;
  * that an earlier one has changed.
  */
 final class StagedWritePlanner {
+  private final Analysis analysis;
+  private final StageBuilder stages;
 
-  private StagedWritePlanner() {}
+  /** The SQL of each DELETE whose rows are locked, but not deleted yet. */
+  private final Map<Block, String> deferredDeletes = new LinkedHashMap<>();
+
+  private StagedWritePlanner(StatementPlanner planner, TypedStatement statement) {
+    analysis = statement.analysis();
+    stages = new StageBuilder(planner, statement.description());
+  }
 
   /** Tests whether the statement can be split, and cannot run unchanged in one bucket. */
   static boolean isApplicable(Analysis analysis) {
@@ -54,8 +60,9 @@ final class StagedWritePlanner {
 
   /** Returns the uses of tables that an earlier write inside WITH can change. */
   static List<Source> findDependentSources(Analysis analysis) {
+    List<Block> deferred = ForeignKeyOrder.findDeferredDeletes(analysis);
     return analysis.writes().stream()
-        .filter(write -> write != analysis.root())
+        .filter(write -> write != analysis.root() && !deferred.contains(write))
         .flatMap(write -> findDependentSources(analysis, write))
         .toList();
   }
@@ -83,15 +90,14 @@ final class StagedWritePlanner {
   }
 
   static Plan planStages(StatementPlanner planner, TypedStatement statement) {
-    Analysis analysis = statement.analysis();
-    String sql = analysis.sql();
+    return new StagedWritePlanner(planner, statement).planEntries();
+  }
+
+  private Plan planEntries() {
     Statement root = analysis.root().getStatement();
-    var splicer = new Splicer(sql);
-    var stages = new ArrayList<Binding>();
-    int[] types = statement.getParameterTypes();
+    var splicer = new Splicer(analysis.sql());
     int lastWriteStart =
         analysis.writes().stream()
-            .filter(write -> write != analysis.root())
             .mapToInt(write -> write.getStatement().span().start())
             .max()
             .orElseThrow();
@@ -99,45 +105,118 @@ final class StagedWritePlanner {
       if (entry.span().start() > lastWriteStart) {
         break;
       }
-      if (entry.body() instanceof Query && !isReferenced(analysis, entry)) {
-        continue;
-      }
       String prefix = splicer.renderSpan(new Span(root.span().start(), entry.span().start())) + ' ';
-      var probe = new SqlTemplate(prefix + formatOutputQuery(analysis, entry.body())).renderSql();
-      List<ResultColumn> columns =
-          planner
-              .getContext()
-              .describeColumns(
-                  ShardStatement.of(
-                      ShardStatement.Access.READ, probe.sql(), probe.selectTypes(types)));
-      if (columns.isEmpty() && entry.body() instanceof Query) {
-        throw SqlException.unsupported(
-            "a WITH query without columns is not supported before a write",
-            "Select at least one column.");
+      if (!(entry.body() instanceof Query)) {
+        splicer.replaceSpan(entry.bodySpan(), addWrite(prefix, entry.body()));
+      } else if (isReferenced(analysis, entry)) {
+        splicer.replaceSpan(entry.bodySpan(), addQuery(prefix, entry.body()));
       }
-      PlanBuilder.checkTransferable(columns);
-      Plan stage =
-          planner.planPart(
-              new SqlTemplate(prefix + entry.body().span().getText(sql)).renderSql(), types);
-      stages.add(new Binding(Binding.Role.SUBQUERY, stage.root(), columns, types.length, null));
-      splicer.replaceSpan(
-          entry.bodySpan(),
-          columns.isEmpty()
-              ? "(SELECT)"
-              : "(SELECT %s FROM %s)"
-                  .formatted(
-                      Intermediate.formatSelectList(
-                          columns.stream().map(ResultColumn::name).toList(),
-                          Intermediate::formatColumn),
-                      Intermediate.formatRelation(columns, types.length)));
-      types =
-          IntStream.concat(
-                  IntStream.of(types), columns.stream().mapToInt(ResultColumn::getArrayType))
-              .toArray();
     }
-    Plan last =
-        planner.planPart(new SqlTemplate(splicer.renderSpan(root.span())).renderSql(), types);
-    return new Plan(statement.description(), new AtomicNode(new WithNode(stages, last.root())));
+    PlanNode last = stages.planStatement(splicer.renderSpan(root.span()));
+    if (deferredDeletes.isEmpty()) {
+      return stages.buildPlan(last);
+    }
+    PlanNode checked =
+        ForeignKeyOrder.refuseViolations(last, findDependentKeys(analysis.root(), List.of()));
+    return stages.buildPlan(new DeferWritesNode(checked, takeReadyDeletes(List.of())));
+  }
+
+  /** Adds the stage of a WITH entry, and returns the query that replaces its body. */
+  private String addQuery(String prefix, Statement query) {
+    StageBuilder.Rows rows = stages.addQuery(prefix + query.span().getText(analysis.sql()));
+    if (rows.columns().isEmpty()) {
+      throw SqlException.unsupported(
+          "a WITH query without columns is not supported before a write",
+          "Select at least one column.");
+    }
+    return rows.formatQuery();
+  }
+
+  /** As {@link #addQuery}, for a write. */
+  private String addWrite(String prefix, Statement body) {
+    Block write =
+        analysis.writes().stream()
+            .filter(block -> block.getStatement().span().equals(body.span()))
+            .findAny()
+            .orElseThrow();
+    if (ForeignKeyOrder.findDeferredDeletes(analysis).contains(write)) {
+      return addDeferredDelete(prefix, write);
+    }
+    List<Block> laterWrites = ForeignKeyOrder.listLaterWrites(analysis, write);
+    StageBuilder.Rows rows =
+        stages.addStage(
+            ForeignKeyOrder.refuseViolations(
+                stages.planStatement(prefix + body.span().getText(analysis.sql())),
+                findDependentKeys(write, laterWrites)),
+            stages.describeQuery(prefix + formatReturningQuery(write, Stream.empty())));
+    takeReadyDeletes(laterWrites).forEach(delete -> stages.addStage(delete, List.of()));
+    return rows.formatQuery();
+  }
+
+  private String addDeferredDelete(String prefix, Block write) {
+    var delete = (Modification) write.getStatement();
+    String sql = analysis.sql();
+    String qualifier = write.getSources().getFirst().getQualifier();
+    RowIdentity identity =
+        requireNonNull(RowIdentity.findIdentity(requireNonNull(write.findWrittenTable())));
+    StageBuilder.Rows rows =
+        stages.addQuery(
+            "%s%s WHERE %s FOR UPDATE OF %s"
+                .formatted(
+                    prefix,
+                    formatReturningQuery(write, Stream.of(identity.formatSelectList(qualifier))),
+                    delete.where() == null ? "true" : delete.where().span().getText(sql),
+                    qualifier));
+    if (!delete.from().isEmpty()) {
+      // USING can match a row several times, whereas RETURNING has it once.
+      rows =
+          stages.addQuery(
+              "SELECT DISTINCT ON (%s) * FROM %s locked"
+                  .formatted(identity.formatNames(), rows.formatQuery()));
+    }
+    deferredDeletes.put(
+        write,
+        "DELETE FROM %s WHERE %s"
+            .formatted(
+                delete.table().span().getText(sql),
+                identity.formatMembership(qualifier, rows.formatQuery())));
+    return rows.formatQuery(rows.columns().size() - identity.columns().size());
+  }
+
+  /**
+   * Removes and plans the deferred deletes that wait for none of {@code laterWrites}, children
+   * first.
+   */
+  private List<PlanNode> takeReadyDeletes(List<Block> laterWrites) {
+    var nodes = new ArrayList<PlanNode>();
+    while (true) {
+      // In a cycle of foreign keys, no delete is ever ready.
+      Block next =
+          deferredDeletes.keySet().stream()
+              .filter(write -> findDependentKeys(write, laterWrites).isEmpty())
+              .findFirst()
+              .or(
+                  () ->
+                      laterWrites.isEmpty()
+                          ? deferredDeletes.keySet().stream().findFirst()
+                          : Optional.empty())
+              .orElse(null);
+      if (next == null) {
+        return nodes;
+      }
+      nodes.add(
+          ForeignKeyOrder.refuseViolations(
+              stages.planStatement(requireNonNull(deferredDeletes.remove(next))),
+              findDependentKeys(next, laterWrites)));
+    }
+  }
+
+  private Set<String> findDependentKeys(Block write, List<Block> laterWrites) {
+    return ForeignKeyOrder.findDependentKeys(
+        write,
+        Stream.concat(laterWrites.stream(), deferredDeletes.keySet().stream())
+            .filter(other -> other != write)
+            .toList());
   }
 
   private static boolean isReferenced(Analysis analysis, CommonTable entry) {
@@ -162,35 +241,26 @@ final class StagedWritePlanner {
     return source.getBlock().getStatement() instanceof Insert insert && insert.onConflict() == null;
   }
 
-  /** Returns a query with the columns of {@code body}, since a write cannot be a subquery. */
-  private static String formatOutputQuery(Analysis analysis, Statement body) {
-    return switch (body) {
-      case Query query -> query.span().getText(analysis.sql());
-      case Insert insert -> formatReturningQuery(analysis, insert, insert.returning(), List.of());
-      case Modification modification ->
-          formatReturningQuery(
-              analysis, modification, modification.returning(), modification.from());
-    };
-  }
-
-  private static String formatReturningQuery(
-      Analysis analysis, Statement write, List<SelectItem> returning, List<FromItem> from) {
-    Source target =
-        analysis.writes().stream()
-            .filter(block -> block.getStatement().span().equals(write.span()))
-            .findAny()
-            .orElseThrow()
-            .getSources()
-            .getFirst();
-    return "SELECT %s FROM %s AS %s%s"
+  /**
+   * Returns a query with the columns of RETURNING and {@code addedItems}, since a write cannot be a
+   * subquery.
+   */
+  private String formatReturningQuery(Block write, Stream<String> addedItems) {
+    String sql = analysis.sql();
+    Source target = write.getSources().getFirst();
+    List<FromItem> from =
+        write.getStatement() instanceof Modification modification ? modification.from() : List.of();
+    return "SELECT %s FROM %s"
         .formatted(
-            returning.stream()
-                .map(item -> item.span().getText(analysis.sql()))
+            Stream.concat(
+                    write.getItems().stream().map(item -> item.span().getText(sql)), addedItems)
                 .collect(joining(", ")),
-            requireNonNull(target.getTable()).name().toSql(),
-            target.getQualifier(),
-            from.stream()
-                .map(item -> ", " + item.span().getText(analysis.sql()))
-                .collect(joining()));
+            Stream.concat(
+                    Stream.of(
+                        requireNonNull(target.getTable()).name().toSql()
+                            + " AS "
+                            + target.getQualifier()),
+                    from.stream().map(item -> item.span().getText(sql)))
+                .collect(joining(", ")));
   }
 }

@@ -30,6 +30,8 @@ import io.kiloshard.sql.rewrite.StatisticsRelations;
 import io.kiloshard.sql.rewrite.TransactionTime;
 import io.kiloshard.sql.rewrite.ViewExpander;
 import io.kiloshard.sql.syntax.ExplainCommand;
+import io.kiloshard.sql.syntax.MergeStatement;
+import io.kiloshard.sql.syntax.Parser;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -53,6 +55,7 @@ public final class StatementPlanner {
   private final List<Rule> rules =
       List.of(
           this::matchExplain,
+          this::matchMerge,
           statement -> matchTemplate(statement, statement.findSharedTemplate()),
           this::matchViews,
           this::matchSystemRelations,
@@ -127,6 +130,11 @@ public final class StatementPlanner {
               new ExplainNode(plan.root(), explain.analyzes()),
               false);
         };
+  }
+
+  private @Nullable Supplier<Plan> matchMerge(ParsedStatement statement) {
+    MergeStatement merge = Parser.parseMerge(statement.getSql(), statement.getTokens());
+    return merge == null ? null : () -> MergePlanner.planMerge(this, statement, merge);
   }
 
   private @Nullable Supplier<Plan> matchTemplate(

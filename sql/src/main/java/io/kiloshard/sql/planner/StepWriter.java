@@ -11,10 +11,10 @@ import io.kiloshard.sql.analysis.Block.Trait;
 import io.kiloshard.sql.analysis.Source;
 import io.kiloshard.sql.analysis.SourceColumn;
 import io.kiloshard.sql.analysis.Term;
+import io.kiloshard.sql.rewrite.WhereClauses;
 import io.kiloshard.sql.syntax.CommonTable;
 import io.kiloshard.sql.syntax.Expression;
 import io.kiloshard.sql.syntax.FromItem;
-import io.kiloshard.sql.syntax.Modification;
 import io.kiloshard.sql.syntax.QueryBody;
 import io.kiloshard.sql.syntax.Span;
 import io.kiloshard.sql.syntax.Splicer;
@@ -140,9 +140,15 @@ record StepWriter(QueryPlanner planner, Anchor anchor, int filterParameter, Stri
   /** Shards must not each evaluate a subquery that could give them different results. */
   private boolean needsOwnPlan(Block subquery) {
     List<Source> sources = subquery.getSubtreeSources();
-    if (subquery.hasTrait(Trait.CORRELATED)
-        || sources.stream()
-            .anyMatch(source -> source.isDistributed() && anchor.coversSource(source))) {
+    if (subquery.hasTrait(Trait.CORRELATED)) {
+      return false;
+    }
+    // In place, it would lock rows only on the shards that the outer query needs.
+    if (subquery.locksRows() && sources.stream().anyMatch(Source::isDistributed)) {
+      return true;
+    }
+    if (sources.stream()
+        .anyMatch(source -> source.isDistributed() && anchor.coversSource(source))) {
       return false;
     }
     return !sources.stream().allMatch(anchor::coversSource)
@@ -174,22 +180,15 @@ record StepWriter(QueryPlanner planner, Anchor anchor, int filterParameter, Stri
 
   private void addAnchorFilters(Splicer splicer, Block block, Source source) {
     String filter =
-        Stream.of(filterParameter > 0 ? source.formatBucketFilter(filterParameter) : "", condition)
+        Stream.concat(
+                source.getPushedFilters().stream(),
+                Stream.of(
+                    filterParameter > 0 ? source.formatBucketFilter(filterParameter) : "",
+                    condition))
             .filter(predicate -> !predicate.isEmpty())
             .collect(joining(" AND "));
-    if (filter.isEmpty()) {
-      return;
-    }
-    QueryBody.Select select = block.getSelect();
-    Expression where =
-        select != null ? select.where() : ((Modification) block.getStatement()).where();
-    if (where != null) {
-      splicer.insertText(where.span().start(), "(");
-      splicer.insertText(where.span().end(), ") AND " + filter);
-    } else {
-      int offset =
-          select != null ? select.whereEnd() : ((Modification) block.getStatement()).whereEnd();
-      splicer.insertText(offset, " WHERE " + filter);
+    if (!filter.isEmpty()) {
+      WhereClauses.extendClause(splicer, block, filter);
     }
   }
 }

@@ -56,6 +56,9 @@ final class TableFetcher {
         : !source.getConstraint().equals(BucketConstraint.ALL)) {
       return Selectivity.KEY_OR_LIMIT;
     }
+    if (source.hasImpliedEquality()) {
+      return Selectivity.EQUALITY;
+    }
     for (Expression filter : source.getFilters()) {
       if (filter instanceof Expression.Operation operation
           && List.of(Operator.EQUAL, Operator.IN_LIST, Operator.IN_ARRAY)
@@ -192,7 +195,7 @@ final class TableFetcher {
     }
     sortExpressions.forEach(items::add);
     var where = new StringJoiner(" AND ", " WHERE ", "").setEmptyValue("");
-    table.getFilters().forEach(filter -> where.add('(' + filter.span().getText(sql) + ')'));
+    table.formatFilters(sql).forEach(where::add);
     for (Source.Lookup lookup : table.getLookups()) {
       FetchedColumn partner = findFetchedColumn(lookup.partner());
       if (partner != null) {

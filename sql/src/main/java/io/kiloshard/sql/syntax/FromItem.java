@@ -9,13 +9,19 @@ public sealed interface FromItem {
 
   @Nullable Alias alias();
 
+  /** Returns the name that qualifies this entry's columns, or an empty string. */
+  default String getVisibleName() {
+    Alias alias = alias();
+    return alias == null ? "" : alias.name();
+  }
+
   record Alias(String name, List<String> columnNames) {}
 
   /** A table, a view or a reference to a WITH entry. */
   record TableReference(
       Span span, Span nameSpan, List<String> names, @Nullable Alias alias, boolean isSampled)
       implements FromItem {
-    /** Returns the name that qualifies this table's columns. */
+    @Override
     public String getVisibleName() {
       return alias == null ? names.getLast() : alias.name();
     }

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Parses SELECT, INSERT, UPDATE and DELETE by recursive descent, in linear time. Every token must
@@ -51,6 +52,15 @@ public final class Parser {
     Statement statement = parser.statements.parseStatement();
     parser.cursor.expectEnd();
     return statement;
+  }
+
+  /** As {@link #parseStatement}, but returns null for any statement other than MERGE. */
+  public static @Nullable MergeStatement parseMerge(String sql, List<Token> tokens) {
+    if (tokens.stream().noneMatch(token -> token.is("merge"))) {
+      return null;
+    }
+    var parser = new Parser(sql, tokens);
+    return new MergeParser(parser, parser.cursor).parseMerge();
   }
 
   /** Returns the offset of the next token. */

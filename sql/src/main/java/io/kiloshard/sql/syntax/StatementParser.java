@@ -26,7 +26,8 @@ final class StatementParser {
       return parseModification(start, with);
     }
     if (cursor.isAt("merge", "into")) {
-      throw SqlException.unsupported("MERGE is not supported", "Use INSERT ... ON CONFLICT.");
+      throw SqlException.unsupported(
+          "MERGE is not supported inside another statement", "Run it as a separate statement.");
     }
     return parser.queries.parseQueryAfterWith(start, with);
   }
@@ -81,11 +82,7 @@ final class StatementParser {
     int columnsStart = hasColumns ? parser.getOffset() : cursor.getPreviousEnd();
     List<String> columns = hasColumns ? cursor.expectIdentifierList() : List.of();
     Span columnsSpan = parser.getSpanFrom(columnsStart);
-    String overriding = null;
-    if (cursor.acceptTokens("overriding")) {
-      overriding = cursor.expectIdentifier();
-      cursor.expectTokens("value");
-    }
+    String overriding = parseOverriding();
     int sourceStart = parser.getOffset();
     Query source = cursor.acceptTokens("default", "values") ? null : parser.queries.parseQuery();
     Span sourceSpan = parser.getSpanFrom(sourceStart);
@@ -102,6 +99,16 @@ final class StatementParser {
         sourceSpan,
         onConflict,
         returning);
+  }
+
+  /** Parses OVERRIDING if it is next, and returns "system" or "user". */
+  @Nullable String parseOverriding() {
+    if (!cursor.acceptTokens("overriding")) {
+      return null;
+    }
+    String kind = cursor.expectIdentifier();
+    cursor.expectTokens("value");
+    return kind;
   }
 
   /** The conflict target only selects an index and is never evaluated, so it has no node. */
@@ -137,7 +144,7 @@ final class StatementParser {
         parser.getSpanFrom(start), with, table, assignments, from, where, whereEnd, returning);
   }
 
-  private List<Assignment> parseAssignments() {
+  List<Assignment> parseAssignments() {
     cursor.expectTokens("set");
     return parser.parseList(this::parseAssignment);
   }

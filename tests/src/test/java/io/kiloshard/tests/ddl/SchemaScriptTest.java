@@ -1,68 +1,15 @@
 package io.kiloshard.tests.ddl;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
-
-import io.kiloshard.tests.harness.MirroredSchema;
-import io.kiloshard.tests.harness.Sql;
-import io.kiloshard.tests.harness.TestCluster;
+import io.kiloshard.tests.harness.StatementScripts;
 import java.io.IOException;
-import java.sql.Connection;
 import java.sql.SQLException;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/**
- * Runs each line of a script on a cluster and on one PostgreSQL, and compares the outcomes. A line
- * that starts with REFUSED must fail with 0A000, and the text after {@code <<<} is COPY data.
- */
 class SchemaScriptTest {
-  private static final String REFUSED = "REFUSED ";
-
   @ParameterizedTest
   @ValueSource(strings = {"sequences", "options", "partitions", "unique_keys", "routines"})
   void matchesOnePostgresql(String name) throws SQLException, IOException {
-    var softly = new org.assertj.core.api.SoftAssertions();
-    try (var schema = new MirroredSchema(TestCluster.getShared(), "script_" + name);
-        var input = requireNonNull(getClass().getResourceAsStream(name + ".sql"))) {
-      for (String line : new String(input.readAllBytes(), UTF_8).lines().toList()) {
-        if (line.startsWith(REFUSED)) {
-          softly.check(
-              () ->
-                  Sql.assertSqlState(
-                      "0A000", schema.getClusterConnection(), line.substring(REFUSED.length())));
-        } else if (!line.startsWith("--")) {
-          softly.check(
-              () ->
-                  schema.assertSameOutcome(
-                      line,
-                      connection ->
-                          executeLine(
-                              connection,
-                              connection.equals(schema.getClusterConnection())
-                                  ? line
-                                  : removePlacement(line))));
-        }
-      }
-    }
-    softly.assertAll();
-  }
-
-  private static String removePlacement(String sql) {
-    return sql.replaceAll("WITH \\((shard_key|reference|global).*\\)", "");
-  }
-
-  private static Object executeLine(Connection connection, String line)
-      throws SQLException, IOException {
-    String[] parts = line.split(" <<< ", 2);
-    if (parts.length == 2) {
-      return Sql.copyText(connection, parts[0], parts[1].translateEscapes());
-    }
-    if (line.matches("(SELECT|TABLE) .*|(INSERT|UPDATE|DELETE) .* RETURNING .*")) {
-      return Sql.queryRows(connection, line);
-    }
-    try (var statement = connection.createStatement()) {
-      return statement.executeUpdate(line);
-    }
+    StatementScripts.assertSameOutcomes(getClass(), name);
   }
 }

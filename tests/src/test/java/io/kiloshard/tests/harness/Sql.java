@@ -48,17 +48,21 @@ public final class Sql {
       Connection connection, String sql, Object... parameters) throws SQLException {
     try (PreparedStatement statement = prepareStatement(connection, sql, parameters);
         ResultSet result = statement.executeQuery()) {
-      int columnCount = result.getMetaData().getColumnCount();
-      List<List<String>> rows = new ArrayList<>();
-      while (result.next()) {
-        List<String> row = new ArrayList<>();
-        for (int column = 1; column <= columnCount; column++) {
-          row.add(result.getString(column));
-        }
-        rows.add(row);
-      }
-      return rows;
+      return readRows(result);
     }
+  }
+
+  static List<List<String>> readRows(ResultSet result) throws SQLException {
+    int columnCount = result.getMetaData().getColumnCount();
+    List<List<String>> rows = new ArrayList<>();
+    while (result.next()) {
+      List<String> row = new ArrayList<>();
+      for (int column = 1; column <= columnCount; column++) {
+        row.add(result.getString(column));
+      }
+      rows.add(row);
+    }
+    return rows;
   }
 
   /** Returns the first column of the first row. */

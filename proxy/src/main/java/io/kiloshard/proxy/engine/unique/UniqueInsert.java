@@ -46,7 +46,6 @@ public record UniqueInsert(
     List<ClaimStore> stores,
     List<ClaimStore> arbiters,
     boolean maySkipRows) {
-  private static final String CARDINALITY_VIOLATION = "21000";
 
   static CompletableFuture<UniqueInsert> prepareInsert(
       QueryEngine engine, QueryContext context, InsertText text, List<ClaimStore> stores) {
@@ -198,7 +197,7 @@ public record UniqueInsert(
             && updatesOnConflict()
             && write.findWrittenKey(store, claim.digest()).isPresent()) {
           throw new SqlException(
-              CARDINALITY_VIOLATION,
+              SqlState.CARDINALITY_VIOLATION,
               "ON CONFLICT DO UPDATE command cannot affect row a second time");
         }
       }

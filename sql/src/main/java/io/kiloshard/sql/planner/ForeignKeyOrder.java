@@ -1,0 +1,116 @@
+package io.kiloshard.sql.planner;
+
+import io.kiloshard.core.catalog.ForeignKey;
+import io.kiloshard.core.catalog.Table;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.sql.analysis.Analysis;
+import io.kiloshard.sql.analysis.Block;
+import io.kiloshard.sql.plan.PlanNode;
+import io.kiloshard.sql.plan.TranslateErrorNode;
+import io.kiloshard.sql.syntax.Insert;
+import io.kiloshard.sql.syntax.Modification;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * PostgreSQL checks foreign keys after all writes of a statement, whereas a shard checks them after
+ * each stage. This finds the writes whose checks depend on another write.
+ */
+final class ForeignKeyOrder {
+  private ForeignKeyOrder() {}
+
+  /**
+   * Returns the foreign keys that {@code write} can violate until one of {@code otherWrites} has
+   * run.
+   */
+  static Set<String> findDependentKeys(Block write, List<Block> otherWrites) {
+    var names = new HashSet<String>();
+    for (Block other : otherWrites) {
+      for (ForeignKey key : listKeys(other, write)) {
+        if (removesValues(write, key.targetColumns()) && removesValues(other, key.columns())) {
+          names.add(key.name());
+        }
+      }
+      for (ForeignKey key : listKeys(write, other)) {
+        if (addsValues(write, key.columns()) && addsValues(other, key.targetColumns())) {
+          names.add(key.name());
+        }
+      }
+    }
+    return names;
+  }
+
+  /**
+   * Returns the DELETE statements inside WITH that must wait for the writes to their child tables.
+   * Their stage only locks and reads the rows.
+   */
+  static List<Block> findDeferredDeletes(Analysis analysis) {
+    var deferred = new ArrayList<Block>();
+    for (Block write : analysis.writes()) {
+      Table table = write.findWrittenTable();
+      List<Block> laterWrites = listLaterWrites(analysis, write);
+      if (write != analysis.root()
+          && table != null
+          && isDelete(write)
+          && RowIdentity.findIdentity(table) != null
+          && laterWrites.stream().noneMatch(later -> table.equals(later.findWrittenTable()))
+          && !findDependentKeys(
+                  write, Stream.concat(laterWrites.stream(), deferred.stream()).toList())
+              .isEmpty()) {
+        deferred.add(write);
+      }
+    }
+    return deferred;
+  }
+
+  /** Returns the writes after the WITH entry {@code write}, the outermost statement included. */
+  static List<Block> listLaterWrites(Analysis analysis, Block write) {
+    return analysis.writes().stream()
+        .filter(other -> other.getStatement().span().end() > write.getStatement().span().end())
+        .toList();
+  }
+
+  /**
+   * Returns {@code input} with 0A000 for a violation of {@code keyNames}, which PostgreSQL might
+   * not report.
+   */
+  static PlanNode refuseViolations(PlanNode input, Set<String> keyNames) {
+    return keyNames.isEmpty()
+        ? input
+        : new TranslateErrorNode(
+            error ->
+                error.hasSqlState(SqlState.FOREIGN_KEY_VIOLATION)
+                        && keyNames.contains(error.getFields().get('n'))
+                    ? SqlException.unsupported(
+                        "a write inside WITH that violates foreign key \"%s\" until a later write is not supported across shards"
+                            .formatted(error.getFields().get('n')),
+                        "Insert the referenced rows in an earlier WITH entry, or make the constraint DEFERRABLE INITIALLY DEFERRED.")
+                    : error,
+            input);
+  }
+
+  private static List<ForeignKey> listKeys(Block childWrite, Block parentWrite) {
+    Table child = childWrite.findWrittenTable();
+    Table parent = parentWrite.findWrittenTable();
+    List<ForeignKey> keys = child == null ? null : child.foreignKeys();
+    return keys == null || parent == null
+        ? List.of()
+        : keys.stream().filter(key -> key.target().equals(parent.name())).toList();
+  }
+
+  private static boolean removesValues(Block write, List<String> columnNames) {
+    return isDelete(write) || write.getStatement().assignsAny(columnNames);
+  }
+
+  private static boolean addsValues(Block write, List<String> columnNames) {
+    return write.getStatement() instanceof Insert || write.getStatement().assignsAny(columnNames);
+  }
+
+  private static boolean isDelete(Block write) {
+    return write.getStatement() instanceof Modification modification && modification.mayDelete();
+  }
+}

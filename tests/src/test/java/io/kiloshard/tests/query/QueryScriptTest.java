@@ -1,0 +1,15 @@
+package io.kiloshard.tests.query;
+
+import io.kiloshard.tests.harness.StatementScripts;
+import java.io.IOException;
+import java.sql.SQLException;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class QueryScriptTest {
+  @ParameterizedTest
+  @ValueSource(strings = {"merge", "dependent-writes", "implied-conditions"})
+  void matchesOnePostgresql(String name) throws SQLException, IOException {
+    StatementScripts.assertSameOutcomes(getClass(), name);
+  }
+}
