@@ -29,28 +29,19 @@ LANGUAGE sql STABLE SECURITY DEFINER
 RETURN (SELECT epoch = candidate AND server_started_at = pg_postmaster_start_time()
           FROM kiloshard.epochs ORDER BY epoch DESC LIMIT 1);
 
--- Part of every cross-shard commit, so it avoids a SET clause.
+-- Makes a mark, which also checks the caller, and records that the transaction has committed. Before
+-- COMMIT PREPARED it runs in an asynchronous transaction of its own, which that command then flushes.
 CREATE OR REPLACE FUNCTION kiloshard.record_decision(
-  transaction_id uuid, shard_ids integer[], commit_counters bigint[]) RETURNS void
-LANGUAGE plpgsql SECURITY DEFINER AS $$
-BEGIN
-  IF NOT kiloshard.is_internal_call() THEN
-    PERFORM kiloshard.check_internal_call();
-  END IF;
-  INSERT INTO kiloshard.decisions VALUES (transaction_id);
-  INSERT INTO kiloshard.partner_commits
-  SELECT pg_catalog.unnest(shard_ids), pg_catalog.unnest(commit_counters);
-END
-$$;
-
--- Precedes COMMIT PREPARED in a transaction of its own, which that command then flushes.
-CREATE OR REPLACE FUNCTION kiloshard.mark_prepared_commit(decision_shard_id integer, commit_counter bigint)
+  transaction_id uuid, shard_ids integer[], commit_counters bigint[], is_asynchronous boolean)
 RETURNS bigint LANGUAGE plpgsql SECURITY DEFINER AS $$
 DECLARE
   mark bigint := kiloshard.mark_commit();
-  setting text := pg_catalog.set_config('synchronous_commit', 'off', true);
+  setting text;
 BEGIN
-  INSERT INTO kiloshard.partner_commits VALUES (decision_shard_id, commit_counter);
+  IF is_asynchronous THEN
+    setting := pg_catalog.set_config('synchronous_commit', 'off', true);
+  END IF;
+  INSERT INTO kiloshard.decisions VALUES (transaction_id, mark, shard_ids, commit_counters);
   RETURN mark;
 END
 $$;

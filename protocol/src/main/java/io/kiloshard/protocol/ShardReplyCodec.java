@@ -10,6 +10,7 @@ import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.core.shard.ShardReply;
+import io.kiloshard.core.shard.ShardReply.CommitHint;
 import io.kiloshard.core.shard.ShardReply.Completed;
 import io.kiloshard.core.shard.ShardReply.Described;
 import io.kiloshard.core.shard.ShardReply.Failed;
@@ -22,11 +23,15 @@ import io.kiloshard.protocol.wire.Replies;
 import io.netty.buffer.ByteBuf;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Set;
 
 /** Encodes and decodes replies. A decoded reply holds no reference to the input buffer. */
 public final class ShardReplyCodec {
   private static final EnumMapping<Reason, Replies.NotExecuted.Reason> REASONS =
       new EnumMapping<>(Reason.class, Replies.NotExecuted.Reason.class);
+
+  private static final EnumMapping<CommitHint, Replies.Completed.CommitHint> HINTS =
+      new EnumMapping<>(CommitHint.class, Replies.Completed.CommitHint.class);
 
   private ShardReplyCodec() {}
 
@@ -87,6 +92,7 @@ public final class ShardReplyCodec {
   private static Replies.Completed encodeCompleted(Completed completed) {
     var builder = Replies.Completed.newBuilder();
     completed.notices().forEach(notice -> builder.addNotices(encodeError(notice)));
+    completed.hints().forEach(hint -> builder.addHints(HINTS.encodeValue(hint)));
     return builder
         .setRowCount(completed.rows().rowCount())
         .setCommandTag(completed.commandTag())
@@ -105,7 +111,10 @@ public final class ShardReplyCodec {
         mapList(completed.getNoticesList(), ShardReplyCodec::decodeError),
         completed.getCommitCounter(),
         completed.getTimestamp(),
-        completed.getQuietNanos());
+        completed.getQuietNanos(),
+        completed.getHintsCount() == 0
+            ? Set.of()
+            : Set.copyOf(mapList(completed.getHintsList(), HINTS::decodeValue)));
   }
 
   private static RowBatch readRows(ByteBuf attachment, int rowCount) {

@@ -115,7 +115,7 @@ public final class ShardRequestCodec {
         Requests.End.newBuilder()
             .setStep(STEPS.encodeValue(end.step()))
             .setTransactionId(encodeTransactionId(end.transactionId()))
-            .setDecisionShardId(end.decisionShardId())
+            .addAllDecisionShardIds(end.decisionShardIds())
             .setTimestamp(end.timestamp())
             .putAllPartnerCounters(end.partnerCounters());
     encodeTableSet(end.remoteTables(), builder::setRemoteTables);
@@ -127,7 +127,7 @@ public final class ShardRequestCodec {
         shardId,
         STEPS.decodeValue(end.getStep()),
         decodeTransactionId(end.getTransactionId()),
-        end.getDecisionShardId(),
+        end.getDecisionShardIdsList(),
         end.getTimestamp(),
         decodeTableSet(end.hasRemoteTables(), end.getRemoteTables()),
         end.getPartnerCountersMap());

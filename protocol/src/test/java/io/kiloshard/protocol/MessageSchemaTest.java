@@ -71,7 +71,7 @@ class MessageSchemaTest {
                 3,
                 ShardRequest.Step.PREPARE,
                 new TransactionId(5, 6),
-                2,
+                List.of(2),
                 7,
                 TableSet.ALL,
                 Map.of()));

@@ -93,7 +93,7 @@ final class RandomMessages {
       case "boolean" -> random.nextBoolean();
       case "byte" -> (byte) random.nextInt();
       case "short", "Short" -> (short) random.nextInt();
-      case "int" -> random.nextInt() >> random.nextInt(Integer.SIZE);
+      case "int", "Integer" -> random.nextInt() >> random.nextInt(Integer.SIZE);
       case "long", "Long" -> random.nextLong() >> random.nextInt(Long.SIZE);
       case "String" -> createString();
       case "UUID" -> new UUID(random.nextLong(), random.nextLong());

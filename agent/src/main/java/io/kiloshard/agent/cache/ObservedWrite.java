@@ -72,7 +72,7 @@ record ObservedWrite(
         && (request.call().executionCount() > 1
             || !completed.commandTag().endsWith(" " + WriteScope.MAX_LISTED_ROWS))) {
       extractTables(sink);
-      return replaceRows(completed, RowBatch.EMPTY);
+      return completed.withRows(RowBatch.EMPTY);
     }
     if (completed.portalId() != 0) {
       // Later batches would keep the additional columns. An inexact comparison can cause this.
@@ -82,18 +82,7 @@ record ObservedWrite(
               SqlState.PROGRAM_LIMIT_EXCEEDED,
               "a write by unique key matched more than " + WriteScope.MAX_LISTED_ROWS + " rows"));
     }
-    return replaceRows(completed, extractPartitions(scope, completed.rows(), captures, sink));
-  }
-
-  private static Completed replaceRows(Completed reply, RowBatch rows) {
-    return new Completed(
-        rows,
-        reply.commandTag(),
-        0,
-        reply.notices(),
-        reply.commitCounter(),
-        reply.timestamp(),
-        reply.quietNanos());
+    return completed.withRows(extractPartitions(scope, completed.rows(), captures, sink));
   }
 
   /** Returns null if the write may change any table. */

@@ -6,13 +6,15 @@ import io.kiloshard.core.shard.InternalCall;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.PreparedName;
 import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.core.shard.TransactionId;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.StringJoiner;
 import java.util.TreeMap;
 
 /**
@@ -30,8 +32,10 @@ public final class CommitCounter {
 
   private static final int EPOCH_SHIFT = 32;
   private static final long OFFSET_MASK = (1L << EPOCH_SHIFT) - 1;
-  private static final ShardStatement MARK_PREPARED =
-      Command.createStatement(InternalCall.createSql("mark_prepared_commit($1, $2)"));
+  private static final ShardStatement RECORD_DECISION =
+      Command.createStatement(
+          InternalCall.createSql(
+              "record_decision($1, $2, $3, $4), pg_catalog.pg_current_xact_id()"));
   private static final ShardStatement MARK_IF_WRITTEN =
       Command.createStatement(
           """
@@ -39,8 +43,6 @@ public final class CommitCounter {
            WHERE pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL
           """
               .formatted(MARK_SQL));
-  private static final ShardStatement BEGIN = Command.createStatement("BEGIN READ WRITE");
-  private static final ShardStatement COMMIT = Command.createStatement("COMMIT");
 
   private final long epoch;
   private final long startMark;
@@ -78,16 +80,24 @@ public final class CommitCounter {
   }
 
   /**
-   * Creates the commands that must precede COMMIT PREPARED. They store the decision shard's
-   * counter, and wait for no flush.
+   * Creates a mark command that also inserts the decision row of transaction {@code id}.
+   *
+   * @param partnerCounters the commit counters of the shards whose parts this one depends on
+   * @param isAsynchronous whether the enclosing transaction commits without a flush
    */
-  public static List<Command> createPreparedMarkCommands(
-      int decisionShardId, long decisionCounter) {
-    var mark =
-        new Command(
-            MARK_PREPARED,
-            Parameters.ofText(Integer.toString(decisionShardId), Long.toString(decisionCounter)));
-    return List.of(new Command(BEGIN), mark, new Command(COMMIT));
+  public static Command createDecisionCommand(
+      TransactionId id, Map<Integer, Long> partnerCounters, boolean isAsynchronous) {
+    var shardIds = new StringJoiner(",", "{", "}");
+    var counters = new StringJoiner(",", "{", "}");
+    partnerCounters.forEach(
+        (shardId, counter) -> {
+          shardIds.add(shardId.toString());
+          counters.add(counter.toString());
+        });
+    return new Command(
+        RECORD_DECISION,
+        Parameters.ofText(
+            id.toString(), shardIds.toString(), counters.toString(), isAsynchronous ? "t" : "f"));
   }
 
   /** Returns the counter after the transaction of {@code markCommand} has durably committed. */
@@ -105,10 +115,10 @@ public final class CommitCounter {
     return value;
   }
 
-  /** Returns the counter after {@code markCommands} and COMMIT PREPARED of {@code name}. */
-  public long recordPreparedCommit(List<Command> markCommands, PreparedName name) {
+  /** Returns the counter after {@code markCommand} and COMMIT PREPARED of {@code name}. */
+  public long recordPreparedCommit(Command markCommand, PreparedName name) {
     recentCommits.addPreparedCommit(name);
-    return recordPrepare(markCommands.get(1));
+    return recordPrepare(markCommand);
   }
 
   /** Advances the counter once {@code mark} is durable. Needs the event loop. */

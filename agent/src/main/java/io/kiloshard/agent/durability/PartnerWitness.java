@@ -1,7 +1,6 @@
 package io.kiloshard.agent.durability;
 
 import io.kiloshard.agent.runtime.AgentContext;
-import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.concurrent.PeriodicTask;
 import io.kiloshard.core.routing.Address;
@@ -34,15 +33,13 @@ final class PartnerWitness {
    */
   private static final Duration EXCHANGE_TIMEOUT = Duration.ofSeconds(5);
 
-  private static final Duration COMPACTION_INTERVAL = Duration.ofSeconds(30);
   private static final String SELECT_HIGHEST =
-      "SELECT shard_id, max(commit_counter) FROM kiloshard.partner_commits GROUP BY shard_id";
-  private static final String DELETE_OUTDATED =
       """
-      DELETE FROM kiloshard.partner_commits stored USING (%s) highest
-       WHERE stored.shard_id = highest.shard_id AND stored.commit_counter < highest.max
-      """
-          .formatted(SELECT_HIGHEST);
+      SELECT shard_id, max(commit_counter)
+        FROM (TABLE kiloshard.partner_commits
+              UNION ALL SELECT unnest(shard_ids), unnest(commit_counters) FROM kiloshard.decisions) AS stored
+       GROUP BY shard_id
+      """;
 
   /** What the shards {@code witnessIds} have stored. */
   private record Report(Set<Integer> witnessIds, Map<Integer, Long> counters) {}
@@ -80,9 +77,7 @@ final class PartnerWitness {
     Map<Integer, Long> stored = runtime.withConnection(PartnerWitness::readCounters);
     acceptReport(new Report(Set.of(runtime.getShardId()), stored));
     boolean isFirstActivation = loadedShardIds.add(runtime.getShardId());
-    runtime.startThread(
-        "partner-compaction",
-        new PeriodicTask(COMPACTION_INTERVAL, () -> deleteOutdatedRows(runtime)));
+
     // The controller has compared the disk of a replicated shard with those of its standbys.
     if (isFirstActivation && !isNewShard && !runtime.getInfo().replicated()) {
       long deadlineNanos = System.nanoTime() + EXCHANGE_TIMEOUT.toNanos();
@@ -149,13 +144,5 @@ final class PartnerWitness {
       }
     }
     return counters;
-  }
-
-  private static void deleteOutdatedRows(ShardRuntime runtime) throws SQLException {
-    runtime.withConnection(
-        connection -> {
-          Queries.execute(connection, DELETE_OUTDATED);
-          return true;
-        });
   }
 }

@@ -9,9 +9,9 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
- * A prepared part, whose transaction may already be visible on another shard. Whoever needs its
- * rows waits for its end. If that takes long, the decision shard is asked, so that a lost proxy
- * delays nobody.
+ * A prepared part, whose transaction may already be acknowledged or visible on another shard.
+ * Whoever needs its rows waits for its end. If that takes long, the decision shards are asked, so
+ * that a lost proxy delays nobody.
  */
 public final class Fence {
   /** Most parts end sooner by their proxy's request. */
@@ -22,16 +22,23 @@ public final class Fence {
 
   private record Waiter(BooleanSupplier condition, CompletableFuture<Void> future) {}
 
+  final PreparedName name;
   final WriteSet writes;
   final TableSet remoteTables;
 
   private final IsolationHost host;
   private final LongSupplier clock;
-  private final PreparedName name;
+
   private final List<Waiter> waiters = new ArrayList<>();
 
   /** The commit timestamp if {@code isDecided}, and else a lower bound. */
   private long timestamp;
+
+  /** The part's contribution to the commit timestamp, which a restart makes unknown. */
+  private final long partTimestamp;
+
+  /** Until this is set, nobody knows that the part is prepared, so no part can be visible. */
+  private boolean isPrepared;
 
   private boolean isDecided;
   private boolean hasEnded;
@@ -48,7 +55,9 @@ public final class Fence {
       LongSupplier clock,
       PreparedName name,
       WriteSet writes,
-      TableSet remoteTables) {
+      TableSet remoteTables,
+      long partTimestamp) {
+    this.partTimestamp = partTimestamp;
     this.host = host;
     this.clock = clock;
     this.name = name;
@@ -57,8 +66,27 @@ public final class Fence {
     timestamp = clock.getAsLong();
   }
 
-  public long getTimestamp() {
+  /** Must be called before the proxy or another shard learns that the part is prepared. */
+  public void markPrepared() {
+    isPrepared = true;
+  }
+
+  public long getPartTimestamp() {
+    return partTimestamp;
+  }
+
+  long getTimestamp() {
     return timestamp;
+  }
+
+  /** Answers an inquiry about this part of a one-round commit. */
+  Decision describePart() {
+    if (isDecided) {
+      return new Decision(Decision.Outcome.COMMITTED, timestamp);
+    }
+    return isPrepared
+        ? new Decision(Decision.Outcome.PREPARED, partTimestamp)
+        : new Decision(Decision.Outcome.UNDECIDED, partTimestamp);
   }
 
   boolean isDecided() {
@@ -77,7 +105,7 @@ public final class Fence {
   CompletableFuture<Void> awaitPassage(BooleanSupplier alternative) {
     long earlierCount = inquiryCount;
     return awaitCondition(
-        () -> undecidedInquiryNumber > earlierCount || alternative.getAsBoolean(),
+        () -> !isPrepared || undecidedInquiryNumber > earlierCount || alternative.getAsBoolean(),
         INQUIRY_DELAY_MILLIS);
   }
 
@@ -135,7 +163,7 @@ public final class Fence {
     isInquiring = true;
     long number = ++inquiryCount;
     host.scheduleTask(() -> checkReachability(number), UNREACHABLE_MILLIS);
-    host.sendInquiry(name, clock.getAsLong())
+    Inquiry.send(host, name, clock.getAsLong())
         .whenComplete(
             (decision, failure) -> {
               isInquiring = false;

@@ -2,6 +2,7 @@ package io.kiloshard.agent.isolation;
 
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.PreparedName;
+import io.kiloshard.core.shard.TransactionId;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -27,8 +28,8 @@ public interface IsolationHost {
 
   void scheduleTask(Runnable task, long delayMillis);
 
-  /** Calls {@link ShardIsolation#answerInquiry} on the decision shard. The future may fail. */
-  CompletableFuture<Decision> sendInquiry(PreparedName name, long minTimestamp);
+  /** Calls {@link ShardIsolation#answerInquiry} on a decision shard. The future may fail. */
+  CompletableFuture<Decision> sendInquiry(int shardId, TransactionId id, long minTimestamp);
 
   /** Commits or rolls back the shard's prepared part, as the proxy's request would. */
   void finishPrepared(PreparedName name, Decision decision);

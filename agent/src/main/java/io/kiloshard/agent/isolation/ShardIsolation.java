@@ -125,10 +125,19 @@ public final class ShardIsolation {
     return cuts.awaitStart(tables);
   }
 
-  /** Must be called before the proxy learns that the part is prepared. */
-  public Fence installFence(PreparedName name, WriteSet writes, TableSet remoteTables) {
-    var fence = new Fence(host, () -> clock, name, writes, remoteTables);
-    fences.add(fence);
+  /**
+   * Completes when PREPARE may be sent to PostgreSQL. The part takes its timestamp at once, because
+   * a one-round commit has no later step that a cut could hold.
+   */
+  public CompletableFuture<Fence> beginPrepare(End request, WriteSet writes) {
+    return awaitCommitStart(writes.getUnion().tables())
+        .thenApply(_ -> addFence(request.getPreparedName(), writes, request.remoteTables(), clock));
+  }
+
+  /** Installs the fence of a part that an earlier epoch prepared. */
+  public Fence inheritFence(PreparedName name, WriteSet writes) {
+    Fence fence = addFence(name, writes, TableSet.ALL, End.UNKNOWN_TIMESTAMP);
+    fence.markPrepared();
     return fence;
   }
 
@@ -143,6 +152,9 @@ public final class ShardIsolation {
       // From now on every statement waits for all parts, so the commit's own duration is harmless.
       history.beginCommit(fence.writes.getUnion(), fence.remoteTables).finish();
       fence.recordDecision(timestamp);
+      if (fence.name.isOneRound()) {
+        rememberCommit(fence.name.transactionId(), timestamp);
+      }
     }
     return cuts.isHoldingCommits()
         ? cuts.awaitTurn(fence.writes, fence.remoteTables, fence.getTimestamp())
@@ -183,6 +195,11 @@ public final class ShardIsolation {
       long minTimestamp,
       BooleanSupplier isOpen,
       Supplier<CompletableFuture<Boolean>> decisionReader) {
+    for (Fence fence : fences) {
+      if (fence.name.isOneRound() && fence.name.transactionId().equals(id)) {
+        return completedFuture(fence.describePart());
+      }
+    }
     PendingDecision pending = pendingDecisions.get(id);
     if (pending != null) {
       return pending.isSent
@@ -205,7 +222,7 @@ public final class ShardIsolation {
                     : new Decision(Outcome.ROLLED_BACK, Long.MAX_VALUE));
   }
 
-  /** Returns the timestamp of a transaction that committed on this shard first, if it is known. */
+  /** Returns the timestamp of a transaction whose outcome this shard stores, if it is known. */
   public long findTimestamp(TransactionId id) {
     return recentTimestamps.getOrDefault(id, End.UNKNOWN_TIMESTAMP);
   }
@@ -287,16 +304,27 @@ public final class ShardIsolation {
               entry.finish();
               pendingDecisions.remove(id);
               if (reply instanceof Completed) {
-                recentTimestamps.put(id, decision.timestamp);
-                if (recentTimestamps.size() > MAX_RECENT_DECISION_COUNT) {
-                  recentTimestamps.pollFirstEntry();
-                }
+                rememberCommit(id, decision.timestamp);
               }
               decision.end.complete(null);
               return reply instanceof Completed completed
                   ? completed.withTimestamp(decision.timestamp)
                   : reply;
             });
+  }
+
+  private Fence addFence(
+      PreparedName name, WriteSet writes, TableSet remoteTables, long partTimestamp) {
+    var fence = new Fence(host, () -> clock, name, writes, remoteTables, partTimestamp);
+    fences.add(fence);
+    return fence;
+  }
+
+  private void rememberCommit(TransactionId id, long timestamp) {
+    recentTimestamps.put(id, timestamp);
+    if (recentTimestamps.size() > MAX_RECENT_DECISION_COUNT) {
+      recentTimestamps.pollFirstEntry();
+    }
   }
 
   private static void adoptLease(Cut cut, SnapshotLease lease) {

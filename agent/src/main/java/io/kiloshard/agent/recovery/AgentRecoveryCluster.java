@@ -10,6 +10,7 @@ import io.kiloshard.agent.schema.ShardSchema;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.core.rpc.Empty;
+import io.kiloshard.core.shard.PartState;
 import io.kiloshard.core.shard.PreparedName;
 import io.kiloshard.core.shard.PreparedTransactions;
 import io.kiloshard.core.shard.TransactionId;
@@ -20,16 +21,30 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** Reaches local shards through JDBC and the others through their agents' control methods. */
 final class AgentRecoveryCluster implements RecoveryCluster {
   private static final String RESOLVE_METHOD = "recovery.resolve";
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
-  private static final int MAX_DECISIONS_PER_ROUND = 1_000_000;
+  private static final String DELETE_DECISIONS =
+      """
+      WITH deleted AS (
+        DELETE FROM kiloshard.decisions
+         WHERE mark <= ? AND transaction_id <> ALL (?::text[]::uuid[]) AND (? OR shard_ids <@ ?)
+        RETURNING shard_ids, commit_counters)
+      INSERT INTO kiloshard.partner_commits AS stored
+      SELECT shard_id, max(counter)
+        FROM (SELECT unnest(shard_ids) AS shard_id, unnest(commit_counters) AS counter FROM deleted) AS partners
+       GROUP BY shard_id
+      ON CONFLICT (shard_id) DO UPDATE SET commit_counter = greatest(stored.commit_counter, excluded.commit_counter)
+      """;
 
-  private record Outcome(boolean isCommitted, long commitCounter) {}
+  private record Part(int shardId, TransactionId transactionId) {}
+
+  private record Outcome(PartState state, long commitCounter) {}
 
   private final AgentContext agent;
 
@@ -37,23 +52,23 @@ final class AgentRecoveryCluster implements RecoveryCluster {
     this.agent = agent;
     agent
         .getControlMethods()
-        .registerMethod(RESOLVE_METHOD, PreparedName.class, this::resolveLocally)
+        .registerMethod(RESOLVE_METHOD, Part.class, this::resolveLocally)
         .registerMethod(PreparedTransactions.METHOD, Empty.class, _ -> listLocalPrepared());
   }
 
   @Override
-  public boolean resolveOutcome(PreparedName name) {
+  public PartState resolvePart(int shardId, TransactionId id) {
     Outcome outcome =
         agent
             .getControlClient()
             .call(
-                agent.getAgentAddress(name.decisionShardId()),
+                agent.getAgentAddress(shardId),
                 RESOLVE_METHOD,
-                name,
+                new Part(shardId, id),
                 Outcome.class,
                 CALL_TIMEOUT);
-    agent.getPartnerCounters().addCounter(name.decisionShardId(), outcome.commitCounter());
-    return outcome.isCommitted();
+    agent.getPartnerCounters().addCounter(shardId, outcome.commitCounter());
+    return outcome.state();
   }
 
   @Override
@@ -86,43 +101,52 @@ final class AgentRecoveryCluster implements RecoveryCluster {
   }
 
   @Override
-  public List<TransactionId> listDecisions(int localShardId) throws SQLException {
-    return agent
-        .getShard(localShardId)
+  public Optional<Horizon> findHorizon(int localShardId) throws SQLException {
+    ShardRuntime shard = agent.getShard(localShardId);
+    return shard
         .withConnection(
             connection ->
                 Queries.queryColumn(
                     connection,
-                    UUID.class,
-                    "SELECT transaction_id FROM kiloshard.decisions LIMIT ?",
-                    MAX_DECISIONS_PER_ROUND))
+                    Long.class,
+                    "SELECT max(mark) FROM kiloshard.decisions HAVING count(*) > 0"))
         .stream()
-        .map(id -> new TransactionId(id.getMostSignificantBits(), id.getLeastSignificantBits()))
-        .toList();
+        .findFirst()
+        .map(mark -> new Horizon(shard.getEpoch(), mark));
   }
 
   @Override
-  public void deleteDecisions(int localShardId, List<TransactionId> ids) throws SQLException {
-    Object[] uuids = ids.stream().map(id -> new UUID(id.startMillis(), id.random())).toArray();
-    agent
-        .getShard(localShardId)
-        .withConnection(
-            connection -> {
-              try (var delete =
-                  connection.prepareStatement(
-                      "DELETE FROM kiloshard.decisions WHERE transaction_id = ANY (?)")) {
-                delete.setArray(1, connection.createArrayOf("uuid", uuids));
-                return delete.executeUpdate();
-              }
-            });
+  public void deleteDecisions(
+      int localShardId,
+      Horizon horizon,
+      Set<TransactionId> preparedIds,
+      @Nullable Set<Integer> partnerIds)
+      throws SQLException {
+    ShardRuntime shard = agent.getShard(localShardId);
+    if (shard.getEpoch() != horizon.epoch()) {
+      return;
+    }
+    shard.withConnection(
+        connection -> {
+          Queries.execute(
+              connection,
+              DELETE_DECISIONS,
+              horizon.mark(),
+              preparedIds.stream().map(TransactionId::toString).toArray(String[]::new),
+              partnerIds == null,
+              partnerIds == null
+                  ? new int[0]
+                  : partnerIds.stream().mapToInt(Integer::intValue).toArray());
+          return true;
+        });
   }
 
-  private Outcome resolveLocally(PreparedName name) {
-    ShardRuntime shard = agent.getShard(name.decisionShardId());
-    boolean committed =
-        shard.getService(TransactionControl.class).resolveTransaction(name.transactionId());
+  private Outcome resolveLocally(Part part) {
+    ShardRuntime shard = agent.getShard(part.shardId());
+    PartState state =
+        shard.getService(TransactionControl.class).resolveTransaction(part.transactionId());
     shard.confirmPrimary();
-    return new Outcome(committed, shard.getService(CommitCounter.class).getValue());
+    return new Outcome(state, shard.getService(CommitCounter.class).getValue());
   }
 
   private PreparedTransactions listLocalPrepared() {

@@ -1,5 +1,6 @@
 package io.kiloshard.agent.recovery;
 
+import io.kiloshard.agent.recovery.RecoveryCluster.Horizon;
 import io.kiloshard.core.shard.PreparedName;
 import io.kiloshard.core.shard.TransactionId;
 import java.sql.SQLException;
@@ -13,28 +14,28 @@ import java.util.stream.Collectors;
 
 /**
  * Deletes the decision rows that no prepared transaction needs. A row is written after all parts of
- * its transaction are prepared, so listing the rows <em>before</em> the prepared transactions
- * cannot miss a part. A row that one round lists is deleted by the next.
+ * its transaction are prepared, so finding the rows <em>before</em> the prepared transactions
+ * cannot miss a part. A row that one round finds is deleted by the next.
  */
 final class DecisionCollector {
   /** Also how long a proxy that lost the reply to its COMMIT can still find the row. */
   static final Duration INTERVAL = Duration.ofSeconds(30);
 
   private final RecoveryCluster cluster;
-  private final Map<Integer, List<TransactionId>> candidatesByShard = new HashMap<>();
+  private final Map<Integer, Horizon> horizonsByShard = new HashMap<>();
 
   DecisionCollector(RecoveryCluster cluster) {
     this.cluster = cluster;
   }
 
   void runRound(Collection<Integer> localShardIds) throws SQLException {
-    candidatesByShard.keySet().retainAll(localShardIds);
-    candidatesByShard.values().removeIf(List::isEmpty);
-    if (!candidatesByShard.isEmpty()) {
+    horizonsByShard.keySet().retainAll(localShardIds);
+    if (!horizonsByShard.isEmpty()) {
       deleteCandidates();
     }
+    horizonsByShard.clear();
     for (int shardId : localShardIds) {
-      candidatesByShard.put(shardId, cluster.listDecisions(shardId));
+      cluster.findHorizon(shardId).ifPresent(horizon -> horizonsByShard.put(shardId, horizon));
     }
   }
 
@@ -45,13 +46,12 @@ final class DecisionCollector {
             .flatMap(List::stream)
             .map(PreparedName::transactionId)
             .collect(Collectors.toSet());
-    for (var candidates : candidatesByShard.entrySet()) {
-      int shardId = candidates.getKey();
-      if (preparedByShard.keySet().containsAll(cluster.listPossibleParticipants(shardId))) {
-        cluster.deleteDecisions(
-            shardId,
-            candidates.getValue().stream().filter(id -> !preparedIds.contains(id)).toList());
-      }
+    Set<Integer> listedShardIds = preparedByShard.keySet();
+    for (Map.Entry<Integer, Horizon> entry : horizonsByShard.entrySet()) {
+      int shardId = entry.getKey();
+      boolean isComplete = listedShardIds.containsAll(cluster.listPossibleParticipants(shardId));
+      cluster.deleteDecisions(
+          shardId, entry.getValue(), preparedIds, isComplete ? null : listedShardIds);
     }
   }
 }

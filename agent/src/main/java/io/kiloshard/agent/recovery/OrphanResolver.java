@@ -3,6 +3,7 @@ package io.kiloshard.agent.recovery;
 import io.kiloshard.agent.runtime.TransactionControl;
 import io.kiloshard.agent.runtime.TransactionControl.PreparedTransaction;
 import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.shard.PartState;
 import io.kiloshard.core.shard.PreparedName;
 import java.time.Duration;
 import java.util.Set;
@@ -56,9 +57,28 @@ final class OrphanResolver {
     }
   }
 
+  /** Returns whether the transaction has committed. One conclusive part is enough. */
+  private boolean resolveOutcome(PreparedName name) {
+    SqlException failure = null;
+    for (int shardId : name.decisionShardIds()) {
+      try {
+        PartState state = cluster.resolvePart(shardId, name.transactionId());
+        if (state != PartState.PREPARED) {
+          return state == PartState.COMMITTED;
+        }
+      } catch (SqlException e) {
+        failure = e;
+      }
+    }
+    if (failure != null) {
+      throw failure;
+    }
+    return true;
+  }
+
   private void resolveOrphan(PreparedName name) {
     try {
-      boolean committed = cluster.resolveOutcome(name);
+      boolean committed = resolveOutcome(name);
       transactions.finishPrepared(name, committed);
       LOG.info("Resolved the orphaned transaction {}: {}", name, committed ? "commit" : "rollback");
     } catch (SqlException e) {

@@ -1,16 +1,22 @@
 package io.kiloshard.agent.recovery;
 
+import io.kiloshard.core.shard.PartState;
 import io.kiloshard.core.shard.PreparedName;
 import io.kiloshard.core.shard.TransactionId;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The shards as commit recovery sees them. Every method blocks, and may throw. */
 interface RecoveryCluster {
-  /** Ends the transaction on its decision shard, then returns whether it committed there. */
-  boolean resolveOutcome(PreparedName name);
+  /** Covers the decision rows up to {@code mark}. A restart can reuse marks, so it has an epoch. */
+  record Horizon(long epoch, long mark) {}
+
+  /** Ends the transaction on a decision shard if it is open there, then returns its state. */
+  PartState resolvePart(int shardId, TransactionId id);
 
   /** Returns the prepared transactions of each shard that answers. */
   Map<Integer, List<PreparedName>> listPreparedByShard();
@@ -18,7 +24,18 @@ interface RecoveryCluster {
   /** Returns every shard that can be part of a transaction decided on the local shard so far. */
   Set<Integer> listPossibleParticipants(int localShardId) throws SQLException;
 
-  List<TransactionId> listDecisions(int localShardId) throws SQLException;
+  /** Returns nothing if the shard has no decision row. */
+  Optional<Horizon> findHorizon(int localShardId) throws SQLException;
 
-  void deleteDecisions(int localShardId, List<TransactionId> ids) throws SQLException;
+  /**
+   * Deletes the rows within {@code horizon}, except those of {@code preparedIds}.
+   *
+   * @param partnerIds unless null, the rows that have any other partner are kept too
+   */
+  void deleteDecisions(
+      int localShardId,
+      Horizon horizon,
+      Set<TransactionId> preparedIds,
+      @Nullable Set<Integer> partnerIds)
+      throws SQLException;
 }

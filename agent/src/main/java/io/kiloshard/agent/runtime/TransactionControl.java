@@ -2,6 +2,7 @@ package io.kiloshard.agent.runtime;
 
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.shard.OldTransactions;
+import io.kiloshard.core.shard.PartState;
 import io.kiloshard.core.shard.PreparedName;
 import io.kiloshard.core.shard.TransactionId;
 import java.time.Duration;
@@ -46,8 +47,8 @@ public interface TransactionControl {
 
   List<PreparedTransaction> listPrepared();
 
-  /** Ends the transaction if it is open, then returns whether its decision row exists. */
-  boolean resolveTransaction(TransactionId id);
+  /** Ends the transaction if it is open, then returns its state. */
+  PartState resolveTransaction(TransactionId id);
 
   /** Returns once the transaction is no longer prepared. */
   void finishPrepared(PreparedName name, boolean commit);

@@ -116,8 +116,7 @@ final class PinnedBackend {
               lease =
                   new Lease(backend, new TransactionSettings(backend.getSettings()), new Portals());
               if (participation != null) {
-                commands.add(
-                    new Command(BEGIN_BY_ISOLATION.get(participation.isolation().ordinal())));
+                commands.add(new Command(selectBegin(participation.isolation(), backend)));
               } else if (statement.needsCommit() || statement.getSnapshotName() != null) {
                 commands.add(new Command(BEGIN));
               }
@@ -162,28 +161,23 @@ final class PinnedBackend {
   }
 
   /**
-   * Runs {@code commands}, the last of which is COMMIT or PREPARE TRANSACTION, and releases the
-   * backend. It is never cancelled. A failure means that the transaction has been rolled back.
+   * Runs {@code mark} and then {@code end}, which is COMMIT or PREPARE TRANSACTION, and releases
+   * the backend. It is never cancelled. A failure means that the transaction has been rolled back.
    */
-  CompletableFuture<ShardReply> commit(List<Command> commands) {
+  CompletableFuture<ShardReply> commit(Command mark, Command end) {
     if (lease == null || !lease.backend().isInValidTransaction()) {
       return rollback().thenApply(_ -> new Failed(Transaction.createUnknownError()));
     }
-    Command mark = CommitCounter.createMarkCommand();
-    var allCommands = new ArrayList<>(commands);
-    allCommands.add(commands.size() - 1, mark);
     long startNanos = System.nanoTime();
     return lease
         .backend()
-        .runExchange(allCommands)
+        .runExchange(List.of(mark, end))
         .thenCompose(
             outcome -> {
               shard.metrics().recordLatency(System.nanoTime() - startNanos);
               SqlException error = outcome.error();
               ShardReply reply =
-                  error != null
-                      ? new Failed(error)
-                      : createCommitReply(commands.getLast().getCommandTag(), mark);
+                  error != null ? new Failed(error) : createCommitReply(end.getCommandTag(), mark);
               return rollback().thenApply(_ -> reply);
             });
   }
@@ -223,6 +217,14 @@ final class PinnedBackend {
       return Purpose.READING;
     }
     return participation.usesOtherShards() ? Purpose.JOINING : Purpose.EXCLUSIVE;
+  }
+
+  /** Naming the level costs a change of a parameter, and its reset at the end. */
+  private static ShardStatement selectBegin(Isolation isolation, Backend backend) {
+    return isolation == Isolation.READ_COMMITTED
+            && !backend.getSettings().getValues().containsKey("default_transaction_isolation")
+        ? BEGIN
+        : BEGIN_BY_ISOLATION.get(isolation.ordinal());
   }
 
   private ShardReply createCommitReply(String commandTag, Command mark) {

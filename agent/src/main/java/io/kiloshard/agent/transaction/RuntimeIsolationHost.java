@@ -7,6 +7,7 @@ import io.kiloshard.agent.isolation.IsolationHost;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.shard.PreparedName;
+import io.kiloshard.core.shard.TransactionId;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -16,7 +17,7 @@ public final class RuntimeIsolationHost implements IsolationHost {
   private static final String INQUIRE_METHOD = "transaction.inquire";
   private static final Duration INQUIRY_TIMEOUT = Duration.ofSeconds(1);
 
-  private record Inquiry(PreparedName name, long minTimestamp) {}
+  private record Inquiry(int shardId, TransactionId transactionId, long minTimestamp) {}
 
   private record Answer(Decision decision, long commitCounter) {}
 
@@ -36,13 +37,13 @@ public final class RuntimeIsolationHost implements IsolationHost {
             INQUIRE_METHOD,
             Inquiry.class,
             inquiry -> {
-              ShardRuntime shard = agent.getShard(inquiry.name().decisionShardId());
+              ShardRuntime shard = agent.getShard(inquiry.shardId());
               TransactionTable transactions = shard.getService(TransactionTable.class);
               Decision decision =
                   shard.awaitOnLoop(
                       () ->
                           transactions.answerInquiry(
-                              inquiry.name().transactionId(), inquiry.minTimestamp()));
+                              inquiry.transactionId(), inquiry.minTimestamp()));
               shard.confirmPrimary();
               return new Answer(decision, shard.getService(CommitCounter.class).getValue());
             });
@@ -68,22 +69,22 @@ public final class RuntimeIsolationHost implements IsolationHost {
   }
 
   @Override
-  public CompletableFuture<Decision> sendInquiry(PreparedName name, long minTimestamp) {
+  public CompletableFuture<Decision> sendInquiry(int shardId, TransactionId id, long minTimestamp) {
     AgentContext agent = runtime.getAgent();
-    return CompletableFuture.completedFuture(name.decisionShardId())
+    return CompletableFuture.completedFuture(shardId)
         .thenCompose(
-            shardId ->
+            _ ->
                 agent
                     .getControlClient()
                     .callAsync(
                         agent.getAgentAddress(shardId),
                         INQUIRE_METHOD,
-                        new Inquiry(name, minTimestamp),
+                        new Inquiry(shardId, id, minTimestamp),
                         Answer.class,
                         INQUIRY_TIMEOUT))
         .thenApply(
             answer -> {
-              agent.getPartnerCounters().addCounter(name.decisionShardId(), answer.commitCounter());
+              agent.getPartnerCounters().addCounter(shardId, answer.commitCounter());
               return answer.decision();
             })
         .whenCompleteAsync((_, _) -> {}, runtime.getEventLoop());

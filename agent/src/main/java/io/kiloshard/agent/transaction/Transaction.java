@@ -23,11 +23,13 @@ import io.kiloshard.core.error.StaleCatalogException;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.Isolation;
 import io.kiloshard.core.shard.OldTransactions;
+import io.kiloshard.core.shard.PartState;
 import io.kiloshard.core.shard.PreparedName;
 import io.kiloshard.core.shard.QueryIds;
 import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardReply;
+import io.kiloshard.core.shard.ShardReply.CommitHint;
 import io.kiloshard.core.shard.ShardReply.Completed;
 import io.kiloshard.core.shard.ShardReply.Failed;
 import io.kiloshard.core.shard.ShardReply.NotExecuted;
@@ -41,11 +43,12 @@ import io.kiloshard.core.shard.TableSet;
 import io.kiloshard.core.shard.TransactionId;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -61,6 +64,9 @@ import org.jspecify.annotations.Nullable;
 public final class Transaction {
   private static final ShardStatement COMMIT = Command.createStatement("COMMIT");
 
+  private static final ShardStatement BEGIN_READ_WRITE =
+      Command.createStatement("BEGIN READ WRITE");
+
   private enum State {
     OPEN,
     COMMITTING,
@@ -75,6 +81,7 @@ public final class Transaction {
   final long startNanos = System.nanoTime();
 
   private final ShardResources shard;
+  private final PreparedSlots preparedSlots;
   private final PinnedBackend backend;
   private final Consumer<Transaction> endListener;
   private final Queue<QueuedRequest> queue = new ArrayDeque<>(2);
@@ -95,10 +102,16 @@ public final class Transaction {
   private boolean changesCatalog;
   private boolean changesSchema;
   private boolean isConnectedCopy;
+  private boolean needsVisibleCommit;
 
   Transaction(
-      ShardResources shard, TransactionId id, Object origin, Consumer<Transaction> endListener) {
+      ShardResources shard,
+      PreparedSlots preparedSlots,
+      TransactionId id,
+      Object origin,
+      Consumer<Transaction> endListener) {
     this.shard = shard;
+    this.preparedSlots = preparedSlots;
     this.id = id;
     this.origin = origin;
     this.endListener = endListener;
@@ -124,7 +137,16 @@ public final class Transaction {
     changesCatalog = true;
     changesSchema = true;
     registerAtGate(false, BucketSet.ALL);
-    markPrepared(name, TableSet.ALL);
+    var _ = preparedSlots.acquireSlot();
+    fence = shard.isolation().inheritFence(name, writes);
+    markPrepared(name);
+  }
+
+  /**
+   * Makes the client wait for COMMIT PREPARED, for a write that the part's fence does not cover.
+   */
+  void requireVisibleCommit() {
+    needsVisibleCommit = true;
   }
 
   /** Runs {@code action} after the earlier requests have finished. It must finish the request. */
@@ -253,11 +275,12 @@ public final class Transaction {
         });
   }
 
-  /**
-   * Commits the first part of a cross-shard transaction, with {@code decision} as its last
-   * statement.
-   */
-  void commitDecision(PendingRequest request, End end, Command decision) {
+  /** Commits the first part of a cross-shard transaction, together with its decision row. */
+  void commitDecision(PendingRequest request, End end) {
+    Command decision =
+        CommitCounter.createDecisionCommand(id, end.partnerCounters(), /* isAsynchronous= */ false);
+    Supplier<CompletableFuture<ShardReply>> commit =
+        () -> runCommit(() -> backend.commit(decision, new Command(COMMIT)));
     enqueueOpenRequest(
         request,
         () ->
@@ -268,57 +291,68 @@ public final class Transaction {
                   endWithReply(
                       request,
                       markPending(end)
-                          .thenCompose(
-                              _ ->
-                                  shard
-                                      .isolation()
-                                      .commitDecision(
-                                          end,
-                                          writes,
-                                          () ->
-                                              runCommit(
-                                                  () ->
-                                                      backend.commit(
-                                                          List.of(
-                                                              decision, new Command(COMMIT)))))));
+                          .thenCompose(_ -> shard.isolation().commitDecision(end, writes, commit)));
                 }));
   }
 
   void prepareCommit(PendingRequest request, End end) {
-    PreparedName name = end.getPreparedName();
-    enqueueOpenRequest(
-        request,
+    Runnable prepare =
         () -> {
           state = State.COMMITTING;
           finishSettings = backend.getSettings();
           shard.restartOnFailure(
-              shard
-                  .isolation()
-                  .awaitCommitStart(writes.getUnion().tables())
-                  .thenCompose(
-                      _ ->
-                          backend.commit(
-                              List.of(Command.ofUnprepared("PREPARE TRANSACTION '" + name + "'"))))
-                  .thenApply(
-                      reply ->
-                          reply instanceof Completed completed
-                              ? completed.withTimestamp(
-                                  markPrepared(name, end.remoteTables()).getTimestamp())
-                              : reply)
-                  .thenCompose(
-                      reply ->
-                          reply instanceof Completed
-                              ? markPending(end).thenApply(_ -> reply)
-                              : CompletableFuture.completedFuture(reply))
+              preparedSlots
+                  .acquireSlot()
+                  .thenCompose(_ -> shard.isolation().beginPrepare(end, writes))
+                  .thenCompose(newFence -> sendPrepare(end, newFence))
                   .thenAccept(
-                      reply -> {
-                        if (!(reply instanceof Completed)) {
-                          markEnded(/* isCommitted= */ false);
-                        }
-                        request.completeWithReply(
-                            ForeignKeyErrors.translateReply(reply, shard, ticket));
-                      }));
-        });
+                      reply ->
+                          request.completeWithReply(
+                              ForeignKeyErrors.translateReply(reply, shard, ticket))));
+        };
+    enqueueOpenRequest(
+        request,
+        end.getPreparedName().isOneRound()
+            ? () -> runAfterConstraintChecks(request, prepare)
+            : prepare);
+  }
+
+  /** Returns the reply to RESOLVE if this is a prepared part of a one-round commit. */
+  @Nullable ShardReply describeOneRoundPart() {
+    return state == State.PREPARED
+            && fence != null
+            && preparedName != null
+            && preparedName.isOneRound()
+        ? PartState.PREPARED.createReply(shard.commitCounter().getValue(), fence.getPartTimestamp())
+        : null;
+  }
+
+  private CompletableFuture<ShardReply> sendPrepare(End end, Fence newFence) {
+    fence = newFence;
+    PreparedName name = end.getPreparedName();
+    return backend
+        .commit(
+            CommitCounter.createMarkCommand(),
+            Command.ofUnprepared("PREPARE TRANSACTION '" + name + "'"))
+        .thenCompose(
+            reply -> {
+              if (!(reply instanceof Completed completed)) {
+                markEnded(/* isCommitted= */ false);
+                return CompletableFuture.completedFuture(reply);
+              }
+              markPrepared(name);
+              return markPending(end)
+                  .thenApply(
+                      _ -> {
+                        newFence.markPrepared();
+                        return completed
+                            .withTimestamp(newFence.getPartTimestamp())
+                            .withHints(
+                                needsVisibleCommit
+                                    ? Set.of(CommitHint.NEEDS_VISIBLE_COMMIT)
+                                    : Set.of());
+                      });
+            });
   }
 
   void commitPrepared(PendingRequest request, long timestamp) {
@@ -364,11 +398,17 @@ public final class Transaction {
     return shard
         .isolation()
         .awaitCommitStart(writes.getUnion().tables())
-        .thenCompose(_ -> runCommit(() -> backend.commit(List.of(new Command(COMMIT)))))
+        .thenCompose(
+            _ ->
+                runCommit(
+                    () -> backend.commit(CommitCounter.createMarkCommand(), new Command(COMMIT))))
         .whenComplete((_, _) -> commit.finish());
   }
 
-  /** Other shards wait for a decision's COMMIT, which therefore must not wait for a lock itself. */
+  /**
+   * Other shards wait for a decision shard's COMMIT or PREPARE, which therefore must not wait for a
+   * lock itself.
+   */
   private void runAfterConstraintChecks(PendingRequest request, Runnable commit) {
     if (!changesCatalog
         && !shard
@@ -408,18 +448,20 @@ public final class Transaction {
   }
 
   private CompletableFuture<ShardReply> sendCommitPrepared(Command commit, PreparedName name) {
-    int decisionShardId = name.decisionShardId();
-    long decisionCounter =
-        shard.runtime().getAgent().getPartnerCounters().getCounter(decisionShardId);
-    var commands =
-        new ArrayList<>(CommitCounter.createPreparedMarkCommands(decisionShardId, decisionCounter));
-    commands.add(commit);
-    return runReserved(commands)
+    var partnerCounters = new HashMap<Integer, Long>();
+    for (int shardId : name.decisionShardIds()) {
+      partnerCounters.put(
+          shardId, shard.runtime().getAgent().getPartnerCounters().getCounter(shardId));
+    }
+    Command decision =
+        CommitCounter.createDecisionCommand(id, partnerCounters, /* isAsynchronous= */ true);
+    return runReserved(
+            List.of(new Command(BEGIN_READ_WRITE), decision, new Command(COMMIT), commit))
         .thenApply(
             _ ->
                 Completed.ofCommand(
                     commit.getCommandTag(),
-                    shard.commitCounter().recordPreparedCommit(commands, name)));
+                    shard.commitCounter().recordPreparedCommit(decision, name)));
   }
 
   /** The session's own backend is still warm, but its role may have changed in the transaction. */
@@ -527,6 +569,8 @@ public final class Transaction {
     changesCatalog |= statement.getAccess().changesCatalog();
     changesSchema |= statement.getAccess() == Access.DDL;
     isConnectedCopy |= statement.isCopy();
+    // Catalogs have no fence, and the next COPY of a load should not overtake this one's commit.
+    needsVisibleCommit |= changesCatalog || statement.isCopy();
     statementCount++;
     recordWrites(statement);
     Command command = statement.createCommand();
@@ -539,7 +583,8 @@ public final class Transaction {
         command,
         (reply, stale) -> {
           if (!stale) {
-            statement.completeWithReply(ForeignKeyErrors.translateReply(reply, shard, ticket));
+            statement.completeWithReply(
+                addHints(statement, ForeignKeyErrors.translateReply(reply, shard, ticket)));
           } else if (statementCount == 1) {
             statementCount = 0;
             shard.restartOnFailure(
@@ -553,6 +598,16 @@ public final class Transaction {
             statement.completeWithError(error);
           }
         });
+  }
+
+  private ShardReply addHints(PendingStatement statement, ShardReply reply) {
+    if (!statement.mayWrite() || !(reply instanceof Completed completed)) {
+      return reply;
+    }
+    if (statement.hasWaitedForRow()) {
+      return completed.withHints(Set.of(CommitHint.CONTENDED));
+    }
+    return shard.pacer().isHostBusy() ? completed.withHints(Set.of(CommitHint.HOST_BUSY)) : reply;
   }
 
   /** Passes the reply on, with whether a concurrent catalog change has made it invalid. */
@@ -592,12 +647,10 @@ public final class Transaction {
             }));
   }
 
-  private Fence markPrepared(PreparedName name, TableSet remoteTables) {
+  private void markPrepared(PreparedName name) {
     state = State.PREPARED;
     preparedName = name;
     preparedNanos = System.nanoTime();
-    fence = shard.isolation().installFence(name, writes, remoteTables);
-    return fence;
   }
 
   private void markEnded(boolean isCommitted) {
@@ -610,6 +663,7 @@ public final class Transaction {
       }
       if (fence != null) {
         shard.isolation().removeFence(fence);
+        preparedSlots.releaseSlot();
       }
     }
   }

@@ -7,12 +7,13 @@ import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.backend.Command;
 import io.kiloshard.agent.isolation.Decision;
 import io.kiloshard.agent.runtime.TransactionControl;
+import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.routing.BucketSet;
-import io.kiloshard.core.shard.InternalCall;
 import io.kiloshard.core.shard.Isolation;
 import io.kiloshard.core.shard.OldTransactions;
 import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.core.shard.PartState;
 import io.kiloshard.core.shard.PreparedName;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardReply.Completed;
@@ -31,7 +32,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -43,16 +43,16 @@ import java.util.function.Function;
  * which the methods of {@link TransactionControl} hand their work.
  */
 public final class TransactionTable implements TransactionControl {
-  private static final ShardStatement RECORD_DECISION =
-      Command.createStatement(InternalCall.createSql("record_decision($1, $2, $3)"));
+
   private static final ShardStatement SELECT_DECISION =
-      Command.createStatement("SELECT FROM kiloshard.decisions WHERE transaction_id = $1");
+      Command.createStatement("SELECT FROM kiloshard.decisions WHERE transaction_id = $1 LIMIT 1");
   private static final long LONG_TRANSACTION_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final String COMMIT_TAG = "COMMIT";
   private static final String ROLLBACK_TAG = "ROLLBACK";
 
   private final ShardResources shard;
   private final Consumer<PendingStatement> autocommitRunner;
+  private final PreparedSlots preparedSlots;
   private final Map<TransactionId, Transaction> transactions = new HashMap<>();
 
   /** Lets the periodic recovery tasks skip the event loop, which would pay for waking them. */
@@ -62,6 +62,10 @@ public final class TransactionTable implements TransactionControl {
   public TransactionTable(ShardResources shard, Consumer<PendingStatement> autocommitRunner) {
     this.shard = shard;
     this.autocommitRunner = autocommitRunner;
+    preparedSlots =
+        new PreparedSlots(
+            shard.runtime().getEventLoop(),
+            shard.runtime().getAgent().getConfig().getInt(Setting.SHARD_MAX_CONNECTIONS));
   }
 
   public boolean isEmpty() {
@@ -137,8 +141,7 @@ public final class TransactionTable implements TransactionControl {
     }
     switch (end.step()) {
       case COMMIT -> transaction.commit(request);
-      case COMMIT_WITH_DECISION ->
-          transaction.commitDecision(request, end, createDecisionCommand(end));
+      case COMMIT_WITH_DECISION -> transaction.commitDecision(request, end);
       case PREPARE -> transaction.prepareCommit(request, end);
       case COMMIT_PREPARED -> transaction.commitPrepared(request, end.timestamp());
       case ROLLBACK_PREPARED -> transaction.rollbackPrepared(request);
@@ -164,25 +167,10 @@ public final class TransactionTable implements TransactionControl {
             shard.runtime().getShardId(),
             step,
             name.transactionId(),
-            name.decisionShardId(),
+            name.decisionShardIds(),
             decision.timestamp(),
             TableSet.ALL,
             Map.of()));
-  }
-
-  private static Command createDecisionCommand(End end) {
-    var shardIds = new StringJoiner(",", "{", "}");
-    var counters = new StringJoiner(",", "{", "}");
-    end.partnerCounters()
-        .forEach(
-            (shardId, counter) -> {
-              shardIds.add(shardId.toString());
-              counters.add(counter.toString());
-            });
-    return new Command(
-        RECORD_DECISION,
-        Parameters.ofText(
-            end.transactionId().toString(), shardIds.toString(), counters.toString()));
   }
 
   private CompletableFuture<Boolean> readDecision(TransactionId id) {
@@ -195,7 +183,17 @@ public final class TransactionTable implements TransactionControl {
 
   private void abortAndReply(Transaction transaction, PendingRequest request, End end) {
     transaction.abort(Transaction.createUnknownError());
-    transaction.enqueueRequest(request, () -> replyAfterEnd(request, end));
+    transaction.enqueueRequest(
+        request,
+        () -> {
+          ShardReply prepared =
+              end.step() == Step.RESOLVE ? transaction.describeOneRoundPart() : null;
+          if (prepared == null) {
+            replyAfterEnd(request, end);
+          } else {
+            request.completeWithReply(prepared);
+          }
+        });
   }
 
   public void abortTransactions(Object origin, SqlException error) {
@@ -229,14 +227,13 @@ public final class TransactionTable implements TransactionControl {
   }
 
   @Override
-  public boolean resolveTransaction(TransactionId id) {
-    return runStep(Step.RESOLVE, new PreparedName(id, shard.runtime().getShardId()))
-        .equals(COMMIT_TAG);
+  public PartState resolveTransaction(TransactionId id) {
+    return PartState.fromReply(runStep(Step.RESOLVE, id));
   }
 
   @Override
   public void finishPrepared(PreparedName name, boolean commit) {
-    runStep(commit ? Step.COMMIT_PREPARED : Step.ROLLBACK_PREPARED, name);
+    runStep(commit ? Step.COMMIT_PREPARED : Step.ROLLBACK_PREPARED, name.transactionId());
   }
 
   @Override
@@ -260,10 +257,10 @@ public final class TransactionTable implements TransactionControl {
             () -> transactions.values().stream().map(describer).flatMap(Optional::stream).toList());
   }
 
-  /** Blocks for a step and returns its command tag. */
-  private String runStep(Step step, PreparedName name) {
-    var end =
-        new End(shard.runtime().getShardId(), step, name.transactionId(), name.decisionShardId());
+  /** Blocks for a step that needs no decision shards. */
+  private Completed runStep(Step step, TransactionId id) {
+    int shardId = shard.runtime().getShardId();
+    var end = new End(shardId, step, id, shardId);
     ShardReply reply =
         shard
             .runtime()
@@ -276,11 +273,12 @@ public final class TransactionTable implements TransactionControl {
     if (reply instanceof Failed(SqlException error)) {
       throw error;
     }
-    return ((Completed) reply).commandTag();
+    return (Completed) reply;
   }
 
   private Transaction createTransaction(TransactionId id, Object origin) {
-    var transaction = new Transaction(shard, id, origin, ended -> transactions.remove(ended.id));
+    var transaction =
+        new Transaction(shard, preparedSlots, id, origin, ended -> transactions.remove(ended.id));
     transactions.put(id, transaction);
     return transaction;
   }
@@ -299,10 +297,9 @@ public final class TransactionTable implements TransactionControl {
                       request.completeWithReply(
                           failure != null
                               ? new NotExecuted(Reason.UNAVAILABLE)
-                              : Completed.ofCommand(
-                                      isCommitted ? COMMIT_TAG : ROLLBACK_TAG,
-                                      shard.commitCounter().getValue())
-                                  .withTimestamp(
+                              : (isCommitted ? PartState.COMMITTED : PartState.ABSENT)
+                                  .createReply(
+                                      shard.commitCounter().getValue(),
                                       shard.isolation().findTimestamp(end.transactionId()))));
     }
   }

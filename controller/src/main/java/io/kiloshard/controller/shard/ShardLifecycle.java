@@ -187,7 +187,7 @@ public final class ShardLifecycle {
         || !namesByShard.getOrDefault(shardId, List.of()).isEmpty()
         || namesByShard.values().stream()
             .flatMap(List::stream)
-            .anyMatch(name -> name.decisionShardId() == shardId);
+            .anyMatch(name -> name.decisionShardIds().contains(shardId));
   }
 
   /** After a failure, the next call uses the next proxy. */

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Combines the stored state with the agents' live reports. */
@@ -141,7 +142,9 @@ public final class StatusCollector {
                     new ClusterStatus.Transaction(
                         name.transactionId().toString(),
                         getShardName(table, shardId),
-                        getShardName(table, name.decisionShardId())));
+                        name.decisionShardIds().stream()
+                            .map(id -> getShardName(table, id))
+                            .collect(Collectors.joining(","))));
               }
             });
     return transactions;

@@ -7,6 +7,7 @@ import io.kiloshard.core.routing.BucketOwner;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.RoutingTable;
 import java.util.List;
+import java.util.Set;
 
 /** An agent's reply to a {@link ShardRequest}. */
 public sealed interface ShardReply {
@@ -46,7 +47,8 @@ public sealed interface ShardReply {
       List<SqlException> notices,
       long commitCounter,
       long timestamp,
-      long quietNanos)
+      long quietNanos,
+      Set<CommitHint> hints)
       implements ShardReply {
     public Completed(
         RowBatch rows,
@@ -54,17 +56,27 @@ public sealed interface ShardReply {
         int portalId,
         List<SqlException> notices,
         long commitCounter) {
-      this(rows, commandTag, portalId, notices, commitCounter, 0, 0);
+      this(rows, commandTag, portalId, notices, commitCounter, 0, 0, Set.of());
+    }
+
+    public Completed withRows(RowBatch newRows) {
+      return new Completed(
+          newRows, commandTag, 0, notices, commitCounter, timestamp, quietNanos, hints);
+    }
+
+    public Completed withHints(Set<CommitHint> newHints) {
+      return new Completed(
+          rows, commandTag, portalId, notices, commitCounter, timestamp, quietNanos, newHints);
     }
 
     public Completed withTimestamp(long newTimestamp) {
       return new Completed(
-          rows, commandTag, portalId, notices, commitCounter, newTimestamp, quietNanos);
+          rows, commandTag, portalId, notices, commitCounter, newTimestamp, quietNanos, hints);
     }
 
     public Completed withQuietNanos(long newQuietNanos) {
       return new Completed(
-          rows, commandTag, portalId, notices, commitCounter, timestamp, newQuietNanos);
+          rows, commandTag, portalId, notices, commitCounter, timestamp, newQuietNanos, hints);
     }
 
     public static Completed ofCommand(String commandTag, long commitCounter) {
@@ -110,6 +122,16 @@ public sealed interface ShardReply {
     public NotExecuted(Reason reason) {
       this(reason, List.of());
     }
+  }
+
+  /** What a shard tells the proxy about the best way to commit the request's transaction. */
+  enum CommitHint {
+    /** Other transactions wait for this one's rows, so the shard should be the decision shard. */
+    CONTENDED,
+    /** The host has no CPU time to spare for the additional work of a one-round commit. */
+    HOST_BUSY,
+    /** In the reply to PREPARE: no fence covers the part, so the client must wait for its end. */
+    NEEDS_VISIBLE_COMMIT
   }
 
   /** Why a request was not executed. */

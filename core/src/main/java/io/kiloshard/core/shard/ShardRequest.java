@@ -1,6 +1,7 @@
 package io.kiloshard.core.shard;
 
 import io.kiloshard.core.routing.BucketSet;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -160,6 +161,7 @@ public sealed interface ShardRequest {
    * One step of ending a transaction. {@link ShardReply.Completed} means that the step is durable.
    * {@link ShardReply.Failed} with class 08 means that its outcome is unknown.
    *
+   * @param decisionShardIds see {@link PreparedName}
    * @param timestamp the commit timestamp for COMMIT_PREPARED, and its lower bound for
    *     COMMIT_WITH_DECISION
    * @param remoteTables those that the transaction wrote on its other shards
@@ -169,7 +171,7 @@ public sealed interface ShardRequest {
       int shardId,
       Step step,
       TransactionId transactionId,
-      int decisionShardId,
+      List<Integer> decisionShardIds,
       long timestamp,
       TableSet remoteTables,
       Map<Integer, Long> partnerCounters)
@@ -177,14 +179,27 @@ public sealed interface ShardRequest {
     /** The decision shard has restarted or forgotten the timestamp. */
     public static final long UNKNOWN_TIMESTAMP = -1;
 
+    /** Returns the commit timestamp of a one-round commit, given those of two of its parts. */
+    public static long combineTimestamps(long first, long second) {
+      return first == UNKNOWN_TIMESTAMP || second == UNKNOWN_TIMESTAMP
+          ? UNKNOWN_TIMESTAMP
+          : Math.max(first, second);
+    }
+
     /** Creates a step that assumes nothing about the transaction's other parts. */
     public End(int shardId, Step step, TransactionId transactionId, int decisionShardId) {
       this(
-          shardId, step, transactionId, decisionShardId, UNKNOWN_TIMESTAMP, TableSet.ALL, Map.of());
+          shardId,
+          step,
+          transactionId,
+          List.of(decisionShardId),
+          UNKNOWN_TIMESTAMP,
+          TableSet.ALL,
+          Map.of());
     }
 
     public PreparedName getPreparedName() {
-      return new PreparedName(transactionId, decisionShardId);
+      return new PreparedName(transactionId, decisionShardIds);
     }
   }
 
@@ -227,8 +242,8 @@ public sealed interface ShardRequest {
     /** Succeeds as COMMIT_PREPARED does. */
     ROLLBACK_PREPARED,
     /**
-     * Sent to the decision shard. Ends the transaction if it is still open there, then replies with
-     * the command tag COMMIT if its decision row exists, and ROLLBACK if not.
+     * Sent to a decision shard. Ends the transaction if it is still open there, then replies with
+     * its {@link PartState}.
      */
     RESOLVE
   }

@@ -2,10 +2,12 @@ package io.kiloshard.proxy.transaction;
 
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.shard.PartState;
 import io.kiloshard.core.shard.ShardReply;
-import io.kiloshard.core.shard.ShardRequest;
+import io.kiloshard.core.shard.ShardReply.CommitHint;
+import io.kiloshard.core.shard.ShardReply.Completed;
+import io.kiloshard.core.shard.ShardRequest.End;
 import io.kiloshard.core.shard.ShardRequest.Step;
-import io.kiloshard.core.shard.TableSet;
 import io.kiloshard.core.shard.TransactionId;
 import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.proxy.transport.RetryState;
@@ -13,8 +15,6 @@ import io.kiloshard.proxy.transport.ShardTransport;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -28,64 +28,39 @@ public final class CommitCoordinator {
 
   private final ShardTransport transport;
   private final TransactionId transactionId;
-  private final Map<Integer, TableSet> tablesByShard;
-  private final int decisionShardId;
+  private final CommitPlan plan;
   private final List<Integer> preparedShardIds;
   private @Nullable CompletableFuture<Void> retryTimeout;
 
   /** The commit counters of the previous step's shards, which the next step stores as a witness. */
-  private Map<Integer, Long> partnerCounters = new HashMap<>();
+  private final Map<Integer, Long> partnerCounters = new HashMap<>();
 
   /** The highest clock among the prepared parts, and then the commit timestamp. */
   private long timestamp;
 
-  /**
-   * Creates a coordinator. {@code tablesByShard} has the written tables, with the decision shard
-   * first.
-   */
-  public CommitCoordinator(
-      ShardTransport transport,
-      TransactionId transactionId,
-      SequencedMap<Integer, TableSet> tablesByShard) {
-    this.tablesByShard = tablesByShard;
-    List<Integer> writtenShardIds = List.copyOf(tablesByShard.keySet());
+  private boolean needsVisibleCommit;
+
+  public CommitCoordinator(ShardTransport transport, TransactionId transactionId, CommitPlan plan) {
     this.transport = transport;
     this.transactionId = transactionId;
-    decisionShardId = writtenShardIds.getFirst();
-    preparedShardIds = writtenShardIds.subList(1, writtenShardIds.size());
+    this.plan = plan;
+    preparedShardIds = plan.listPreparedShardIds();
   }
 
   /**
-   * Succeeds once every part is visible. It fails with class 08 if any part may have committed, and
-   * with another class only if none ever will.
+   * Succeeds once the commit is durable, and every part is visible or has a fence. It fails with
+   * class 08 if any part may have committed, and with another class only if none ever will.
    */
   public CompletableFuture<Void> commit() {
     if (preparedShardIds.isEmpty()) {
-      return sendStep(decisionShardId, Step.COMMIT).thenCompose(this::finishLocalCommit);
+      return sendStep(getDecisionShardId(), Step.COMMIT).thenCompose(this::finishLocalCommit);
     }
-    return sendToPreparedShards(this::prepareShard)
-        .thenCompose(
-            failure ->
-                failure.isPresent()
-                    ? abortTransaction(failure.get())
-                    : sendStep(decisionShardId, Step.COMMIT_WITH_DECISION)
-                        .thenCompose(this::applyDecision));
-  }
-
-  private CompletableFuture<ShardReply> prepareShard(int shardId) {
-    return sendStep(shardId, Step.PREPARE)
-        .thenApply(
-            reply -> {
-              if (reply instanceof ShardReply.Completed completed) {
-                timestamp = Math.max(timestamp, completed.timestamp());
-                partnerCounters.put(shardId, completed.commitCounter());
-              }
-              return reply;
-            });
+    return sendToPreparedShards(shardId -> sendStep(shardId, Step.PREPARE))
+        .thenCompose(plan.isOneRound() ? this::finishOneRound : this::sendDecision);
   }
 
   private CompletableFuture<Void> finishLocalCommit(ShardReply reply) {
-    if (reply instanceof ShardReply.Completed) {
+    if (reply instanceof Completed) {
       return CompletableFuture.completedFuture(null);
     }
     return reply.isOutcomeUnknown()
@@ -93,20 +68,29 @@ public final class CommitCoordinator {
         : abortTransaction(reply);
   }
 
-  private CompletableFuture<Void> applyDecision(ShardReply reply) {
-    if (reply instanceof ShardReply.Completed completed) {
-      return commitPreparedShards(completed);
+  private CompletableFuture<Void> sendDecision(List<ShardReply> replies) {
+    for (ShardReply reply : replies) {
+      if (!(reply instanceof Completed)) {
+        return abortTransaction(reply);
+      }
     }
-    return reply.isOutcomeUnknown() ? resolveDecision() : abortTransaction(reply);
+    recordPreparedParts(replies);
+    return sendStep(getDecisionShardId(), Step.COMMIT_WITH_DECISION)
+        .thenCompose(
+            reply -> {
+              if (reply instanceof Completed decision) {
+                return applyDecision(decision);
+              }
+              return reply.isOutcomeUnknown() ? resolveDecision() : abortTransaction(reply);
+            });
   }
 
   private CompletableFuture<Void> resolveDecision() {
-    return sendUntilCompleted(decisionShardId, Step.RESOLVE)
+    return sendUntilCompleted(getDecisionShardId(), Step.RESOLVE)
         .thenCompose(
             reply -> {
-              if (reply instanceof ShardReply.Completed completed
-                  && completed.commandTag().equals("COMMIT")) {
-                return commitPreparedShards(completed);
+              if (hasState(reply, PartState.COMMITTED)) {
+                return applyDecision((Completed) reply);
               }
               // A missing decision row proves nothing here: while this proxy was paused, the agents
               // may have committed every part and collected the row.
@@ -114,16 +98,85 @@ public final class CommitCoordinator {
             });
   }
 
-  private CompletableFuture<Void> commitPreparedShards(ShardReply.Completed decision) {
+  private CompletableFuture<Void> applyDecision(Completed decision) {
     timestamp = decision.timestamp();
-    partnerCounters = Map.of(decisionShardId, decision.commitCounter());
-    return sendToPreparedShards(shardId -> sendUntilCompleted(shardId, Step.COMMIT_PREPARED))
-        .thenAccept(
-            failure -> {
-              if (failure.isPresent()) {
+    partnerCounters.clear();
+    partnerCounters.put(getDecisionShardId(), decision.commitCounter());
+    return commitPreparedShards();
+  }
+
+  /** A part whose reply was lost may be prepared, so only a refusal allows a rollback. */
+  private CompletableFuture<Void> finishOneRound(List<ShardReply> replies) {
+    boolean isComplete = true;
+    for (ShardReply reply : replies) {
+      if (reply.isOutcomeUnknown()) {
+        isComplete = false;
+      } else if (!(reply instanceof Completed)) {
+        return abortTransaction(reply);
+      }
+    }
+    if (!isComplete) {
+      return resolveOneRound();
+    }
+    recordPreparedParts(replies);
+    return commitPreparedShards();
+  }
+
+  private CompletableFuture<Void> resolveOneRound() {
+    // The lost reply may have asked for it.
+    needsVisibleCommit = true;
+    return sendToPreparedShards(shardId -> sendUntilCompleted(shardId, Step.RESOLVE))
+        .thenCompose(
+            replies -> {
+              if (replies.stream().anyMatch(reply -> hasState(reply, PartState.COMMITTED))
+                  || replies.stream().allMatch(reply -> hasState(reply, PartState.PREPARED))) {
+                recordPreparedParts(replies);
+                if (!replies.stream().allMatch(reply -> hasState(reply, PartState.PREPARED))) {
+                  timestamp = End.UNKNOWN_TIMESTAMP;
+                }
+                return commitPreparedShards();
+              }
+              if (replies.stream().noneMatch(reply -> hasState(reply, PartState.ABSENT))) {
                 throw createUnknownOutcomeError();
               }
+              return confirmRollback();
             });
+  }
+
+  /** See {@link PartState#ABSENT}. */
+  private CompletableFuture<Void> confirmRollback() {
+    return sendToPreparedShards(shardId -> sendStep(shardId, Step.RESOLVE))
+        .thenCompose(
+            replies ->
+                abortTransaction(
+                    replies.stream()
+                        .filter(reply -> hasState(reply, PartState.PREPARED))
+                        .findFirst()
+                        .orElseThrow(this::createUnknownOutcomeError)));
+  }
+
+  private void recordPreparedParts(List<ShardReply> replies) {
+    for (int index = 0; index < replies.size(); index++) {
+      if (replies.get(index) instanceof Completed part) {
+        timestamp = End.combineTimestamps(timestamp, part.timestamp());
+        partnerCounters.put(preparedShardIds.get(index), part.commitCounter());
+        needsVisibleCommit |= part.hints().contains(CommitHint.NEEDS_VISIBLE_COMMIT);
+      }
+    }
+  }
+
+  private CompletableFuture<Void> commitPreparedShards() {
+    CompletableFuture<List<ShardReply>> ended =
+        sendToPreparedShards(shardId -> sendUntilCompleted(shardId, Step.COMMIT_PREPARED));
+    if (!needsVisibleCommit) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return ended.thenAccept(
+        replies -> {
+          if (!replies.stream().allMatch(Completed.class::isInstance)) {
+            throw createUnknownOutcomeError();
+          }
+        });
   }
 
   /** Rolls back a transaction that cannot commit any more. The agents finish what this misses. */
@@ -134,31 +187,27 @@ public final class CommitCoordinator {
             : new SqlException(
                 SqlState.SERIALIZATION_FAILURE,
                 "the transaction was rolled back because a shard became unavailable");
-    CompletableFuture<ShardReply> rollback = sendStep(decisionShardId, Step.ROLLBACK);
-    return sendToPreparedShards(
-            shardId ->
-                sendStep(shardId, Step.ROLLBACK)
-                    .thenCompose(_ -> sendStep(shardId, Step.ROLLBACK_PREPARED)))
-        .thenCompose(_ -> rollback)
+    return Futures.mapConcurrently(List.copyOf(plan.tablesByShard().keySet()), this::rollbackPart)
         .thenCompose(_ -> CompletableFuture.failedFuture(error));
   }
 
-  /** Waits for all replies, and returns the first that is not a success. */
-  private CompletableFuture<Optional<ShardReply>> sendToPreparedShards(
+  private CompletableFuture<ShardReply> rollbackPart(int shardId) {
+    CompletableFuture<ShardReply> rollback = sendStep(shardId, Step.ROLLBACK);
+    return preparedShardIds.contains(shardId)
+        ? rollback.thenCompose(_ -> sendStep(shardId, Step.ROLLBACK_PREPARED))
+        : rollback;
+  }
+
+  private CompletableFuture<List<ShardReply>> sendToPreparedShards(
       Function<Integer, CompletableFuture<ShardReply>> sender) {
-    return Futures.mapConcurrently(preparedShardIds, sender)
-        .thenApply(
-            replies ->
-                replies.stream()
-                    .filter(reply -> !(reply instanceof ShardReply.Completed))
-                    .findFirst());
+    return Futures.mapConcurrently(preparedShardIds, sender);
   }
 
   private CompletableFuture<ShardReply> sendUntilCompleted(int shardId, Step step) {
     return sendStep(shardId, step)
         .thenCompose(
             reply ->
-                reply instanceof ShardReply.Completed || hasRetryTimedOut()
+                reply instanceof Completed || hasRetryTimedOut()
                     ? CompletableFuture.completedFuture(reply)
                     : transport
                         .scheduleDelay(RETRY_DELAY_MILLIS)
@@ -174,22 +223,22 @@ public final class CommitCoordinator {
 
   private CompletableFuture<ShardReply> sendStep(int shardId, Step step) {
     return transport.sendRequest(
-        new ShardRequest.End(
+        new End(
             shardId,
             step,
             transactionId,
-            decisionShardId,
+            plan.decisionShardIds(),
             timestamp,
-            findRemoteTables(shardId),
+            plan.findRemoteTables(shardId),
             Map.copyOf(partnerCounters)));
   }
 
-  private TableSet findRemoteTables(int shardId) {
-    TableSet tables = TableSet.EMPTY;
-    for (Map.Entry<Integer, TableSet> part : tablesByShard.entrySet()) {
-      tables = part.getKey() == shardId ? tables : tables.union(part.getValue());
-    }
-    return tables;
+  private int getDecisionShardId() {
+    return plan.decisionShardIds().getFirst();
+  }
+
+  private static boolean hasState(ShardReply reply, PartState state) {
+    return reply instanceof Completed completed && PartState.fromReply(completed) == state;
   }
 
   private SqlException createUnknownOutcomeError() {

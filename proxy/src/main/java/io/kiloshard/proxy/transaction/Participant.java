@@ -1,6 +1,9 @@
 package io.kiloshard.proxy.transaction;
 
+import io.kiloshard.core.shard.ShardReply.CommitHint;
 import io.kiloshard.core.shard.TableSet;
+import java.util.EnumSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** One shard's part of a {@link Transaction}. */
@@ -13,6 +16,7 @@ final class Participant {
   boolean begun;
   boolean written;
   TableSet writtenTables = TableSet.EMPTY;
+  final Set<CommitHint> hints = EnumSet.noneOf(CommitHint.class);
 
   /** Statements that were executed or are in flight. */
   int statementCount;

@@ -179,6 +179,9 @@ public final class Transaction {
                     }
                   } else if (writes) {
                     participant.written = true;
+                    if (received instanceof ShardReply.Completed completed) {
+                      participant.hints.addAll(completed.hints());
+                    }
                     participant.writtenTables =
                         participant.writtenTables.union(
                             statement.access() == Access.DDL
@@ -328,18 +331,19 @@ public final class Transaction {
       return rollback().thenCompose(_ -> CompletableFuture.failedFuture(error));
     }
     markEnded();
-    var tablesByShard = new LinkedHashMap<Integer, TableSet>();
+    var parts = new ArrayList<Participant>(participants.size());
     for (Participant participant : participants.values()) {
       if (needsCommit(participant)) {
-        tablesByShard.put(participant.shardId, participant.writtenTables);
+        parts.add(participant);
       } else {
         sendRollback(participant);
       }
     }
-    if (tablesByShard.isEmpty()) {
+    if (parts.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
-    CompletableFuture<Void> commit = new CommitCoordinator(client, id, tablesByShard).commit();
+    CompletableFuture<Void> commit =
+        new CommitCoordinator(client, id, CommitPlan.choose(parts)).commit();
     Catalog catalog = stagedCatalog;
     return catalog == null ? commit : commit.thenRun(() -> client.getView().updateCatalog(catalog));
   }

@@ -2,12 +2,14 @@ package io.kiloshard.agent.recovery;
 
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.shard.PartState;
 import io.kiloshard.core.shard.PreparedName;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardRequest;
 import io.kiloshard.core.shard.TableSet;
 import io.kiloshard.core.shard.TransactionId;
 import io.kiloshard.proxy.transaction.CommitCoordinator;
+import io.kiloshard.proxy.transaction.CommitPlan;
 import io.kiloshard.proxy.transport.ShardTransport;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -16,6 +18,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -46,6 +49,8 @@ final class CommitSimulation implements ShardTransport, RecoveryCluster {
   private final Set<Integer> collectingShardIds = new HashSet<>();
   private final Map<TransactionId, List<Integer>> participants = new TreeMap<>();
   private final Set<TransactionId> reportedAsRolledBack = new HashSet<>();
+  private final Set<TransactionId> acknowledged = new HashSet<>();
+  private final List<Set<TransactionId>> horizons = new ArrayList<>();
   private final List<String> violations = new ArrayList<>();
   private final SplittableRandom random;
   private final Defect defect;
@@ -72,7 +77,8 @@ final class CommitSimulation implements ShardTransport, RecoveryCluster {
     participants.forEach(
         (id, shardIds) -> {
           long count = countCommittedParts(id);
-          if (count != 0 && (count != shardIds.size() || reportedAsRolledBack.contains(id))) {
+          if ((count != 0 || acknowledged.contains(id))
+              && (count != shardIds.size() || reportedAsRolledBack.contains(id))) {
             violations.add(id + " committed on " + count + " of " + shardIds);
           }
         });
@@ -107,14 +113,16 @@ final class CommitSimulation implements ShardTransport, RecoveryCluster {
     shardIds.forEach(shardId -> shards.get(shardId).open.add(id));
     var tablesByShard = new LinkedHashMap<Integer, TableSet>();
     shardIds.forEach(shardId -> tablesByShard.put(shardId, TableSet.ALL));
-    new CommitCoordinator(this, id, tablesByShard)
+    new CommitCoordinator(
+            this,
+            id,
+            new CommitPlan(tablesByShard, random.nextBoolean() ? shardIds : shardIds.subList(0, 1)))
         .commit()
         .whenComplete(
             (_, failure) -> {
-              if (failure == null && countCommittedParts(id) != shardIds.size()) {
-                violations.add(id + " was acknowledged before all parts were visible");
-              } else if (failure != null
-                  && !SqlException.from(failure).hasSqlState(SqlState.OUTCOME_UNKNOWN)) {
+              if (failure == null) {
+                acknowledged.add(id);
+              } else if (!SqlException.from(failure).hasSqlState(SqlState.OUTCOME_UNKNOWN)) {
                 reportedAsRolledBack.add(id);
               }
             });
@@ -166,13 +174,13 @@ final class CommitSimulation implements ShardTransport, RecoveryCluster {
   }
 
   @Override
-  public boolean resolveOutcome(PreparedName name) {
-    SimulatedShard shard = shards.get(name.decisionShardId());
+  public PartState resolvePart(int shardId, TransactionId id) {
+    SimulatedShard shard = shards.get(shardId);
     return runRemoteCall(
         () ->
             defect == Defect.RESOLVE_LEAVES_TRANSACTION_OPEN
-                ? shard.decisions.contains(name.transactionId())
-                : shard.resolveTransaction(name.transactionId()));
+                ? shard.describePart(id)
+                : shard.resolveTransaction(id));
   }
 
   @Override
@@ -193,13 +201,28 @@ final class CommitSimulation implements ShardTransport, RecoveryCluster {
   }
 
   @Override
-  public List<TransactionId> listDecisions(int localShardId) {
-    return runRemoteCall(() -> List.copyOf(shards.get(localShardId).decisions));
+  public Optional<Horizon> findHorizon(int localShardId) {
+    return runRemoteCall(
+        () -> {
+          horizons.add(Set.copyOf(shards.get(localShardId).decisions));
+          return Optional.of(new Horizon(0, horizons.size() - 1));
+        });
   }
 
   @Override
-  public void deleteDecisions(int localShardId, List<TransactionId> ids) {
-    runRemoteCall(() -> shards.get(localShardId).decisions.removeAll(ids));
+  public void deleteDecisions(
+      int localShardId, Horizon horizon, Set<TransactionId> preparedIds, Set<Integer> partnerIds) {
+    runRemoteCall(
+        () ->
+            shards
+                .get(localShardId)
+                .decisions
+                .removeIf(
+                    id ->
+                        horizons.get((int) horizon.mark()).contains(id)
+                            && !preparedIds.contains(id)
+                            && (partnerIds == null
+                                || partnerIds.containsAll(participants.get(id)))));
   }
 
   private <T> T runRemoteCall(Supplier<T> call) {

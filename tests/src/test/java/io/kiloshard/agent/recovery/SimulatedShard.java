@@ -4,6 +4,7 @@ import io.kiloshard.agent.runtime.TransactionControl;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.OldTransactions;
+import io.kiloshard.core.shard.PartState;
 import io.kiloshard.core.shard.PreparedName;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardRequest;
@@ -42,7 +43,7 @@ final class SimulatedShard implements TransactionControl {
       case COMMIT_PREPARED -> finishPrepared(request.getPreparedName(), true);
       case ROLLBACK_PREPARED -> finishPrepared(request.getPreparedName(), false);
       case RESOLVE -> {
-        return ShardReply.Completed.ofCommand(resolveTransaction(id) ? "COMMIT" : "ROLLBACK", 0);
+        return resolveTransaction(id).createReply(0, 0);
       }
     }
     return ShardReply.Completed.ofCommand(request.step().name(), 0);
@@ -71,15 +72,22 @@ final class SimulatedShard implements TransactionControl {
   }
 
   @Override
-  public boolean resolveTransaction(TransactionId id) {
+  public PartState resolveTransaction(TransactionId id) {
     open.remove(id);
-    return decisions.contains(id);
+    return describePart(id);
+  }
+
+  PartState describePart(TransactionId id) {
+    return prepared.containsKey(id)
+        ? PartState.PREPARED
+        : decisions.contains(id) ? PartState.COMMITTED : PartState.ABSENT;
   }
 
   @Override
   public void finishPrepared(PreparedName name, boolean commit) {
     if (prepared.remove(name.transactionId()) != null && commit) {
       committed.add(name.transactionId());
+      decisions.add(name.transactionId());
     }
   }
 

@@ -8,6 +8,7 @@ import io.kiloshard.core.shard.ShardRequest;
 import io.kiloshard.core.shard.TableSet;
 import io.kiloshard.core.shard.TransactionId;
 import io.kiloshard.proxy.transaction.CommitCoordinator;
+import io.kiloshard.proxy.transaction.CommitPlan;
 import io.kiloshard.proxy.transaction.Cut;
 import io.kiloshard.proxy.transaction.CutCoordinator;
 import io.kiloshard.proxy.transaction.CutRequest;
@@ -206,7 +207,11 @@ final class IsolationSimulation {
         agents.get(shardId).open.add(id);
         tablesByShard.put(shardId, SimulatedAgent.TABLE);
       }
-      new CommitCoordinator(this, id, tablesByShard).commit();
+      var plan =
+          new CommitPlan(tablesByShard, random.nextBoolean() ? shardIds : shardIds.subList(0, 1));
+      new CommitCoordinator(this, id, plan)
+          .commit()
+          .thenRun(() -> visibleNanos.putIfAbsent(id, getNanos()));
     }
 
     void startRead(ReadKind kind, List<Integer> shardIds) {

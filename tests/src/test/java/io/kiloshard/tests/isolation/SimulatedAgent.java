@@ -13,6 +13,7 @@ import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.shard.PartState;
 import io.kiloshard.core.shard.PreparedName;
 import io.kiloshard.core.shard.ReadScope;
 import io.kiloshard.core.shard.ShardReply;
@@ -25,6 +26,7 @@ import io.kiloshard.core.shard.ShardRequest.Step;
 import io.kiloshard.core.shard.ShardRequest.TakeCut;
 import io.kiloshard.core.shard.TableSet;
 import io.kiloshard.core.shard.TransactionId;
+import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.tests.isolation.IsolationSimulation.Defect;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -71,7 +73,9 @@ final class SimulatedAgent implements IsolationHost {
     this.disk = disk;
     network = simulation.network;
     isolation = new ShardIsolation(this);
-    disk.prepared().values().forEach(this::installFence);
+    disk.prepared()
+        .values()
+        .forEach(name -> markPrepared(name, isolation.inheritFence(name, createWrites())));
   }
 
   CompletableFuture<ShardReply> handleRequest(ShardRequest request) {
@@ -124,10 +128,7 @@ final class SimulatedAgent implements IsolationHost {
         open.remove(id);
         yield commits
             .getOrDefault(id, completedFuture(ROLLED_BACK))
-            .thenApply(
-                _ ->
-                    Completed.ofCommand(disk.visible().contains(id) ? "COMMIT" : "ROLLBACK", 0)
-                        .withTimestamp(isolation.findTimestamp(id)));
+            .thenApply(_ -> describePart(id));
       }
     };
   }
@@ -137,42 +138,62 @@ final class SimulatedAgent implements IsolationHost {
     if (end.step() == Step.COMMIT_WITH_DECISION) {
       return isolation.commitDecision(end, createWrites(), () -> makeVisible(id));
     }
+    if (end.step() == Step.PREPARE) {
+      return isolation
+          .beginPrepare(end, createWrites())
+          .thenCompose(
+              fence ->
+                  runOnDatabase(() -> disk.prepared().put(id, end.getPreparedName()))
+                      .thenApply(
+                          _ -> {
+                            markPrepared(end.getPreparedName(), fence);
+                            return Completed.ofCommand("PREPARE", 0)
+                                .withTimestamp(fence.getPartTimestamp());
+                          }));
+    }
     CompletableFuture<Void> start =
         simulation.defect == Defect.NO_HOLD_OF_LOCAL_COMMITS
             ? CompletableFuture.allOf()
             : isolation.awaitCommitStart(TABLE);
-    if (end.step() == Step.COMMIT) {
-      return start.thenCompose(_ -> makeVisible(id));
-    }
-    return start
-        .thenCompose(_ -> runOnDatabase(() -> disk.prepared().put(id, end.getPreparedName())))
-        .thenApply(
-            _ ->
-                Completed.ofCommand("PREPARE", 0)
-                    .withTimestamp(installFence(end.getPreparedName()).getTimestamp()));
+    return start.thenCompose(_ -> makeVisible(id));
   }
 
-  private Fence installFence(PreparedName name) {
-    Fence fence = isolation.installFence(name, createWrites(), TABLE);
+  private ShardReply describePart(TransactionId id) {
+    Fence fence = fences.get(id);
+    return fence != null
+        ? PartState.PREPARED.createReply(0, fence.getPartTimestamp())
+        : (disk.visible().contains(id) ? PartState.COMMITTED : PartState.ABSENT)
+            .createReply(0, isolation.findTimestamp(id));
+  }
+
+  private void markPrepared(PreparedName name, Fence fence) {
+    fence.markPrepared();
     fences.put(name.transactionId(), fence);
     scheduleResolution(name);
-    return fence;
   }
 
   private void scheduleResolution(PreparedName name) {
-    var resolve =
-        new End(name.decisionShardId(), Step.RESOLVE, name.transactionId(), name.decisionShardId());
+    TransactionId id = name.transactionId();
     scheduleTask(
         () -> {
-          if (fences.containsKey(name.transactionId())) {
+          if (fences.containsKey(id)) {
             scheduleResolution(name);
-            simulation
-                .callAgent(shardId, name.decisionShardId(), agent -> agent.handleRequest(resolve))
+            Futures.mapConcurrently(
+                    name.decisionShardIds(),
+                    target ->
+                        simulation.callAgent(
+                            shardId,
+                            target,
+                            agent ->
+                                agent.handleRequest(new End(target, Step.RESOLVE, id, target))))
                 .thenAccept(
-                    reply ->
+                    replies ->
                         finishPart(
-                            name.transactionId(),
-                            ((Completed) reply).commandTag().equals("COMMIT"),
+                            id,
+                            replies.stream()
+                                .noneMatch(
+                                    reply ->
+                                        PartState.fromReply((Completed) reply) == PartState.ABSENT),
                             End.UNKNOWN_TIMESTAMP));
           }
         },
@@ -260,13 +281,13 @@ final class SimulatedAgent implements IsolationHost {
   }
 
   @Override
-  public CompletableFuture<Decision> sendInquiry(PreparedName name, long minTimestamp) {
-    TransactionId id = name.transactionId();
+  public CompletableFuture<Decision> sendInquiry(
+      int decisionShardId, TransactionId id, long minTimestamp) {
     boolean raisesClock = simulation.defect != Defect.INQUIRY_RAISES_NO_CLOCK;
     return simulation
         .callAgent(
             shardId,
-            name.decisionShardId(),
+            decisionShardId,
             agent ->
                 agent.isolation.answerInquiry(
                     id,

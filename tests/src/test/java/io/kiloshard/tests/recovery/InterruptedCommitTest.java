@@ -19,6 +19,7 @@ import io.kiloshard.core.shard.TableSet;
 import io.kiloshard.core.shard.TransactionId;
 import io.kiloshard.metadata.MetadataStore;
 import io.kiloshard.proxy.transaction.CommitCoordinator;
+import io.kiloshard.proxy.transaction.CommitPlan;
 import io.kiloshard.proxy.transport.ClusterView;
 import io.kiloshard.proxy.transport.ShardClient;
 import io.kiloshard.proxy.transport.ShardTransport;
@@ -40,6 +41,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the proxy's commit coordinator against real agents, and stops it before a chosen step. */
 class InterruptedCommitTest {
@@ -84,7 +86,8 @@ class InterruptedCommitTest {
 
   @Test
   void reportsRollbackWhenRecoveryOvertakesPausedCoordinator() throws SQLException {
-    CompletableFuture<Void> commit = commitUntil(Step.COMMIT_WITH_DECISION);
+    CompletableFuture<Void> commit =
+        commitUntil(Step.COMMIT_WITH_DECISION, /* isOneRound= */ false);
     assertThat(countHeldRows()).isZero();
     assertThat(countHeldRowsAfterRecovery()).isZero();
     resumed.complete(null);
@@ -93,27 +96,36 @@ class InterruptedCommitTest {
     assertThat(countHeldRowsAfterRecovery()).isZero();
   }
 
-  @Test
-  void showsAllPartsOnceDecisionIsVisible() throws SQLException {
-    CompletableFuture<Void> commit = commitUntil(Step.COMMIT_PREPARED);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void showsAllPartsOfAcknowledgedCommitBeforeCommitPrepared(boolean isOneRound)
+      throws SQLException {
+    commitUntil(Step.COMMIT_PREPARED, isOneRound).join();
     assertThat(countHeldRows()).isEqualTo(ROW_COUNT);
-    assertThat(commit).isNotDone();
     resumed.complete(null);
-    commit.join();
-    assertThat(countHeldRows()).isEqualTo(ROW_COUNT);
+    assertThat(countHeldRowsAfterRecovery()).isEqualTo(ROW_COUNT);
   }
 
   @ParameterizedTest
-  @CsvSource({"PREPARE, 0", "COMMIT_WITH_DECISION, 0", "COMMIT_PREPARED, " + ROW_COUNT})
-  void finishesTransactionOfDeadCoordinator(Step firstOmittedStep, long expectedCount)
-      throws SQLException {
-    var _ = commitUntil(firstOmittedStep);
+  @CsvSource({
+    "PREPARE, false, 0",
+    "COMMIT_WITH_DECISION, false, 0",
+    "COMMIT_PREPARED, false, " + ROW_COUNT,
+    "PREPARE, true, 0",
+    "COMMIT_PREPARED, true, " + ROW_COUNT
+  })
+  void finishesTransactionOfDeadCoordinator(
+      Step firstOmittedStep, boolean isOneRound, long expectedCount) throws SQLException {
+    var _ = commitUntil(firstOmittedStep, isOneRound);
     Transport.stopEventLoopGroup(group);
     assertThat(countHeldRowsAfterRecovery()).isEqualTo(expectedCount);
   }
 
-  /** Updates every shard and starts the commit. Returns when it is about to send {@code step}. */
-  private CompletableFuture<Void> commitUntil(Step step) {
+  /**
+   * Updates every shard and starts the commit. Returns when it is about to send {@code step}.
+   * PREPARE is held only for the last shard.
+   */
+  private CompletableFuture<Void> commitUntil(Step step, boolean isOneRound) {
     var id = new TransactionId(System.currentTimeMillis(), System.nanoTime());
     RoutingTable routing = client.getView().getRoutingTable();
     List<Integer> shardIds = client.getView().getCatalog().shardIds();
@@ -137,7 +149,12 @@ class InterruptedCommitTest {
     var tablesByShard = new LinkedHashMap<Integer, TableSet>();
     shardIds.forEach(shardId -> tablesByShard.put(shardId, TableSet.ALL));
     var commit =
-        runOnLoop(new CommitCoordinator(new PausingTransport(step), id, tablesByShard)::commit);
+        runOnLoop(
+            new CommitCoordinator(
+                    new PausingTransport(step, shardIds.getLast()),
+                    id,
+                    new CommitPlan(tablesByShard, isOneRound ? shardIds : shardIds.subList(0, 1)))
+                ::commit);
     CompletableFuture.anyOf(paused, commit).join();
     return commit;
   }
@@ -163,14 +180,17 @@ class InterruptedCommitTest {
 
   private final class PausingTransport implements ShardTransport {
     private final Step step;
+    private final int lastShardId;
 
-    PausingTransport(Step step) {
+    PausingTransport(Step step, int lastShardId) {
+      this.lastShardId = lastShardId;
       this.step = step;
     }
 
     @Override
     public CompletableFuture<ShardReply> sendRequest(ShardRequest request) {
-      if (((ShardRequest.End) request).step() != step) {
+      if (((ShardRequest.End) request).step() != step
+          || step == Step.PREPARE && request.shardId() != lastShardId) {
         return client.sendRequest(request);
       }
       paused.complete(null);

@@ -1,0 +1,58 @@
+package io.kiloshard.proxy.transaction;
+
+import io.kiloshard.core.shard.ShardReply.CommitHint;
+import io.kiloshard.core.shard.TableSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+
+/**
+ * How a transaction commits.
+ *
+ * @param tablesByShard the tables that it wrote on each shard
+ * @param decisionShardIds one of those shards, or all of them for a one-round commit
+ */
+public record CommitPlan(
+    SequencedMap<Integer, TableSet> tablesByShard, List<Integer> decisionShardIds) {
+  /** Bounds the name of a prepared transaction, and the shards that its recovery needs. */
+  private static final int MAX_ONE_ROUND_SHARD_COUNT = 8;
+
+  /**
+   * One round is faster by a flush. A decision shard needs less CPU time, and releases its own
+   * locks without a further round trip. See journal/one-round-commit.md.
+   */
+  static CommitPlan choose(List<Participant> participants) {
+    var tablesByShard = new LinkedHashMap<Integer, TableSet>();
+    Participant decider = participants.getFirst();
+    boolean isOneRound = participants.size() <= MAX_ONE_ROUND_SHARD_COUNT;
+    for (Participant participant : participants) {
+      tablesByShard.put(participant.shardId, participant.writtenTables);
+      isOneRound &= participant.hints.isEmpty();
+      if (participant.hints.contains(CommitHint.CONTENDED)) {
+        decider = participant;
+      }
+    }
+
+    return new CommitPlan(
+        tablesByShard, isOneRound ? List.copyOf(tablesByShard.keySet()) : List.of(decider.shardId));
+  }
+
+  boolean isOneRound() {
+    return decisionShardIds.size() > 1;
+  }
+
+  List<Integer> listPreparedShardIds() {
+    return isOneRound()
+        ? decisionShardIds
+        : tablesByShard.keySet().stream().filter(id -> !decisionShardIds.contains(id)).toList();
+  }
+
+  TableSet findRemoteTables(int shardId) {
+    TableSet tables = TableSet.EMPTY;
+    for (Map.Entry<Integer, TableSet> part : tablesByShard.entrySet()) {
+      tables = part.getKey() == shardId ? tables : tables.union(part.getValue());
+    }
+    return tables;
+  }
+}
