@@ -1,9 +1,9 @@
 package io.kiloshard.agent.cache;
 
 import io.kiloshard.core.catalog.TableName;
-import io.kiloshard.core.routing.Address;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;
+import io.kiloshard.core.routing.LoopAddress;
 import io.kiloshard.core.shard.ChangeBatch;
 import io.kiloshard.core.shard.ChangePoll;
 import io.kiloshard.core.shard.MoveAttempt;
@@ -38,18 +38,18 @@ final class ChangeSubscriber {
   /** Reaches the agents of a shard. */
   interface Network {
     /** Returns the agents of the shard's primary and standbys, or none if the shard is unknown. */
-    List<Address> listAgents(int shardId);
+    List<LoopAddress> listAgents(int shardId);
 
-    Set<Address> listAllAgents();
+    Set<LoopAddress> listAllAgents();
 
-    CompletableFuture<PublisherConnection> connect(Address agent);
+    CompletableFuture<PublisherConnection> connect(LoopAddress agent);
   }
 
   private final EventLoop loop;
   private final PageCache cache;
   private final Network network;
   private final Runnable leaseListener;
-  private final Set<Address> connectedAgents = new HashSet<>();
+  private final Set<LoopAddress> connectedAgents = new HashSet<>();
   private final IntObjectHashMap<HeldLease> leases = new IntObjectHashMap<>();
   private final Map<RowFormat, Long> readNanosByFormat = new HashMap<>();
   private final List<Poller> pollers = new ArrayList<>();
@@ -141,7 +141,7 @@ final class ChangeSubscriber {
     contestedBuckets = contested;
   }
 
-  private void subscribeToAgent(Address agent) {
+  private void subscribeToAgent(LoopAddress agent) {
     if (connectedAgents.add(agent)) {
       network
           .connect(agent)

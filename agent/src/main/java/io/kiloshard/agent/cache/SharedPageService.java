@@ -1,9 +1,9 @@
 package io.kiloshard.agent.cache;
 
 import io.kiloshard.agent.runtime.AgentContext;
-import io.kiloshard.core.routing.Address;
 import io.kiloshard.core.routing.BucketSet;
-import io.kiloshard.core.routing.ShardNode;
+import io.kiloshard.core.routing.LoopAddress;
+import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.core.rpc.RpcConnection;
 import io.kiloshard.core.rpc.RpcSecurity;
 import io.kiloshard.core.shard.RowFormat;
@@ -65,34 +65,38 @@ public final class SharedPageService {
         .register(registry);
   }
 
-  public static SharedPageService create(AgentContext agent, long maxCacheBytes) {
+  public static SharedPageService create(
+      AgentContext agent, EventLoop loop, long maxCacheBytes, MeterRegistry registry) {
     RpcSecurity security = RpcSecurity.from(agent.getConfig());
     var network =
         new ChangeSubscriber.Network() {
           @Override
-          public List<Address> listAgents(int shardId) {
-            return agent.getRoutingTable().findShard(shardId).stream()
-                .flatMap(shard -> shard.nodes().stream())
-                .map(ShardNode::agentAddress)
-                .toList();
+          public List<LoopAddress> listAgents(int shardId) {
+            return agent
+                .getRoutingTable()
+                .findShard(shardId)
+                .map(this::listOwners)
+                .orElse(List.of());
           }
 
           @Override
-          public Set<Address> listAllAgents() {
+          public Set<LoopAddress> listAllAgents() {
             return agent.getRoutingTable().shards().stream()
-                .flatMap(shard -> shard.nodes().stream())
-                .map(ShardNode::agentAddress)
+                .flatMap(shard -> listOwners(shard).stream())
                 .collect(Collectors.toSet());
           }
 
+          private List<LoopAddress> listOwners(ShardInfo shard) {
+            return LoopAddress.listOwners(shard, agent.getEventLoops().size());
+          }
+
           @Override
-          public CompletableFuture<PublisherConnection> connect(Address address) {
-            return RpcConnection.connect(agent.getEventLoop(), address.toSocketAddress(), security)
+          public CompletableFuture<PublisherConnection> connect(LoopAddress address) {
+            return RpcConnection.connect(loop, address, security)
                 .thenApply(RpcPublisherConnection::new);
           }
         };
-    return new SharedPageService(
-        agent.getEventLoop(), maxCacheBytes, agent.getMeterRegistry(), network);
+    return new SharedPageService(loop, maxCacheBytes, registry, network);
   }
 
   /** {@code origin} identifies the proxy's connection. */

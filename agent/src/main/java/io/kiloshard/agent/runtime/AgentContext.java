@@ -3,6 +3,7 @@ package io.kiloshard.agent.runtime;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.routing.LoopAddress;
 import io.kiloshard.core.routing.RoutingTable;
 import io.kiloshard.core.rpc.ControlClient;
 import io.kiloshard.core.rpc.ControlMethods;
@@ -28,7 +29,7 @@ public final class AgentContext {
 
   private final ClusterConfig config;
   private final String name;
-  private final EventLoop eventLoop;
+  private final List<EventLoop> eventLoops;
   private final ControlClient controlClient;
   private final MetadataStore metadataStore;
   private final MeterRegistry meterRegistry;
@@ -42,13 +43,13 @@ public final class AgentContext {
   public AgentContext(
       ClusterConfig config,
       String name,
-      EventLoop eventLoop,
+      List<EventLoop> eventLoops,
       ControlClient controlClient,
       MetadataStore metadataStore,
       MeterRegistry meterRegistry) {
     this.config = config;
     this.name = name;
-    this.eventLoop = eventLoop;
+    this.eventLoops = eventLoops;
     this.controlClient = controlClient;
     this.metadataStore = metadataStore;
     this.meterRegistry = meterRegistry;
@@ -63,9 +64,13 @@ public final class AgentContext {
     return name;
   }
 
-  /** Returns the one event loop that serves all shards of this agent. */
-  public EventLoop getEventLoop() {
-    return eventLoop;
+  public List<EventLoop> getEventLoops() {
+    return eventLoops;
+  }
+
+  /** Returns the event loop that owns {@code shardId}. */
+  public EventLoop getEventLoop(int shardId) {
+    return eventLoops.get(LoopAddress.findLoopIndex(shardId, eventLoops.size()));
   }
 
   public ControlMethods getControlMethods() {

@@ -35,6 +35,7 @@ public final class ShardRuntime {
   }
 
   private final AgentContext agent;
+  private final EventLoop eventLoop;
   private final ShardInfo info;
   private final long epoch;
   private final FencedConnections connections;
@@ -51,6 +52,7 @@ public final class ShardRuntime {
   public ShardRuntime(AgentContext agent, ShardInfo info, long epoch, Catalog catalog) {
     this.agent = agent;
     this.info = info;
+    eventLoop = agent.getEventLoop(info.id());
     this.epoch = epoch;
     this.catalog = catalog;
     connections =
@@ -66,7 +68,7 @@ public final class ShardRuntime {
   }
 
   public EventLoop getEventLoop() {
-    return agent.getEventLoop();
+    return eventLoop;
   }
 
   public int getShardId() {

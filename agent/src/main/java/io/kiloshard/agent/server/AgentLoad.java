@@ -7,6 +7,7 @@ import io.kiloshard.agent.pacing.BatchPacer;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.shard.LoadReport;
+import io.netty.channel.EventLoop;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -38,10 +39,13 @@ public final class AgentLoad {
    * Old requests wait for a lock or a stalled shard, so they do not indicate that batches would
    * fill.
    */
-  public static BatchPacer.Demand measureDemand(AgentContext agent) {
+  public static BatchPacer.Demand measureDemand(AgentContext agent, EventLoop loop) {
     long cutoffNanos =
         System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(StatementProfile.BATCH_TIMEOUT_MILLIS);
-    List<ShardResources> shards = listResources(agent);
+    List<ShardResources> shards =
+        listResources(agent).stream()
+            .filter(shard -> shard.runtime().getEventLoop().equals(loop))
+            .toList();
     return new BatchPacer.Demand(
         shards.stream()
             .mapToInt(

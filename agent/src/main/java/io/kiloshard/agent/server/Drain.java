@@ -1,10 +1,13 @@
 package io.kiloshard.agent.server;
 
 import io.kiloshard.agent.runtime.ShardRuntime;
+import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * Brings shards to a state in which stopping them fails no statement. The proxies retry what a
@@ -30,18 +33,17 @@ public final class Drain {
     long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
     // An open transaction may still need any of the shards, so only later ones are refused.
     long limitMillis = 0;
-    while (!testAll(
-        executor -> !executor.hasTransactions(), executor -> executor.setDraining(true))) {
+    while (!tryStartDraining()) {
       long nowMillis = System.currentTimeMillis();
       if (Math.abs(nowMillis - limitMillis) >= LIMIT_INTERVAL_MILLIS) {
         limitMillis = nowMillis;
-        testAll(_ -> true, executor -> executor.setMaxStartMillis(nowMillis));
+        updateAll(executor -> executor.setMaxStartMillis(nowMillis));
       }
       if (!sleepUnlessExpired(deadlineNanos)) {
         return false;
       }
     }
-    while (!testAll(ShardExecutor::isIdle, _ -> {})) {
+    while (!testAll(ShardExecutor::isIdle)) {
       if (!sleepUnlessExpired(deadlineNanos)) {
         return false;
       }
@@ -63,25 +65,43 @@ public final class Drain {
     }
   }
 
-  /** If all open shards meet {@code condition}, runs {@code action} on them in the same task. */
-  private boolean testAll(Predicate<ShardExecutor> condition, Consumer<ShardExecutor> action) {
-    List<ShardRuntime> openShards = shards.stream().filter(ShardRuntime::isOpen).toList();
-    List<ShardExecutor> executors =
-        openShards.stream().map(shard -> shard.getService(ShardExecutor.class)).toList();
-    return openShards.isEmpty()
-        || openShards
-            .getFirst()
-            .getEventLoop()
-            .submit(
-                () -> {
-                  boolean isMet = executors.stream().allMatch(condition);
-                  if (isMet) {
-                    executors.forEach(action);
-                  }
-                  return isMet;
-                })
-            .syncUninterruptibly()
-            .getNow();
+  /** The shards have different event loops, so a transaction can begin between the two tests. */
+  private boolean tryStartDraining() {
+    Predicate<ShardExecutor> hasNoTransaction = executor -> !executor.hasTransactions();
+    if (!testAll(hasNoTransaction)) {
+      return false;
+    }
+    updateAll(executor -> executor.setDraining(true));
+    if (testAll(hasNoTransaction)) {
+      return true;
+    }
+    updateAll(executor -> executor.setDraining(false));
+    return false;
+  }
+
+  private void updateAll(Consumer<ShardExecutor> action) {
+    testAll(
+        executor -> {
+          action.accept(executor);
+          return true;
+        });
+  }
+
+  /** Evaluates {@code condition} for the open shards, in one task on each of their loops. */
+  private boolean testAll(Predicate<ShardExecutor> condition) {
+    Map<EventLoop, List<ShardExecutor>> executorsByLoop =
+        shards.stream()
+            .filter(ShardRuntime::isOpen)
+            .collect(
+                Collectors.groupingBy(
+                    ShardRuntime::getEventLoop,
+                    Collectors.mapping(
+                        shard -> shard.getService(ShardExecutor.class), Collectors.toList())));
+    return executorsByLoop.entrySet().stream()
+        .map(entry -> entry.getKey().submit(() -> entry.getValue().stream().allMatch(condition)))
+        .toList()
+        .stream()
+        .allMatch(result -> result.syncUninterruptibly().getNow());
   }
 
   private static boolean sleepUnlessExpired(long deadlineNanos) throws InterruptedException {

@@ -14,6 +14,7 @@ import io.kiloshard.core.net.BusyPoller;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.rpc.RpcHandler;
 import io.kiloshard.core.rpc.RpcPeer;
+import io.kiloshard.core.shard.ShardGroup;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardReply.NotExecuted;
 import io.kiloshard.core.shard.ShardReply.Reason;
@@ -25,6 +26,7 @@ import io.kiloshard.protocol.ShardConnection;
 import io.kiloshard.protocol.ShardReplyCodec;
 import io.kiloshard.protocol.ShardRequestCodec;
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.EventLoop;
 import io.netty.util.collection.IntObjectHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -33,10 +35,11 @@ import org.jspecify.annotations.Nullable;
  * Passes the requests of one connection to the executors of their shards. Its peer is a proxy, or
  * an agent that caches pages.
  */
-public final class ProxyConnection implements RpcHandler, PageSource {
+final class ProxyConnection implements RpcHandler, PageSource {
   private static final ShardReply UNAVAILABLE = new NotExecuted(Reason.UNAVAILABLE);
 
   private final AgentContext agent;
+  private final EventLoop loop;
   private final PageService pages;
   private final SharedPageService sharedPages;
   private final ChangePublisher publisher;
@@ -45,8 +48,9 @@ public final class ProxyConnection implements RpcHandler, PageSource {
   private final ShardRequestCodec codec = new ShardRequestCodec();
   private @Nullable SubscriberConnection subscriber;
 
-  public ProxyConnection(
+  ProxyConnection(
       AgentContext agent,
+      EventLoop loop,
       PageService pages,
       SharedPageService sharedPages,
       ChangePublisher publisher,
@@ -55,6 +59,7 @@ public final class ProxyConnection implements RpcHandler, PageSource {
     this.sharedPages = sharedPages;
     this.publisher = publisher;
     this.agent = agent;
+    this.loop = loop;
     this.peer = peer;
   }
 
@@ -75,6 +80,8 @@ public final class ProxyConnection implements RpcHandler, PageSource {
             peer.sendUnorderedReply(
                 requestId, output -> ShardReplyCodec.encodeReply(output, reply));
     switch (request) {
+      case ShardRequest.ReadPage read when !ownsShards(read.group()) ->
+          replySink.accept(new ShardReply.PageDeclined(BucketSet.EMPTY));
       case ShardRequest.ReadPage read -> pages.readPage(this, read, replySink);
       case ShardRequest.ReadSharedPage read -> sharedPages.readPage(this, read.page(), replySink);
       case ShardRequest.Cancel cancel -> {
@@ -95,7 +102,35 @@ public final class ProxyConnection implements RpcHandler, PageSource {
   @Override
   public void dispatchRequest(ShardRequest request, Consumer<ShardReply> replySink) {
     ShardExecutor executor = findExecutor(request.shardId());
-    if (executor == null || !executor.admitsRequest(request)) {
+    if (executor == null) {
+      replySink.accept(UNAVAILABLE);
+    } else if (loop.equals(executor.getRuntime().getEventLoop())) {
+      runRequest(executor, request, replySink);
+    } else {
+      // The peer has another value of agent_event_loops, as during a rolling change.
+      executor
+          .getRuntime()
+          .getEventLoop()
+          .execute(
+              () ->
+                  runRequest(
+                      executor, request, reply -> loop.execute(() -> replySink.accept(reply))));
+    }
+  }
+
+  private boolean ownsShards(ShardGroup group) {
+    for (var assignment : group.getAssignments()) {
+      if (!loop.equals(agent.getEventLoop(assignment.shardId()))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Runs on the event loop of {@code executor}. */
+  private void runRequest(
+      ShardExecutor executor, ShardRequest request, Consumer<ShardReply> replySink) {
+    if (!executor.getRuntime().isOpen() || !executor.admitsRequest(request)) {
       replySink.accept(UNAVAILABLE);
       return;
     }
@@ -172,7 +207,9 @@ public final class ProxyConnection implements RpcHandler, PageSource {
     }
     sharedPages.cancelReads(this, _ -> true);
     for (ShardRuntime runtime : agent.listShards()) {
-      runtime.getService(ShardExecutor.class).abortRequests(this);
+      runtime
+          .getEventLoop()
+          .execute(() -> runtime.getService(ShardExecutor.class).abortRequests(this));
     }
   }
 }

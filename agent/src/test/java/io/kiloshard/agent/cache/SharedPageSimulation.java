@@ -1,6 +1,7 @@
 package io.kiloshard.agent.cache;
 
 import io.kiloshard.core.routing.Address;
+import io.kiloshard.core.routing.LoopAddress;
 import io.kiloshard.core.shard.ChangeBatch;
 import io.kiloshard.core.shard.ChangePoll;
 import io.kiloshard.core.shard.ShardReply;
@@ -95,20 +96,20 @@ final class SharedPageSimulation extends PageSimulation implements ChangeSubscri
   }
 
   @Override
-  public List<Address> listAgents(int shardId) {
-    return List.of(new Address("agent", 1 + shardId % publishers.size()));
+  public List<LoopAddress> listAgents(int shardId) {
+    return List.of(new LoopAddress(new Address("agent", 1), shardId % publishers.size()));
   }
 
   @Override
-  public Set<Address> listAllAgents() {
+  public Set<LoopAddress> listAllAgents() {
     return IntStream.range(0, shardPublishers.size())
         .mapToObj(shardId -> listAgents(shardId).getFirst())
         .collect(Collectors.toCollection(LinkedHashSet::new));
   }
 
   @Override
-  public CompletableFuture<PublisherConnection> connect(Address agent) {
-    var connection = new FakeConnection(publishers.get(agent.port() - 1));
+  public CompletableFuture<PublisherConnection> connect(LoopAddress agent) {
+    var connection = new FakeConnection(publishers.get(agent.loopIndex()));
     connections.add(connection);
     return CompletableFuture.completedFuture(connection);
   }

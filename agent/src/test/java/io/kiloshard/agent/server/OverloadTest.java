@@ -236,7 +236,10 @@ class OverloadTest extends AgentFixture {
             agent
                 .getRuntime()
                 .<Integer>callOnLoop(
-                    () -> AgentLoad.measureDemand(agent.getContext()).pendingCount()))
+                    () ->
+                        AgentLoad.measureDemand(
+                                agent.getContext(), agent.getRuntime().getEventLoop())
+                            .pendingCount()))
         .isZero();
   }
 

@@ -57,6 +57,8 @@ public enum Setting {
    * Whether local shards run as SCHED_BATCH, so that a woken backend does not preempt its agent.
    */
   SHARD_BATCH_SCHEDULING(true),
+  /** Event loop threads of each agent. A proxy with another value is served more slowly. */
+  AGENT_EVENT_LOOPS(1, 1, 64),
   /** Whether a busy event loop of an agent or a proxy stays on one CPU. */
   PIN_BUSY_EVENT_LOOPS(true),
   /** How long an event loop with one client polls after a request instead of sleeping. */

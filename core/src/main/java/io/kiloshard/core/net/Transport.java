@@ -6,6 +6,7 @@ import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
@@ -23,7 +24,9 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.net.UnixDomainSocketAddress;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.StreamSupport;
 
 /** Selects the Netty transport: epoll where its native library loads, otherwise NIO. */
 public final class Transport {
@@ -41,6 +44,10 @@ public final class Transport {
         EPOLL
             ? EpollIoHandler.newFactory(0, () -> BusyPoller.STRATEGY)
             : NioIoHandler.newFactory());
+  }
+
+  public static List<EventLoop> listEventLoops(EventLoopGroup group) {
+    return StreamSupport.stream(group.spliterator(), false).map(EventLoop.class::cast).toList();
   }
 
   /** Closes the channels of {@code group} and waits for its threads. Blocks the caller. */

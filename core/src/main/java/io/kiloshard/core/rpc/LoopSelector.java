@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Moves an accepted connection to the event loop that its client asks for, so that no request
- * crosses threads. A first byte of 128 + N selects loop N. Neither TLS nor a frame starts with such
- * a byte, and without it the connection stays on loop 0.
+ * crosses threads. A first byte of 128 + N selects loop N modulo the loop count. Neither TLS nor a
+ * frame starts with such a byte, and without it the connection stays on loop 0.
  */
 final class LoopSelector extends ChannelInboundHandlerAdapter {
   private static final int MARKER = 0x80;
@@ -55,7 +55,7 @@ final class LoopSelector extends ChannelInboundHandlerAdapter {
     }
     var bytes = (ByteBuf) message;
     boolean hasMarker = bytes.getUnsignedByte(bytes.readerIndex()) >= MARKER;
-    int loopIndex = hasMarker ? bytes.readUnsignedByte() - MARKER : 0;
+    int loopIndex = hasMarker ? (bytes.readUnsignedByte() - MARKER) % loops.size() : 0;
     Channel channel = context.channel();
     channel.pipeline().remove(this);
     Runnable start =
@@ -66,9 +66,7 @@ final class LoopSelector extends ChannelInboundHandlerAdapter {
         };
     if (loopIndex == 0) {
       start.run();
-    } else if (loopIndex >= loops.size()) {
-      bytes.release();
-      channel.close();
+
     } else {
       channel
           .deregister()

@@ -83,7 +83,7 @@ public final class RpcServer implements AutoCloseable {
           @Override
           protected void initChannel(Channel socket) {
             channels.add(socket);
-            if (loops.size() > 1) {
+            if (!loops.isEmpty()) {
               socket.config().setAutoRead(false);
               socket.pipeline().addLast(new LoopSelector(loops, addHandlers));
             } else {

@@ -1,6 +1,6 @@
 package io.kiloshard.proxy.transport;
 
-import io.kiloshard.core.routing.Address;
+import io.kiloshard.core.routing.LoopAddress;
 import io.kiloshard.core.rpc.RpcConnection;
 import io.kiloshard.core.rpc.RpcSecurity;
 import io.kiloshard.core.shard.ShardReply;
@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One event loop's connection to one agent, opened on demand. */
+/** One event loop's connection to one event loop of an agent, opened on demand. */
 final class AgentConnection {
   static final ShardReply UNREACHABLE = new ShardReply.NotExecuted(ShardReply.Reason.UNAVAILABLE);
 
@@ -28,7 +28,7 @@ final class AgentConnection {
   private record QueuedRequest(ShardRequest request, CompletableFuture<ShardReply> reply) {}
 
   private final EventLoop loop;
-  private final Address address;
+  private final LoopAddress address;
   private final RpcSecurity security;
   // Bounded by the sessions' requests in flight, and emptied when the connection attempt ends.
   private final ArrayDeque<QueuedRequest> queue = new ArrayDeque<>();
@@ -40,7 +40,7 @@ final class AgentConnection {
   private boolean failureLogged;
   private long nextAttemptNanos = System.nanoTime();
 
-  AgentConnection(EventLoop loop, Address address, RpcSecurity security) {
+  AgentConnection(EventLoop loop, LoopAddress address, RpcSecurity security) {
     this.loop = loop;
     this.address = address;
     this.security = security;
@@ -64,7 +64,7 @@ final class AgentConnection {
     if (!connecting) {
       connecting = true;
       attemptStartNanos = nowNanos;
-      RpcConnection.connect(loop, address.toSocketAddress(), security)
+      RpcConnection.connect(loop, address, security)
           .whenCompleteAsync(this::finishConnecting, loop);
     }
     return reply;

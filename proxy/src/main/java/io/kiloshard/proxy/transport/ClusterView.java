@@ -3,6 +3,7 @@ package io.kiloshard.proxy.transport;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.TimeChecks;
 import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.routing.BucketOwner;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;
@@ -24,13 +25,15 @@ public final class ClusterView {
 
   private final Map<Integer, AtomicLong> commitCounters = new ConcurrentHashMap<>();
   private final int sharedCacheMinAgentCount;
+  private final int agentLoopCount;
   private volatile RoutingIndex routing;
   private volatile Catalogs catalogs;
 
   public ClusterView(ClusterConfig config) {
     sharedCacheMinAgentCount = config.computeSharedCacheMinAgentCount();
+    agentLoopCount = config.getInt(Setting.AGENT_EVENT_LOOPS);
     RoutingTable initialTable = config.createInitialRoutingTable();
-    routing = new RoutingIndex(initialTable);
+    routing = new RoutingIndex(initialTable, agentLoopCount);
     // Every shard rejects version 0 as stale, which loads the real catalog.
     List<Integer> shardIds = initialTable.shards().stream().map(ShardInfo::id).toList();
     var empty =
@@ -49,6 +52,10 @@ public final class ClusterView {
 
   public RoutingTable getRoutingTable() {
     return routing.getTable();
+  }
+
+  int getAgentLoopCount() {
+    return agentLoopCount;
   }
 
   public RoutingIndex getRouting() {
@@ -73,7 +80,7 @@ public final class ClusterView {
   public synchronized void updateRouting(RoutingTable table) {
     RoutingTable current = getRoutingTable();
     if (table.version() > current.version()) {
-      routing = new RoutingIndex(table.withOwners(listOwners(current)));
+      routing = new RoutingIndex(table.withOwners(listOwners(current)), agentLoopCount);
     } else {
       updateOwners(listOwners(table));
     }
@@ -82,7 +89,7 @@ public final class ClusterView {
   public synchronized void updateOwners(List<BucketOwner> claims) {
     RoutingTable current = getRoutingTable();
     if (claims.stream().anyMatch(claim -> claim.epoch() > current.epochs()[claim.bucket()])) {
-      routing = new RoutingIndex(current.withOwners(claims));
+      routing = new RoutingIndex(current.withOwners(claims), agentLoopCount);
     }
   }
 

@@ -2,13 +2,16 @@ package io.kiloshard.proxy.transport;
 
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;
+import io.kiloshard.core.routing.LoopAddress;
 import io.kiloshard.core.routing.RoutingTable;
 import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.core.shard.ShardGroup;
 import io.kiloshard.core.shard.ShardGroup.Assignment;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -16,12 +19,14 @@ import org.jspecify.annotations.Nullable;
 public final class RoutingIndex {
 
   private final RoutingTable table;
+  private final int agentLoopCount;
   private final @Nullable ShardInfo[] shardsById;
   private final List<Assignment> allAssignments;
   private final List<ShardGroup> allGroups;
   private final ShardGroup allShards;
 
-  RoutingIndex(RoutingTable table) {
+  RoutingIndex(RoutingTable table, int agentLoopCount) {
+    this.agentLoopCount = agentLoopCount;
     this.table = table;
     shardsById = new ShardInfo[table.nextShardId()];
     for (ShardInfo shard : table.shards()) {
@@ -53,18 +58,18 @@ public final class RoutingIndex {
     return allShards;
   }
 
+  /** Returns one group for each event loop of an agent. */
   public List<ShardGroup> assignToAgents(BucketSet buckets) {
     return buckets.size() == Buckets.COUNT ? allGroups : groupByAgent(assignBuckets(buckets));
   }
 
   private List<ShardGroup> groupByAgent(List<Assignment> assignments) {
-    var groups = new TreeMap<String, List<Assignment>>();
+    var groups = new LinkedHashMap<Optional<LoopAddress>, List<Assignment>>();
     for (Assignment assignment : assignments) {
-      ShardInfo shard = findShard(assignment.shardId());
-      groups
-          .computeIfAbsent(
-              shard == null ? "" : shard.getPrimaryNode().agentName(), _ -> new ArrayList<>())
-          .add(assignment);
+      Optional<LoopAddress> owner =
+          Optional.ofNullable(findShard(assignment.shardId()))
+              .map(shard -> LoopAddress.of(shard.getPrimaryNode(), shard.id(), agentLoopCount));
+      groups.computeIfAbsent(owner, _ -> new ArrayList<>()).add(assignment);
     }
     return groups.values().stream().map(ShardGroup::new).toList();
   }

@@ -1,9 +1,9 @@
 package io.kiloshard.proxy.transport;
 
 import io.kiloshard.core.catalog.Catalog;
-import io.kiloshard.core.routing.Address;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;
+import io.kiloshard.core.routing.LoopAddress;
 import io.kiloshard.core.routing.RoutingTable;
 import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.core.rpc.RpcSecurity;
@@ -39,7 +39,7 @@ public final class ShardClient implements ShardTransport {
   private final EventLoop loop;
   private final ClusterView view;
   private final RpcSecurity security;
-  private final Map<Address, AgentConnection> connections = new HashMap<>();
+  private final Map<LoopAddress, AgentConnection> connections = new HashMap<>();
   private final IntObjectHashMap<Endpoint> endpoints = new IntObjectHashMap<>();
   private final Map<Integer, CompletableFuture<Void>> topologyRequests = new HashMap<>();
   private final DescribeCoalescer describeCoalescer = new DescribeCoalescer(this::scheduleDelay);
@@ -230,7 +230,10 @@ public final class ShardClient implements ShardTransport {
 
     Endpoint(ShardInfo shard) {
       this.shard = shard;
-      agents = shard.nodes().stream().map(node -> getConnection(node.agentAddress())).toList();
+      agents =
+          LoopAddress.listOwners(shard, view.getAgentLoopCount()).stream()
+              .map(ShardClient.this::getConnection)
+              .toList();
       agentIndex = shard.nodes().indexOf(shard.getPrimaryNode());
       servingAgentIndex = agentIndex;
       commitCounter = view.getCommitCounter(shard.id());
@@ -315,7 +318,7 @@ public final class ShardClient implements ShardTransport {
         || request instanceof ShardRequest.End end && end.step() == ShardRequest.Step.ROLLBACK;
   }
 
-  private AgentConnection getConnection(Address address) {
+  private AgentConnection getConnection(LoopAddress address) {
     return connections.computeIfAbsent(address, _ -> new AgentConnection(loop, address, security));
   }
 }

@@ -18,7 +18,8 @@ import java.util.Map;
 
 /** Configures a {@link TestCluster}: by default 4 shards, 2 agents, 2 proxies and no standby. */
 public final class TestClusterBuilder {
-  private final Map<Setting, String> settings = new HashMap<>();
+  private final Map<Setting, String> settings =
+      new HashMap<>(Map.of(Setting.AGENT_EVENT_LOOPS, "2"));
   private final Map<String, String> postgresParameters =
       new HashMap<>(Map.of("shared_buffers", "64MB"));
   private final List<UserConfig> additionalUsers = new ArrayList<>();

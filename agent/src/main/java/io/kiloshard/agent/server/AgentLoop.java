@@ -1,0 +1,63 @@
+package io.kiloshard.agent.server;
+
+import io.kiloshard.agent.cache.ChangePublisher;
+import io.kiloshard.agent.cache.LeaseGrantor;
+import io.kiloshard.agent.cache.PageService;
+import io.kiloshard.agent.cache.SharedPageService;
+import io.kiloshard.agent.durability.CommitWitness;
+import io.kiloshard.agent.pacing.BatchPacer;
+import io.kiloshard.agent.runtime.AgentContext;
+import io.kiloshard.agent.runtime.ShardRuntime;
+import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.config.Setting;
+import io.kiloshard.core.cpu.LoopPinner;
+import io.kiloshard.core.net.BusyPoller;
+import io.kiloshard.core.rpc.RpcHandler;
+import io.kiloshard.core.rpc.RpcPeer;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import io.netty.channel.EventLoop;
+import java.sql.SQLException;
+
+/**
+ * What the shards of one event loop share. Loops share no request state, so proxies and page caches
+ * address each one like an agent of its own. See journal/agent-event-loops.md.
+ */
+public final class AgentLoop {
+  private final AgentContext agent;
+  private final EventLoop loop;
+  private final PageService pages;
+  private final SharedPageService sharedPages;
+  private final ChangePublisher publisher;
+  private final BatchPacer pacer;
+  private final LoopPinner pinner;
+
+  public AgentLoop(AgentContext agent, EventLoop loop) {
+    this.agent = agent;
+    this.loop = loop;
+    ClusterConfig config = agent.getConfig();
+    long cacheBytes =
+        Runtime.getRuntime().maxMemory()
+            / 100
+            * config.getInt(Setting.PAGE_CACHE_HEAP_PERCENT)
+            / agent.getEventLoops().size();
+    var registry = new CompositeMeterRegistry().add(agent.getMeterRegistry());
+    registry.config().commonTags("loop", Integer.toString(agent.getEventLoops().indexOf(loop)));
+    pages = new PageService(loop, cacheBytes, registry, "kiloshard.page");
+    sharedPages = SharedPageService.create(agent, loop, cacheBytes / 2, registry);
+    publisher = new ChangePublisher(loop, pages.getCache());
+    pacer = BatchPacer.start(config, loop, () -> AgentLoad.measureDemand(agent, loop));
+    BusyPoller.install(loop, config);
+    pinner = LoopPinner.start(loop, config.getBoolean(Setting.PIN_BUSY_EVENT_LOOPS));
+  }
+
+  /** Registers the request services of a shard that this loop owns. Blocks the caller. */
+  public void installShard(ShardRuntime runtime, CommitWitness witness) throws SQLException {
+    LeaseGrantor.install(
+        runtime, publisher, () -> runtime.getService(ShardExecutor.class).acceptsNewWork());
+    ShardExecutor.install(runtime, witness, pacer, pinner, pages.getCache());
+  }
+
+  public RpcHandler createHandler(RpcPeer peer) {
+    return new ProxyConnection(agent, loop, pages, sharedPages, publisher, peer);
+  }
+}
