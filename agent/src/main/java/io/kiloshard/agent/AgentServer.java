@@ -26,9 +26,9 @@ import io.netty.channel.EventLoopGroup;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** An agent process. It serves the shards whose primary the routing table assigns to it. */
 public final class AgentServer implements AutoCloseable {

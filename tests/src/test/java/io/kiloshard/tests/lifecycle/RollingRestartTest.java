@@ -48,10 +48,14 @@ class RollingRestartTest {
       try (var load = TransferLoad.start(cluster, credentials)) {
         Files.move(directory.resolve("next.crt"), certificate, StandardCopyOption.REPLACE_EXISTING);
         Files.move(directory.resolve("next.key"), key, StandardCopyOption.REPLACE_EXISTING);
-        Files.writeString(
-            cluster.getConfigFile(),
-            Files.readString(cluster.getConfigFile())
-                .replace(oldPassword, NEW_PASSWORD + "\"\n  previous_password: \"" + oldPassword));
+        // The clients read the file when they connect, so it is replaced atomically.
+        Path nextConfig =
+            Files.writeString(
+                Files.createTempFile(cluster.getDirectory(), "next", ".yaml"),
+                Files.readString(cluster.getConfigFile())
+                    .replace(
+                        oldPassword, NEW_PASSWORD + "\"\n  previous_password: \"" + oldPassword));
+        Files.move(nextConfig, cluster.getConfigFile(), StandardCopyOption.ATOMIC_MOVE);
         load.waitForProgress();
 
         cluster.runCommand("restart");
