@@ -46,7 +46,9 @@ class RollingRestartTest {
       credentials.setProperty("password", oldPassword);
       long stepCount;
       try (var load = TransferLoad.start(cluster, credentials)) {
-        Files.move(directory.resolve("next.crt"), certificate, StandardCopyOption.REPLACE_EXISTING);
+        // A client reads the configuration file when it connects.
+load.waitForProgress();
+Files.move(directory.resolve("next.crt"), certificate, StandardCopyOption.REPLACE_EXISTING);
         Files.move(directory.resolve("next.key"), key, StandardCopyOption.REPLACE_EXISTING);
         // The clients read the file when they connect, so it is replaced atomically.
         Path nextConfig =
