@@ -1,6 +1,5 @@
 package io.kiloshard.tests.lifecycle;
 
-import java.util.concurrent.locks.LockSupport;
 import static io.kiloshard.tests.harness.Sql.executeSql;
 import static io.kiloshard.tests.harness.Sql.executeUpdate;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -24,6 +23,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -35,7 +35,8 @@ class AdoptionTest {
   /** A draining proxy closes its idle connections, and then refuses new ones. */
   private static final Set<String> CLOSED_CONNECTION = Set.of("57P01", "57P03", "08001", "08006");
 
-  private final List<OrderClient> clients = IntStream.range(0, 3).mapToObj(OrderClient::new).toList();
+  private final List<OrderClient> clients =
+      IntStream.range(0, 3).mapToObj(OrderClient::new).toList();
   private final AtomicInteger stepCount = new AtomicInteger();
   private volatile Callable<Connection> database;
 
@@ -125,11 +126,12 @@ class AdoptionTest {
       }
       runs.forEach(CompletableFuture::join);
     }
-    assertThat(errors).filteredOn(error -> !allowedSqlStates.contains(error.getSQLState())).isEmpty();
+    assertThat(errors)
+        .filteredOn(error -> !allowedSqlStates.contains(error.getSQLState()))
+        .isEmpty();
     assertAllOrders();
   }
 
-  
   private void runClient(OrderClient client, AtomicBoolean isStopped, Set<SQLException> errors) {
     while (!isStopped.get()) {
       try (Connection connection = database.call()) {

@@ -47,7 +47,10 @@ final class OrderClient {
   /** After an exception, the next call repeats the same writes, which are idempotent. */
   void runStep(Connection connection) throws SQLException {
     var random = new Random(merchantId * 1_000_000L + stepCount);
-    int buyerId = random.nextInt(BUYER_COUNT); if (orders.size() == stepCount) { placeOrder(connection, buyerId); }
+    int buyerId = random.nextInt(BUYER_COUNT);
+    if (orders.size() == stepCount) {
+      placeOrder(connection, buyerId);
+    }
     int position = random.nextInt(orders.size());
     Order order = orders.get(position);
     assertThat(

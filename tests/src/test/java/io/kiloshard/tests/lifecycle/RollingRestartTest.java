@@ -47,8 +47,8 @@ class RollingRestartTest {
       long stepCount;
       try (var load = TransferLoad.start(cluster, credentials)) {
         // A client reads the configuration file when it connects.
-load.waitForProgress();
-Files.move(directory.resolve("next.crt"), certificate, StandardCopyOption.REPLACE_EXISTING);
+        load.waitForProgress();
+        Files.move(directory.resolve("next.crt"), certificate, StandardCopyOption.REPLACE_EXISTING);
         Files.move(directory.resolve("next.key"), key, StandardCopyOption.REPLACE_EXISTING);
         // The clients read the file when they connect, so it is replaced atomically.
         Path nextConfig =
