@@ -1,6 +1,7 @@
 package io.kiloshard.agent;
 
 import io.kiloshard.agent.durability.CommitWitness;
+import io.kiloshard.agent.index.IndexFeed;
 import io.kiloshard.agent.move.ShardMoves;
 import io.kiloshard.agent.pacing.CapacityProbe;
 import io.kiloshard.agent.recovery.OldTransactionReporter;
@@ -104,6 +105,7 @@ public final class AgentServer implements AutoCloseable {
         runtime -> getLoop(runtime.getEventLoop()).installShard(runtime, witness));
     ReplicatedPrimary.install(context);
     ShardMoves.install(context);
+    IndexFeed.install(context);
     closeActions.add(CapacityProbe.install(context)::interrupt);
     OldTransactionReporter.install(context);
 

@@ -99,6 +99,8 @@ public final class ChangeCodec {
               .setTable(ValueCodec.encodeTableName(table));
       case BucketChange(BucketSet buckets) -> builder.setBuckets(encodeBuckets(buckets));
       case Activation(MoveAttempt move) -> builder.setActivation(encodeMove(move));
+      case ChangeBatch.IndexLag(long partitionHash, boolean isLagging) ->
+          builder.getIndexLagBuilder().setPartitionHash(partitionHash).setIsLagging(isLagging);
     }
     return builder.build();
   }
@@ -112,6 +114,9 @@ public final class ChangeCodec {
               ValueCodec.decodeTableName(change.getTable().getTable()));
       case BUCKETS -> new BucketChange(decodeBuckets(change.getBuckets()));
       case ACTIVATION -> new Activation(decodeMove(change.getActivation()));
+      case INDEX_LAG ->
+          new ChangeBatch.IndexLag(
+              change.getIndexLag().getPartitionHash(), change.getIndexLag().getIsLagging());
       case KIND_NOT_SET -> throw new IllegalArgumentException("unknown kind of change");
     };
   }

@@ -83,6 +83,10 @@ public final class ShardConnection {
     return reply;
   }
 
+  public boolean isOpen() {
+    return connection.isOpen();
+  }
+
   /** Returns the size of the SQL text, parameters and COPY data of {@code request}. */
   public static long getInputBytes(ShardRequest request) {
     if (request instanceof Describe describe) {

@@ -28,6 +28,7 @@ public final class ChangePublisher {
 
   final PageCache localCache;
   final EventLoop loop;
+  final IndexLagPublisher indexLags = new IndexLagPublisher(this);
   private final List<Subscription> subscriptions = new ArrayList<>();
   private final Map<Long, List<Subscription>> watchersByPartition = new HashMap<>();
   private final List<ShardPublisher> shards = new ArrayList<>();
@@ -54,6 +55,7 @@ public final class ChangePublisher {
         removePendingWrite(entry);
       }
     }
+    shard.getIndexBacklog().close();
   }
 
   /** Registers a write that {@link #publishPendingWrite} must follow. */
@@ -82,8 +84,10 @@ public final class ChangePublisher {
   /** Completes once the subscribers that watch {@code write} know whether it is pending. */
   CompletableFuture<Void> publishPendingWrite(ChangeBatch.PendingWrite write) {
     CompletableFuture<Void> delivery = Deliveries.DELIVERED;
-    for (Subscription subscription : listWatchers(write.tableSlot(), write.partitionHash())) {
-      delivery = Deliveries.combine(delivery, subscription.requestBatch());
+    for (Subscription subscription : subscriptions) {
+      if (isWatched(write, subscription)) {
+        delivery = Deliveries.combine(delivery, subscription.requestBatch());
+      }
     }
     return delivery;
   }
@@ -91,23 +95,25 @@ public final class ChangePublisher {
   List<ChangeBatch.PendingWrite> listPendingWrites(Subscription subscription) {
     var writes = new ArrayList<ChangeBatch.PendingWrite>();
     for (PendingWrites.Entry entry : pendingWrites.keySet()) {
-      Long partitionHash = entry.write.partitionHash();
-      if (partitionHash == null
-          ? subscription.watchesTable(entry.write.tableSlot())
-          : getWatchers(partitionHash).contains(subscription)) {
+      if (isWatched(entry.write, subscription)) {
         writes.add(entry.write);
       }
     }
     return writes;
   }
 
-  /** A null {@code partitionHash} stands for all partitions. */
-  List<Subscription> listWatchers(int tableSlot, @Nullable Long partitionHash) {
-    if (subscriptions.isEmpty()) {
-      return List.of();
-    }
-    return partitionHash != null
-        ? getWatchers(partitionHash)
+  private boolean isWatched(ChangeBatch.PendingWrite write, Subscription subscription) {
+    Long partitionHash = write.partitionHash();
+    return subscription.watchesTable(write.tableSlot())
+        && (partitionHash == null
+            || getWatchers(partitionHash).contains(subscription)
+            || getWatchers(IndexLags.getWatchHash(write.tableSlot(), partitionHash))
+                .contains(subscription));
+  }
+
+  List<Subscription> listTableWatchers(int tableSlot) {
+    return subscriptions.isEmpty()
+        ? List.of()
         : subscriptions.stream()
             .filter(subscription -> subscription.watchesTable(tableSlot))
             .toList();
@@ -148,6 +154,12 @@ public final class ChangePublisher {
         watchersByPartition.computeIfAbsent(partitionHash, _ -> new ArrayList<>(1));
     if (!watchers.contains(subscription)) {
       watchers.add(subscription);
+    }
+    if (IndexLags.getTableSlot(tableSlot) >= 0) {
+      subscription.watchTable(IndexLags.getTableSlot(tableSlot));
+      indexLags.replayLags(subscription, partitionHash);
+      subscription.requestBatch();
+      return;
     }
     pendingWrites.forEach(
         (entry, shard) -> {

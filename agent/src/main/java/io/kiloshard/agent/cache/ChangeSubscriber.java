@@ -45,6 +45,9 @@ final class ChangeSubscriber {
     CompletableFuture<PublisherConnection> connect(LoopAddress agent);
   }
 
+  /** {@code confirmation} completes with the time from which all publishers report the lags. */
+  private record IndexWatch(int indexSlot, CompletableFuture<Long> confirmation) {}
+
   private final EventLoop loop;
   private final PageCache cache;
   private final Network network;
@@ -53,6 +56,7 @@ final class ChangeSubscriber {
   private final IntObjectHashMap<HeldLease> leases = new IntObjectHashMap<>();
   private final Map<RowFormat, Long> readNanosByFormat = new HashMap<>();
   private final List<Poller> pollers = new ArrayList<>();
+  private final Map<Long, IndexWatch> indexWatchesByHash = new HashMap<>();
 
   /** For each bucket, when its last activation or first lease arrived. */
   private final long[] ownerChangeNanos = new long[Buckets.COUNT];
@@ -155,6 +159,27 @@ final class ChangeSubscriber {
     }
   }
 
+  /** See {@link PageSource#watchIndex}. */
+  long watchIndex(int tableSlot, long partitionHash) {
+    long watchHash = IndexLags.getWatchHash(tableSlot, partitionHash);
+    IndexWatch watch = indexWatchesByHash.get(watchHash);
+    if (watch == null) {
+      int indexSlot = IndexLags.getIndexSlot(tableSlot);
+      CompletableFuture<?>[] confirmations =
+          pollers.stream()
+              .map(poller -> poller.watchIndex(watchHash, indexSlot))
+              .toArray(CompletableFuture<?>[]::new);
+      watch =
+          new IndexWatch(
+              indexSlot,
+              CompletableFuture.allOf(confirmations).thenApply(_ -> loop.ticker().nanoTime()));
+      indexWatchesByHash.put(watchHash, watch);
+    }
+    return watch.confirmation().isDone()
+        ? loop.ticker().nanoTime() - watch.confirmation().join()
+        : 0;
+  }
+
   /** Must follow a successful query, which proves that writes may return the same columns. */
   void recordRead(RowFormat format) {
     if (readNanosByFormat.size() < MAX_FORMAT_COUNT) {
@@ -168,6 +193,11 @@ final class ChangeSubscriber {
     private final CompletableFuture<Void> end = new CompletableFuture<>();
     private List<HeldLease> grantedLeases = new ArrayList<>();
     private Map<Long, PendingWrites.Entry> pendingWritesById = new HashMap<>();
+
+    private final Set<Long> laggingPartitions = new HashSet<>();
+
+    /** Completes after the reply to the next poll, which has the lags of every earlier watch. */
+    private CompletableFuture<Void> nextPollEnd = new CompletableFuture<>();
 
     /** The partitions that were watched since the poll before the pending one. */
     private final List<Long> unconfirmedWatches = new ArrayList<>();
@@ -186,8 +216,15 @@ final class ChangeSubscriber {
       int agentCount = Math.max(1, network.listAllAgents().size());
       cache.retainPartitions(
           ChangePublisher.MAX_WATCHED_PARTITION_COUNT / 2 / agentCount, connection::watchPartition);
+      indexWatchesByHash.forEach(
+          (hash, watch) -> connection.watchPartition(hash, watch.indexSlot()));
       sendPoll(List.of());
       return end;
+    }
+
+    CompletableFuture<?> watchIndex(long watchHash, int indexSlot) {
+      connection.watchPartition(watchHash, indexSlot);
+      return CompletableFuture.anyOf(nextPollEnd, end);
     }
 
     void watchPartition(long partitionHash, int tableSlot) {
@@ -204,6 +241,8 @@ final class ChangeSubscriber {
       unconfirmedWatches.subList(0, polledWatchCount).clear();
       polledWatchCount = unconfirmedWatches.size();
       readNanosByFormat.values().removeIf(nanos -> sendNanos - nanos > FORMAT_TIMEOUT_NANOS);
+      CompletableFuture<Void> pollEnd = nextPollEnd;
+      nextPollEnd = new CompletableFuture<>();
       connection
           .pollChanges(new ChangePoll(uncachedHashes, List.copyOf(readNanosByFormat.keySet())))
           .thenAccept(
@@ -213,6 +252,7 @@ final class ChangeSubscriber {
                 replacePendingWrites(batch.pendingWrites());
                 // No read may run before the poll, which ends the watches of absent listings.
                 sendPoll(applyChanges(batch.changes()));
+                pollEnd.complete(null);
                 if (hasNewLease) {
                   leaseListener.run();
                 }
@@ -229,6 +269,8 @@ final class ChangeSubscriber {
       pollers.remove(this);
       pendingWritesById.values().forEach(entry -> cache.invalidateBuckets(entry.write.buckets()));
       replacePendingWrites(List.of());
+      laggingPartitions.forEach(cache.indexLags::endLag);
+      laggingPartitions.clear();
       replaceLeases(List.of(), 0);
       connection.unsubscribe();
       end.complete(null);
@@ -264,6 +306,13 @@ final class ChangeSubscriber {
               cache.invalidateTable(buckets, table);
           case ChangeBatch.BucketChange(BucketSet buckets) -> cache.invalidateBuckets(buckets);
           case ChangeBatch.Activation(MoveAttempt move) -> applyActivation(move);
+          case ChangeBatch.IndexLag(long partitionHash, boolean isLagging) -> {
+            if (isLagging && laggingPartitions.add(partitionHash)) {
+              cache.indexLags.beginLag(partitionHash);
+            } else if (!isLagging && laggingPartitions.remove(partitionHash)) {
+              cache.indexLags.endLag(partitionHash);
+            }
+          }
         }
       }
       return uncachedHashes;

@@ -26,8 +26,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Learns what each commit of one shard runtime changes, and passes that to the caches before any
- * reply can reveal the commit. Confined to the event loop.
+ * Learns what each commit of one shard runtime changes, and passes that to the page caches and the
+ * covering indexes before any reply can reveal the commit. Confined to the event loop.
  */
 public final class CommitObserver {
   private final PageCache cache;
@@ -271,12 +271,10 @@ public final class CommitObserver {
     }
   }
 
-  /** The shard's own buckets may be unknown yet when it inherits a transaction. */
   private void addShardMark(ObservedTransaction transaction) {
-    BucketSet reachable = publisher.findReachableBuckets();
     transaction.commitMarks.add(
         publisher.addPendingWrite(
-            reachable.isEmpty() ? BucketSet.ALL : reachable, Invalidations.ALL_TABLES, null, true));
+            publisher.findMarkedBuckets(), Invalidations.ALL_TABLES, null, true));
   }
 
   private void widenOutdatedMarks() {
@@ -306,7 +304,10 @@ public final class CommitObserver {
     TableName table = change.table();
     if (table == null || isPlanOutdated(write)) {
       invalidateShard();
-    } else if (change.partitionHash() != null) {
+      return;
+    }
+    publisher.getIndexBacklog().recordChange(table, change.partitionHash());
+    if (change.partitionHash() != null) {
       recordWrite(write, change.partitionHash(), change.row());
     } else {
       BucketSet buckets = getWrittenBuckets(write.request());
@@ -319,6 +320,7 @@ public final class CommitObserver {
   }
 
   private void invalidateShard() {
+    publisher.getIndexBacklog().recordChange(null, null);
     publisher.invalidateBuckets(publisher.findReachableBuckets());
     recordSchemaChange(Invalidations.ALL_TABLES);
   }

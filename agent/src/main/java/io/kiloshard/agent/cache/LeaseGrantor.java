@@ -2,12 +2,17 @@ package io.kiloshard.agent.cache;
 
 import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.ShardRuntime;
+import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.catalog.CoveringIndex;
+import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.error.SqlException;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 
 /**
  * Decides whether a shard runtime grants page leases. The shard durably records its first one, so
@@ -19,6 +24,8 @@ public final class LeaseGrantor {
   private final BooleanSupplier servesReads;
   private volatile boolean isRecorded;
   private boolean isRecording;
+  private long indexedSchemaVersion = -1;
+  private Set<TableName> indexedTables = Set.of();
 
   private LeaseGrantor(ShardRuntime runtime, ChangePublisher publisher, BooleanSupplier servesReads)
       throws SQLException {
@@ -52,10 +59,24 @@ public final class LeaseGrantor {
             runtime.getShardId(),
             runtime.getEpoch(),
             () -> runtime.getCatalog().schemaVersion(),
+            grantor::getIndexedTables,
             grantor::grantsLeases);
     runtime.putService(ShardPublisher.class, shard);
     runtime.getEventLoop().execute(() -> publisher.addShard(shard));
     runtime.addCloseHook(() -> publisher.removeShard(shard));
+  }
+
+  /** Returns the tables with a covering index. */
+  private Set<TableName> getIndexedTables() {
+    Catalog catalog = runtime.getCatalog();
+    if (catalog.schemaVersion() != indexedSchemaVersion) {
+      indexedSchemaVersion = catalog.schemaVersion();
+      indexedTables =
+          CoveringIndex.listIndexes(catalog).stream()
+              .map(index -> index.table().name())
+              .collect(Collectors.toSet());
+    }
+    return indexedTables;
   }
 
   private boolean grantsLeases() {

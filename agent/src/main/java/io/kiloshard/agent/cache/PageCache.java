@@ -32,6 +32,7 @@ public final class PageCache {
 
   final RowCaptures captures = new RowCaptures();
   final PendingWrites pendingWrites;
+  final IndexLags indexLags;
 
   private final long maxBytes;
   private final LinkedHashMap<Long, List<Listing>> listingsByPartition =
@@ -49,6 +50,7 @@ public final class PageCache {
 
   PageCache(EventLoop loop, long maxBytes) {
     pendingWrites = new PendingWrites(loop);
+    indexLags = new IndexLags(loop.ticker());
     this.maxBytes = maxBytes;
   }
 

@@ -80,6 +80,9 @@ final class PageRead {
   /** The future never fails. */
   CompletableFuture<ShardReply> readPage() {
     PageCall.Lookup lookup = request.call().lookup();
+    if (lookup != null && request.rowCount() == PageCall.INDEX_CHECK) {
+      return checkIndex(lookup.partitionHash());
+    }
     CompletableFuture<RowBatch> page =
         lookup == null || !cache.isEnabled() ? readFromShards() : readAfterPendingWrites(lookup);
     isFirstRound = false;
@@ -90,6 +93,32 @@ final class PageRead {
           }
           return refusal != null ? refusal : new ShardReply.Failed(SqlException.from(failure));
         });
+  }
+
+  /** A pending commit ends as a lag, and a lag of unknown partitions as lags of known ones. */
+  private CompletableFuture<ShardReply> checkIndex(long partitionHash) {
+    int tableSlot = getTableSlot();
+    PendingWrites pending = cache.pendingWrites;
+    return pending
+        .awaitWrites(tableSlot, partitionHash)
+        .thenCompose(
+            overdue ->
+                overdue.isEmpty()
+                    ? pending.awaitWrites(IndexLags.getIndexSlot(tableSlot), partitionHash)
+                    : completedFuture(overdue))
+        .thenApply(
+            overdue -> {
+              long observedNanos =
+                  Math.min(
+                      source.watchIndex(tableSlot, partitionHash), pending.getObservationNanos());
+              boolean isKnown = overdue.isEmpty() && findBlockedBuckets().isEmpty();
+              return new ShardReply.Page(
+                  RowBatch.EMPTY,
+                  0,
+                  isKnown
+                      ? Math.min(observedNanos, cache.indexLags.getAgeNanos(partitionHash))
+                      : 0);
+            });
   }
 
   private long getCrossShardAgeNanos() {

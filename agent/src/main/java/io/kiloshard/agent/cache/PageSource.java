@@ -14,6 +14,11 @@ public interface PageSource {
 
   void dispatchRequest(ShardRequest request, Consumer<ShardReply> replySink);
 
+  /** Returns for how long the cache has known every lag of the partition's covering indexes. */
+  default long watchIndex(int tableSlot, long partitionHash) {
+    return Long.MAX_VALUE;
+  }
+
   default ListingPolicy getListingPolicy() {
     return ListingPolicy.LOCAL;
   }

@@ -12,10 +12,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class ShardPublisher {
   private final ChangePublisher publisher;
   private final ReplyFence fence;
+  private final IndexBacklog indexBacklog;
   private final int shardId;
   private final LongSupplier schemaVersion;
   private final long epoch;
@@ -44,7 +47,9 @@ public final class ShardPublisher {
       int shardId,
       long epoch,
       LongSupplier schemaVersion,
+      Supplier<Set<TableName>> indexedTables,
       BooleanSupplier grantsLeases) {
+    indexBacklog = new IndexBacklog(this, publisher.indexLags, indexedTables);
     this.publisher = publisher;
     fence = new ReplyFence(publisher.loop, this::markOverdueCommit);
     this.shardId = shardId;
@@ -77,6 +82,7 @@ public final class ShardPublisher {
   public void setOwnership(BucketSet newOwnedBuckets, List<MoveAttempt> newImports) {
     BucketSet gained = newOwnedBuckets.subtract(ownedBuckets);
     BucketSet unobserved = gained;
+    ownedBuckets = newOwnedBuckets;
     // The other gains are those of a new epoch, whose first lease invalidates them.
     for (MoveAttempt move : imports) {
       if (gained.intersects(move.buckets())) {
@@ -90,11 +96,12 @@ public final class ShardPublisher {
     publisher.localCache.invalidateBuckets(unobserved);
     if (!gained.isEmpty()) {
       publisher.localCache.pendingWrites.recordObservationGap();
+      // Their outboxes may have records.
+      indexBacklog.recordChange(null, null);
     }
     recordWrittenBuckets(gained);
     activationDelivery = Deliveries.combine(activationDelivery, unassignedDelivery);
     unassignedDelivery = Deliveries.DELIVERED;
-    ownedBuckets = newOwnedBuckets;
     imports = newImports;
     publisher.replaceLeases();
   }
@@ -139,7 +146,7 @@ public final class ShardPublisher {
 
   void publishTableChange(BucketSet buckets, TableName table) {
     publishChange(
-        publisher.listWatchers(Invalidations.getTableSlot(table), null),
+        publisher.listTableWatchers(Invalidations.getTableSlot(table)),
         new ChangeBatch.TableChange(buckets, table));
   }
 
@@ -154,7 +161,28 @@ public final class ShardPublisher {
   }
 
   boolean hasCachedRows() {
-    return publisher.hasCachedRows();
+    return publisher.hasCachedRows() || indexBacklog.hasIndexes();
+  }
+
+  public IndexBacklog getIndexBacklog() {
+    return indexBacklog;
+  }
+
+  BucketSet getExportedBuckets() {
+    return exports.stream().map(MoveAttempt::buckets).reduce(BucketSet.EMPTY, BucketSet::union);
+  }
+
+  /**
+   * Returns the buckets of a pending write to the whole shard. They are unknown while it starts.
+   */
+  BucketSet findMarkedBuckets() {
+    BucketSet reachable = findReachableBuckets();
+    return reachable.isEmpty() ? BucketSet.ALL : reachable;
+  }
+
+  /** Makes the next reply wait for {@code delivery}, as for a published change. */
+  void addDelivery(CompletableFuture<Void> delivery) {
+    unassignedDelivery = Deliveries.combine(unassignedDelivery, delivery);
   }
 
   /** Registers a write, whose delivery {@link #awaitPendingWrites} reports. */
@@ -162,8 +190,7 @@ public final class ShardPublisher {
       BucketSet buckets, int tableSlot, @Nullable Long partitionHash, boolean spansShards) {
     PendingWrites.Entry entry =
         publisher.addPendingWrite(this, buckets, tableSlot, partitionHash, spansShards);
-    unassignedDelivery =
-        Deliveries.combine(unassignedDelivery, publisher.publishPendingWrite(entry.write));
+    addDelivery(publisher.publishPendingWrite(entry.write));
     return entry;
   }
 
@@ -241,8 +268,7 @@ public final class ShardPublisher {
 
   private void publishChange(List<Subscription> subscriptions, ChangeBatch.Change change) {
     for (Subscription subscription : subscriptions) {
-      unassignedDelivery =
-          Deliveries.combine(unassignedDelivery, subscription.publishChange(change));
+      addDelivery(subscription.publishChange(change));
     }
   }
 }

@@ -180,6 +180,11 @@ final class SharedPageRead implements PageSource {
   }
 
   @Override
+  public long watchIndex(int tableSlot, long partitionHash) {
+    return subscriber.watchIndex(tableSlot, partitionHash);
+  }
+
+  @Override
   public ListingPolicy getListingPolicy() {
     return ListingPolicy.createShared(assignments.size());
   }

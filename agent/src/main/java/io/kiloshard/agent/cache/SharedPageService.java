@@ -6,6 +6,7 @@ import io.kiloshard.core.routing.LoopAddress;
 import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.core.rpc.RpcConnection;
 import io.kiloshard.core.rpc.RpcSecurity;
+import io.kiloshard.core.shard.PageCall;
 import io.kiloshard.core.shard.RowFormat;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardRequest;
@@ -210,7 +211,7 @@ public final class SharedPageService {
       return;
     }
     RowFormat format = Listing.createFormat(Listing.Key.of(leased), leased.catalogVersion());
-    if (format != null) {
+    if (format != null && leased.rowCount() != PageCall.INDEX_CHECK) {
       subscriber.recordRead(format);
     }
     sendReply(

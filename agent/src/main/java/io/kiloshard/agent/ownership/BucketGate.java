@@ -344,4 +344,9 @@ public final class BucketGate {
       }
     }
   }
+
+  /** Returns the owner of each bucket that this shard owns or has released. */
+  public List<BucketOwner> getKnownOwners() {
+    return knownOwners;
+  }
 }

@@ -45,7 +45,7 @@ import java.util.stream.Stream;
  * row is a key and a value. The remainder of the key by the partition count is its partition.
  */
 class PageSimulation implements PageSource {
-  private static final TableName TABLE = new TableName("public", "t");
+  static final TableName TABLE = new TableName("public", "t");
   private static final WriteScope.PartitionColumn COLUMN =
       new WriteScope.PartitionColumn(1, TypeOids.INT8);
   private static final SessionSettings SETTINGS = new SessionSettings("user", Map.of());
@@ -86,6 +86,7 @@ class PageSimulation implements PageSource {
   int maxQueryLimit;
   long schemaVersion = 1;
   boolean servesReads = true;
+  boolean hasCoveringIndex;
 
   /** Runs a query once it has passed the fences of its shard. */
   BiConsumer<ShardRequest.Execute, Runnable> queryFence = (_, query) -> query.run();
@@ -123,7 +124,14 @@ class PageSimulation implements PageSource {
   final void addShard() {
     int shardId = shardPublishers.size();
     ChangePublisher publisher = publishers.get(shardId % publishers.size());
-    var shard = new ShardPublisher(publisher, shardId, 0, () -> 1, () -> true);
+    var shard =
+        new ShardPublisher(
+            publisher,
+            shardId,
+            0,
+            () -> 1,
+            () -> hasCoveringIndex ? Set.of(TABLE) : Set.of(),
+            () -> true);
     publisher.addShard(shard);
     shardPublishers.add(shard);
     observers.add(

@@ -42,6 +42,9 @@ public record ChangeBatch(
   /** Any row in the buckets may have changed. */
   public record BucketChange(BucketSet buckets) implements Change {}
 
+  /** A covering index has begun or ceased to lack a committed change of the partition. */
+  public record IndexLag(long partitionHash, boolean isLagging) implements Change {}
+
   /** The target of a move has activated its buckets. No row has changed. */
   public record Activation(MoveAttempt move) implements Change {}
 

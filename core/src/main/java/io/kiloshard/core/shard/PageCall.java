@@ -9,6 +9,12 @@ import org.jspecify.annotations.Nullable;
  */
 public record PageCall(PageQuery query, Parameters parameters, @Nullable Lookup lookup) {
   /**
+   * The row count that asks only whether the covering indexes of the partition are current. The
+   * reply's age is then the time since they last lacked or received a change of it.
+   */
+  public static final int INDEX_CHECK = 0;
+
+  /**
    * Where the page lies in the rows of the query's prefix.
    *
    * @param parameters the arguments of the prefix statement

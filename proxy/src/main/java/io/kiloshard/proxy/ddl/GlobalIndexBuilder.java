@@ -3,6 +3,7 @@ package io.kiloshard.proxy.ddl;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.catalog.CoveringIndex;
 import io.kiloshard.core.catalog.GlobalIndex;
 import io.kiloshard.core.catalog.Index;
 import io.kiloshard.core.catalog.Table;
@@ -11,6 +12,7 @@ import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.SessionSettings;
+import io.kiloshard.core.shard.WriteScope;
 import io.kiloshard.proxy.engine.QueryContext;
 import io.kiloshard.proxy.engine.SubstatementContext;
 import io.kiloshard.proxy.engine.index.EntryStore;
@@ -53,16 +55,26 @@ record GlobalIndexBuilder(DdlEngine engine, QueryContext context) {
               if (newIndexes.size() != 1) {
                 throw GlobalIndexRules.createDefinitionError();
               }
-              GlobalIndex index =
-                  GlobalIndexRules.defineIndex(
-                      table, newIndexes.getFirst(), getGateway().getCatalog().version());
+              Index local = newIndexes.getFirst();
               return finishStatement(
-                  registerIndex(table, index).thenCompose(_ -> completeIndex(index.entries())),
+                  CoveringIndexSteps.readIncludedColumns(
+                          getGateway(), new TableName(table.name().schema(), local.name()))
+                      .thenApply(
+                          included ->
+                              GlobalIndexRules.defineIndex(
+                                  table, local, included, getGateway().getCatalog().version()))
+                      .thenCompose(
+                          index ->
+                              registerIndex(table, index)
+                                  .thenCompose(_ -> completeIndex(index.entries()))),
                   result);
             });
   }
 
-  /** For a global index, completes an interrupted build and removes the entries without a row. */
+  /**
+   * For a global index, completes an interrupted build and removes the entries without a row. A
+   * covering index is built again.
+   */
   CompletableFuture<Result> rebuildIndex(List<String> indexName, Result result) {
     List<String> schemas =
         indexName.size() > 1
@@ -82,6 +94,16 @@ record GlobalIndexBuilder(DdlEngine engine, QueryContext context) {
       return completedFuture(result);
     }
     TableName entries = found.get();
+    if (findIndex(getGateway().getCatalog(), entries).index().hasIncludedColumns()) {
+      return finishStatement(
+          engine
+              .changeCatalog(
+                  getGateway(),
+                  context.getSettings(),
+                  (access, catalog) -> invalidateIndex(access, catalog, entries))
+              .thenCompose(_ -> completeIndex(entries)),
+          result);
+    }
     return finishStatement(
         completeIndex(entries)
             .thenCompose(_ -> openStore(getGateway(), entries).removeOrphans(getGateway())),
@@ -119,8 +141,11 @@ record GlobalIndexBuilder(DdlEngine engine, QueryContext context) {
                     transaction.getGateway(),
                     context.getSettings(),
                     (access, catalog) -> storeIndex(access, catalog, table, index))
-                .thenCompose(_ -> engine.executeStatement(transaction, creation))
-                .thenCompose(_ -> engine.executeStatement(transaction, statisticsChange)));
+                .thenCompose(
+                    _ ->
+                        Futures.runSequentially(
+                            creations, change -> engine.executeStatement(transaction, change)))
+                .thenApply(_ -> DONE));
   }
 
   private CompletableFuture<Result> completeIndex(TableName entries) {
@@ -129,11 +154,17 @@ record GlobalIndexBuilder(DdlEngine engine, QueryContext context) {
 
   private static CompletableFuture<Result> completeIndex(
       DdlEngine engine, ShardGateway gateway, SessionSettings settings, TableName entries) {
-    boolean isReady = findIndex(refreshCatalog(gateway).getCatalog(), entries).index().isReady();
-    CompletableFuture<?> indexed =
-        isReady
-            ? completedFuture(DONE)
-            : openStore(gateway, entries).indexExistingRows(refreshCatalog(gateway));
+    EntryTable current = findIndex(refreshCatalog(gateway).getCatalog(), entries);
+    CompletableFuture<?> indexed;
+    if (current.index().isReady()) {
+      indexed = completedFuture(DONE);
+    } else if (current.index().hasIncludedColumns()) {
+      indexed =
+          CoveringIndexSteps.indexExistingRows(
+              gateway, new CoveringIndex(current.table(), current.index()));
+    } else {
+      indexed = openStore(gateway, entries).indexExistingRows(refreshCatalog(gateway));
+    }
     return indexed.thenCompose(
         _ ->
             engine.changeCatalog(
@@ -147,9 +178,24 @@ record GlobalIndexBuilder(DdlEngine engine, QueryContext context) {
   static CompletableFuture<Void> invalidateIndexes(CatalogAccess access) {
     return Futures.runSequentially(
         listIndexes(access.gateway().getCatalog()).toList(),
-        index ->
-            storeNextEpoch(
-                access, access.gateway().getCatalog(), index.entries(), /* isReady= */ false));
+        index -> invalidateIndex(access, access.gateway().getCatalog(), index.entries()));
+  }
+
+  /**
+   * A covering index also loses its entries, since their versions may exceed those of a restored
+   * disk.
+   */
+  private static CompletableFuture<Result> invalidateIndex(
+      CatalogAccess access, Catalog catalog, TableName entries) {
+    List<Integer> truncatedShardIds =
+        findIndex(catalog, entries).index().hasIncludedColumns() ? catalog.shardIds() : List.of();
+    return storeNextEpoch(access, catalog, entries, /* isReady= */ false)
+        .thenCompose(
+            _ ->
+                Futures.mapConcurrently(
+                    truncatedShardIds,
+                    shardId -> access.execute(shardId, "TRUNCATE " + entries.toSql())))
+        .thenApply(_ -> DONE);
   }
 
   /** Builds every global index that is not ready. */
@@ -169,12 +215,7 @@ record GlobalIndexBuilder(DdlEngine engine, QueryContext context) {
   private static CompletableFuture<Result> storeNextEpoch(
       CatalogAccess access, Catalog catalog, TableName entries, boolean isReady) {
     EntryTable current = findIndex(catalog, entries);
-    GlobalIndex index = current.index();
-    return storeIndex(
-        access,
-        catalog,
-        current.table(),
-        new GlobalIndex(index.name(), entries, index.columns(), isReady, index.epoch() + 1));
+    return storeIndex(access, catalog, current.table(), current.index().withNextEpoch(isReady));
   }
 
   /**
@@ -200,7 +241,12 @@ record GlobalIndexBuilder(DdlEngine engine, QueryContext context) {
             catalog.shardIds(),
             shardId ->
                 access.execute(shardId, "LOCK TABLE " + table.name().toSql() + " IN SHARE MODE"))
-        .thenCompose(_ -> access.storeCatalog(next.shardIds(), next, null))
+        .thenCompose(
+            _ ->
+                access.storeCatalog(
+                    next.shardIds(),
+                    next,
+                    new WriteScope(List.of(table.name()), List.of(), true, null)))
         .thenApply(_ -> DONE);
   }
 

@@ -2,6 +2,7 @@ package io.kiloshard.proxy.ddl;
 
 import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.catalog.GlobalIndex;
+import io.kiloshard.core.catalog.GlobalUniqueKey;
 import io.kiloshard.core.catalog.Index;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TableName;
@@ -25,7 +26,8 @@ final class GlobalIndexRules {
   /**
    * Derives the global form of {@code index}. {@code number} makes its entry table's name unique.
    */
-  static GlobalIndex defineIndex(Table table, Index index, long number) {
+  static GlobalIndex defineIndex(
+      Table table, Index index, List<String> includedColumns, long number) {
     List<String> primaryKey = table.findPrimaryKey().map(Index::getColumnNames).orElse(List.of());
     List<String> columns =
         Stream.concat(index.getColumnNames().stream(), primaryKey.stream()).distinct().toList();
@@ -37,12 +39,44 @@ final class GlobalIndexRules {
             .allMatch(column -> isIndexable(column) && isTransferable(column))) {
       throw createDefinitionError();
     }
-    return new GlobalIndex(
-        index.name(),
-        new TableName(table.name().schema(), GlobalIndex.ENTRY_TABLE_PREFIX + number),
-        columns,
-        false,
-        0);
+    // The trigger of a covering index reads the shard key too.
+    List<String> values =
+        includedColumns.isEmpty()
+            ? List.of()
+            : Stream.concat(includedColumns.stream(), Stream.ofNullable(table.shardKey()))
+                .filter(name -> !columns.contains(name))
+                .distinct()
+                .toList();
+    var global =
+        new GlobalIndex(
+            index.name(),
+            new TableName(
+                values.isEmpty() ? table.name().schema() : GlobalUniqueKey.CLAIM_SCHEMA,
+                GlobalIndex.ENTRY_TABLE_PREFIX + number),
+            columns,
+            false,
+            0,
+            values);
+    if (global.hasIncludedColumns() && !canCover(table, global)) {
+      throw createCoverageError();
+    }
+    return global;
+  }
+
+  /** The primary key must decide a row's bucket, so that one agent at a time writes each entry. */
+  private static boolean canCover(Table table, GlobalIndex index) {
+    return table.kind() == Table.Kind.SHARDED
+        && table.findPrimaryKey().orElseThrow().getColumnNames().stream()
+            .anyMatch(name -> name.equals(table.shardKey()) || name.equals(table.routingId()))
+        && index.includedColumns().stream()
+            .map(name -> table.findColumn(name).orElseThrow())
+            .allMatch(column -> column.collation() == null && isTransferable(column));
+  }
+
+  static SqlException createCoverageError() {
+    return SqlException.unsupported(
+        "this global index cannot have INCLUDE",
+        "The table must have a shard key but no parent, and its primary key must contain the shard key or the generated ID. Each column needs the default collation, and an enum type or a built-in type other than xml, tsquery, regconfig and aclitem.");
   }
 
   static SqlException createDefinitionError() {
@@ -60,7 +94,10 @@ final class GlobalIndexRules {
       ShardSchema after,
       Set<String> convertedColumns) {
     Optional<String> name = findCurrentName(index.name(), previous, relation);
-    if (name.isEmpty() || after.findRelation(index.entries()).isEmpty()) {
+    // A covering index is registered before its tables are created.
+    boolean hasLostEntries =
+        !index.hasIncludedColumns() && after.findRelation(index.entries()).isEmpty();
+    if (name.isEmpty() || hasLostEntries) {
       return Optional.empty();
     }
     var columns = new ArrayList<String>();
@@ -76,7 +113,21 @@ final class GlobalIndexRules {
                       && !convertedColumns.contains(columnName))
           .ifPresent(column -> columns.add(column.name()));
     }
-    if (columns.size() < index.columns().size()
+    // The trigger of a covering index names its columns, and would miss a rewrite of their values.
+    boolean breaksTrigger =
+        index.hasIncludedColumns()
+            && Stream.of(index.columns(), index.includedColumns())
+                .flatMap(List::stream)
+                .anyMatch(
+                    columnName ->
+                        convertedColumns.contains(columnName)
+                            || previous
+                                .findAttribute(columnName)
+                                .flatMap(old -> relation.findAttribute(old.number()))
+                                .filter(current -> current.column().name().equals(columnName))
+                                .isEmpty());
+    if (breaksTrigger
+        || columns.size() < index.columns().size()
         || relation.indexes().stream()
             .noneMatch(key -> key.primary() && columns.containsAll(key.getColumnNames()))
         || relation.foreignKeys().stream()
@@ -91,7 +142,13 @@ final class GlobalIndexRules {
           "Drop the index first.");
     }
     return Optional.of(
-        new GlobalIndex(name.get(), index.entries(), columns, index.isReady(), index.epoch()));
+        new GlobalIndex(
+            name.get(),
+            index.entries(),
+            columns,
+            index.isReady(),
+            index.epoch(),
+            index.includedColumns()));
   }
 
   /** Entries travel in binary, which changes or rejects some values of a few built-in types. */

@@ -1,7 +1,7 @@
 package io.kiloshard.proxy.ddl;
 
 import io.kiloshard.core.catalog.Catalog;
-import io.kiloshard.core.catalog.GlobalIndex;
+import io.kiloshard.core.catalog.CoveringIndex;
 import io.kiloshard.core.catalog.GlobalUniqueKey;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TableName;
@@ -155,11 +155,23 @@ final class SchemaChanger {
                         && listInternalTables(next).noneMatch(name::equals))
             .map(TableName::toSql)
             .toList();
-    return names.isEmpty()
-        ? CompletableFuture.allOf()
-        : applyInternalChange(
-            new DdlStatement.SchemaChange(
-                "DROP TABLE " + String.join(", ", names), ObjectKind.TABLE));
+    if (names.isEmpty()) {
+      return CompletableFuture.allOf();
+    }
+    List<String> dropFunctions =
+        CoveringIndex.listIndexes(catalog).stream()
+            .map(covering -> covering.index().entries().toSql())
+            .filter(names::contains)
+            .map(name -> "DROP FUNCTION " + name + "() CASCADE")
+            .toList();
+    return Futures.runSequentially(
+            dropFunctions,
+            sql -> applyInternalChange(new DdlStatement.SchemaChange(sql, ObjectKind.TABLE)))
+        .thenCompose(
+            _ ->
+                applyInternalChange(
+                    new DdlStatement.SchemaChange(
+                        "DROP TABLE " + String.join(", ", names), ObjectKind.TABLE)));
   }
 
   private static Stream<TableName> listInternalTables(Catalog catalog) {
@@ -167,7 +179,8 @@ final class SchemaChanger {
         .flatMap(
             table ->
                 Stream.concat(
-                    table.globalIndexes().stream().map(GlobalIndex::entries),
+                    table.globalIndexes().stream()
+                        .flatMap(index -> Stream.of(index.entries(), index.deriveOutboxName())),
                     table.globalUniqueKeys().stream().map(GlobalUniqueKey::claims)));
   }
 

@@ -95,6 +95,8 @@ public final class AgentPageReader {
     if (isRejected) {
       return CompletableFuture.completedFuture(List.of());
     }
+    // An index that is behind stays so for longer than an attempt takes.
+    isRetryable &= rowCount != PageCall.INDEX_CHECK;
     RoutingIndex routing = view.getRouting();
     return Futures.mapConcurrently(
         isShared ? List.of(routing.getAllShards()) : routing.assignToAgents(buckets),
@@ -103,7 +105,7 @@ public final class AgentPageReader {
           ShardRequest request =
               isShared ? new ShardRequest.ReadSharedPage(findCachingShard(routing), page) : page;
           return dispatcher
-              .sendPageRequest(group, request)
+              .sendPageRequest(group, request, rowCount)
               .thenApply(
                   reply ->
                       new ShardResult(

@@ -10,13 +10,14 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A sorted query that agents can answer from the cached first rows of one partition, and that a
- * global index can restrict to a few shards.
+ * A sorted query of one partition, which the agents' cache or a global index may be able to answer.
  *
  * @param prefixQuery the query without its keyset condition, ORDER BY and LIMIT, with the sort
  *     columns and the row's bucket after the visible ones
  * @param prefixSql maps the client's parameters to those of {@code prefixQuery}
  * @param cursor the values of the keyset condition, one for each leading sort column
+ * @param isCacheable false if a condition often depends on the time
+ * @param coveredQuery null unless a covering index has the whole result
  */
 public record CacheablePage(
     Table table,
@@ -28,7 +29,17 @@ public record CacheablePage(
     KeyValue partitionValue,
     List<KeyValue> cursor,
     boolean includesCursor,
-    PageQuery.@Nullable Projection projection) {
+    PageQuery.@Nullable Projection projection,
+    boolean isCacheable,
+    @Nullable CoveredQuery coveredQuery) {
+  /**
+   * The query on the entries of a covering index, without ORDER BY and LIMIT. The sort columns
+   * follow the visible ones.
+   *
+   * @param sql maps the client's parameters to those of {@code statement}
+   */
+  public record CoveredQuery(String indexName, ShardStatement statement, RenumberedSql sql) {}
+
   private static final Pattern RELATIVE_TIME =
       Pattern.compile("(?<![a-z])(now|today|tomorrow|yesterday)", Pattern.CASE_INSENSITIVE);
 

@@ -89,7 +89,7 @@ final class IndexPlanner {
     Statement statement = write.getStatement();
     return table == null
         ? List.of()
-        : table.globalIndexes().stream()
+        : table.listLookupIndexes().stream()
             .filter(index -> statement instanceof Insert || statement.assignsAny(index.columns()))
             .toList();
   }

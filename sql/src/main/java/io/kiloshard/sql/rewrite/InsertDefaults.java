@@ -38,7 +38,7 @@ public final class InsertDefaults {
     }
     if (column.isIdentity()
         || column.name().equals(table.shardKey())
-        || table.globalIndexes().stream()
+        || table.listLookupIndexes().stream()
             .anyMatch(index -> index.columns().contains(column.name()))) {
       return table.kind() != Table.Kind.UNSHARDED;
     }

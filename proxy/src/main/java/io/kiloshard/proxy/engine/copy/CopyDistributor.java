@@ -114,7 +114,7 @@ final class CopyDistributor {
     int[] buckets = routeRows(batch, values);
     var rows = new RowsByBucket(buckets);
     return Futures.mapConcurrently(
-            table.globalIndexes(), index -> insertEntries(index, batch, values, buckets))
+            table.listLookupIndexes(), index -> insertEntries(index, batch, values, buckets))
         .thenCompose(
             _ ->
                 Futures.mapConcurrently(

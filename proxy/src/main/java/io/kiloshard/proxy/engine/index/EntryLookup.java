@@ -43,7 +43,7 @@ public final class EntryLookup {
     boolean descending = sortKeys.getFirst().descending();
     List<String> columns =
         Stream.concat(Stream.of(page.partitionColumnName()), page.sortColumns().stream()).toList();
-    for (GlobalIndex index : page.table().globalIndexes()) {
+    for (GlobalIndex index : page.table().listLookupIndexes()) {
       if (index.isReady()
           && Collections.indexOfSubList(index.columns(), columns) == 0
           && sortKeys.stream().allMatch(key -> key.descending() == descending)) {

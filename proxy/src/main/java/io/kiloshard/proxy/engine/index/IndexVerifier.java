@@ -3,6 +3,7 @@ package io.kiloshard.proxy.engine.index;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.catalog.CoveringIndex;
 import io.kiloshard.core.catalog.IndexVerification;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.Table;
@@ -28,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.ToIntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Compares a global index with its table while both are written. It scans each side one shard at a
@@ -42,6 +44,10 @@ public final class IndexVerifier {
 
   /** A condition on the entry {@code e}, and the bucket that can evaluate it. */
   private record Condition(String sql, ToIntFunction<Entry> bucketFunction) {
+    Condition append(String suffix) {
+      return new Condition(sql + suffix, bucketFunction);
+    }
+
     Condition negate() {
       return new Condition("NOT (" + sql + ")", bucketFunction);
     }
@@ -104,23 +110,47 @@ public final class IndexVerifier {
   }
 
   private CompletableFuture<IndexVerification.Report> compareSides() {
-    var hasRow = new Condition(sql.formatRowTest(), Entry::rowBucket);
-    var hasEntry = new Condition(sql.formatEntryTest(), Entry::entryBucket);
+    boolean isCovering = sql.index().hasIncludedColumns();
+    var covering = new CoveringIndex(sql.table(), sql.index());
+    var hasRow =
+        new Condition(
+            isCovering ? covering.formatRowTest() : sql.formatRowTest(), Entry::rowBucket);
+    var hasEntry =
+        new Condition(
+            isCovering ? covering.formatEntryTest() : sql.formatEntryTest(), Entry::entryBucket);
+    // A difference is expected while the row's change is in the outbox.
+    String isSettled = isCovering ? " AND NOT " + covering.formatOutboxTest() : "";
     var rows = new Tally();
     var entries = new Tally();
-    return scanSide(sql.table(), sql.formatExpectedEntries(), hasRow, hasEntry.negate(), rows)
+    return scanSide(
+            sql.table(),
+            isCovering ? covering.formatExpectedEntries() : sql.formatExpectedEntries(),
+            hasRow.append(isSettled),
+            hasEntry.negate(),
+            rows)
         .thenCompose(
             _ ->
-                scanSide(entryTable, sql.formatStoredEntries(), hasEntry, hasRow.negate(), entries))
+                scanSide(
+                    entryTable,
+                    sql.formatStoredEntries() + (isCovering ? " AND NOT is_deleted" : ""),
+                    hasEntry,
+                    hasRow.negate().append(isSettled),
+                    entries))
         .thenApply(
-            _ ->
-                new IndexVerification.Report(
-                    rows.scannedCount,
-                    entries.scannedCount,
-                    rows.differenceCount,
-                    entries.differenceCount,
-                    rows.differenceCount == 0,
-                    rows.samples));
+            _ -> {
+              // An orphaned entry of a lookup index only costs time.
+              List<String> samples =
+                  isCovering
+                      ? Stream.concat(rows.samples.stream(), entries.samples.stream()).toList()
+                      : rows.samples;
+              return new IndexVerification.Report(
+                  rows.scannedCount,
+                  entries.scannedCount,
+                  rows.differenceCount,
+                  entries.differenceCount,
+                  samples.isEmpty(),
+                  samples);
+            });
   }
 
   /**

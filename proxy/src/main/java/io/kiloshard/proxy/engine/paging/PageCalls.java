@@ -16,6 +16,7 @@ import io.kiloshard.proxy.engine.index.EntryLookup;
 import io.kiloshard.sql.analysis.KeyValue;
 import io.kiloshard.sql.plan.CacheablePage;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +29,10 @@ final class PageCalls {
   PageCalls(
       ShardStatement unsortedQuery, List<SortKey> sortKeys, @Nullable CacheablePage cacheable) {
     this.cacheable = cacheable;
-    entryLookup = cacheable == null ? null : EntryLookup.planLookup(cacheable, sortKeys);
+    entryLookup =
+        cacheable == null || !cacheable.isCacheable()
+            ? null
+            : EntryLookup.planLookup(cacheable, sortKeys);
     String orderBy = PageStatements.formatOrderBy(sortKeys);
     var prefix =
         cacheable == null
@@ -42,7 +46,33 @@ final class PageCalls {
 
   PageCall createCall(Parameters parameters) {
     return new PageCall(
-        query, parameters, cacheable == null ? null : createLookup(cacheable, parameters));
+        query,
+        parameters,
+        cacheable == null || !cacheable.isCacheable() ? null : createLookup(cacheable, parameters));
+  }
+
+  /**
+   * Returns the call that names only the partition, or null if only a shard can interpret its
+   * value.
+   */
+  @Nullable PageCall createPartitionCall(Parameters parameters) {
+    CacheablePage page = Objects.requireNonNull(cacheable);
+    byte[] value =
+        convertValue(
+            new BucketResolver(query.statement().parameterTypes(), parameters),
+            page.partitionValue(),
+            page.partitionColumn().typeOid());
+    if (value == null) {
+      return null;
+    }
+    long hash =
+        PartitionHashes.hashValue(
+                page.partitionColumn(), page.partitionColumn().typeOid(), true, value)
+            .orElseThrow();
+    return new PageCall(
+        query,
+        parameters,
+        new PageCall.Lookup(Parameters.EMPTY, hash, value, new byte[0][], false));
   }
 
   /** Returns null unless a global index can serve this execution. */

@@ -68,6 +68,10 @@ final class PageStatements {
     return pageCalls.createEntryQuery(parameters);
   }
 
+  @Nullable PageCall createPartitionCall(Parameters parameters) {
+    return pageCalls.createPartitionCall(parameters);
+  }
+
   RowComparator getRowComparator() {
     return rowComparator;
   }

@@ -33,6 +33,7 @@ public final class ScatterPlan {
   private static final long MAX_SEARCH_OFFSET = Long.MAX_VALUE >> 16;
 
   private final PageStatements statements;
+  private final @Nullable CoveredPageSearch coveredSearch;
   private final int visibleColumnCount;
   private final int columnCount;
   private final boolean isSorted;
@@ -55,6 +56,10 @@ public final class ScatterPlan {
       @Nullable CacheablePage cacheable) {
     String locking = lockingClause.strip();
     this.statements = new PageStatements(query, sortKeys, withTies, locking, cacheable);
+    coveredSearch =
+        cacheable == null || cacheable.coveredQuery() == null
+            ? null
+            : new CoveredPageSearch(cacheable, statements, sortKeys, visibleColumnCount);
     this.visibleColumnCount = visibleColumnCount;
     this.withTies = withTies;
     columnCount =
@@ -107,6 +112,9 @@ public final class ScatterPlan {
       return new Method(
           "stream", "Shard Query: " + statements.getLimitedStatement(range.getEnd()).sql());
     }
+    if (coveredSearch != null) {
+      return coveredSearch.describeMethod(range);
+    }
     if (PageSearch.isShallow(range)) {
       PageCall call = statements.createPageCall(parameters);
       IndexedPageSearch.EntryQuery entries = statements.createEntryQuery(parameters);
@@ -129,6 +137,19 @@ public final class ScatterPlan {
   }
 
   private CompletableFuture<Optional<RowBatch>> findPage(
+      ScatterGateway gateway, BucketSet buckets, Parameters parameters, RowRange range) {
+    return coveredSearch == null
+        ? searchTable(gateway, buckets, parameters, range)
+        : coveredSearch
+            .findPage(gateway, buckets, parameters, range)
+            .thenCompose(
+                page ->
+                    page.isPresent()
+                        ? CompletableFuture.completedFuture(page)
+                        : searchTable(gateway, buckets, parameters, range));
+  }
+
+  private CompletableFuture<Optional<RowBatch>> searchTable(
       ScatterGateway gateway, BucketSet buckets, Parameters parameters, RowRange range) {
     var search = new PageSearch(gateway, statements, parameters, range, visibleColumnCount);
     // Entries commit apart from their transaction, whose snapshot therefore lacks its own.

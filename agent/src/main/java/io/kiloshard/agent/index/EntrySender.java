@@ -1,0 +1,154 @@
+package io.kiloshard.agent.index;
+
+import io.kiloshard.agent.runtime.AgentContext;
+import io.kiloshard.core.catalog.SqlText;
+import io.kiloshard.core.routing.BucketOwner;
+import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.routing.LoopAddress;
+import io.kiloshard.core.rpc.RpcConnection;
+import io.kiloshard.core.rpc.RpcSecurity;
+import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.core.shard.SessionSettings;
+import io.kiloshard.core.shard.ShardCall;
+import io.kiloshard.core.shard.ShardReply;
+import io.kiloshard.core.shard.ShardRequest.Execute;
+import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.protocol.ShardConnection;
+import io.netty.channel.EventLoop;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Stores entries of covering indexes on the shards that own them. Entries from all shards of this
+ * agent share statements. Confined to the event loop.
+ */
+final class EntrySender {
+  /** The shards' rounds begin together, and their reads end within about this time. */
+  private static final long FLUSH_DELAY_MILLIS = 3;
+
+  private static final int MAX_STATEMENT_CHARACTERS = 48 * 1024;
+
+  private record Destination(int shardId, ShardStatement statement, long catalogVersion) {}
+
+  private static final class Batch {
+    final List<String> entries = new ArrayList<>();
+    final BitSet buckets = new BitSet();
+    final CompletableFuture<Void> result = new CompletableFuture<>();
+    int characterCount;
+  }
+
+  private final AgentContext agent;
+  private final EventLoop loop;
+  private final RpcSecurity security;
+  private final SessionSettings settings;
+  private final Map<Destination, Batch> batches = new HashMap<>();
+  private final Map<LoopAddress, CompletableFuture<ShardConnection>> connections = new HashMap<>();
+
+  /** The redirects that the routing table may lack. */
+  private final Map<Integer, BucketOwner> ownersByBucket = new HashMap<>();
+
+  /** They expose an entry shard whose disk has lost entries. */
+  private final Map<Integer, Long> commitCountersByShard = new HashMap<>();
+
+  EntrySender(AgentContext agent, EventLoop loop, SessionSettings settings) {
+    this.loop = loop;
+    this.agent = agent;
+    this.settings = settings;
+    security = RpcSecurity.from(agent.getConfig());
+  }
+
+  /**
+   * Completes once {@code statement} has durably stored {@code entry}. After a failure it may still
+   * do so.
+   */
+  CompletableFuture<Void> sendEntry(
+      ShardStatement statement, long catalogVersion, int bucket, String entry) {
+    if (batches.isEmpty()) {
+      loop.schedule(this::flushBatches, FLUSH_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+    }
+    var destination = new Destination(findOwner(bucket), statement, catalogVersion);
+    Batch batch = batches.computeIfAbsent(destination, _ -> new Batch());
+    batch.entries.add(entry);
+    batch.buckets.set(bucket);
+    batch.characterCount += entry.length();
+    if (batch.characterCount > MAX_STATEMENT_CHARACTERS) {
+      sendBatch(destination, batches.remove(destination));
+    }
+    return batch.result;
+  }
+
+  private int findOwner(int bucket) {
+    BucketOwner routed = agent.getRoutingTable().getOwner(bucket);
+    BucketOwner redirected = ownersByBucket.getOrDefault(bucket, routed);
+    return (redirected.epoch() > routed.epoch() ? redirected : routed).shardId();
+  }
+
+  private void flushBatches() {
+    var flushed = Map.copyOf(batches);
+    batches.clear();
+    flushed.forEach(this::sendBatch);
+  }
+
+  private void sendBatch(Destination destination, Batch batch) {
+    int shardId = destination.shardId();
+    var request =
+        new Execute(
+            shardId,
+            new ShardCall(
+                destination.statement(),
+                Parameters.ofText(SqlText.formatArray(batch.entries.stream()))),
+            settings,
+            null,
+            BucketSet.copyOf(batch.buckets),
+            destination.catalogVersion(),
+            null,
+            0,
+            IndexFeed.HOLD_BUDGET_MILLIS,
+            commitCountersByShard.getOrDefault(shardId, 0L));
+    CompletableFuture.completedFuture(shardId)
+        .thenCompose(
+            id ->
+                getConnection(
+                    LoopAddress.of(
+                        agent.getRoutingTable().findShard(id).orElseThrow().getPrimaryNode(),
+                        id,
+                        agent.getEventLoops().size())))
+        .thenCompose(connection -> connection.sendRequest(request))
+        .thenAccept(reply -> handleReply(shardId, reply))
+        .whenComplete(
+            (_, failure) -> {
+              if (failure == null) {
+                batch.result.complete(null);
+              } else {
+                batch.result.completeExceptionally(failure);
+              }
+            });
+  }
+
+  private void handleReply(int shardId, ShardReply reply) {
+    if (reply instanceof ShardReply.NotExecuted refusal) {
+      refusal.owners().forEach(owner -> ownersByBucket.put(owner.bucket(), owner));
+    }
+    // An operator may accept the loss, after which the old counter would be refused forever.
+    Long counter = commitCountersByShard.remove(shardId);
+    commitCountersByShard.put(
+        shardId,
+        Math.max(IndexFeed.requireCompleted(reply).commitCounter(), counter == null ? 0 : counter));
+  }
+
+  private CompletableFuture<ShardConnection> getConnection(LoopAddress address) {
+    CompletableFuture<ShardConnection> connection = connections.get(address);
+    if (connection == null
+        || connection.isCompletedExceptionally()
+        || connection.isDone() && !connection.join().isOpen()) {
+      connection = RpcConnection.connect(loop, address, security).thenApply(ShardConnection::new);
+      connections.put(address, connection);
+    }
+    return connection;
+  }
+}
