@@ -99,8 +99,14 @@ public final class ChangeCodec {
               .setTable(ValueCodec.encodeTableName(table));
       case BucketChange(BucketSet buckets) -> builder.setBuckets(encodeBuckets(buckets));
       case Activation(MoveAttempt move) -> builder.setActivation(encodeMove(move));
-      case ChangeBatch.IndexLag(long partitionHash, boolean isLagging) ->
-          builder.getIndexLagBuilder().setPartitionHash(partitionHash).setIsLagging(isLagging);
+      case ChangeBatch.IndexLag(int shardId, long partitionHash, boolean isLagging) ->
+          builder
+              .getIndexLagBuilder()
+              .setShardId(shardId)
+              .setPartitionHash(partitionHash)
+              .setIsLagging(isLagging);
+      case ChangeBatch.WatchConfirmation(long watchHash) ->
+          builder.setConfirmedWatchHash(watchHash);
     }
     return builder.build();
   }
@@ -116,7 +122,11 @@ public final class ChangeCodec {
       case ACTIVATION -> new Activation(decodeMove(change.getActivation()));
       case INDEX_LAG ->
           new ChangeBatch.IndexLag(
-              change.getIndexLag().getPartitionHash(), change.getIndexLag().getIsLagging());
+              change.getIndexLag().getShardId(),
+              change.getIndexLag().getPartitionHash(),
+              change.getIndexLag().getIsLagging());
+      case CONFIRMED_WATCH_HASH ->
+          new ChangeBatch.WatchConfirmation(change.getConfirmedWatchHash());
       case KIND_NOT_SET -> throw new IllegalArgumentException("unknown kind of change");
     };
   }
@@ -199,6 +209,7 @@ public final class ChangeCodec {
         .setSchemaVersion(lease.schemaVersion())
         .setBuckets(encodeBuckets(lease.buckets()))
         .addAllExports(mapList(lease.exports(), ChangeCodec::encodeMove))
+        .setHasIndexLag(lease.hasIndexLag())
         .addAllImports(mapList(lease.imports(), ChangeCodec::encodeMove))
         .build();
   }
@@ -210,7 +221,8 @@ public final class ChangeCodec {
         lease.getSchemaVersion(),
         decodeBuckets(lease.getBuckets()),
         mapList(lease.getExportsList(), ChangeCodec::decodeMove),
-        mapList(lease.getImportsList(), ChangeCodec::decodeMove));
+        mapList(lease.getImportsList(), ChangeCodec::decodeMove),
+        lease.getHasIndexLag());
   }
 
   private static Changes.MoveAttempt encodeMove(MoveAttempt move) {

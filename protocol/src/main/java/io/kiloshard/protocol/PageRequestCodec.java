@@ -39,6 +39,13 @@ final class PageRequestCodec {
   Requests.ReadPage encodeRequest(ReadPage request) {
     var builder = Requests.ReadPage.newBuilder();
     ifPresent(request.call().lookup(), lookup -> builder.setLookup(encodeLookup(lookup)));
+    ifPresent(
+        request.call().indexLookup(),
+        lookup ->
+            builder
+                .getIndexLookupBuilder()
+                .setPartitionHash(lookup.partitionHash())
+                .setOffset(lookup.offset()));
     for (long counter : request.commitCounters()) {
       builder.addCommitCounters(counter);
     }
@@ -62,7 +69,12 @@ final class PageRequestCodec {
             queries.decodeValue(
                 request.getQuerySlot(), request.hasQuery() ? request.getQuery() : null),
             Parameters.readFrom(attachment),
-            request.hasLookup() ? decodeLookup(request.getLookup(), attachment) : null),
+            request.hasLookup() ? decodeLookup(request.getLookup(), attachment) : null,
+            request.hasIndexLookup()
+                ? new PageCall.IndexLookup(
+                    request.getIndexLookup().getPartitionHash(),
+                    request.getIndexLookup().getOffset())
+                : null),
         request.getRowCount(),
         settings.decodeValue(
             request.getSettingsSlot(), request.hasSettings() ? request.getSettings() : null),
@@ -105,6 +117,13 @@ final class PageRequestCodec {
           .setNullsFirst(key.nullsFirst());
     }
     ifPresent(query.prefix(), prefix -> builder.setPrefix(encodePrefix(prefix)));
+    ifPresent(
+        query.index(),
+        index ->
+            builder
+                .getIndexBuilder()
+                .setStatement(StatementCodec.encodeStatement(index.statement()))
+                .setCoverage(Requests.PageQuery.Index.Coverage.valueOf(index.coverage().name())));
     return builder.build();
   }
 
@@ -119,7 +138,12 @@ final class PageRequestCodec {
                     key.getTypeOid(),
                     key.getDescending(),
                     key.getNullsFirst())),
-        query.hasPrefix() ? internValue(decodePrefix(query.getPrefix())) : null);
+        query.hasPrefix() ? internValue(decodePrefix(query.getPrefix())) : null,
+        query.hasIndex()
+            ? new PageQuery.Index(
+                internValue(StatementCodec.decodeStatement(query.getIndex().getStatement())),
+                PageQuery.Coverage.valueOf(query.getIndex().getCoverage().name()))
+            : null);
   }
 
   private static Requests.PageQuery.Prefix encodePrefix(PageQuery.Prefix prefix) {

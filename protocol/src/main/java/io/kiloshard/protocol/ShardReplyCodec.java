@@ -54,7 +54,8 @@ public final class ShardReplyCodec {
           new Page(
               readRows(input, reply.getPage().getRowCount()),
               reply.getPage().getFetchedRowCount(),
-              reply.getPage().getCrossShardAgeNanos());
+              reply.getPage().getCrossShardAgeNanos(),
+              reply.getPage().getQueriedShardIdsList());
       case PAGE_DECLINED ->
           new PageDeclined(
               ValueCodec.decodeBuckets(reply.getPageDeclined().getUnavailableBuckets()));
@@ -75,6 +76,7 @@ public final class ShardReplyCodec {
               Replies.Page.newBuilder()
                   .setRowCount(page.rows().rowCount())
                   .setFetchedRowCount(page.fetchedRowCount())
+                  .addAllQueriedShardIds(page.queriedShardIds())
                   .setCrossShardAgeNanos(page.crossShardAgeNanos()));
       case PageDeclined(BucketSet buckets) ->
           builder.setPageDeclined(

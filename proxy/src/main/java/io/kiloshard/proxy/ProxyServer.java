@@ -29,6 +29,7 @@ import io.netty.util.concurrent.EventExecutor;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /** A proxy process: the SQL port, and the clients of the shards, ID servers and metadata. */
 public final class ProxyServer implements AutoCloseable {
@@ -61,7 +62,9 @@ public final class ProxyServer implements AutoCloseable {
         new SqlListener(
             config, node, group, services::get, metrics.getRegistry(), methods, controlClient);
     rpcServer = RpcServer.start(group, node.getListenAddress(node.rpcPort()), security, methods);
-    metrics.setReadinessCheck(shardClient.loadCatalog()::isDone);
+    CompletableFuture<?> catalog = shardClient.loadCatalog();
+    metrics.setReadinessCheck(catalog::isDone);
+    catalog.thenRun(() -> IndexService.upgradeIndexes(new OwnerSession(config, shardClient)));
   }
 
   public static ProxyServer start(ClusterConfig config, String nodeName) {

@@ -28,7 +28,7 @@ public final class ChangePublisher {
 
   final PageCache localCache;
   final EventLoop loop;
-  final IndexLagPublisher indexLags = new IndexLagPublisher(this);
+
   private final List<Subscription> subscriptions = new ArrayList<>();
   private final Map<Long, List<Subscription>> watchersByPartition = new HashMap<>();
   private final List<ShardPublisher> shards = new ArrayList<>();
@@ -155,11 +155,9 @@ public final class ChangePublisher {
     if (!watchers.contains(subscription)) {
       watchers.add(subscription);
     }
-    if (IndexLags.getTableSlot(tableSlot) >= 0) {
-      subscription.watchTable(IndexLags.getTableSlot(tableSlot));
-      indexLags.replayLags(subscription, partitionHash);
-      subscription.requestBatch();
-      return;
+    if (IndexLags.isWatchHash(partitionHash)) {
+      shards.forEach(shard -> shard.getIndexBacklog().replayLags(subscription, partitionHash));
+      subscription.publishChange(new ChangeBatch.WatchConfirmation(partitionHash));
     }
     pendingWrites.forEach(
         (entry, shard) -> {

@@ -34,6 +34,7 @@ final class ChangeSubscriber {
   private static final long FORMAT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long DISCOVERY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final int MAX_FORMAT_COUNT = 16;
+  private static final long WATCH_TIMEOUT_MILLIS = 100;
 
   /** Reaches the agents of a shard. */
   interface Network {
@@ -45,8 +46,10 @@ final class ChangeSubscriber {
     CompletableFuture<PublisherConnection> connect(LoopAddress agent);
   }
 
-  /** {@code confirmation} completes with the time from which all publishers report the lags. */
-  private record IndexWatch(int indexSlot, CompletableFuture<Long> confirmation) {}
+  /** {@code confirmation} completes once all publishers report the lags, or at a timeout. */
+  private record IndexWatch(int tableSlot, CompletableFuture<Void> confirmation) {}
+
+  private record PartitionLag(int shardId, long partitionHash) {}
 
   private final EventLoop loop;
   private final PageCache cache;
@@ -65,6 +68,7 @@ final class ChangeSubscriber {
   private long lastUseNanos;
   private long nextDiscoveryNanos;
   private long batchCount;
+  private int unconfirmedIndexWatchCount;
 
   /** {@code leaseListener} runs when a lease becomes valid or changes. */
   ChangeSubscriber(EventLoop loop, PageCache cache, Network network, Runnable leaseListener) {
@@ -160,24 +164,26 @@ final class ChangeSubscriber {
   }
 
   /** See {@link PageSource#watchIndex}. */
-  long watchIndex(int tableSlot, long partitionHash) {
+  CompletableFuture<Boolean> watchIndex(int tableSlot, long partitionHash) {
     long watchHash = IndexLags.getWatchHash(tableSlot, partitionHash);
-    IndexWatch watch = indexWatchesByHash.get(watchHash);
-    if (watch == null) {
-      int indexSlot = IndexLags.getIndexSlot(tableSlot);
-      CompletableFuture<?>[] confirmations =
-          pollers.stream()
-              .map(poller -> poller.watchIndex(watchHash, indexSlot))
-              .toArray(CompletableFuture<?>[]::new);
-      watch =
-          new IndexWatch(
-              indexSlot,
-              CompletableFuture.allOf(confirmations).thenApply(_ -> loop.ticker().nanoTime()));
-      indexWatchesByHash.put(watchHash, watch);
-    }
-    return watch.confirmation().isDone()
-        ? loop.ticker().nanoTime() - watch.confirmation().join()
-        : 0;
+    return indexWatchesByHash
+        .computeIfAbsent(watchHash, _ -> startIndexWatch(watchHash, tableSlot))
+        .confirmation()
+        .thenApply(
+            _ ->
+                unconfirmedIndexWatchCount == 0
+                    || pollers.stream().noneMatch(poller -> poller.hidesLags(watchHash)));
+  }
+
+  private IndexWatch startIndexWatch(long watchHash, int tableSlot) {
+    var confirmation = new CompletableFuture<Void>();
+    CompletableFuture.allOf(
+            pollers.stream()
+                .map(poller -> poller.watchIndex(watchHash, tableSlot))
+                .toArray(CompletableFuture<?>[]::new))
+        .thenRun(() -> confirmation.complete(null));
+    loop.schedule(() -> confirmation.complete(null), WATCH_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+    return new IndexWatch(tableSlot, confirmation);
   }
 
   /** Must follow a successful query, which proves that writes may return the same columns. */
@@ -193,11 +199,8 @@ final class ChangeSubscriber {
     private final CompletableFuture<Void> end = new CompletableFuture<>();
     private List<HeldLease> grantedLeases = new ArrayList<>();
     private Map<Long, PendingWrites.Entry> pendingWritesById = new HashMap<>();
-
-    private final Set<Long> laggingPartitions = new HashSet<>();
-
-    /** Completes after the reply to the next poll, which has the lags of every earlier watch. */
-    private CompletableFuture<Void> nextPollEnd = new CompletableFuture<>();
+    private final Set<PartitionLag> lags = new HashSet<>();
+    private final Map<Long, CompletableFuture<Void>> confirmationsByWatchHash = new HashMap<>();
 
     /** The partitions that were watched since the poll before the pending one. */
     private final List<Long> unconfirmedWatches = new ArrayList<>();
@@ -217,14 +220,19 @@ final class ChangeSubscriber {
       cache.retainPartitions(
           ChangePublisher.MAX_WATCHED_PARTITION_COUNT / 2 / agentCount, connection::watchPartition);
       indexWatchesByHash.forEach(
-          (hash, watch) -> connection.watchPartition(hash, watch.indexSlot()));
+          (hash, watch) -> connection.watchPartition(hash, watch.tableSlot()));
       sendPoll(List.of());
       return end;
     }
 
-    CompletableFuture<?> watchIndex(long watchHash, int indexSlot) {
-      connection.watchPartition(watchHash, indexSlot);
-      return CompletableFuture.anyOf(nextPollEnd, end);
+    CompletableFuture<Void> watchIndex(long watchHash, int tableSlot) {
+      connection.watchPartition(watchHash, tableSlot);
+      unconfirmedIndexWatchCount++;
+      return confirmationsByWatchHash.computeIfAbsent(watchHash, _ -> new CompletableFuture<>());
+    }
+
+    boolean hidesLags(long watchHash) {
+      return !grantedLeases.isEmpty() && confirmationsByWatchHash.containsKey(watchHash);
     }
 
     void watchPartition(long partitionHash, int tableSlot) {
@@ -241,8 +249,6 @@ final class ChangeSubscriber {
       unconfirmedWatches.subList(0, polledWatchCount).clear();
       polledWatchCount = unconfirmedWatches.size();
       readNanosByFormat.values().removeIf(nanos -> sendNanos - nanos > FORMAT_TIMEOUT_NANOS);
-      CompletableFuture<Void> pollEnd = nextPollEnd;
-      nextPollEnd = new CompletableFuture<>();
       connection
           .pollChanges(new ChangePoll(uncachedHashes, List.copyOf(readNanosByFormat.keySet())))
           .thenAccept(
@@ -252,7 +258,6 @@ final class ChangeSubscriber {
                 replacePendingWrites(batch.pendingWrites());
                 // No read may run before the poll, which ends the watches of absent listings.
                 sendPoll(applyChanges(batch.changes()));
-                pollEnd.complete(null);
                 if (hasNewLease) {
                   leaseListener.run();
                 }
@@ -269,9 +274,11 @@ final class ChangeSubscriber {
       pollers.remove(this);
       pendingWritesById.values().forEach(entry -> cache.invalidateBuckets(entry.write.buckets()));
       replacePendingWrites(List.of());
-      laggingPartitions.forEach(cache.indexLags::endLag);
-      laggingPartitions.clear();
       replaceLeases(List.of(), 0);
+
+      lags.forEach(lag -> cache.indexLags.endLag(lag.shardId(), lag.partitionHash()));
+      lags.clear();
+      List.copyOf(confirmationsByWatchHash.keySet()).forEach(this::confirmWatch);
       connection.unsubscribe();
       end.complete(null);
     }
@@ -306,16 +313,29 @@ final class ChangeSubscriber {
               cache.invalidateTable(buckets, table);
           case ChangeBatch.BucketChange(BucketSet buckets) -> cache.invalidateBuckets(buckets);
           case ChangeBatch.Activation(MoveAttempt move) -> applyActivation(move);
-          case ChangeBatch.IndexLag(long partitionHash, boolean isLagging) -> {
-            if (isLagging && laggingPartitions.add(partitionHash)) {
-              cache.indexLags.beginLag(partitionHash);
-            } else if (!isLagging && laggingPartitions.remove(partitionHash)) {
-              cache.indexLags.endLag(partitionHash);
-            }
-          }
+          case ChangeBatch.IndexLag lag -> applyLag(lag);
+          case ChangeBatch.WatchConfirmation(long watchHash) -> confirmWatch(watchHash);
         }
       }
       return uncachedHashes;
+    }
+
+    private void applyLag(ChangeBatch.IndexLag change) {
+      var lag = new PartitionLag(change.shardId(), change.partitionHash());
+      if (change.isLagging() && lags.add(lag)) {
+        cache.indexLags.beginLag(lag.shardId(), lag.partitionHash());
+      } else if (!change.isLagging() && lags.remove(lag)) {
+        cache.indexLags.endLag(lag.shardId(), lag.partitionHash());
+      }
+    }
+
+    /** Waiting reads continue in a later task, after the whole batch. */
+    private void confirmWatch(long watchHash) {
+      CompletableFuture<Void> confirmation = confirmationsByWatchHash.remove(watchHash);
+      if (confirmation != null) {
+        unconfirmedIndexWatchCount--;
+        loop.execute(() -> confirmation.complete(null));
+      }
     }
 
     /** An overdue batch can arrive after newer rows from the buckets' next agent or owner. */
@@ -377,6 +397,7 @@ final class ChangeSubscriber {
         hasNewLease |= hasLapsed || !lease.getGrant().equals(grant);
         lease.setGrant(grant, pollNanos + ChangeBatch.Lease.DURATION_NANOS);
         grantedLeases.add(lease);
+        cache.indexLags.setShardLag(grant.shardId(), grant.hasIndexLag());
       }
       if (hasNewLease) {
         updateContestedBuckets();

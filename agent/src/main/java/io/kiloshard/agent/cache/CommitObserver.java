@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Learns what each commit of one shard runtime changes, and passes that to the page caches and the
- * covering indexes before any reply can reveal the commit. Confined to the event loop.
+ * global indexes before any reply can reveal the commit. Confined to the event loop.
  */
 public final class CommitObserver {
   private final PageCache cache;

@@ -74,7 +74,8 @@ final class GroupMerge {
   }
 
   /** Replaces the rows of some shards. The result ends no later than the rows that are kept. */
-  CompletableFuture<SortedRows> refreshShards(SortedRows rows, BitSet staleIndexes) {
+  CompletableFuture<SortedRows> refreshShards(
+      SortedRows rows, BitSet staleIndexes, boolean keepsLastRow) {
     if (staleIndexes.cardinality() < limits.length) {
       BucketSet staleBuckets = BucketSet.EMPTY;
       for (int index = staleIndexes.nextSetBit(0);
@@ -88,7 +89,7 @@ final class GroupMerge {
             knownCount > 0 ? knownCount : rows.getRowCount() * 5 / 4 / limits.length;
         limits[index] = (int) FetchSizes.roundLimit(expectedCount + REFRESH_MARGIN_ROWS);
       }
-      known = rows.withoutBuckets(staleBuckets);
+      known = rows.withoutBuckets(staleBuckets, keepsLastRow);
     }
     return readAndMerge(staleIndexes);
   }

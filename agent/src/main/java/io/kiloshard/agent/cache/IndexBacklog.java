@@ -2,134 +2,102 @@ package io.kiloshard.agent.cache;
 
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.shard.ChangeBatch;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The commits of one shard runtime that its covering indexes may lack. Pages do not use an index
- * for their partitions until a round, which began after the commit, has emptied the outboxes.
- * Confined to the event loop.
+ * The commits of one shard runtime that its global indexes may lack. Each is published as a lag,
+ * during which pages query the shard instead of using its entries. A lag ends once a round, which
+ * began after the commit, has emptied the outboxes. Confined to the event loop.
  */
 public final class IndexBacklog {
-  /** More partitions are replaced by their whole tables. */
+  /** A lag of the whole shard replaces more partitions. */
   private static final int MAX_PARTITION_COUNT = 8192;
 
-  /** Changes that are published as lags. */
-  private final class Changes {
-    final Set<Long> partitionHashes = new HashSet<>();
-    final Map<TableName, PendingWrites.Entry> tables = new HashMap<>();
+  /**
+   * The global indexes of one table.
+   *
+   * @param splitHashes the partitions that have no entries in any of them
+   */
+  record IndexedTable(boolean hasReadyIndex, Set<Long> splitHashes) {}
 
-    void addTable(TableName table) {
-      tables.computeIfAbsent(
-          table,
-          _ ->
-              shard.addPendingWrite(
-                  shard.findMarkedBuckets(),
-                  IndexLags.getIndexSlot(Invalidations.getTableSlot(table)),
-                  null,
-                  false));
-    }
+  private static final class Lag {
+    final long watchHash;
+    CompletableFuture<Void> delivery = Deliveries.DELIVERED;
 
-    CompletableFuture<Void> addPartition(TableName table, long partitionHash) {
-      CompletableFuture<Void> delivery =
-          lags.retainLag(Invalidations.getTableSlot(table), partitionHash);
-      if (!partitionHashes.add(partitionHash)) {
-        lags.releaseLag(partitionHash);
-      }
-      return delivery;
-    }
+    /** The round that ends it. */
+    long round;
 
-    void limitPartitions() {
-      if (partitionHashes.size() > MAX_PARTITION_COUNT) {
-        indexedTables.get().forEach(this::addTable);
-        releasePartitions();
-      }
-    }
-
-    void moveTo(Changes target) {
-      partitionHashes.stream()
-          .filter(hash -> !target.partitionHashes.add(hash))
-          .forEach(lags::releaseLag);
-      partitionHashes.clear();
-      tables.forEach(
-          (table, entry) -> {
-            if (target.tables.putIfAbsent(table, entry) != null) {
-              // A page that waits for the newer entry also waits for the older one.
-              shard.removePendingWrite(entry);
-            }
-          });
-      tables.clear();
-    }
-
-    void release() {
-      releasePartitions();
-      tables.values().forEach(shard::removePendingWrite);
-      tables.clear();
-    }
-
-    boolean isEmpty() {
-      return partitionHashes.isEmpty() && tables.isEmpty();
-    }
-
-    private void releasePartitions() {
-      partitionHashes.forEach(lags::releaseLag);
-      partitionHashes.clear();
+    Lag(long watchHash) {
+      this.watchHash = watchHash;
     }
   }
 
   private final ShardPublisher shard;
-  private final IndexLagPublisher lags;
-  private final Supplier<Set<TableName>> indexedTables;
+  private final ChangePublisher publisher;
+  private final int shardId;
+  private final LongSupplier schemaVersion;
+  private final Supplier<Map<TableName, IndexedTable>> indexedTables;
+  private final Map<Long, Lag> lagsByPartition = new HashMap<>();
 
-  /** The changes since the current round began. */
-  private final Changes queued = new Changes();
+  /** The round that ends the lag of the whole shard, or 0. */
+  private long shardLagRound;
 
-  /** Those of the current round, and of the failed rounds before it. */
-  private final Changes draining = new Changes();
+  private CompletableFuture<Void> shardLagDelivery = Deliveries.DELIVERED;
 
-  private CompletableFuture<Void> anyChange = new CompletableFuture<>();
-  private CompletableFuture<Void> tableChange = new CompletableFuture<>();
+  /** The round that began last. */
+  private long round;
+
+  /** That of the last successful round. A newer one can have other indexes and partition hashes. */
+  private long drainedSchemaVersion = -1;
+
+  private CompletableFuture<Void> change = new CompletableFuture<>();
   private boolean isClosed;
 
   IndexBacklog(
-      ShardPublisher shard, IndexLagPublisher lags, Supplier<Set<TableName>> indexedTables) {
+      ShardPublisher shard,
+      ChangePublisher publisher,
+      int shardId,
+      LongSupplier schemaVersion,
+      Supplier<Map<TableName, IndexedTable>> indexedTables) {
     this.shard = shard;
-    this.lags = lags;
+    this.publisher = publisher;
+    this.shardId = shardId;
+    this.schemaVersion = schemaVersion;
     this.indexedTables = indexedTables;
   }
 
   /** Completes once a round is needed. */
   public CompletableFuture<Void> awaitChange() {
-    return draining.isEmpty() ? anyChange : Deliveries.DELIVERED;
-  }
-
-  /** Completes once a change of unknown partitions makes pages wait for the next round. */
-  public CompletableFuture<Void> awaitTableChange() {
-    return tableChange;
+    return hasShardLag() || !lagsByPartition.isEmpty() ? Deliveries.DELIVERED : change;
   }
 
   public void beginRound() {
-    queued.moveTo(draining);
-    anyChange = new CompletableFuture<>();
-    tableChange = new CompletableFuture<>();
+    round++;
+    change = new CompletableFuture<>();
   }
 
-  /** Entries of these partitions may be written once the result is complete. */
+  /**
+   * Entries of these partitions may be stored once the result is complete. A round can read a
+   * commit before the observer has reported it.
+   */
   public CompletableFuture<Void> announceEntries(
       TableName table, Collection<Long> partitionHashes) {
     if (isClosed) {
-      return new CompletableFuture<>();
+      return CompletableFuture.failedFuture(
+          new CancellationException("the shard runtime is closed"));
     }
-    draining.limitPartitions();
     CompletableFuture<Void> delivery = shard.awaitPendingWrites();
     for (Long partitionHash : partitionHashes) {
-      delivery = Deliveries.combine(delivery, draining.addPartition(table, partitionHash));
+      delivery = Deliveries.combine(delivery, addPartitionLag(table, partitionHash, round));
     }
     return delivery;
   }
@@ -138,11 +106,17 @@ public final class IndexBacklog {
    * Ends a round that has emptied the outboxes of {@code buckets}. Returns false if it must be
    * repeated, because a bucket has left and its new owner may not report its records yet.
    */
-  public boolean finishRound(BucketSet buckets) {
+  public boolean finishRound(BucketSet buckets, long roundSchemaVersion) {
     if (!buckets.containsAll(shard.getExportedBuckets())) {
       return false;
     }
-    draining.release();
+    boolean hadShardLag = hasShardLag();
+    drainedSchemaVersion = roundSchemaVersion;
+    shardLagRound = shardLagRound > round ? shardLagRound : 0;
+    endPartitionLags(round);
+    if (hadShardLag && !hasShardLag()) {
+      publisher.replaceLeases();
+    }
     return true;
   }
 
@@ -150,25 +124,102 @@ public final class IndexBacklog {
     return !indexedTables.get().isEmpty();
   }
 
-  /** Records a commit. Null stands for any table or any partition. */
-  void recordChange(@Nullable TableName table, @Nullable Long partitionHash) {
-    Set<TableName> tables = indexedTables.get();
-    if (isClosed || tables.isEmpty() || table != null && !tables.contains(table)) {
-      return;
-    }
-    if (table != null && partitionHash != null) {
-      shard.addDelivery(queued.addPartition(table, partitionHash));
-      queued.limitPartitions();
-    } else {
-      (table == null ? tables : Set.of(table)).forEach(queued::addTable);
-      tableChange.complete(null);
-    }
-    anyChange.complete(null);
+  boolean hasShardLag() {
+    return hasIndexes() && (shardLagRound > 0 || drainedSchemaVersion != schemaVersion.getAsLong());
   }
 
+  /** Starts a round if the schema has changed, which the observer need not report as a write. */
+  void checkSchemaVersion() {
+    if (hasShardLag()) {
+      change.complete(null);
+    }
+  }
+
+  /** Records a commit. Null stands for any table or any partition. */
+  void recordChange(@Nullable TableName table, @Nullable Long partitionHash) {
+    if (isClosed || !hasIndexes()) {
+      return;
+    }
+    IndexedTable indexed = table == null ? null : indexedTables.get().get(table);
+    if (table == null || indexed != null && indexed.hasReadyIndex() && partitionHash == null) {
+      shard.addDelivery(addShardLag(round + 1));
+    } else if (indexed != null
+        && indexed.hasReadyIndex()
+        && partitionHash != null
+        && !indexed.splitHashes().contains(partitionHash)) {
+      shard.addDelivery(addPartitionLag(table, partitionHash, round + 1));
+    } else if (indexed == null) {
+      return;
+    }
+    change.complete(null);
+  }
+
+  /** Sends a new watcher the lags that have already begun. */
+  void replayLags(Subscription subscription, long watchHash) {
+    lagsByPartition.forEach(
+        (partitionHash, lag) -> {
+          if (lag.watchHash == watchHash) {
+            lag.delivery =
+                Deliveries.combine(
+                    lag.delivery,
+                    subscription.publishChange(
+                        new ChangeBatch.IndexLag(shardId, partitionHash, true)));
+          }
+        });
+  }
+
+  /** The next runtime begins with a lag of the whole shard. */
   void close() {
     isClosed = true;
-    queued.release();
-    draining.release();
+    addShardLag(Long.MAX_VALUE);
+    endPartitionLags(Long.MAX_VALUE);
+  }
+
+  /** Completes once the partition's watchers know of the lag. */
+  private CompletableFuture<Void> addPartitionLag(
+      TableName table, long partitionHash, long endRound) {
+    if (shardLagRound >= endRound) {
+      return shardLagDelivery;
+    }
+    Lag lag = lagsByPartition.get(partitionHash);
+    if (lag == null) {
+      if (lagsByPartition.size() == MAX_PARTITION_COUNT) {
+        return addShardLag(endRound);
+      }
+      lag = new Lag(IndexLags.getWatchHash(Invalidations.getTableSlot(table), partitionHash));
+      lagsByPartition.put(partitionHash, lag);
+      for (Subscription watcher : publisher.getWatchers(lag.watchHash)) {
+        lag.delivery =
+            Deliveries.combine(
+                lag.delivery,
+                watcher.publishChange(new ChangeBatch.IndexLag(shardId, partitionHash, true)));
+      }
+    }
+    lag.round = Math.max(lag.round, endRound);
+    return lag.delivery;
+  }
+
+  private CompletableFuture<Void> addShardLag(long endRound) {
+    if (shardLagRound == 0) {
+      shardLagDelivery = publisher.replaceLeases();
+    }
+    shardLagRound = Math.max(shardLagRound, endRound);
+    return shardLagDelivery;
+  }
+
+  /** A late end costs only a query, so it travels with the next batch. */
+  private void endPartitionLags(long lastRound) {
+    lagsByPartition
+        .entrySet()
+        .removeIf(
+            entry -> {
+              if (entry.getValue().round > lastRound) {
+                return false;
+              }
+              for (Subscription watcher : publisher.getWatchers(entry.getValue().watchHash)) {
+                watcher.queueChange(new ChangeBatch.IndexLag(shardId, entry.getKey(), false));
+              }
+              return true;
+            });
   }
 }

@@ -1,66 +1,87 @@
 package io.kiloshard.agent.cache;
 
 import io.kiloshard.core.routing.Buckets;
-import java.util.Arrays;
+import io.kiloshard.pgwire.value.PartitionHashes;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.Set;
 
 /**
- * The partitions whose covering index lacks a committed change, and when others last did. Changes
- * of unknown partitions are {@link PendingWrites} of {@link #getIndexSlot}. Confined to the event
- * loop.
+ * A subscriber's view of the shards whose commits the global indexes may lack. See {@link
+ * IndexBacklog}. Confined to the event loop.
  */
 final class IndexLags {
-  private static final int END_SLOT_COUNT = 65_521;
+  /** Collects the shards whose entries of one partition were not current at some time. */
+  final class Observation {
+    final BitSet shardIds = (BitSet) laggingShardIds.clone();
+    private final long partitionHash;
 
-  private final Ticker ticker;
-  private final Map<Long, Integer> sourceCountsByPartition = new HashMap<>();
-  private long @Nullable [] endNanos;
+    private Observation(long partitionHash) {
+      this.partitionHash = partitionHash;
+      shardIdsByPartition.getOrDefault(partitionHash, List.of()).forEach(shardIds::set);
+    }
 
-  IndexLags(Ticker ticker) {
-    this.ticker = ticker;
+    void finish() {
+      observations.remove(this);
+    }
   }
 
-  /** Returns the slot that stands for the covering indexes of a table. */
-  static int getIndexSlot(int tableSlot) {
-    return Invalidations.ALL_TABLES + 1 + tableSlot;
-  }
+  /** Around a failover, two agents can report the same shard. */
+  private final Map<Long, List<Integer>> shardIdsByPartition = new HashMap<>();
 
-  /** Returns the table's slot for an index's slot, and a negative number for any other. */
-  static int getTableSlot(int indexSlot) {
-    return indexSlot - getIndexSlot(0);
-  }
+  private final BitSet laggingShardIds = new BitSet();
+  private final Set<Observation> observations = new LinkedHashSet<>();
 
   /**
-   * Returns the hash under which a subscriber watches the index of all partitions that proxies
-   * assign to the same bucket. It cannot know them in advance.
+   * Returns the hash under which a subscriber watches all partitions of a table whose entries share
+   * a bucket.
    */
   static long getWatchHash(int tableSlot, long partitionHash) {
-    return Long.MIN_VALUE + (long) tableSlot * Buckets.COUNT + Buckets.hashInteger(partitionHash);
+    return Long.MIN_VALUE
+        + (long) tableSlot * Buckets.COUNT
+        + PartitionHashes.getEntryBucket(partitionHash);
   }
 
-  void beginLag(long partitionHash) {
-    sourceCountsByPartition.merge(partitionHash, 1, Integer::sum);
+  /** A partition's own hash may pass too, which only costs a message. */
+  static boolean isWatchHash(long hash) {
+    return hash < getWatchHash(Invalidations.ALL_TABLES, 0);
   }
 
-  void endLag(long partitionHash) {
-    sourceCountsByPartition.computeIfPresent(
-        partitionHash, (_, count) -> count == 1 ? null : count - 1);
-    if (endNanos == null) {
-      endNanos = new long[END_SLOT_COUNT];
-      Arrays.fill(endNanos, ticker.nanoTime() - PendingWrites.MAX_AGE_NANOS);
+  Observation startObservation(long partitionHash) {
+    var observation = new Observation(partitionHash);
+    observations.add(observation);
+    return observation;
+  }
+
+  int countLags(long partitionHash) {
+    return shardIdsByPartition.getOrDefault(partitionHash, List.of()).size();
+  }
+
+  void beginLag(int shardId, long partitionHash) {
+    shardIdsByPartition.computeIfAbsent(partitionHash, _ -> new ArrayList<>(2)).add(shardId);
+    for (Observation observation : observations) {
+      if (observation.partitionHash == partitionHash) {
+        observation.shardIds.set(shardId);
+      }
     }
-    endNanos[Math.floorMod(partitionHash, END_SLOT_COUNT)] = ticker.nanoTime();
   }
 
-  /** Returns the time since the partition's last lag ended, or 0 during one. */
-  long getAgeNanos(long partitionHash) {
-    if (sourceCountsByPartition.containsKey(partitionHash)) {
-      return 0;
+  void endLag(int shardId, long partitionHash) {
+    shardIdsByPartition.computeIfPresent(
+        partitionHash,
+        (_, shardIds) ->
+            shardIds.remove(Integer.valueOf(shardId)) && shardIds.isEmpty() ? null : shardIds);
+  }
+
+  /** Must be called for each lease that the subscriber receives. */
+  void setShardLag(int shardId, boolean isLagging) {
+    laggingShardIds.set(shardId, isLagging);
+    if (isLagging) {
+      observations.forEach(observation -> observation.shardIds.set(shardId));
     }
-    return endNanos == null
-        ? PendingWrites.MAX_AGE_NANOS
-        : ticker.nanoTime() - endNanos[Math.floorMod(partitionHash, END_SLOT_COUNT)];
   }
 }

@@ -3,12 +3,13 @@ package io.kiloshard.agent.cache;
 import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.catalog.Catalog;
-import io.kiloshard.core.catalog.CoveringIndex;
+import io.kiloshard.core.catalog.GlobalIndexSql;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.error.SqlException;
+import io.kiloshard.pgwire.value.PartitionHashes;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -25,7 +26,7 @@ public final class LeaseGrantor {
   private volatile boolean isRecorded;
   private boolean isRecording;
   private long indexedSchemaVersion = -1;
-  private Set<TableName> indexedTables = Set.of();
+  private Map<TableName, IndexBacklog.IndexedTable> indexedTables = Map.of();
 
   private LeaseGrantor(ShardRuntime runtime, ChangePublisher publisher, BooleanSupplier servesReads)
       throws SQLException {
@@ -66,15 +67,25 @@ public final class LeaseGrantor {
     runtime.addCloseHook(() -> publisher.removeShard(shard));
   }
 
-  /** Returns the tables with a covering index. */
-  private Set<TableName> getIndexedTables() {
+  private Map<TableName, IndexBacklog.IndexedTable> getIndexedTables() {
     Catalog catalog = runtime.getCatalog();
     if (catalog.schemaVersion() != indexedSchemaVersion) {
       indexedSchemaVersion = catalog.schemaVersion();
       indexedTables =
-          CoveringIndex.listIndexes(catalog).stream()
-              .map(index -> index.table().name())
-              .collect(Collectors.toSet());
+          GlobalIndexSql.listIndexes(catalog)
+              .filter(sql -> sql.index().hasOutbox())
+              .collect(
+                  Collectors.toMap(
+                      sql -> sql.table().name(),
+                      sql ->
+                          new IndexBacklog.IndexedTable(
+                              sql.index().isReady(), PartitionHashes.hashSplitValues(sql)),
+                      (first, second) ->
+                          new IndexBacklog.IndexedTable(
+                              first.hasReadyIndex() || second.hasReadyIndex(),
+                              first.splitHashes().stream()
+                                  .filter(second.splitHashes()::contains)
+                                  .collect(Collectors.toSet()))));
     }
     return indexedTables;
   }

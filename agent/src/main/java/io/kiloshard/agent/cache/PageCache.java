@@ -32,7 +32,7 @@ public final class PageCache {
 
   final RowCaptures captures = new RowCaptures();
   final PendingWrites pendingWrites;
-  final IndexLags indexLags;
+  final IndexLags indexLags = new IndexLags();
 
   private final long maxBytes;
   private final LinkedHashMap<Long, List<Listing>> listingsByPartition =
@@ -50,7 +50,6 @@ public final class PageCache {
 
   PageCache(EventLoop loop, long maxBytes) {
     pendingWrites = new PendingWrites(loop);
-    indexLags = new IndexLags(loop.ticker());
     this.maxBytes = maxBytes;
   }
 
@@ -127,7 +126,7 @@ public final class PageCache {
         new Listing.Snapshot(
             removedBuckets.isEmpty()
                 ? snapshot.rows()
-                : snapshot.rows().withoutBuckets(removedBuckets),
+                : snapshot.rows().withoutBuckets(removedBuckets, /* keepsLastRow= */ false),
             versions));
     updateSize(listing);
     return listing;

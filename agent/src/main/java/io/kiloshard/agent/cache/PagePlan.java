@@ -1,11 +1,13 @@
 package io.kiloshard.agent.cache;
 
+import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.shard.PageCall;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.SortKey;
 import io.kiloshard.pgwire.value.RowComparator;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +40,19 @@ final class PagePlan {
   ShardStatement limitStatement(ShardStatement statement, int limit) {
     return limitedStatements.computeIfAbsent(
         new Variant(statement, limit), _ -> statement.appendSql(" LIMIT " + limit));
+  }
+
+  /** Appends an OFFSET, whose value is an additional last parameter. */
+  ShardStatement addOffsetParameter(ShardStatement statement) {
+    int[] types = Arrays.copyOf(statement.parameterTypes(), statement.parameterTypes().length + 1);
+    types[types.length - 1] = TypeOids.INT8;
+    return new ShardStatement(
+        statement.sql() + " OFFSET $" + types.length,
+        null,
+        types,
+        statement.access(),
+        null,
+        statement.effects());
   }
 
   /** Adds the result format of a prefix's bucket column. */

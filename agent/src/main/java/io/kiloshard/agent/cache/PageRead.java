@@ -5,18 +5,13 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.error.SqlException;
-import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.PageCall;
-import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.core.shard.RowFormat;
-import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardGroup.Assignment;
 import io.kiloshard.core.shard.ShardReply;
-import io.kiloshard.core.shard.ShardRequest;
 import io.kiloshard.core.shard.ShardRequest.ReadPage;
-import io.kiloshard.core.shard.ShardStatement;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -40,7 +35,9 @@ final class PageRead {
   /** The second refresh that a request waits for has started after its arrival, but it may fail. */
   private static final int MAX_REFRESH_WAIT_COUNT = 4;
 
-  private static final int MAX_FETCHED_BYTES = 2 << 20;
+  /** A partition that lags on so many shards is written often enough to pay for a listing. */
+  private static final int MIN_CACHED_LAG_COUNT = 4;
+
   static final ShardReply DECLINED = new ShardReply.PageDeclined(BucketSet.EMPTY);
 
   /** The refusal of a request whose listing was replaced while it waited, as after a cutover. */
@@ -52,17 +49,13 @@ final class PageRead {
   private final PagePlan plan;
   private final ReadPage request;
   private final List<Assignment> assignments;
-  private @Nullable ShardReply refusal;
+  private final PageQueries queries;
 
   /** The listing's versions when the request arrived, if it has waited for another refresh. */
   private long @Nullable [] arrivalVersions;
 
   private int refreshWaitCount;
-  private boolean isFirstRound = true;
-  private int queryCount;
-  private int fetchedRowCount;
-  private long fetchedBytes;
-  private long maxFetchedBytes = MAX_FETCHED_BYTES;
+  private @Nullable IndexRead indexRead;
 
   PageRead(PageCache cache, PageSource source, PagePlan plan, ReadPage request) {
     this.cache = cache;
@@ -70,61 +63,74 @@ final class PageRead {
     policy = source.getListingPolicy();
     this.plan = plan;
     this.request = request;
+    queries = new PageQueries(source, plan, request);
     assignments = request.group().getAssignments();
   }
 
   int getQueryCount() {
-    return queryCount;
+    return queries.queryCount;
   }
 
   /** The future never fails. */
   CompletableFuture<ShardReply> readPage() {
     PageCall.Lookup lookup = request.call().lookup();
-    if (lookup != null && request.rowCount() == PageCall.INDEX_CHECK) {
-      return checkIndex(lookup.partitionHash());
-    }
+    PageCall.IndexLookup indexLookup = request.call().indexLookup();
     CompletableFuture<RowBatch> page =
-        lookup == null || !cache.isEnabled() ? readFromShards() : readAfterPendingWrites(lookup);
-    isFirstRound = false;
+        indexLookup != null
+            ? readIndexedPartition(indexLookup, lookup)
+            : lookup == null || !cache.isEnabled()
+                ? readFromShards()
+                : readAfterPendingWrites(lookup);
+    queries.isFirstRound = false;
     return page.handle(
         (rows, failure) -> {
           if (failure == null) {
-            return new ShardReply.Page(rows, fetchedRowCount, getCrossShardAgeNanos());
+            return new ShardReply.Page(
+                rows,
+                queries.fetchedRowCount,
+                getCrossShardAgeNanos(),
+                indexRead == null ? List.of() : indexRead.listQueriedShardIds());
           }
-          return refusal != null ? refusal : new ShardReply.Failed(SqlException.from(failure));
+          return queries.refusal != null
+              ? queries.refusal
+              : new ShardReply.Failed(SqlException.from(failure));
         });
   }
 
-  /** A pending commit ends as a lag, and a lag of unknown partitions as lags of known ones. */
-  private CompletableFuture<ShardReply> checkIndex(long partitionHash) {
-    int tableSlot = getTableSlot();
-    PendingWrites pending = cache.pendingWrites;
-    return pending
-        .awaitWrites(tableSlot, partitionHash)
-        .thenCompose(
-            overdue ->
-                overdue.isEmpty()
-                    ? pending.awaitWrites(IndexLags.getIndexSlot(tableSlot), partitionHash)
-                    : completedFuture(overdue))
-        .thenApply(
-            overdue -> {
-              long observedNanos =
-                  Math.min(
-                      source.watchIndex(tableSlot, partitionHash), pending.getObservationNanos());
-              boolean isKnown = overdue.isEmpty() && findBlockedBuckets().isEmpty();
-              return new ShardReply.Page(
-                  RowBatch.EMPTY,
-                  0,
-                  isKnown
-                      ? Math.min(observedNanos, cache.indexLags.getAgeNanos(partitionHash))
-                      : 0);
+  private CompletableFuture<RowBatch> readIndexedPartition(
+      PageCall.IndexLookup indexLookup, PageCall.@Nullable Lookup lookup) {
+    if (lookup == null || !isWorthCaching(lookup)) {
+      return readIndex(indexLookup);
+    }
+    return readAfterPendingWrites(lookup)
+        .exceptionallyCompose(
+            failure -> {
+              if (!DECLINED.equals(queries.refusal)) {
+                return CompletableFuture.failedFuture(failure);
+              }
+              queries.refusal = null;
+              return readIndex(indexLookup);
             });
   }
 
+  /** Only a listing with a projection survives writes without a query. */
+  private boolean isWorthCaching(PageCall.Lookup lookup) {
+    Listing.Key key = Listing.Key.of(request);
+    return cache.isEnabled()
+        && key.prefix().projection() != null
+        && (cache.indexLags.countLags(lookup.partitionHash()) >= MIN_CACHED_LAG_COUNT
+            || cache.findListing(lookup, key, plan.getComparator()) != null);
+  }
+
+  private CompletableFuture<RowBatch> readIndex(PageCall.IndexLookup lookup) {
+    indexRead = new IndexRead(cache, source, plan, request, queries, lookup);
+    return indexRead.readPage(getTableSlot());
+  }
+
   private long getCrossShardAgeNanos() {
-    PageCall.Lookup lookup = request.call().lookup();
-    if (lookup != null) {
-      return cache.pendingWrites.getCrossShardAgeNanos(getTableSlot(), lookup.partitionHash());
+    Long partitionHash = request.call().findPartitionHash();
+    if (partitionHash != null) {
+      return cache.pendingWrites.getCrossShardAgeNanos(getTableSlot(), partitionHash);
     }
     List<TableName> tables = request.call().query().statement().effects().readTables();
     return (tables == null
@@ -159,11 +165,11 @@ final class PageRead {
 
   private CompletableFuture<RowBatch> readFromShards() {
     if (policy.isShared()) {
-      refusal = DECLINED;
-      return CompletableFuture.failedFuture(new CancellationException());
+      return queries.refusePage(DECLINED);
     }
-    return createMerge(
-            createReader(request.call().query().statement(), request.call().parameters()),
+    return queries
+        .createMerge(
+            queries.createReader(request.call().query().statement(), request.call().parameters()),
             /* hasBucketColumn= */ false,
             request.rowCount(),
             request.rowCount())
@@ -208,7 +214,8 @@ final class PageRead {
       return readFromShards();
     }
     Listing listing = found != null ? found : cache.createListing(lookup, Listing.Key.of(request));
-    BitSet staleIndexes = findIndexes(findStaleBuckets(listing, cache.readVersions(listing)));
+    BitSet staleIndexes =
+        queries.findIndexes(findStaleBuckets(listing, cache.readVersions(listing)));
     CompletableFuture<SortedRows> current =
         snapshot != null && isCovered && isRefreshable(snapshot.rows(), staleIndexes.cardinality())
             ? refreshShards(listing, snapshot.rows(), staleIndexes, start)
@@ -226,12 +233,13 @@ final class PageRead {
         Math.max(Math.max(neededCount, listing.maxRowCount - 1), policy.minRowCount());
     int keptCount =
         Math.min(listing.maxRowCount, Math.max(rows.getRowCount() * 9 / 8, MAX_READ_ROW_COUNT));
-    maxFetchedBytes += keptCount > MAX_READ_ROW_COUNT ? 2 * MAX_REFRESHED_BYTES : 0;
+    queries.maxFetchedBytes += keptCount > MAX_READ_ROW_COUNT ? 2 * MAX_REFRESHED_BYTES : 0;
     return storeRows(
         listing,
         reader ->
-            createMerge(reader, /* hasBucketColumn= */ true, keptCount, keptCount)
-                .refreshShards(rows, staleIndexes));
+            queries
+                .createMerge(reader, /* hasBucketColumn= */ true, keptCount, keptCount)
+                .refreshShards(rows, staleIndexes, /* keepsLastRow= */ false));
   }
 
   /** Replaces all rows of a listing, for a page that ends at {@code end}. */
@@ -243,7 +251,9 @@ final class PageRead {
     return storeRows(
         listing,
         reader ->
-            createMerge(reader, /* hasBucketColumn= */ true, Math.min(end, readCount), readCount)
+            queries
+                .createMerge(
+                    reader, /* hasBucketColumn= */ true, Math.min(end, readCount), readCount)
                 .readAllShards());
   }
 
@@ -254,7 +264,8 @@ final class PageRead {
     CompletableFuture<SortedRows> current =
         merge.apply(
             shareQueries(
-                createReader(key.prefix().statement(), plan.addBucketFormat(key.parameters())),
+                queries.createReader(
+                    key.prefix().statement(), plan.addBucketFormat(key.parameters())),
                 listing,
                 versions));
     listing.refreshCount++;
@@ -283,13 +294,13 @@ final class PageRead {
     // An outdated group can split one shard's transaction over two assignments.
     if (arrivalVersions == null
         && listing.key.group().equals(request.group())
-        && findBlockedBuckets().isEmpty()) {
+        && queries.findBlockedBuckets().isEmpty()) {
       arrivalVersions = cache.readVersions(listing);
     }
     return listing.lastRefresh.thenRun(
         () -> {
           if (listing.isEvicted) {
-            refusal = EVICTED;
+            queries.refusal = EVICTED;
             throw new CancellationException();
           }
         });
@@ -310,27 +321,8 @@ final class PageRead {
     }
   }
 
-  /** A shard that cannot serve reads counts as stale, so that its query reports the reason. */
   private BucketSet findStaleBuckets(Listing listing, long[] versions) {
-    return listing.findStaleBuckets(versions).union(findBlockedBuckets());
-  }
-
-  private BucketSet findBlockedBuckets() {
-    BucketSet blocked = BucketSet.EMPTY;
-    for (int index = 0; index < assignments.size(); index++) {
-      if (!canServeReads(assignments.get(index), request.commitCounters()[index])) {
-        blocked = blocked.union(assignments.get(index).buckets());
-      }
-    }
-    return blocked;
-  }
-
-  private BitSet findIndexes(BucketSet buckets) {
-    var indexes = new BitSet();
-    for (int index = 0; index < assignments.size(); index++) {
-      indexes.set(index, assignments.get(index).buckets().intersects(buckets));
-    }
-    return indexes;
+    return listing.findStaleBuckets(versions).union(queries.findBlockedBuckets());
   }
 
   /** Writes may have moved the page beyond the known rows. */
@@ -339,19 +331,6 @@ final class PageRead {
     return known.coversRows(end)
         ? completedFuture(known.copyRows(start, request.rowCount()))
         : readFromShards();
-  }
-
-  private GroupMerge createMerge(
-      GroupMerge.ShardReader reader, boolean hasBucketColumn, int minRowCount, int maxRowCount) {
-    return new GroupMerge(
-        reader, hasBucketColumn, plan.getComparator(), request.group(), minRowCount, maxRowCount);
-  }
-
-  private GroupMerge.ShardReader createReader(ShardStatement statement, Parameters parameters) {
-    return (shardIndex, limit) ->
-        queryShard(
-            assignments.get(shardIndex),
-            new ShardCall(plan.limitStatement(statement, limit), parameters));
   }
 
   /**
@@ -365,7 +344,7 @@ final class PageRead {
       if (pending != null
           && pending.version() >= versions[shardIndex]
           && pending.limit() >= limit
-          && canServeReads(shard, request.getCommitCounter(shard.shardId()))) {
+          && queries.canServeReads(shard, request.getCommitCounter(shard.shardId()))) {
         return pending
             .rows()
             .thenApply(rows -> rows.sliceRows(0, Math.min(limit, rows.rowCount())))
@@ -382,58 +361,6 @@ final class PageRead {
                   listing.pendingQueries[shardIndex] = null;
                 }
               });
-    };
-  }
-
-  private boolean canServeReads(Assignment shard, long commitCounter) {
-    return source.canServeReads(
-        shard.shardId(), shard.buckets(), request.catalogVersion(), commitCounter);
-  }
-
-  private CompletableFuture<RowBatch> queryShard(Assignment shard, ShardCall call) {
-    var execute =
-        new ShardRequest.Execute(
-            shard.shardId(),
-            call,
-            request.settings(),
-            null,
-            shard.buckets(),
-            request.catalogVersion(),
-            null,
-            request.queryId(),
-            request.holdBudgetMillis(),
-            request.getCommitCounter(shard.shardId()));
-    var rows = new CompletableFuture<RowBatch>();
-    queryCount++;
-    source.dispatchRequest(
-        execute,
-        reply -> {
-          if (reply instanceof ShardReply.Completed completed
-              && completed.notices().isEmpty()
-              && fetchedBytes < maxFetchedBytes) {
-            fetchedRowCount += completed.rows().rowCount();
-            fetchedBytes += completed.rows().length();
-            rows.complete(completed.rows());
-          } else {
-            refusal = convertRefusal(shard, reply);
-            rows.cancel(false);
-          }
-        });
-    if (!isFirstRound) {
-      // The page has already waited for one paced batch.
-      source.expediteBatches(shard.shardId());
-    }
-    return rows;
-  }
-
-  /** The bucket column reads the shard key, a privilege that the proxy's own query may not need. */
-  private static ShardReply convertRefusal(Assignment shard, ShardReply reply) {
-    return switch (reply) {
-      case ShardReply.Failed(SqlException error) ->
-          error.hasSqlState(SqlState.INSUFFICIENT_PRIVILEGE) ? DECLINED : reply;
-      case ShardReply.NotExecuted refusal when refusal.reason() == ShardReply.Reason.UNAVAILABLE ->
-          new ShardReply.PageDeclined(shard.buckets());
-      default -> reply.isStaleCatalog() || reply.isRedirect() ? reply : DECLINED;
     };
   }
 }

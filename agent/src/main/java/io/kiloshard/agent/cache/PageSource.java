@@ -3,6 +3,7 @@ package io.kiloshard.agent.cache;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardRequest;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** The shards of an agent, as the page requests of one proxy connection use them. */
@@ -14,9 +15,22 @@ public interface PageSource {
 
   void dispatchRequest(ShardRequest request, Consumer<ShardReply> replySink);
 
-  /** Returns for how long the cache has known every lag of the partition's covering indexes. */
-  default long watchIndex(int tableSlot, long partitionHash) {
-    return Long.MAX_VALUE;
+  /**
+   * Completes with whether the cache gets every lag of the partition's global indexes. Only a
+   * subscriber can.
+   */
+  default CompletableFuture<Boolean> watchIndex(int tableSlot, long partitionHash) {
+    return CompletableFuture.completedFuture(false);
+  }
+
+  /** Tests whether this event loop serves the shard. */
+  default boolean ownsShard(int shardId) {
+    return false;
+  }
+
+  /** Dispatches a query that need not follow the watches which were sent before it. */
+  default void dispatchUnordered(ShardRequest.Execute query, Consumer<ShardReply> replySink) {
+    dispatchRequest(query, replySink);
   }
 
   default ListingPolicy getListingPolicy() {

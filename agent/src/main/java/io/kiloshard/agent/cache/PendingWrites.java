@@ -21,7 +21,7 @@ final class PendingWrites {
    */
   private static final long WAIT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-  static final long MAX_AGE_NANOS = TimeUnit.DAYS.toNanos(1);
+  private static final long MAX_AGE_NANOS = TimeUnit.DAYS.toNanos(1);
   private static final int PARTITION_SLOT_COUNT = 4093;
   private static final CompletableFuture<BucketSet> NO_BUCKETS =
       CompletableFuture.completedFuture(BucketSet.EMPTY);
@@ -72,11 +72,8 @@ final class PendingWrites {
 
   private final long[] partitionEndNanos = new long[PARTITION_SLOT_COUNT];
 
-  private long gapEndNanos;
-
   PendingWrites(EventLoop loop) {
     this.loop = loop;
-    gapEndNanos = loop.ticker().nanoTime();
     for (long[] times : List.of(tableEndNanos, anyEndNanos, partitionEndNanos)) {
       Arrays.fill(times, loop.ticker().nanoTime() - MAX_AGE_NANOS);
     }
@@ -118,12 +115,7 @@ final class PendingWrites {
 
   /** Invalidates the pages in progress, because cross-shard writes may have gone unobserved. */
   void recordObservationGap() {
-    gapEndNanos = loop.ticker().nanoTime();
     recordCrossShardWrite(Invalidations.ALL_TABLES, null);
-  }
-
-  long getObservationNanos() {
-    return loop.ticker().nanoTime() - gapEndNanos;
   }
 
   /** Returns the time since a cross-shard write to the rows ended, or 0 while one is pending. */

@@ -12,7 +12,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -47,9 +46,9 @@ public final class ShardPublisher {
       int shardId,
       long epoch,
       LongSupplier schemaVersion,
-      Supplier<Set<TableName>> indexedTables,
+      Supplier<Map<TableName, IndexBacklog.IndexedTable>> indexedTables,
       BooleanSupplier grantsLeases) {
-    indexBacklog = new IndexBacklog(this, publisher.indexLags, indexedTables);
+    indexBacklog = new IndexBacklog(this, publisher, shardId, schemaVersion, indexedTables);
     this.publisher = publisher;
     fence = new ReplyFence(publisher.loop, this::markOverdueCommit);
     this.shardId = shardId;
@@ -117,6 +116,7 @@ public final class ShardPublisher {
   }
 
   Optional<ChangeBatch.Lease> grantLease() {
+    indexBacklog.checkSchemaVersion();
     return grantsLeases.getAsBoolean()
         ? Optional.of(
             new ChangeBatch.Lease(
@@ -125,7 +125,8 @@ public final class ShardPublisher {
                 schemaVersion.getAsLong(),
                 ownedBuckets,
                 List.copyOf(exports),
-                imports))
+                imports,
+                indexBacklog.hasShardLag()))
         : Optional.empty();
   }
 
@@ -260,6 +261,7 @@ public final class ShardPublisher {
     if (publishedSchemaVersion != schemaVersion.getAsLong()) {
       publishedSchemaVersion = schemaVersion.getAsLong();
       schemaDelivery = publisher.replaceLeases();
+      indexBacklog.checkSchemaVersion();
     }
     CompletableFuture<Void> delivery = Deliveries.combine(unassignedDelivery, schemaDelivery);
     unassignedDelivery = Deliveries.DELIVERED;

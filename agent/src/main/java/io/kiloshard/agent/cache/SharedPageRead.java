@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 
@@ -19,7 +20,9 @@ import java.util.function.IntPredicate;
  * shard's lease is valid at any time after the request has arrived. Confined to the event loop.
  */
 final class SharedPageRead implements PageSource {
-  final Object origin;
+  /** The connection of the proxy. */
+  final PageSource origin;
+
   final ReadPage request;
   final Consumer<ShardReply> replySink;
   private final ChangeSubscriber subscriber;
@@ -36,7 +39,7 @@ final class SharedPageRead implements PageSource {
 
   SharedPageRead(
       ChangeSubscriber subscriber,
-      Object origin,
+      PageSource origin,
       ReadPage request,
       long forwardedQueryId,
       Consumer<ShardReply> replySink) {
@@ -179,8 +182,23 @@ final class SharedPageRead implements PageSource {
             });
   }
 
+  /** A shard of this agent is queried without a message. */
   @Override
-  public long watchIndex(int tableSlot, long partitionHash) {
+  public void dispatchUnordered(ShardRequest.Execute query, Consumer<ShardReply> querySink) {
+    if (!isCancelled
+        && getLease(query.shardId()).hasCommit(query.commitCounter())
+        && origin.ownsShard(query.shardId())) {
+      origin.dispatchRequest(
+          PageQueries.createQuery(
+              request, new Assignment(query.shardId(), query.buckets()), query.call()),
+          querySink);
+    } else {
+      dispatchRequest(query, querySink);
+    }
+  }
+
+  @Override
+  public CompletableFuture<Boolean> watchIndex(int tableSlot, long partitionHash) {
     return subscriber.watchIndex(tableSlot, partitionHash);
   }
 

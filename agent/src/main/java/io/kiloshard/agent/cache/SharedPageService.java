@@ -6,7 +6,6 @@ import io.kiloshard.core.routing.LoopAddress;
 import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.core.rpc.RpcConnection;
 import io.kiloshard.core.rpc.RpcSecurity;
-import io.kiloshard.core.shard.PageCall;
 import io.kiloshard.core.shard.RowFormat;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardRequest;
@@ -102,7 +101,7 @@ public final class SharedPageService {
 
   /** {@code origin} identifies the proxy's connection. */
   public void readPage(
-      Object origin, ShardRequest.ReadPage request, Consumer<ShardReply> replySink) {
+      PageSource origin, ShardRequest.ReadPage request, Consumer<ShardReply> replySink) {
     var read = new SharedPageRead(subscriber, origin, request, ++lastQueryId, replySink);
     readsByQueryId.put(lastQueryId, read);
     startOrEnqueueRead(read);
@@ -210,14 +209,17 @@ public final class SharedPageService {
       sendReply(read, reply);
       return;
     }
-    RowFormat format = Listing.createFormat(Listing.Key.of(leased), leased.catalogVersion());
-    if (format != null && leased.rowCount() != PageCall.INDEX_CHECK) {
+    RowFormat format =
+        page.queriedShardIds().isEmpty()
+            ? Listing.createFormat(Listing.Key.of(leased), leased.catalogVersion())
+            : null;
+    if (format != null) {
       subscriber.recordRead(format);
     }
     sendReply(
         read,
         read.areLeasesValid(leased.group(), loop.ticker().nanoTime())
             ? page
-            : new ShardReply.Page(page.rows(), page.fetchedRowCount(), 0));
+            : new ShardReply.Page(page.rows(), page.fetchedRowCount(), 0, page.queriedShardIds()));
   }
 }

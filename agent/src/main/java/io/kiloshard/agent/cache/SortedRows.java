@@ -2,10 +2,12 @@ package io.kiloshard.agent.cache;
 
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.RowBatch;
+import io.kiloshard.pgwire.value.MergeHeap;
 import io.kiloshard.pgwire.value.RowBatchBuilder;
 import io.kiloshard.pgwire.value.RowComparator;
 import io.kiloshard.pgwire.value.RowCursor;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * The first rows of a sorted query over a group of shards. No row that is absent sorts before the
@@ -45,6 +47,25 @@ final class SortedRows {
 
   static SortedRows createEmpty() {
     return new SortedRows(new byte[0][], new short[0], 0, true);
+  }
+
+  /** Takes sorted rows whose last column is their bucket. */
+  static SortedRows ofBatch(RowComparator comparator, RowBatch batch, boolean isComplete) {
+    byte[][] rows = new byte[batch.rowCount()][];
+    short[] buckets = new short[rows.length];
+    var heap = new MergeHeap(comparator, 1);
+    heap.addBatch(0, batch);
+    for (int index = 0; index < rows.length; index++) {
+      rows[index] = heap.peekRow().copyRowWithoutLastInt();
+      buckets[index] = (short) heap.peekRow().getLastInt();
+      heap.removeRow();
+    }
+    return new SortedRows(rows, buckets, rows.length, isComplete);
+  }
+
+  BucketSet findBuckets() {
+    return BucketSet.of(
+        IntStream.range(offset, offset + rowCount).map(index -> buckets[index]).toArray());
   }
 
   int getRowCount() {
@@ -145,12 +166,12 @@ final class SortedRows {
   }
 
   /** Returns a copy with the first rows of the query over the remaining buckets. */
-  SortedRows withoutBuckets(BucketSet removed) {
+  SortedRows withoutBuckets(BucketSet removed, boolean keepsLastRow) {
     byte[][] keptRows = new byte[rowCount][];
     short[] keptBuckets = new short[rowCount];
     int keptCount = 0;
     for (int index = offset; index < offset + rowCount; index++) {
-      if (!removed.contains(buckets[index])) {
+      if (!removed.contains(buckets[index]) || keepsLastRow && index == offset + rowCount - 1) {
         keptRows[keptCount] = rows[index];
         keptBuckets[keptCount++] = buckets[index];
       }

@@ -60,6 +60,12 @@ final class Subscription {
 
   /** Completes once {@code change} is delivered. */
   CompletableFuture<Void> publishChange(ChangeBatch.Change change) {
+    queueChange(change);
+    return requestBatch();
+  }
+
+  /** Adds {@code change} to the next batch. */
+  void queueChange(ChangeBatch.Change change) {
     if (!isClosed) {
       WrittenRow row = change instanceof ChangeBatch.PartitionChange write ? write.row() : null;
       queue.add(change);
@@ -68,7 +74,6 @@ final class Subscription {
         close();
       }
     }
-    return requestBatch();
   }
 
   /** Completes once the subscriber uses no lease that was granted before this call. */

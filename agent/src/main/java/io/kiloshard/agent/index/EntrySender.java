@@ -24,7 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Stores entries of covering indexes on the shards that own them. Entries from all shards of this
+ * Stores entries of global indexes on the shards that own them. Entries from all shards of this
  * agent share statements. Confined to the event loop.
  */
 final class EntrySender {

@@ -118,6 +118,11 @@ final class ProxyConnection implements RpcHandler, PageSource {
     }
   }
 
+  @Override
+  public boolean ownsShard(int shardId) {
+    return findExecutor(shardId) != null && loop.equals(agent.getEventLoop(shardId));
+  }
+
   private boolean ownsShards(ShardGroup group) {
     for (var assignment : group.getAssignments()) {
       if (!loop.equals(agent.getEventLoop(assignment.shardId()))) {

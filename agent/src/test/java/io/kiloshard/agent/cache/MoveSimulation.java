@@ -28,6 +28,9 @@ final class MoveSimulation {
   private BucketSet sealedBuckets = BucketSet.EMPTY;
   private int attemptCount;
 
+  /** Further buckets of the first shard, which never move. */
+  private BucketSet fixedBuckets = BucketSet.EMPTY;
+
   MoveSimulation(PageSimulation simulation, int shardCount) {
     this.simulation = simulation;
     owners =
@@ -45,6 +48,15 @@ final class MoveSimulation {
     return owners[bucket];
   }
 
+  void addFixedBuckets(BucketSet buckets) {
+    fixedBuckets = buckets;
+    publishOwnership(0);
+  }
+
+  BucketSet findOwnedBuckets(int shardId) {
+    return findBuckets(owners, shardId);
+  }
+
   boolean admitsRequest(int shardId, BucketSet buckets, boolean isWrite) {
     return findBuckets(owners, shardId).containsAll(buckets)
         && !buckets.intersects(isWrite ? heldBuckets : sealedBuckets);
@@ -53,7 +65,7 @@ final class MoveSimulation {
   /** Returns the group of a proxy, which learns of each move some time after it. */
   ShardGroup createRoutedGroup(BucketSet buckets) {
     return new ShardGroup(
-        IntStream.of(routedOwners)
+        IntStream.concat(IntStream.of(0), IntStream.of(routedOwners))
             .distinct()
             .sorted()
             .mapToObj(
@@ -162,10 +174,11 @@ final class MoveSimulation {
     return simulation.shardPublishers.get(attempt.sourceShardId());
   }
 
-  private static BucketSet findBuckets(int[] bucketOwners, int shardId) {
+  private BucketSet findBuckets(int[] bucketOwners, int shardId) {
     return BucketSet.of(
-        IntStream.range(0, bucketOwners.length)
-            .filter(bucket -> bucketOwners[bucket] == shardId)
-            .toArray());
+            IntStream.range(0, bucketOwners.length)
+                .filter(bucket -> bucketOwners[bucket] == shardId)
+                .toArray())
+        .union(shardId == 0 ? fixedBuckets : BucketSet.EMPTY);
   }
 }

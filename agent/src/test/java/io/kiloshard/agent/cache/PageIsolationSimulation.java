@@ -78,7 +78,8 @@ final class PageIsolationSimulation {
     var prepared = new ArrayList<CompletableFuture<Void>>();
     for (int shardId : keysByShard.keySet()) {
       prepared.add(
-          awaitEvent()
+          simulation
+              .awaitEvent()
               .thenCompose(
                   _ -> {
                     fences.add(new Fence(shardId, new ArrayList<>()));
@@ -90,18 +91,18 @@ final class PageIsolationSimulation {
     }
     CompletableFuture<Void> decision =
         CompletableFuture.allOf(prepared.toArray(CompletableFuture<?>[]::new))
-            .thenCompose(_ -> awaitEvent());
+            .thenCompose(_ -> simulation.awaitEvent());
     keysByShard.forEach(
         (shardId, keys) ->
             decision
-                .thenCompose(_ -> awaitEvent())
+                .thenCompose(_ -> simulation.awaitEvent())
                 .thenCompose(
                     _ -> {
                       // Whoever takes a lock that this part releases must see all parts.
                       isDecided = true;
                       PAIRED_KEYS.forEach(key -> seenValues.put(key, value));
-                      keys.forEach(key -> simulation.committedRows.put(key, value));
-                      return awaitEvent();
+                      keys.forEach(key -> simulation.commitRow(key, value));
+                      return simulation.awaitEvent();
                     })
                 .thenRun(() -> endPart(transaction.id(), shardId, keys)));
   }
@@ -130,11 +131,12 @@ final class PageIsolationSimulation {
         value,
         null,
         reply ->
-            awaitEvent()
+            simulation
+                .awaitEvent()
                 .thenCompose(
                     _ -> {
-                      simulation.committedRows.put(SINGLE_KEY, value);
-                      return awaitEvent();
+                      simulation.commitRow(SINGLE_KEY, value);
+                      return simulation.awaitEvent();
                     })
                 .thenCompose(
                     _ -> {
@@ -144,7 +146,7 @@ final class PageIsolationSimulation {
                         simulation.advanceTime(300);
                         readPage();
                       }
-                      return awaitEvent();
+                      return simulation.awaitEvent();
                     })
                 .thenRun(
                     () -> {
@@ -205,6 +207,7 @@ final class PageIsolationSimulation {
         reply -> {
           long elapsedNanos = simulation.channel.eventLoop().ticker().nanoTime() - startNanos;
           if (reply instanceof ShardReply.Page page && page.crossShardAgeNanos() > elapsedNanos) {
+            simulation.indexedPageCount += page.queriedShardIds().isEmpty() ? 0 : 1;
             checkPage(PageSimulation.decodePage(page), minValues);
           }
         });
@@ -239,12 +242,6 @@ final class PageIsolationSimulation {
         waiters.forEach(Runnable::run);
       }
     }
-  }
-
-  private CompletableFuture<Void> awaitEvent() {
-    var event = new CompletableFuture<Void>();
-    simulation.events.add(() -> event.complete(null));
-    return event;
   }
 
   private boolean admitsWrite(long key) {

@@ -2,6 +2,7 @@ package io.kiloshard.agent.cache;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kiloshard.core.shard.PageQuery;
 import java.util.Random;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -10,8 +11,8 @@ class PageIsolationTest {
   @Property(tries = 200, seed = "1")
   void localPagesAreAtomicAndMonotonic(@ForAll long seed) {
     var random = new Random(seed);
-    runSimulation(
-        new PageSimulation(random, 2 + random.nextInt(3), chooseCacheBytes(random), 0), () -> {});
+    var simulation = new PageSimulation(random, 2 + random.nextInt(3), chooseCacheBytes(random), 0);
+    runSimulation(new PageIsolationSimulation(simulation), simulation, () -> {});
   }
 
   @Property(tries = 600, seed = "1")
@@ -21,17 +22,19 @@ class PageIsolationTest {
     var simulation =
         new SharedPageSimulation(
             random, 1 + random.nextInt(2), shardCount, shardCount, chooseCacheBytes(random), 0);
-    runSimulation(
-        simulation,
-        () -> {
-          switch (random.nextInt(600)) {
-            case 0 -> simulation.partitionConnection();
-            case 1, 2, 3, 4, 5, 6 -> simulation.closePartitionedConnections();
-            case 7, 8, 9, 10 -> simulation.delayConnection();
-            case 11, 12, 13, 14, 15, 16 -> simulation.resumeConnections();
-            default -> simulation.runEvent();
-          }
-        });
+    runSimulation(new PageIsolationSimulation(simulation), simulation, simulation::runRandomFault);
+  }
+
+  @Property(tries = 400, seed = "1")
+  void indexedPagesAreAtomicAndMonotonicThroughNetworkFaults(@ForAll long seed) {
+    var random = new Random(seed);
+    int shardCount = 2 + random.nextInt(5);
+    var simulation =
+        new SharedPageSimulation(
+            random, 1 + random.nextInt(2), shardCount, shardCount, chooseCacheBytes(random), 0);
+    var isolation = new PageIsolationSimulation(simulation);
+    simulation.createIndex(PageQuery.Coverage.ROWS);
+    runSimulation(isolation, simulation, simulation::runRandomFault);
   }
 
   /** The smaller cache holds one listing, so that a read of another evicts it. */
@@ -39,8 +42,8 @@ class PageIsolationTest {
     return random.nextBoolean() ? 1_500 : 1 << 20;
   }
 
-  private static void runSimulation(PageSimulation simulation, Runnable faultInjector) {
-    var isolation = new PageIsolationSimulation(simulation);
+  private static void runSimulation(
+      PageIsolationSimulation isolation, PageSimulation simulation, Runnable faultInjector) {
     for (int step = 0; step < 3_000 || isolation.acceptedPageCount == 0 && step < 30_000; step++) {
       isolation.runRandomStep();
       faultInjector.run();

@@ -56,7 +56,8 @@ class PageSimulation implements PageSource {
           new PageQuery.Prefix(
               ShardStatement.of(Access.READ, "prefix"),
               TABLE,
-              new PageQuery.Projection(List.of("value", "key"), List.of("key"), 0, true)));
+              new PageQuery.Projection(List.of("value", "key"), List.of("key"), 0, true)),
+          null);
   static final int PARTITION_COUNT = 3;
   static final long NO_CURSOR = -1;
 
@@ -86,7 +87,11 @@ class PageSimulation implements PageSource {
   int maxQueryLimit;
   long schemaVersion = 1;
   boolean servesReads = true;
-  boolean hasCoveringIndex;
+  boolean isFeedPaused;
+  private IndexSimulation index;
+
+  /** The pages whose entries came from the index. */
+  int indexedPageCount;
 
   /** Runs a query once it has passed the fences of its shard. */
   BiConsumer<ShardRequest.Execute, Runnable> queryFence = (_, query) -> query.run();
@@ -130,7 +135,10 @@ class PageSimulation implements PageSource {
             shardId,
             0,
             () -> 1,
-            () -> hasCoveringIndex ? Set.of(TABLE) : Set.of(),
+            () ->
+                index != null
+                    ? Map.of(TABLE, new IndexBacklog.IndexedTable(true, Set.of()))
+                    : Map.of(),
             () -> true);
     publisher.addShard(shard);
     shardPublishers.add(shard);
@@ -141,6 +149,39 @@ class PageSimulation implements PageSource {
             () -> schemaVersion,
             () -> CompletableFuture.completedFuture(List.of(TABLE))));
     moves.publishOwnership(shardId);
+    if (index != null) {
+      index.startFeed(shardId);
+    }
+  }
+
+  /** Creates a global index, whose entries stay on the first shard. */
+  void createIndex(PageQuery.Coverage coverage) {
+    index = new IndexSimulation(this, coverage);
+    moves.addFixedBuckets(
+        BucketSet.of(
+            IntStream.range(0, PARTITION_COUNT)
+                .map(partition -> PartitionHashes.getEntryBucket(hashPartition(partition)))
+                .toArray()));
+    IntStream.range(0, shardPublishers.size()).forEach(index::startFeed);
+  }
+
+  /** A null {@code value} deletes the row. */
+  void commitRow(long key, Long value) {
+    committedRows.compute(key, (_, _) -> value);
+    if (index != null) {
+      index.recordCommit(key);
+    }
+  }
+
+  CompletableFuture<Void> awaitEvent() {
+    var event = new CompletableFuture<Void>();
+    events.add(() -> event.complete(null));
+    return event;
+  }
+
+  static long hashPartition(long partition) {
+    return PartitionHashes.hashValue(COLUMN, TypeOids.INT8, true, encodeLong(partition))
+        .orElseThrow();
   }
 
   void readPage(ShardRequest.ReadPage request, Consumer<ShardReply> replySink) {
@@ -288,7 +329,7 @@ class PageSimulation implements PageSource {
   private void scheduleCommit(BucketSet buckets, Long key, Long value, Runnable observeCommit) {
     events.add(
         () -> {
-          committedRows.compute(key, (_, _) -> value);
+          commitRow(key, value);
           events.add(
               () -> {
                 runningWrites.remove(buckets);
@@ -308,8 +349,7 @@ class PageSimulation implements PageSource {
   }
 
   ShardRequest.ReadPage createPageRequest(int partition, long cursor, int rowCount) {
-    long hash =
-        PartitionHashes.hashValue(COLUMN, TypeOids.INT8, true, encodeLong(partition)).orElseThrow();
+    long hash = hashPartition(partition);
     var lookup =
         new PageCall.Lookup(
             createParameters(partition, NO_CURSOR),
@@ -319,7 +359,17 @@ class PageSimulation implements PageSource {
             false);
     return new ShardRequest.ReadPage(
         moves.createRoutedGroup(listedBuckets),
-        new PageCall(QUERY, createParameters(partition, cursor), lookup),
+        index == null
+            ? new PageCall(QUERY, createParameters(partition, cursor), lookup, null)
+            : new PageCall(
+                new PageQuery(
+                    QUERY.statement(),
+                    QUERY.sortKeys(),
+                    QUERY.prefix(),
+                    new PageQuery.Index(ShardStatement.of(Access.READ, "entries"), index.coverage)),
+                createParameters(partition, cursor),
+                random.nextBoolean() ? lookup : null,
+                new PageCall.IndexLookup(hash, 0)),
         rowCount,
         SETTINGS,
         1,
@@ -340,6 +390,7 @@ class PageSimulation implements PageSource {
     var unstableKeys = new HashSet<>(keysInFlight);
     int firstWriteIndex = writtenKeys.size();
     pendingReadCount++;
+    long startNanos = channel.eventLoop().ticker().nanoTime();
     readPage(
         request,
         reply -> {
@@ -350,6 +401,14 @@ class PageSimulation implements PageSource {
             return;
           }
 
+          if (!wholePage.queriedShardIds().isEmpty()) {
+            // A proxy rejects a page during which lags may have gone unobserved.
+            if (wholePage.crossShardAgeNanos()
+                <= channel.eventLoop().ticker().nanoTime() - startNanos) {
+              return;
+            }
+            indexedPageCount++;
+          }
           unstableKeys.addAll(writtenKeys.subList(firstWriteIndex, writtenKeys.size()));
           List<List<Long>> page = decodePage(wholePage);
           var expected = new TreeMap<>(committedRows);
@@ -397,8 +456,14 @@ class PageSimulation implements PageSource {
     long cursor = DataRows.getLong(call.parameters().values()[1], 0);
     int limit = Integer.parseInt(call.statement().sql().replaceAll("\\D", ""));
     maxQueryLimit = Math.max(maxQueryLimit, limit);
+    boolean readsEntries = call.statement().sql().startsWith("entries");
     Supplier<List<List<Long>>> query =
-        () -> selectRows(committedRows, buckets, partition, cursor).limit(limit).toList();
+        () ->
+            (readsEntries
+                    ? selectRows(index.readEntries(), BucketSet.ALL, partition, cursor)
+                    : selectRows(committedRows, buckets, partition, cursor))
+                .limit(limit)
+                .toList();
     List<List<Long>> rowsAtAdmission = query.get();
     events.add(
         () -> {
@@ -409,7 +474,9 @@ class PageSimulation implements PageSource {
                   : rowsAtAdmission;
           events.add(
               () ->
-                  replySink.accept(createReply(rows, call.statement().sql().startsWith("prefix"))));
+                  replySink.accept(
+                      createReply(
+                          rows, readsEntries || call.statement().sql().startsWith("prefix"))));
         });
   }
 

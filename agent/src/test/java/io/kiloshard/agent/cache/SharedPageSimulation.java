@@ -52,6 +52,17 @@ final class SharedPageSimulation extends PageSimulation implements ChangeSubscri
             .toList();
   }
 
+  /** Injects or ends a network fault in about one step of 35, and runs an event in the others. */
+  void runRandomFault() {
+    switch (random.nextInt(600)) {
+      case 0 -> partitionConnection();
+      case 1, 2, 3, 4, 5, 6 -> closePartitionedConnections();
+      case 7, 8, 9, 10 -> delayConnection();
+      case 11, 12, 13, 14, 15, 16 -> resumeConnections();
+      default -> runEvent();
+    }
+  }
+
   /** Drops all further messages of a random connection, which neither end notices. */
   void partitionConnection() {
     if (!connections.isEmpty()) {

@@ -146,7 +146,9 @@ public final class Loader {
       boolean hasLongTail = dataset.getVariant().hasLongTail();
       statement.execute(
           "CREATE INDEX ON orders (merchant_id, created_at, order_id)"
-              + (sharded && hasLongTail ? " WITH (global = true)" : ""));
+              + (sharded && hasLongTail
+                  ? " INCLUDE (buyer_id, status, amount_cents, note) WITH (global = true)"
+                  : ""));
       if (hasLongTail) {
         statement.execute("ALTER TABLE orders ADD UNIQUE (order_number)");
       }

@@ -14,6 +14,10 @@ import java.util.random.RandomGenerator;
  * order ID). The direction is 1 or -1.
  */
 final class PagingWorkload implements Workload {
+  /** For pages from the cache, from a global index, and from a covering one. */
+  static final List<String> INDEX_OPTIONS =
+      List.of("", " WITH (global = true)", " INCLUDE (token, buyer) WITH (global = true)");
+
   /** Consecutive tokens share a merchant, which keeps scans short and concurrent with writes. */
   private static final int ORDERS_PER_MERCHANT = 200;
 
@@ -25,10 +29,11 @@ final class PagingWorkload implements Workload {
   private static final String SELECT_ORDERS = "SELECT " + COLUMNS + " FROM verify_orders WHERE ";
 
   private final AtomicLong lastToken = new AtomicLong();
-  private final boolean usesGlobalIndex;
+  private final String indexOptions;
 
-  PagingWorkload(boolean usesGlobalIndex) {
-    this.usesGlobalIndex = usesGlobalIndex;
+  /** {@code indexOptions} is one of {@link #INDEX_OPTIONS}. */
+  PagingWorkload(String indexOptions) {
+    this.indexOptions = indexOptions;
   }
 
   @Override
@@ -40,8 +45,7 @@ final class PagingWorkload implements Workload {
           token bigint NOT NULL, merchant bigint NOT NULL, sort_key bigint NOT NULL,
           buyer bigint NOT NULL) WITH (shard_key = 'buyer')
         """,
-        "CREATE INDEX ON verify_orders (merchant, sort_key, order_id)"
-            + (usesGlobalIndex ? " WITH (global = true)" : ""));
+        "CREATE INDEX ON verify_orders (merchant, sort_key, order_id)" + indexOptions);
   }
 
   @Override

@@ -34,7 +34,10 @@ public final class VerificationRound {
     this.endpoints = endpoints;
     this.random = random;
     workloads =
-        createWorkloads(random.nextBoolean()).stream()
+        createWorkloads(
+                PagingWorkload.INDEX_OPTIONS.get(
+                    random.nextInt(PagingWorkload.INDEX_OPTIONS.size())))
+            .stream()
             .filter(workload -> changesSchema || !(workload instanceof SchemaWorkload))
             .toList();
   }
@@ -44,14 +47,14 @@ public final class VerificationRound {
     return (int) (keyCount * Math.pow(random.nextDouble(), 3));
   }
 
-  static List<Workload> createWorkloads(boolean usesGlobalIndex) {
+  static List<Workload> createWorkloads(String pagingIndexOptions) {
     var workloads =
         new ArrayList<>(
             List.of(
                 new IdWorkload(),
                 new TransferWorkload(),
                 new SchemaWorkload(),
-                new PagingWorkload(usesGlobalIndex),
+                new PagingWorkload(pagingIndexOptions),
                 new StaticQueryWorkload(),
                 new LockWorkload(),
                 new UniqueWorkload(),

@@ -72,7 +72,7 @@ final class VersionWorkload implements Workload {
             """,
             "CREATE INDEX ON {table} (position)",
             "CREATE INDEX ON {table} (listing, position)"
-                + (tableIndex == 1 ? " WITH (global = true)" : ""),
+                + (tableIndex == 1 ? " INCLUDE (group_key, version) WITH (global = true)" : ""),
             """
             CREATE TABLE {table}_partners (item bigint PRIMARY KEY, group_key bigint,
               version bigint DEFAULT 0) WITH (shard_key = 'item')

@@ -28,7 +28,7 @@ final class ScriptedHistory {
               null));
     }
     var violations = new ArrayList<Violation>();
-    VerificationRound.createWorkloads(false)
+    VerificationRound.createWorkloads("")
         .forEach(workload -> workload.checkHistory(history, violations::add));
     return violations;
   }

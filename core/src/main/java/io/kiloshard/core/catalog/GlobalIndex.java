@@ -4,15 +4,15 @@ import java.util.List;
 import java.util.Objects;
 
 /**
- * A table of entries that is sharded by its first column. In a lookup index, proxies write entries
- * that tell which buckets have the rows with a given value: every visible row has an entry, but an
- * entry may have no row. For a covering index see {@link CoveringIndex}.
+ * A table with an entry for each row of another table, sharded by its first column. See {@link
+ * GlobalIndexSql}.
  *
  * @param name the local index with the same leading columns, which every shard also has
- * @param columns the indexed columns, then those of the primary key
+ * @param columns the indexed columns, then those that identify a row and its bucket
  * @param isReady false until the rows from before the index have entries
- * @param epoch stored in each entry. Once it rises, no write that knew an older epoch can commit
- * @param includedColumns empty in a lookup index, and absent from a catalog of format version 1
+ * @param epoch counts the changes of {@code isReady}
+ * @param splitValues the values of the first column, as text, that have too many rows for one
+ *     shard. They have no entries, and so stay split over the local indexes
  */
 public record GlobalIndex(
     String name,
@@ -20,22 +20,30 @@ public record GlobalIndex(
     List<String> columns,
     boolean isReady,
     long epoch,
-    List<String> includedColumns) {
+    List<String> includedColumns,
+    List<String> splitValues) {
   public static final String ENTRY_TABLE_PREFIX = "kiloshard_index_";
 
+  /** A catalog of format version 1 lacks the last two lists. */
   public GlobalIndex {
     includedColumns = Objects.requireNonNullElse(includedColumns, List.of());
+    splitValues = Objects.requireNonNullElse(splitValues, List.of());
   }
 
-  public boolean hasIncludedColumns() {
-    return !includedColumns.isEmpty();
+  /** An index from a catalog of format version 1 has none. It is unused until it is rebuilt. */
+  public boolean hasOutbox() {
+    return entries.schema().equals(GlobalUniqueKey.CLAIM_SCHEMA);
   }
 
   public GlobalIndex withNextEpoch(boolean isNowReady) {
-    return new GlobalIndex(name, entries, columns, isNowReady, epoch + 1, includedColumns);
+    return new GlobalIndex(
+        name, entries, columns, isNowReady, epoch + 1, includedColumns, splitValues);
   }
 
-  /** Returns the outbox table of a covering index. */
+  public GlobalIndex withSplitValues(List<String> values) {
+    return new GlobalIndex(name, entries, columns, isReady, epoch, includedColumns, values);
+  }
+
   public TableName deriveOutboxName() {
     return new TableName(entries.schema(), entries.name() + "_outbox");
   }

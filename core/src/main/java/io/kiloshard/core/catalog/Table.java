@@ -76,11 +76,6 @@ public record Table(
     return !hasDeferrableConstraints && !hasTrait(Trait.TRIGGERS);
   }
 
-  /** Returns the global indexes whose entries a proxy writes. */
-  public List<GlobalIndex> listLookupIndexes() {
-    return globalIndexes.stream().filter(index -> !index.hasIncludedColumns()).toList();
-  }
-
   public Table withGlobalIndexes(List<GlobalIndex> newIndexes) {
     return new Table(
         name,

@@ -42,8 +42,11 @@ public record ChangeBatch(
   /** Any row in the buckets may have changed. */
   public record BucketChange(BucketSet buckets) implements Change {}
 
-  /** A covering index has begun or ceased to lack a committed change of the partition. */
-  public record IndexLag(long partitionHash, boolean isLagging) implements Change {}
+  /** The global indexes have begun or ceased to lack a commit of the shard to the partition. */
+  public record IndexLag(int shardId, long partitionHash, boolean isLagging) implements Change {}
+
+  /** Follows the lags that had begun before the watch of an index arrived. */
+  public record WatchConfirmation(long watchHash) implements Change {}
 
   /** The target of a move has activated its buckets. No row has changed. */
   public record Activation(MoveAttempt move) implements Change {}
@@ -56,6 +59,7 @@ public record ChangeBatch(
    * @param epoch the shard's agent epoch. Rows that were read in another one are invalid
    * @param buckets those that the shard owns
    * @param imports the moves whose buckets the shard has not activated yet
+   * @param hasIndexLag whether the global indexes may lack a commit of the shard to any partition
    */
   public record Lease(
       int shardId,
@@ -63,7 +67,8 @@ public record ChangeBatch(
       long schemaVersion,
       BucketSet buckets,
       List<MoveAttempt> exports,
-      List<MoveAttempt> imports) {
+      List<MoveAttempt> imports,
+      boolean hasIndexLag) {
     public static final long DURATION_NANOS = TimeUnit.SECONDS.toNanos(1);
   }
 }

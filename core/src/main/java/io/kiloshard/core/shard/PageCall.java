@@ -6,13 +6,15 @@ import org.jspecify.annotations.Nullable;
  * A {@link PageQuery} with its arguments.
  *
  * @param lookup null if this execution cannot be answered from the agent's cache
+ * @param indexLookup null if this execution cannot use a global index
  */
-public record PageCall(PageQuery query, Parameters parameters, @Nullable Lookup lookup) {
-  /**
-   * The row count that asks only whether the covering indexes of the partition are current. The
-   * reply's age is then the time since they last lacked or received a change of it.
-   */
-  public static final int INDEX_CHECK = 0;
+public record PageCall(
+    PageQuery query,
+    Parameters parameters,
+    @Nullable Lookup lookup,
+    @Nullable IndexLookup indexLookup) {
+  /** The partition whose entries are read, and the number of rows that precede the page. */
+  public record IndexLookup(long partitionHash, long offset) {}
 
   /**
    * Where the page lies in the rows of the query's prefix.
@@ -28,4 +30,12 @@ public record PageCall(PageQuery query, Parameters parameters, @Nullable Lookup 
       byte @Nullable [] partitionValue,
       byte[][] cursor,
       boolean includesCursor) {}
+
+  /** Returns null unless the call reads one known partition. */
+  public @Nullable Long findPartitionHash() {
+    if (indexLookup != null) {
+      return indexLookup.partitionHash();
+    }
+    return lookup == null ? null : lookup.partitionHash();
+  }
 }

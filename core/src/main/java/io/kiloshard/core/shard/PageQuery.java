@@ -9,8 +9,31 @@ import org.jspecify.annotations.Nullable;
  * ORDER BY, and the agent appends LIMIT.
  *
  * @param prefix null if the query cannot be answered from the agent's cache
+ * @param index null unless a global index has the partition of {@code prefix} in the query's order
  */
-public record PageQuery(ShardStatement statement, List<SortKey> sortKeys, @Nullable Prefix prefix) {
+public record PageQuery(
+    ShardStatement statement,
+    List<SortKey> sortKeys,
+    @Nullable Prefix prefix,
+    @Nullable Index index) {
+  /**
+   * The query on the entries of a global index.
+   *
+   * @param statement has the query's parameters. It returns the query's columns and then the row's
+   *     bucket, of type int4
+   */
+  public record Index(ShardStatement statement, Coverage coverage) {}
+
+  /** How much of a query the entries can answer. */
+  public enum Coverage {
+    /** They are its rows. */
+    ROWS,
+    /** They have the sort keys of its rows, but lack other columns. */
+    KEYS,
+    /** They lack a column of a condition, so some belong to no row of the result. */
+    CANDIDATES
+  }
+
   /**
    * The query without its keyset condition, so that all pages of one listing share its first rows.
    * Its result depends only on its parameters and on the rows of one partition of {@code table}. A

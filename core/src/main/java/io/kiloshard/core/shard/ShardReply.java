@@ -92,8 +92,11 @@ public sealed interface ShardReply {
    * @param crossShardAgeNanos the time since the agent saw the end of a transaction that wrote
    *     these rows' table on several shards. A page that began earlier may have only some of its
    *     parts
+   * @param queriedShardIds the shards that a page from a global index has read, or else empty
    */
-  record Page(RowBatch rows, int fetchedRowCount, long crossShardAgeNanos) implements ShardReply {}
+  record Page(
+      RowBatch rows, int fetchedRowCount, long crossShardAgeNanos, List<Integer> queriedShardIds)
+      implements ShardReply {}
 
   /**
    * The agent has no page, so each shard must be asked by itself.

@@ -1,9 +1,13 @@
 package io.kiloshard.pgwire.value;
 
-import io.kiloshard.core.catalog.TypeOids;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.kiloshard.core.catalog.GlobalIndexSql;
+import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.shard.WriteScope.PartitionColumn;
-import java.util.Arrays;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Names the rows that have one value in a partition column. Readers and writers get the same hash
@@ -17,18 +21,30 @@ public final class PartitionHashes {
   /** Returns nothing if the value cannot be decoded exactly. */
   public static OptionalLong hashValue(
       PartitionColumn column, int valueTypeOid, boolean binary, byte[] value) {
-    if (ValueDecoder.isInteger(column.typeOid())) {
-      OptionalLong number = ValueDecoder.decodeLong(valueTypeOid, binary, value);
-      return number.isEmpty() ? number : combineHashes(column, number.getAsLong());
-    }
-    byte[] bytes =
-        column.typeOid() == TypeOids.UUID
-            ? ValueDecoder.decodeUuid(valueTypeOid, binary, value)
-            : ValueDecoder.isText(valueTypeOid) ? value : null;
-    return bytes == null ? OptionalLong.empty() : combineHashes(column, Arrays.hashCode(bytes));
+    OptionalLong hash = ShardKeys.hashKey(column.typeOid(), valueTypeOid, binary, value);
+    return hash.isEmpty()
+        ? hash
+        : OptionalLong.of(column.seed() * ODD_MULTIPLIER * Buckets.COUNT + hash.getAsLong());
   }
 
-  private static OptionalLong combineHashes(PartitionColumn column, long valueHash) {
-    return OptionalLong.of(column.seed() * ODD_MULTIPLIER + valueHash);
+  /** Returns the hash of a value as PostgreSQL prints it. */
+  public static long hashText(PartitionColumn column, String value) {
+    return hashValue(column, column.typeOid(), false, value.getBytes(UTF_8)).orElseThrow();
+  }
+
+  /** Returns the hashes of the partitions that have no entries in the index. */
+  public static Set<Long> hashSplitValues(GlobalIndexSql sql) {
+    PartitionColumn column = PartitionColumn.of(sql.table(), sql.getPartitionColumn());
+    return sql.index().splitValues().stream()
+        .map(value -> hashText(column, value))
+        .collect(Collectors.toSet());
+  }
+
+  /**
+   * Returns the bucket that the value has as a shard key, which holds its entries in a global
+   * index.
+   */
+  public static int getEntryBucket(long partitionHash) {
+    return Buckets.extractFromId(partitionHash);
   }
 }

@@ -24,24 +24,6 @@ public final class RowComparator {
     return ValueOrder.findByType(typeOid) != null;
   }
 
-  /** Counts the sorted {@code rows} that precede the only row of {@code bound}. */
-  public int countRowsBefore(RowBatch rows, RowBatch bound, boolean countsEqualRows) {
-    if (rows.rowCount() == 0) {
-      return 0;
-    }
-    var boundCursor = new RowCursor(this, 0, bound);
-    var cursor = new RowCursor(this, 0, rows);
-    int count = 0;
-    do {
-      int order = cursor.compareKeys(boundCursor);
-      if (order > 0 || order == 0 && !countsEqualRows) {
-        break;
-      }
-      count++;
-    } while (cursor.advanceRow());
-    return count;
-  }
-
   /** Returns a cursor at the first of {@code rows}, which must exist. */
   public RowCursor createCursor(RowBatch rows) {
     return new RowCursor(this, 0, rows);

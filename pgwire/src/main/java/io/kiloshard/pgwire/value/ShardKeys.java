@@ -28,8 +28,7 @@ public final class ShardKeys {
     return hashKey(keyTypeOid, valueTypeOid, binary, value).orElse(UNKNOWN);
   }
 
-  private static OptionalLong hashKey(
-      int keyTypeOid, int valueTypeOid, boolean binary, byte[] value) {
+  static OptionalLong hashKey(int keyTypeOid, int valueTypeOid, boolean binary, byte[] value) {
     if (ValueDecoder.isInteger(keyTypeOid)) {
       OptionalLong key = ValueDecoder.decodeLong(valueTypeOid, binary, value);
       return key.isPresent() ? OptionalLong.of(Buckets.hashIntegerExtended(key.getAsLong())) : key;

@@ -16,7 +16,6 @@ import io.kiloshard.core.shard.ShardStatement.Access;
 import io.kiloshard.core.shard.WriteScope;
 import io.kiloshard.proxy.engine.PreparedQuery;
 import io.kiloshard.proxy.engine.QueryContext;
-import io.kiloshard.proxy.engine.SubstatementContext;
 import io.kiloshard.proxy.routing.ShardGateway;
 import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.sql.ddl.DdlParser;
@@ -75,7 +74,9 @@ public final class DdlEngine {
       case DdlStatement.Reindex(String sql, List<String> indexName) ->
           runMaintenance(context, new DdlStatement.Maintenance(sql, "REINDEX"))
               .thenCompose(
-                  result -> new GlobalIndexBuilder(this, context).rebuildIndex(indexName, result))
+                  result ->
+                      new GlobalIndexBuilder(this, context.getGateway(), context.getSettings())
+                          .rebuildIndex(indexName, context.getSearchPath(), result))
               .thenCompose(result -> rebuildClaims(context, indexName.getLast(), result));
       case DdlStatement.ConcurrentIndex index -> {
         requireAutocommit(context, "CREATE INDEX CONCURRENTLY");
@@ -111,14 +112,7 @@ public final class DdlEngine {
     return context
         .getGateway()
         .describeStatement(ShardStatement.of(Access.READ, "SELECT"))
-        .thenCompose(
-            _ ->
-                index.localIndex() instanceof DdlStatement.ConcurrentIndex
-                    ? new GlobalIndexBuilder(this, context).createIndex(index)
-                    : SubstatementContext.runAtomically(
-                        context,
-                        transaction ->
-                            new GlobalIndexBuilder(this, transaction).createIndex(index)));
+        .thenCompose(_ -> GlobalIndexBuilder.createIndex(this, context, index));
   }
 
   CompletableFuture<Result> changeSchema(

@@ -1,10 +1,11 @@
 package io.kiloshard.proxy.ddl;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.kiloshard.core.catalog.Catalog;
-import io.kiloshard.core.catalog.CoveringIndex;
 import io.kiloshard.core.catalog.GlobalIndex;
+import io.kiloshard.core.catalog.GlobalIndexSql;
 import io.kiloshard.core.catalog.Index;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TableName;
@@ -12,39 +13,80 @@ import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.SessionSettings;
+import io.kiloshard.core.shard.ShardCall;
+import io.kiloshard.core.shard.ShardStatement.Access;
 import io.kiloshard.core.shard.WriteScope;
 import io.kiloshard.proxy.engine.QueryContext;
 import io.kiloshard.proxy.engine.SubstatementContext;
-import io.kiloshard.proxy.engine.index.EntryStore;
 import io.kiloshard.proxy.routing.ShardGateway;
 import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.sql.ddl.DdlStatement;
 import io.kiloshard.sql.ddl.ObjectKind;
 import io.kiloshard.sql.ddl.Placement;
-import io.kiloshard.sql.plan.EntryTable;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * Builds and cleans global indexes. Inside a transaction the table stays locked throughout. Outside
- * one, each step commits by itself, and writes wait only while the catalog changes.
+ * Builds global indexes. Inside a transaction the table stays locked throughout. Outside one, each
+ * step commits by itself, and writes wait only while the catalog changes.
  */
-record GlobalIndexBuilder(DdlEngine engine, QueryContext context) {
+record GlobalIndexBuilder(DdlEngine engine, ShardGateway gateway, SessionSettings settings) {
   private static final Result DONE = Result.ofCommand("");
 
-  /**
-   * Creates the local index, makes writers maintain the entries, and then adds the missing ones.
-   */
-  CompletableFuture<Result> createIndex(DdlStatement.GlobalIndex statement) {
-    Catalog before = getGateway().getCatalog();
+  /** A domain could reject the NULL of a tombstone. */
+  private static final String INCLUDED_COLUMNS_QUERY =
+      """
+      SELECT attname, typtype = 'e' OR atttypid < 16384
+        FROM pg_catalog.pg_index, pg_catalog.unnest(indkey::int2[]) WITH ORDINALITY k(number, position), pg_catalog.pg_attribute
+        JOIN pg_catalog.pg_type ON pg_type.oid = atttypid
+       WHERE indexrelid = $1::text::regclass AND position > indnkeyatts AND attrelid = indrelid AND attnum = number
+       ORDER BY position""";
+
+  /** Creates the local index, makes writes fill the outbox, and then adds the existing rows. */
+  static CompletableFuture<Result> createIndex(
+      DdlEngine engine, QueryContext context, DdlStatement.GlobalIndex statement) {
+    var builder = new GlobalIndexBuilder(engine, context.getGateway(), context.getSettings());
+    List<TableName> oldEntries =
+        GlobalIndexSql.listIndexes(builder.getCatalog()).map(sql -> sql.index().entries()).toList();
+    if (statement.localIndex() instanceof DdlStatement.ConcurrentIndex) {
+      return builder.createIndex(context, statement, true);
+    }
+    return SubstatementContext.runAtomically(
+            context,
+            transaction ->
+                new GlobalIndexBuilder(engine, transaction.getGateway(), context.getSettings())
+                    .createIndex(transaction, statement, false))
+        .thenCompose(
+            result ->
+                context.isInTransactionBlock()
+                    ? completedFuture(result)
+                    : finishStatement(
+                        Futures.runSequentially(
+                            GlobalIndexSql.listIndexes(builder.getCatalog())
+                                .map(GlobalIndexSql::index)
+                                .filter(index -> !oldEntries.contains(index.entries()))
+                                .toList(),
+                            index ->
+                                GlobalIndexBackfill.awaitEntries(builder.gateway(), index)
+                                    .exceptionally(_ -> null)),
+                        result));
+  }
+
+  private CompletableFuture<Result> createIndex(
+      QueryContext context, DdlStatement.GlobalIndex statement, boolean isConcurrent) {
+    Catalog before = getCatalog();
     return engine
         .executeStatement(context, statement.localIndex())
         .thenCompose(
             result -> {
-              Table table = resolveTable(statement.table());
+              Table table =
+                  getCatalog()
+                      .resolveTable(statement.table(), context.getSearchPath())
+                      .orElseThrow(GlobalIndexBuilder::createConcurrentChangeError);
               List<Index> oldIndexes =
                   before.findTable(table.name()).map(Table::indexes).orElse(List.of());
               List<Index> newIndexes =
@@ -55,59 +97,159 @@ record GlobalIndexBuilder(DdlEngine engine, QueryContext context) {
               if (newIndexes.size() != 1) {
                 throw GlobalIndexRules.createDefinitionError();
               }
-              Index local = newIndexes.getFirst();
               return finishStatement(
-                  CoveringIndexSteps.readIncludedColumns(
-                          getGateway(), new TableName(table.name().schema(), local.name()))
-                      .thenApply(
-                          included ->
-                              GlobalIndexRules.defineIndex(
-                                  table, local, included, getGateway().getCatalog().version()))
-                      .thenCompose(
-                          index ->
-                              registerIndex(table, index)
-                                  .thenCompose(_ -> completeIndex(index.entries()))),
-                  result);
+                  buildIndex(table, newIndexes.getFirst(), isConcurrent), result);
             });
   }
 
   /**
-   * For a global index, completes an interrupted build and removes the entries without a row. A
-   * covering index is built again.
+   * Builds a global index again, which also removes its tombstones and chooses its split values.
    */
-  CompletableFuture<Result> rebuildIndex(List<String> indexName, Result result) {
+  CompletableFuture<Result> rebuildIndex(
+      List<String> indexName, List<String> searchPath, Result result) {
     List<String> schemas =
-        indexName.size() > 1
-            ? List.of(indexName.get(indexName.size() - 2))
-            : context.getSearchPath();
-    Optional<TableName> found =
-        schemas.stream()
-            .flatMap(
-                schema ->
-                    getGateway().getCatalog().tables().stream()
-                        .filter(table -> table.name().schema().equals(schema)))
-            .flatMap(table -> table.globalIndexes().stream())
-            .filter(index -> index.name().equals(indexName.getLast()))
-            .map(GlobalIndex::entries)
-            .findFirst();
-    if (found.isEmpty()) {
-      return completedFuture(result);
+        indexName.size() > 1 ? List.of(indexName.get(indexName.size() - 2)) : searchPath;
+    return schemas.stream()
+        .flatMap(
+            schema ->
+                GlobalIndexSql.listIndexes(getCatalog())
+                    .filter(
+                        sql ->
+                            sql.table().name().schema().equals(schema)
+                                && sql.index().name().equals(indexName.getLast())))
+        .findFirst()
+        .map(sql -> finishStatement(rebuildIndex(sql), result))
+        .orElseGet(() -> completedFuture(result));
+  }
+
+  /** Builds every global index that passes {@code filter} again. */
+  CompletableFuture<Void> rebuildIndexes(Predicate<GlobalIndex> filter) {
+    return Futures.runSequentially(
+        GlobalIndexSql.listIndexes(getCatalog()).map(GlobalIndexSql::index).filter(filter).toList(),
+        index -> rebuildIndex(findIndex(getCatalog(), index.entries())));
+  }
+
+  /** Marks every global index of the transaction's catalog as not ready, so reads do not use it. */
+  static CompletableFuture<Void> invalidateIndexes(CatalogAccess access) {
+    return Futures.runSequentially(
+        GlobalIndexSql.listIndexes(access.gateway().getCatalog()).toList(),
+        sql ->
+            storeNextEpoch(
+                access,
+                access.gateway().getCatalog(),
+                sql.index().entries(),
+                /* isReady= */ false));
+  }
+
+  static SqlException createConcurrentChangeError() {
+    return new SqlException(
+        SqlState.SERIALIZATION_FAILURE, "the table changed while its global index was being built");
+  }
+
+  private CompletableFuture<?> rebuildIndex(GlobalIndexSql sql) {
+    return buildIndex(
+        sql.table(),
+        sql.table().indexes().stream()
+            .filter(local -> local.name().equals(sql.index().name()))
+            .findAny()
+            .orElseThrow(),
+        true);
+  }
+
+  /** Replaces the global index of the same name, if there is one. */
+  private CompletableFuture<?> buildIndex(Table table, Index local, boolean isConcurrent) {
+    return readIncludedColumns(new TableName(table.name().schema(), local.name()))
+        .thenApply(
+            included ->
+                GlobalIndexRules.defineIndex(table, local, included, getCatalog().version()))
+        .thenCompose(
+            index ->
+                GlobalIndexBackfill.findSplitValues(gateway, table, index.columns().getFirst())
+                    .thenApply(index::withSplitValues))
+        .thenCompose(
+            index ->
+                engine
+                    .changeCatalog(
+                        refreshGateway(),
+                        settings,
+                        (access, catalog) ->
+                            registerIndex(access, catalog, new GlobalIndexSql(table, index)))
+                    .thenCompose(
+                        _ ->
+                            GlobalIndexBackfill.fillOutbox(
+                                refreshGateway(), findIndex(getCatalog(), index.entries())))
+                    .thenCompose(
+                        _ ->
+                            isConcurrent
+                                ? GlobalIndexBackfill.awaitEntries(gateway, index)
+                                    .thenApply(_ -> DONE)
+                                : completedFuture(DONE))
+                    .thenCompose(
+                        _ ->
+                            engine.changeCatalog(
+                                refreshGateway(),
+                                settings,
+                                (access, catalog) ->
+                                    storeNextEpoch(
+                                        access, catalog, index.entries(), /* isReady= */ true))));
+  }
+
+  private CompletableFuture<List<String>> readIncludedColumns(TableName indexName) {
+    return refreshGateway()
+        .executeOnAnyShard(ShardCall.ofText(Access.READ, INCLUDED_COLUMNS_QUERY, indexName.toSql()))
+        .thenApply(
+            result ->
+                result.rows().decodeRows().stream()
+                    .filter(column -> column[1][0] == 't')
+                    .map(column -> new String(column[0], UTF_8))
+                    .toList());
+  }
+
+  private CompletableFuture<Result> registerIndex(
+      CatalogAccess access, Catalog catalog, GlobalIndexSql sql) {
+    Table table = sql.table();
+    GlobalIndex index = sql.index();
+    if (catalog.findTable(index.entries()).isPresent()) {
+      throw createConcurrentChangeError();
     }
-    TableName entries = found.get();
-    if (findIndex(getGateway().getCatalog(), entries).index().hasIncludedColumns()) {
-      return finishStatement(
-          engine
-              .changeCatalog(
-                  getGateway(),
-                  context.getSettings(),
-                  (access, catalog) -> invalidateIndex(access, catalog, entries))
-              .thenCompose(_ -> completeIndex(entries)),
-          result);
-    }
-    return finishStatement(
-        completeIndex(entries)
-            .thenCompose(_ -> openStore(getGateway(), entries).removeOrphans(getGateway())),
-        result);
+    TableName parent = table.parent();
+    var changes = new ArrayList<DdlStatement.SchemaChange>();
+    table.globalIndexes().stream()
+        .filter(old -> old.name().equals(index.name()))
+        .forEach(
+            old -> changes.addAll(toChanges(new GlobalIndexSql(table, old).listDropStatements())));
+    changes.add(
+        new DdlStatement.SchemaChange(
+            sql.formatCreateEntries(),
+            ObjectKind.TABLE,
+            index.entries().toSql(),
+            Placement.ofShardKey(GlobalIndexSql.ENTRY_SHARD_KEY),
+            Set.of()));
+    changes.add(
+        new DdlStatement.SchemaChange(
+            sql.formatCreateOutbox(),
+            ObjectKind.TABLE,
+            index.deriveOutboxName().toSql(),
+            new Placement(
+                GlobalIndexSql.OUTBOX_SHARD_KEY,
+                parent == null ? null : parent.toSql(),
+                false,
+                false,
+                false),
+            Set.of()));
+    changes.addAll(toChanges(sql.listSetupStatements()));
+    return storeIndex(access, catalog, table, index)
+        .thenCompose(
+            _ ->
+                Futures.runSequentially(
+                    changes, change -> SchemaChanger.applyInternalChange(access, settings, change)))
+        .thenApply(_ -> DONE);
+  }
+
+  private static List<DdlStatement.SchemaChange> toChanges(List<String> statements) {
+    return statements.stream()
+        .map(sql -> new DdlStatement.SchemaChange(sql, ObjectKind.TABLE))
+        .toList();
   }
 
   /** Earlier steps have committed, so a stale catalog must not make the statement start again. */
@@ -122,99 +264,13 @@ record GlobalIndexBuilder(DdlEngine engine, QueryContext context) {
         });
   }
 
-  private CompletableFuture<Result> registerIndex(Table table, GlobalIndex index) {
-    var entryTable = new EntryTable(table, index);
-    var statisticsChange =
-        new DdlStatement.SchemaChange(entryTable.formatDisableStatistics(), ObjectKind.TABLE);
-    var creation =
-        new DdlStatement.SchemaChange(
-            entryTable.formatCreateTable(),
-            ObjectKind.TABLE,
-            index.entries().toSql(),
-            Placement.ofShardKey(EntryTable.SHARD_KEY),
-            Set.of());
-    return SubstatementContext.runAtomically(
-        context,
-        transaction ->
-            engine
-                .changeCatalog(
-                    transaction.getGateway(),
-                    context.getSettings(),
-                    (access, catalog) -> storeIndex(access, catalog, table, index))
-                .thenCompose(
-                    _ ->
-                        Futures.runSequentially(
-                            creations, change -> engine.executeStatement(transaction, change)))
-                .thenApply(_ -> DONE));
-  }
-
-  private CompletableFuture<Result> completeIndex(TableName entries) {
-    return completeIndex(engine, getGateway(), context.getSettings(), entries);
-  }
-
-  private static CompletableFuture<Result> completeIndex(
-      DdlEngine engine, ShardGateway gateway, SessionSettings settings, TableName entries) {
-    EntryTable current = findIndex(refreshCatalog(gateway).getCatalog(), entries);
-    CompletableFuture<?> indexed;
-    if (current.index().isReady()) {
-      indexed = completedFuture(DONE);
-    } else if (current.index().hasIncludedColumns()) {
-      indexed =
-          CoveringIndexSteps.indexExistingRows(
-              gateway, new CoveringIndex(current.table(), current.index()));
-    } else {
-      indexed = openStore(gateway, entries).indexExistingRows(refreshCatalog(gateway));
-    }
-    return indexed.thenCompose(
-        _ ->
-            engine.changeCatalog(
-                refreshCatalog(gateway),
-                settings,
-                (access, catalog) ->
-                    storeNextEpoch(access, catalog, entries, /* isReady= */ true)));
-  }
-
-  /** Marks every global index of the transaction's catalog as not ready, so reads do not use it. */
-  static CompletableFuture<Void> invalidateIndexes(CatalogAccess access) {
-    return Futures.runSequentially(
-        listIndexes(access.gateway().getCatalog()).toList(),
-        index -> invalidateIndex(access, access.gateway().getCatalog(), index.entries()));
-  }
-
-  /**
-   * A covering index also loses its entries, since their versions may exceed those of a restored
-   * disk.
-   */
-  private static CompletableFuture<Result> invalidateIndex(
-      CatalogAccess access, Catalog catalog, TableName entries) {
-    List<Integer> truncatedShardIds =
-        findIndex(catalog, entries).index().hasIncludedColumns() ? catalog.shardIds() : List.of();
-    return storeNextEpoch(access, catalog, entries, /* isReady= */ false)
-        .thenCompose(
-            _ ->
-                Futures.mapConcurrently(
-                    truncatedShardIds,
-                    shardId -> access.execute(shardId, "TRUNCATE " + entries.toSql())))
-        .thenApply(_ -> DONE);
-  }
-
-  /** Builds every global index that is not ready. */
-  static CompletableFuture<Void> completeIndexes(
-      DdlEngine engine, ShardGateway gateway, SessionSettings settings) {
-    return Futures.runSequentially(
-        listIndexes(refreshCatalog(gateway).getCatalog())
-            .filter(index -> !index.isReady())
-            .toList(),
-        index -> completeIndex(engine, gateway, settings, index.entries()));
-  }
-
-  private static Stream<GlobalIndex> listIndexes(Catalog catalog) {
-    return catalog.tables().stream().flatMap(table -> table.globalIndexes().stream());
-  }
-
   private static CompletableFuture<Result> storeNextEpoch(
       CatalogAccess access, Catalog catalog, TableName entries, boolean isReady) {
-    EntryTable current = findIndex(catalog, entries);
+    GlobalIndexSql current = findIndex(catalog, entries);
+    // A repair has invalidated the index during its build.
+    if (isReady && current.index().epoch() > 0) {
+      throw createConcurrentChangeError();
+    }
     return storeIndex(access, catalog, current.table(), current.index().withNextEpoch(isReady));
   }
 
@@ -231,7 +287,7 @@ record GlobalIndexBuilder(DdlEngine engine, QueryContext context) {
         table.withGlobalIndexes(
             Stream.concat(
                     table.globalIndexes().stream()
-                        .filter(other -> !other.entries().equals(index.entries())),
+                        .filter(other -> !other.name().equals(index.name())),
                     Stream.of(index))
                 .toList());
     Catalog next =
@@ -250,42 +306,20 @@ record GlobalIndexBuilder(DdlEngine engine, QueryContext context) {
         .thenApply(_ -> DONE);
   }
 
-  private static EntryStore openStore(ShardGateway gateway, TableName entries) {
-    Catalog catalog = refreshCatalog(gateway).getCatalog();
-    EntryTable current = findIndex(catalog, entries);
-    return new EntryStore(catalog, current.table(), current.index());
-  }
-
-  private static EntryTable findIndex(Catalog catalog, TableName entries) {
-    return catalog.tables().stream()
-        .flatMap(
-            table ->
-                table.globalIndexes().stream()
-                    .filter(index -> index.entries().equals(entries))
-                    .map(index -> new EntryTable(table, index)))
+  private static GlobalIndexSql findIndex(Catalog catalog, TableName entries) {
+    return GlobalIndexSql.listIndexes(catalog)
+        .filter(sql -> sql.index().entries().equals(entries))
         .findAny()
         .orElseThrow(GlobalIndexBuilder::createConcurrentChangeError);
   }
 
-  private Table resolveTable(List<String> name) {
-    return getGateway()
-        .getCatalog()
-        .resolveTable(name, context.getSearchPath())
-        .orElseThrow(GlobalIndexBuilder::createConcurrentChangeError);
-  }
-
-  private ShardGateway getGateway() {
-    return refreshCatalog(context.getGateway());
+  private Catalog getCatalog() {
+    return refreshGateway().getCatalog();
   }
 
   /** Each step must see the catalog that the previous one has committed. */
-  private static ShardGateway refreshCatalog(ShardGateway gateway) {
+  private ShardGateway refreshGateway() {
     gateway.adoptNewestCatalog();
     return gateway;
-  }
-
-  private static SqlException createConcurrentChangeError() {
-    return new SqlException(
-        SqlState.SERIALIZATION_FAILURE, "the table changed while its global index was being built");
   }
 }

@@ -10,11 +10,11 @@ import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.move.ExactText;
 import io.kiloshard.sql.plan.Invalidation;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -29,54 +29,42 @@ final class GlobalIndexRules {
   static GlobalIndex defineIndex(
       Table table, Index index, List<String> includedColumns, long number) {
     List<String> primaryKey = table.findPrimaryKey().map(Index::getColumnNames).orElse(List.of());
+    // An entry's key decides its row's bucket, so that one agent at a time writes it.
+    boolean needsShardKey = table.routingId() == null || !primaryKey.contains(table.routingId());
     List<String> columns =
-        Stream.concat(index.getColumnNames().stream(), primaryKey.stream()).distinct().toList();
+        Stream.of(
+                index.getColumnNames().stream(),
+                primaryKey.stream(),
+                Stream.ofNullable(needsShardKey ? table.shardKey() : null))
+            .flatMap(Function.identity())
+            .distinct()
+            .toList();
     if (primaryKey.isEmpty()
         || Invalidation.listPartitionColumns(table).stream()
             .noneMatch(column -> column.name().equals(columns.getFirst()))
         || !columns.stream()
             .map(name -> table.findColumn(name).orElseThrow())
-            .allMatch(column -> isIndexable(column) && isTransferable(column))) {
+            .allMatch(
+                column ->
+                    (isIndexable(column) || column.name().equals(table.shardKey()))
+                        && isTransferable(column))) {
       throw createDefinitionError();
     }
-    // The trigger of a covering index reads the shard key too.
     List<String> values =
-        includedColumns.isEmpty()
-            ? List.of()
-            : Stream.concat(includedColumns.stream(), Stream.ofNullable(table.shardKey()))
-                .filter(name -> !columns.contains(name))
-                .distinct()
-                .toList();
-    var global =
-        new GlobalIndex(
-            index.name(),
-            new TableName(
-                values.isEmpty() ? table.name().schema() : GlobalUniqueKey.CLAIM_SCHEMA,
-                GlobalIndex.ENTRY_TABLE_PREFIX + number),
-            columns,
-            false,
-            0,
-            values);
-    if (global.hasIncludedColumns() && !canCover(table, global)) {
-      throw createCoverageError();
-    }
-    return global;
-  }
-
-  /** The primary key must decide a row's bucket, so that one agent at a time writes each entry. */
-  private static boolean canCover(Table table, GlobalIndex index) {
-    return table.kind() == Table.Kind.SHARDED
-        && table.findPrimaryKey().orElseThrow().getColumnNames().stream()
-            .anyMatch(name -> name.equals(table.shardKey()) || name.equals(table.routingId()))
-        && index.includedColumns().stream()
-            .map(name -> table.findColumn(name).orElseThrow())
-            .allMatch(column -> column.collation() == null && isTransferable(column));
-  }
-
-  static SqlException createCoverageError() {
-    return SqlException.unsupported(
-        "this global index cannot have INCLUDE",
-        "The table must have a shard key but no parent, and its primary key must contain the shard key or the generated ID. Each column needs the default collation, and an enum type or a built-in type other than xml, tsquery, regconfig and aclitem.");
+        includedColumns.stream()
+            .filter(
+                name ->
+                    !columns.contains(name) && isTransferable(table.findColumn(name).orElseThrow()))
+            .distinct()
+            .toList();
+    return new GlobalIndex(
+        index.name(),
+        new TableName(GlobalUniqueKey.CLAIM_SCHEMA, GlobalIndex.ENTRY_TABLE_PREFIX + number),
+        columns,
+        false,
+        0,
+        values,
+        List.of());
   }
 
   static SqlException createDefinitionError() {
@@ -94,51 +82,24 @@ final class GlobalIndexRules {
       ShardSchema after,
       Set<String> convertedColumns) {
     Optional<String> name = findCurrentName(index.name(), previous, relation);
-    // A covering index is registered before its tables are created.
-    boolean hasLostEntries =
-        !index.hasIncludedColumns() && after.findRelation(index.entries()).isEmpty();
-    if (name.isEmpty() || hasLostEntries) {
+    // An index with an outbox is registered before its tables are created.
+    if (name.isEmpty() || !index.hasOutbox() && after.findRelation(index.entries()).isEmpty()) {
       return Optional.empty();
     }
-    var columns = new ArrayList<String>();
-    for (String columnName : index.columns()) {
-      Relation.Attribute old = previous.findAttribute(columnName).orElseThrow();
-      relation
-          .findAttribute(old.number())
-          .map(Relation.Attribute::column)
-          .filter(
-              column ->
-                  isIndexable(column)
-                      && column.typeName().equals(old.column().typeName())
-                      && !convertedColumns.contains(columnName))
-          .ifPresent(column -> columns.add(column.name()));
-    }
-    // The trigger of a covering index names its columns, and would miss a rewrite of their values.
-    boolean breaksTrigger =
-        index.hasIncludedColumns()
-            && Stream.of(index.columns(), index.includedColumns())
-                .flatMap(List::stream)
-                .anyMatch(
-                    columnName ->
-                        convertedColumns.contains(columnName)
-                            || previous
-                                .findAttribute(columnName)
-                                .flatMap(old -> relation.findAttribute(old.number()))
-                                .filter(current -> current.column().name().equals(columnName))
-                                .isEmpty());
-    if (breaksTrigger
-        || columns.size() < index.columns().size()
+    List<String> columns = followColumns(index.columns(), previous, relation, convertedColumns);
+    List<String> includedColumns =
+        followColumns(index.includedColumns(), previous, relation, convertedColumns);
+    if (columns.size() < index.columns().size()
+        || includedColumns.size() < index.includedColumns().size()
         || relation.indexes().stream()
             .noneMatch(key -> key.primary() && columns.containsAll(key.getColumnNames()))
-        || relation.foreignKeys().stream()
+        || IntStream.range(0, columns.size())
             .anyMatch(
                 key ->
-                    (key.assignsColumns() || key.cascadesUpdates())
-                        && !Collections.disjoint(key.columns(), columns))) {
+                    isIndexable(getColumn(previous, index.columns().get(key)))
+                        && !isIndexable(getColumn(relation, columns.get(key))))) {
       throw SqlException.unsupported(
-          "the columns of global index \""
-              + index.name()
-              + "\" cannot be changed by ALTER TABLE or by a foreign key action",
+          "the columns of global index \"" + index.name() + "\" cannot be changed by ALTER TABLE",
           "Drop the index first.");
     }
     return Optional.of(
@@ -148,10 +109,35 @@ final class GlobalIndexRules {
             columns,
             index.isReady(),
             index.epoch(),
-            index.includedColumns()));
+            includedColumns,
+            index.splitValues()));
   }
 
-  /** Entries travel in binary, which changes or rejects some values of a few built-in types. */
+  /**
+   * Returns the present names of the columns that have kept their type and values. A rewrite fires
+   * no trigger.
+   */
+  private static List<String> followColumns(
+      List<String> names, Relation previous, Relation relation, Set<String> convertedColumns) {
+    return names.stream()
+        .filter(name -> !convertedColumns.contains(name))
+        .map(name -> previous.findAttribute(name).orElseThrow())
+        .flatMap(
+            old ->
+                relation
+                    .findAttribute(old.number())
+                    .map(Relation.Attribute::column)
+                    .filter(column -> column.typeName().equals(old.column().typeName()))
+                    .stream())
+        .map(Column::name)
+        .toList();
+  }
+
+  private static Column getColumn(Relation relation, String name) {
+    return relation.findAttribute(name).orElseThrow().column();
+  }
+
+  /** Entries travel as text, which does not keep every value of a few built-in types. */
   private static boolean isTransferable(Column column) {
     return TypeOids.isUserDefined(column.typeOid())
         || ExactText.hasExactBinaryForm(column.typeOid());

@@ -78,7 +78,9 @@ public final class MembershipService {
         (gateway, _) ->
             gateway.describeStatement(ShardStatement.of(ShardStatement.Access.READ, "SELECT")));
     session.runAction(
-        (gateway, settings) -> GlobalIndexBuilder.completeIndexes(engine, gateway, settings));
+        (gateway, settings) ->
+            new GlobalIndexBuilder(engine, gateway, settings)
+                .rebuildIndexes(index -> !index.isReady()));
     return new AcceptDataLoss.RepairReply(
         session.runAction(
             (gateway, _) ->

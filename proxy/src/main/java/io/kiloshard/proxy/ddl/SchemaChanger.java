@@ -1,7 +1,7 @@
 package io.kiloshard.proxy.ddl;
 
 import io.kiloshard.core.catalog.Catalog;
-import io.kiloshard.core.catalog.CoveringIndex;
+import io.kiloshard.core.catalog.GlobalIndexSql;
 import io.kiloshard.core.catalog.GlobalUniqueKey;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TableName;
@@ -10,6 +10,8 @@ import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.shard.Result;
+import io.kiloshard.core.shard.SessionSettings;
+import io.kiloshard.core.shard.StartTimes;
 import io.kiloshard.proxy.engine.QueryContext;
 import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.sql.ddl.BackfillTime;
@@ -19,6 +21,7 @@ import io.kiloshard.sql.ddl.ObjectKind;
 import io.kiloshard.sql.ddl.SequenceRestarts;
 import io.kiloshard.sql.ddl.TriggerGuard;
 import io.kiloshard.sql.syntax.StatementSplitter;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -40,15 +43,28 @@ final class SchemaChanger {
               "only a migration user, in the role kiloshard, may change the schema or its privileges"));
 
   private final CatalogAccess access;
-  private final QueryContext context;
+  private final SessionSettings settings;
+  private final StartTimes startTimes;
+  private final List<String> searchPath;
   private final Catalog catalog;
   private final ForeignRows foreignRows;
   private final Set<TableName> verifiedIdTables = new HashSet<>();
 
   /** Creates a changer for a transaction that has locked {@code catalog}. */
   SchemaChanger(CatalogAccess access, QueryContext context, Catalog catalog) {
+    this(access, context.getSettings(), context.getStartTimes(), context.getSearchPath(), catalog);
+  }
+
+  private SchemaChanger(
+      CatalogAccess access,
+      SessionSettings settings,
+      StartTimes startTimes,
+      List<String> searchPath,
+      Catalog catalog) {
     this.access = access;
-    this.context = context;
+    this.settings = settings;
+    this.startTimes = startTimes;
+    this.searchPath = searchPath;
     this.catalog = catalog;
     foreignRows = new ForeignRows(access, catalog);
   }
@@ -61,7 +77,7 @@ final class SchemaChanger {
   CompletableFuture<Result> applyChange(
       DdlStatement.SchemaChange change, List<String> replayStatements) {
     var outdatedClaims = new HashSet<TableName>();
-    String guardedSql = TriggerGuard.addGuard(change.sql(), catalog, context.getSearchPath());
+    String guardedSql = TriggerGuard.addGuard(change.sql(), catalog, searchPath);
     if (!guardedSql.equals(change.sql())) {
       return applyChange(
           new DdlStatement.SchemaChange(guardedSql, change.objectKind()), List.of(guardedSql));
@@ -69,7 +85,7 @@ final class SchemaChanger {
     return applyStatement(change, replayStatements, outdatedClaims)
         .thenCompose(
             result ->
-                dropUnusedTables()
+                updateInternalObjects()
                     .thenCompose(
                         _ ->
                             new ClaimTables(access)
@@ -77,10 +93,19 @@ final class SchemaChanger {
                     .thenApply(_ -> result));
   }
 
-  /** Creates or drops an internal table, under the newest catalog of the transaction. */
-  private CompletableFuture<Result> applyInternalChange(DdlStatement.SchemaChange change) {
-    return new SchemaChanger(access, context, access.gateway().getCatalog())
+  /**
+   * Changes an internal object, under the newest catalog of the transaction. Such a statement reads
+   * no time and qualifies its names.
+   */
+  static CompletableFuture<Result> applyInternalChange(
+      CatalogAccess access, SessionSettings settings, DdlStatement.SchemaChange change) {
+    return new SchemaChanger(
+            access, settings, new StartTimes(0, 0), List.of(), access.gateway().getCatalog())
         .applyStatement(change, List.of(change.sql()), new HashSet<>());
+  }
+
+  private CompletableFuture<Result> applyInternalChange(DdlStatement.SchemaChange change) {
+    return applyInternalChange(access, settings, change);
   }
 
   /** Adds to {@code outdatedClaims} the claim tables that the caller must fill. */
@@ -140,48 +165,43 @@ final class SchemaChanger {
     return BackfillTime.substituteTime(
         sql,
         catalog,
-        context.getStartTimes(),
+        startTimes,
         column -> target.flatMap(relation -> relation.findAttribute(column)).isPresent(),
         before.domainDefaults());
   }
 
-  private CompletableFuture<?> dropUnusedTables() {
+  /**
+   * Drops the objects of dropped global indexes and keys, and renames columns in trigger functions.
+   */
+  private CompletableFuture<?> updateInternalObjects() {
     Catalog next = access.gateway().getCatalog();
-    List<String> names =
-        listInternalTables(catalog)
-            .filter(
-                name ->
-                    next.findTable(name).isPresent()
-                        && listInternalTables(next).noneMatch(name::equals))
-            .map(TableName::toSql)
-            .toList();
-    if (names.isEmpty()) {
-      return CompletableFuture.allOf();
+    var statements = new ArrayList<String>();
+    for (GlobalIndexSql old : GlobalIndexSql.listIndexes(catalog).toList()) {
+      Optional<GlobalIndexSql> current =
+          GlobalIndexSql.listIndexes(next)
+              .filter(sql -> sql.index().entries().equals(old.index().entries()))
+              .findAny();
+      if (current.isEmpty()) {
+        statements.addAll(old.listDropStatements());
+      } else if (old.index().hasOutbox()
+          && !old.formatCreateFunction().equals(current.get().formatCreateFunction())) {
+        statements.add(current.get().formatCreateFunction());
+      }
     }
-    List<String> dropFunctions =
-        CoveringIndex.listIndexes(catalog).stream()
-            .map(covering -> covering.index().entries().toSql())
-            .filter(names::contains)
-            .map(name -> "DROP FUNCTION " + name + "() CASCADE")
-            .toList();
+    listClaimTables(catalog)
+        .filter(
+            name ->
+                next.findTable(name).isPresent() && listClaimTables(next).noneMatch(name::equals))
+        .forEach(name -> statements.add("DROP TABLE " + name.toSql()));
     return Futures.runSequentially(
-            dropFunctions,
-            sql -> applyInternalChange(new DdlStatement.SchemaChange(sql, ObjectKind.TABLE)))
-        .thenCompose(
-            _ ->
-                applyInternalChange(
-                    new DdlStatement.SchemaChange(
-                        "DROP TABLE " + String.join(", ", names), ObjectKind.TABLE)));
+        statements,
+        sql -> applyInternalChange(new DdlStatement.SchemaChange(sql, ObjectKind.TABLE)));
   }
 
-  private static Stream<TableName> listInternalTables(Catalog catalog) {
+  private static Stream<TableName> listClaimTables(Catalog catalog) {
     return catalog.tables().stream()
-        .flatMap(
-            table ->
-                Stream.concat(
-                    table.globalIndexes().stream()
-                        .flatMap(index -> Stream.of(index.entries(), index.deriveOutboxName())),
-                    table.globalUniqueKeys().stream().map(GlobalUniqueKey::claims)));
+        .flatMap(table -> table.globalUniqueKeys().stream())
+        .map(GlobalUniqueKey::claims);
   }
 
   private CompletableFuture<Void> storeNextCatalog(
@@ -190,7 +210,7 @@ final class SchemaChanger {
     List<String> identityStatements = builder.listIdentityStatements();
     List<String> statements =
         Stream.concat(replayStatements.stream(), identityStatements.stream()).toList();
-    DdlLogEntry entry = DdlLogEntry.createEntry(next.version(), context.getSettings(), statements);
+    DdlLogEntry entry = DdlLogEntry.createEntry(next.version(), settings, statements);
     List<Integer> loggingShardIds = statements.isEmpty() ? List.of() : next.shardIds();
     // A row check deletes foreign rows, which requires a replica identity.
     return Futures.runSequentially(identityStatements, this::executeOnMembers)
@@ -244,8 +264,7 @@ final class SchemaChanger {
                     .flatMap(relation -> catalog.findTable(relation.name()))
                     .ifPresent(
                         table ->
-                            PlacementRules.checkAddedForeignKeys(
-                                sql, table, catalog, context.getSearchPath()));
+                            PlacementRules.checkAddedForeignKeys(sql, table, catalog, searchPath));
               }
               throw sql.startsWith(timedSql) ? error : error.withoutPosition();
             });

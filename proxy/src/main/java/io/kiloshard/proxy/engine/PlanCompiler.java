@@ -1,7 +1,6 @@
 package io.kiloshard.proxy.engine;
 
 import io.kiloshard.core.catalog.Catalog;
-import io.kiloshard.proxy.engine.index.EntryStore;
 import io.kiloshard.proxy.engine.unique.ClaimKeysOperator;
 import io.kiloshard.proxy.engine.unique.ClaimStore;
 import io.kiloshard.proxy.engine.unique.IndexLookupOperator;
@@ -18,7 +17,6 @@ import io.kiloshard.sql.plan.ClaimKeysNode;
 import io.kiloshard.sql.plan.DeferWritesNode;
 import io.kiloshard.sql.plan.ExplainNode;
 import io.kiloshard.sql.plan.IndexLookupNode;
-import io.kiloshard.sql.plan.InsertEntriesFirstNode;
 import io.kiloshard.sql.plan.InsertSelectNode;
 import io.kiloshard.sql.plan.InsertValuesNode;
 import io.kiloshard.sql.plan.LimitClause;
@@ -27,7 +25,6 @@ import io.kiloshard.sql.plan.LockReferenceRowsNode;
 import io.kiloshard.sql.plan.LockReferenceTablesNode;
 import io.kiloshard.sql.plan.LockRowsNode;
 import io.kiloshard.sql.plan.LookupJoinNode;
-import io.kiloshard.sql.plan.MaintainIndexesNode;
 import io.kiloshard.sql.plan.MergeNode;
 import io.kiloshard.sql.plan.ModifyNode;
 import io.kiloshard.sql.plan.ModifyReferenceNode;
@@ -143,19 +140,7 @@ final class PlanCompiler {
       case InsertSelectNode node ->
           new InsertSelectOperator(engine, node.chunks(), compileNode(node.input()));
       case ModifyReferenceNode node -> new ModifyReferenceOperator(node, maxBytes);
-      case MaintainIndexesNode node ->
-          new MaintainIndexesOperator(
-              node.visibleColumnCount(),
-              compileNode(node.input()),
-              node.indexes().stream()
-                  .map(index -> new EntryStore(catalog, node.table(), index))
-                  .toList(),
-              maxBytes);
-      case InsertEntriesFirstNode node ->
-          new InsertEntriesFirstOperator(
-              (InsertValuesOperator) compileNode(node.insert()),
-              node.parameterIndexes(),
-              (MaintainIndexesOperator) compileNode(node.general()));
+
       case IndexLookupNode node ->
           new IndexLookupOperator(
               node,

@@ -9,6 +9,7 @@ import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardGroup;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardRequest;
+import io.kiloshard.pgwire.value.PartitionHashes;
 import io.kiloshard.proxy.transport.ClusterView;
 import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.proxy.transport.RoutingIndex;
@@ -43,7 +44,7 @@ public final class AgentPageReader {
     this.view = view;
     this.dispatcher = dispatcher;
     this.call = call;
-    isShared = call.lookup() != null && view.sharesPageCache(buckets);
+    isShared = call.indexLookup() != null || call.lookup() != null && view.sharesPageCache(buckets);
     sourceCount = isShared ? 1 : view.getRouting().assignToAgents(buckets).size();
   }
 
@@ -95,8 +96,6 @@ public final class AgentPageReader {
     if (isRejected) {
       return CompletableFuture.completedFuture(List.of());
     }
-    // An index that is behind stays so for longer than an attempt takes.
-    isRetryable &= rowCount != PageCall.INDEX_CHECK;
     RoutingIndex routing = view.getRouting();
     return Futures.mapConcurrently(
         isShared ? List.of(routing.getAllShards()) : routing.assignToAgents(buckets),
@@ -105,7 +104,7 @@ public final class AgentPageReader {
           ShardRequest request =
               isShared ? new ShardRequest.ReadSharedPage(findCachingShard(routing), page) : page;
           return dispatcher
-              .sendPageRequest(group, request, rowCount)
+              .sendPageRequest(group, request)
               .thenApply(
                   reply ->
                       new ShardResult(
@@ -116,8 +115,11 @@ public final class AgentPageReader {
   }
 
   private int findCachingShard(RoutingIndex routing) {
+    long partitionHash = Objects.requireNonNull(call.findPartitionHash());
     return routing.getOwner(
-        Buckets.hashInteger(Objects.requireNonNull(call.lookup()).partitionHash()));
+        call.indexLookup() != null
+            ? PartitionHashes.getEntryBucket(partitionHash)
+            : Buckets.hashInteger(partitionHash));
   }
 
   /**

@@ -179,8 +179,7 @@ final class Dispatcher {
   }
 
   /** A redirect updates the routing. Outages are left to the requests for single shards. */
-  CompletableFuture<ShardReply> sendPageRequest(
-      ShardGroup group, ShardRequest request, int rowCount) {
+  CompletableFuture<ShardReply> sendPageRequest(ShardGroup group, ShardRequest request) {
     return sendAutocommit(request)
         .thenCompose(
             reply ->
@@ -189,8 +188,8 @@ final class Dispatcher {
                     : CompletableFuture.completedFuture(reply))
         .thenApply(
             reply -> {
-              if (reply instanceof ShardReply.Page page && rowCount != PageCall.INDEX_CHECK) {
-                statement.statistics.recordPage(group, page.fetchedRowCount());
+              if (reply instanceof ShardReply.Page page) {
+                statement.statistics.recordPage(group, page);
               }
               if (reply instanceof ShardReply.Failed failed && !failed.isOutcomeUnknown()) {
                 throw statement.translateError(failed.error());

@@ -1,6 +1,7 @@
 package io.kiloshard.proxy.routing;
 
 import io.kiloshard.core.shard.ShardGroup;
+import io.kiloshard.core.shard.ShardReply;
 import java.util.BitSet;
 import java.util.stream.IntStream;
 
@@ -16,9 +17,12 @@ public final class StatementStatistics {
     requestCount++;
   }
 
-  void recordPage(ShardGroup group, int fetchedRowCount) {
-    group.getAssignments().forEach(assignment -> shardIds.set(assignment.shardId()));
-    rowCount += fetchedRowCount;
+  void recordPage(ShardGroup group, ShardReply.Page page) {
+    if (page.queriedShardIds().isEmpty()) {
+      group.getAssignments().forEach(assignment -> shardIds.set(assignment.shardId()));
+    }
+    page.queriedShardIds().forEach(shardIds::set);
+    rowCount += page.fetchedRowCount();
     requestCount++;
   }
 

@@ -24,7 +24,7 @@ public final class StatementRules {
     var cursor = new TokenCursor(sql);
     boolean isMaintenance = cursor.isAtAny("vacuum", "analyze", "analyse");
     boolean isCreate = cursor.isAt("create");
-    boolean isDrop = cursor.isAt("drop");
+    boolean isDrop = cursor.isAt("drop") && !cursor.peek(1).is("trigger");
     boolean isAlter = cursor.isAt("alter");
     while (!cursor.isAtEnd()) {
       Token token = cursor.next();

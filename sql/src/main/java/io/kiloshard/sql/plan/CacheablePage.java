@@ -1,5 +1,6 @@
 package io.kiloshard.sql.plan;
 
+import io.kiloshard.core.catalog.GlobalIndexSql;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.shard.PageQuery;
 import io.kiloshard.core.shard.ShardStatement;
@@ -17,28 +18,25 @@ import org.jspecify.annotations.Nullable;
  * @param prefixSql maps the client's parameters to those of {@code prefixQuery}
  * @param cursor the values of the keyset condition, one for each leading sort column
  * @param isCacheable false if a condition often depends on the time
- * @param coveredQuery null unless a covering index has the whole result
+ * @param indexQuery null unless a global index has the partition in the order of the page
  */
 public record CacheablePage(
     Table table,
     ShardStatement prefixQuery,
     RenumberedSql prefixSql,
-    List<String> sortColumns,
-    String partitionColumnName,
     PartitionColumn partitionColumn,
     KeyValue partitionValue,
     List<KeyValue> cursor,
     boolean includesCursor,
     PageQuery.@Nullable Projection projection,
     boolean isCacheable,
-    @Nullable CoveredQuery coveredQuery) {
+    @Nullable IndexQuery indexQuery) {
   /**
-   * The query on the entries of a covering index, without ORDER BY and LIMIT. The sort columns
-   * follow the visible ones.
-   *
-   * @param sql maps the client's parameters to those of {@code statement}
+   * The query on the entries of a global index, without ORDER BY and LIMIT. The sort columns and
+   * the row's bucket follow the visible ones.
    */
-  public record CoveredQuery(String indexName, ShardStatement statement, RenumberedSql sql) {}
+  public record IndexQuery(
+      GlobalIndexSql index, ShardStatement statement, PageQuery.Coverage coverage) {}
 
   private static final Pattern RELATIVE_TIME =
       Pattern.compile("(?<![a-z])(now|today|tomorrow|yesterday)", Pattern.CASE_INSENSITIVE);

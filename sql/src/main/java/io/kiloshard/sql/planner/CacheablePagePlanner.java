@@ -4,12 +4,9 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import io.kiloshard.core.catalog.Column;
-import io.kiloshard.core.catalog.CoveringIndex;
-import io.kiloshard.core.catalog.GlobalIndex;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TypeOids;
-import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.PageQuery;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.WriteScope;
@@ -33,7 +30,6 @@ import io.kiloshard.sql.syntax.Query;
 import io.kiloshard.sql.syntax.QueryBody;
 import io.kiloshard.sql.syntax.SortItem;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -105,7 +101,7 @@ final class CacheablePagePlanner {
       KeyValue value = findEqualValue(column);
       if (value != null) {
         CacheablePage page = createPage(where, columns, column, value);
-        return page.isCacheable() || page.coveredQuery() != null ? page : null;
+        return page.isCacheable() || page.indexQuery() != null ? page : null;
       }
     }
     return null;
@@ -140,102 +136,14 @@ final class CacheablePagePlanner {
             null,
             effects.findEffects(Lexer.tokenize(prefix.sql()), true)),
         prefix,
-        columns.stream().skip(block.getOutputs().size()).map(Column::name).toList(),
-        partitionColumn.name(),
         WriteScope.PartitionColumn.of(table, partitionColumn),
         partitionValue,
         cursor,
         includesCursor,
         findProjection(columns, partitionColumn),
         filters.stream().noneMatch(filter -> filter.containsMatch(this::mayDependOnClock)),
-        findCoveredQuery(where, columns, partitionColumn));
-  }
-
-  /**
-   * Returns null unless a complete covering index has all used columns, in the order of the page.
-   */
-  private CacheablePage.@Nullable CoveredQuery findCoveredQuery(
-      Expression where, List<Column> columns, Column partitionColumn) {
-    List<String> keys =
-        Stream.concat(Stream.of(partitionColumn), columns.stream().skip(block.getOutputs().size()))
-            .map(Column::name)
-            .toList();
-    if (((Query) block.getStatement())
-            .orderBy().stream().map(SortItem::descending).distinct().count()
-        > 1) {
-      return null;
-    }
-    for (GlobalIndex index : table.globalIndexes()) {
-      var covering = new CoveringIndex(table, index);
-      if (index.isReady()
-          && index.hasIncludedColumns()
-          && Collections.indexOfSubList(index.columns(), keys) == 0
-          && columns.stream().allMatch(column -> covering.listColumns().contains(column.name()))
-          && !where.containsMatch(node -> isUncovered(node, covering))) {
-        return createCoveredQuery(where, columns, covering);
-      }
-    }
-    return null;
-  }
-
-  /** A subquery takes the table's place, and so cannot have its schema. */
-  private boolean isUncovered(Expression node, CoveringIndex covering) {
-    return node instanceof Expression.ColumnReference reference
-        && (reference.names().size() > 2
-            || findColumn(block.findColumn(node))
-                .filter(column -> covering.listColumns().contains(column.name()))
-                .isEmpty());
-  }
-
-  private CacheablePage.CoveredQuery createCoveredQuery(
-      Expression where, List<Column> columns, CoveringIndex covering) {
-    List<String> usedNames =
-        covering.listColumns().stream()
-            .filter(
-                name ->
-                    columns.stream().anyMatch(column -> column.name().equals(name))
-                        || where.containsMatch(
-                            node ->
-                                node instanceof Expression.ColumnReference reference
-                                    && reference.names().getLast().equals(name)))
-            .toList();
-    // The subquery on the table reads no row, but makes PostgreSQL check the privileges and take
-    // the lock.
-    RenumberedSql text =
-        new SqlTemplate(
-                "SELECT %s FROM (SELECT %s FROM %s WHERE NOT is_deleted AND NOT EXISTS (SELECT %s FROM %s WHERE false)) %s WHERE (%s)"
-                    .formatted(
-                        columns.stream()
-                            .map(column -> SqlText.quoteIdentifier(column.name()))
-                            .collect(joining(", ")),
-                        usedNames.stream()
-                            .map(
-                                name ->
-                                    covering.findEntryColumn(name).orElseThrow()
-                                        + " AS "
-                                        + SqlText.quoteIdentifier(name))
-                            .collect(joining(", ")),
-                        covering.index().entries().toSql(),
-                        usedNames.stream().map(SqlText::quoteIdentifier).collect(joining(", ")),
-                        table.name().toSql(),
-                        block.getSources().getFirst().getQualifier(),
-                        where.span().getText(sql)))
-            .renderSql();
-    var readEffects =
-        new Effects(
-            List.of(table.name(), covering.index().entries()),
-            List.of(),
-            effects.findEffects(Lexer.tokenize(text.sql()), false).flags());
-    return new CacheablePage.CoveredQuery(
-        covering.index().name(),
-        new ShardStatement(
-            text.sql(),
-            null,
-            text.selectTypes(parameterTypes),
-            ShardStatement.Access.READ,
-            null,
-            readEffects),
-        text);
+        new IndexQueryPlanner(sql, block, table, effects, parameterTypes)
+            .planQuery(where, columns, partitionColumn));
   }
 
   /** Returns null unless an agent can tell from a written row alone where it belongs. */

@@ -86,8 +86,7 @@ record NodePlanner(StatementPlanner planner) {
         guardedSql.equals(statement.getSql())
             ? statement
             : planner.parseText(guardedSql, statement.getDeclaredTypes());
-    Analysis analysis = guarded.getAnalysis();
-    return () -> IndexPlanner.addMaintenance(this, analysis, planUnchanged(guarded));
+    return () -> planUnchanged(guarded);
   }
 
   /** Plans a statement to which all rewrites have been applied. */

@@ -29,17 +29,14 @@ public final class InsertDefaults {
 
   /**
    * Tests whether an omitted column's value must be known before the row is sent. That holds for
-   * shard keys, keys of global indexes, global IDs, sequence values and the transaction's time, and
-   * for every default of a reference table, whose copies must be identical.
+   * shard keys, global IDs, sequence values and the transaction's time, and for every default of a
+   * reference table, whose copies must be identical.
    */
   public static boolean isSuppliedByProxy(Table table, Column column) {
     if (column.generation() == Column.Generation.COMPUTED) {
       return false;
     }
-    if (column.isIdentity()
-        || column.name().equals(table.shardKey())
-        || table.listLookupIndexes().stream()
-            .anyMatch(index -> index.columns().contains(column.name()))) {
+    if (column.isIdentity() || column.name().equals(table.shardKey())) {
       return table.kind() != Table.Kind.UNSHARDED;
     }
     return column.defaultExpression() != null && table.kind() == Table.Kind.REFERENCE

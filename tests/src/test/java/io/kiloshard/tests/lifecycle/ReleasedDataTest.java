@@ -1,5 +1,6 @@
 package io.kiloshard.tests.lifecycle;
 
+import static io.kiloshard.core.testing.Polling.waitUntil;
 import static io.kiloshard.tests.harness.Sql.assertSqlState;
 import static io.kiloshard.tests.harness.Sql.executeSql;
 import static io.kiloshard.tests.harness.Sql.queryLong;
@@ -122,6 +123,15 @@ class ReleasedDataTest {
           """;
       assertThat(queryLong(connection, insert.formatted("USD"))).isGreaterThan(highestId);
       assertSqlState("23503", connection, insert.formatted("JPY"));
+      assertThat(queryRows(connection, page)).containsExactly(List.of("5"), List.of("37"));
+      String indexName =
+          queryString(
+              connection, "SELECT indexname FROM pg_indexes WHERE indexdef ~ 'merchant_id'");
+      waitUntil(
+          "the index is rebuilt",
+          () -> cluster.tryCommand("index", "verify", indexName).exitCode() == 0);
+      assertThat(queryRows(connection, "EXPLAIN " + page).toString())
+          .contains("using global index");
       assertThat(queryRows(connection, page)).containsExactly(List.of("5"), List.of("37"));
       assertThat(queryLong(connection, "SELECT count(*) FROM large_orders")).isEqualTo(10);
       assertThat(queryString(connection, "INSERT INTO notes (body) VALUES ('x') RETURNING note_id"))

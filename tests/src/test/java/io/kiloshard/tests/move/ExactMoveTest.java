@@ -1,5 +1,6 @@
 package io.kiloshard.tests.move;
 
+import static io.kiloshard.core.testing.Polling.waitUntil;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -202,6 +203,9 @@ class ExactMoveTest {
         IntStream.range(0, columns.size())
             .mapToObj(index -> columns.get(index).formatIdentityTest("key_" + (index + 1), "key_0"))
             .collect(joining(" AND "));
+    waitUntil(
+        "the outbox is empty",
+        () -> cluster.queryShards("SELECT 1 FROM " + entryTable + "_outbox").isEmpty());
     long exactCount = 0;
     for (JsonNode shard : cluster.getStatus().get("shards")) {
       try (Connection direct = openSampleConnection(shard.get("name").asText())) {

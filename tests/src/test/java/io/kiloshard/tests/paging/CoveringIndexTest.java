@@ -8,7 +8,6 @@ import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.tests.harness.MirroredSchema;
 import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
-import io.kiloshard.tests.harness.TestClusterBuilder;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -31,7 +30,8 @@ class CoveringIndexTest {
       "SELECT * FROM orders WHERE %s ORDER BY at DESC, id DESC LIMIT 20";
   private static final int MERCHANT_COUNT = 4;
 
-  final TestCluster cluster = createBuilder().withShards(3).withAgents(2).withProxies(2).start();
+  private final TestCluster cluster =
+      TestCluster.builder().withShards(3).withAgents(2).withProxies(2).start();
   private final MirroredSchema schema;
   private final Connection connection;
 
@@ -47,10 +47,6 @@ class CoveringIndexTest {
         "INSERT INTO buyers SELECT generate_series(0, 200)",
         "INSERT INTO orders SELECT n % 199, n, n % 4, timestamptz '2026-01-01Z' - n / 12 * interval '1 s', 'new', 1.0 / n FROM generate_series(1, 6000) n",
         "CREATE INDEX CONCURRENTLY by_merchant ON orders (merchant, at, id) INCLUDE (state, price, note) WITH (global = true)");
-  }
-
-  TestClusterBuilder createBuilder() {
-    return TestCluster.builder();
   }
 
   @AfterAll
@@ -199,17 +195,13 @@ class CoveringIndexTest {
         "INSERT INTO events VALUES (7, 'a', 'kept')");
     waitUntilIndexServes(page);
     assertThat(schema.assertSameRows(page)).hasSize(1);
-    String entries =
-        listInternalTables().stream()
-            .filter(name -> !oldTables.contains(name) && !name.endsWith("outbox"))
-            .findAny()
-            .orElseThrow();
+    String entries = findNewEntryTable(oldTables);
     cluster.queryShards(
         "UPDATE " + entries + " SET value_0 = 'damaged' WHERE key_1 = 7 RETURNING 1");
     assertThat(cluster.tryCommand("index", "verify", "by_kind").output())
         .contains("damaged", "is inconsistent");
     schema.executeOnBoth("REINDEX INDEX by_kind");
-    assertThat(cluster.queryShards("SELECT value_0 FROM " + entries))
+    assertThat(cluster.queryShards("SELECT value_0 FROM " + findNewEntryTable(oldTables)))
         .containsExactly(List.of("kept"));
     schema.executeOnBoth("DROP INDEX by_kind", "INSERT INTO events VALUES (8, 'a')");
     assertThat(listInternalTables()).hasSameElementsAs(oldTables);
@@ -221,19 +213,48 @@ class CoveringIndexTest {
         "54000",
         connection,
         "UPDATE orders SET note = repeat('x', 2700) WHERE buyer = 1 AND id = 1");
-    Sql.executeSql(
-        connection,
-        "CREATE TABLE documents (id int PRIMARY KEY, kind int NOT NULL, body xml, title text COLLATE \"C\") WITH (shard_key = 'id')");
     for (String sql :
         List.of(
-            "ALTER TABLE orders RENAME note TO remark",
-            "ALTER TABLE orders RENAME buyer TO customer",
             "ALTER TABLE orders ALTER note TYPE text USING 'rewritten'",
-            "ALTER TABLE orders DISABLE TRIGGER USER",
-            "CREATE INDEX ON documents (kind, id) INCLUDE (body) WITH (global = true)",
-            "CREATE INDEX ON documents (kind, id) INCLUDE (title) WITH (global = true)")) {
+            "ALTER TABLE orders ALTER price TYPE numeric")) {
       Sql.assertSqlState("0A000", connection, sql);
     }
+  }
+
+  @Test
+  void childTableAndColumnsThatEntriesCannotHold() throws SQLException {
+    schema.executeOnBoth(
+        "CREATE DOMAIN positive AS int NOT NULL CHECK (VALUE > 0)",
+        "CREATE TABLE carts (id bigserial PRIMARY KEY, buyer int) WITH (shard_key = 'buyer')",
+        "CREATE TABLE items (cart bigint, line int, product int NOT NULL, price numeric NOT NULL, quantity positive, title text COLLATE \"C\", PRIMARY KEY (cart, line)) WITH (shard_key = 'cart', parent = 'carts')",
+        "CREATE INDEX by_product ON items (product, price) INCLUDE (quantity, title) WITH (global = true)",
+        "INSERT INTO items SELECT n, 1, n % 2, n, n, chr(65 + n % 2 * 32) || n FROM generate_series(1, 40) n",
+        "DELETE FROM items WHERE cart = 3",
+        "UPDATE items SET price = 5.00 WHERE cart = 5");
+    String page = "SELECT %s FROM items WHERE product = 1 %s ORDER BY price LIMIT 5";
+    waitUntilIndexServes(page.formatted("cart, price, title", ""));
+    schema.assertSameRows(page.formatted("cart, price, title", ""));
+    schema.assertSameRows(page.formatted("*", ""));
+    schema.assertSameRows(page.formatted("cart", "AND title > 'B'"));
+    assertThat(cluster.runCommand("index", "verify", "by_product")).contains("is consistent");
+  }
+
+  @Test
+  void largestPartitionStaysSplitOverTheShards() throws SQLException {
+    String page = "SELECT * FROM sales WHERE seller = %d ORDER BY id DESC LIMIT 5";
+    schema.executeOnBoth(
+        "CREATE TABLE sales (id int PRIMARY KEY, seller int NOT NULL) WITH (shard_key = 'id')",
+        "INSERT INTO sales SELECT n, CASE WHEN n > 100 THEN 0 ELSE n % 2 + 1 END FROM generate_series(1, 30000) n",
+        "CREATE INDEX by_seller ON sales (seller, id) WITH (global = true)",
+        "UPDATE sales SET seller = 1 - seller WHERE id IN (100, 30000)");
+    waitUntilIndexServes(page.formatted(1));
+    schema.assertSameRows(page.formatted(0));
+    schema.assertSameRows(page.formatted(1));
+    assertThat(Sql.queryRows(connection, "EXPLAIN " + page.formatted(0)).toString())
+        .contains("cached in agents");
+    assertThat(cluster.runCommand("index", "verify", "by_seller"))
+        .contains("is consistent: 100 rows, 100 entries");
+    schema.executeOnBoth("DROP TABLE sales");
   }
 
   @Test
@@ -253,6 +274,13 @@ class CoveringIndexTest {
       }
     }
     throw new IllegalStateException("no shard owns key " + key);
+  }
+
+  private String findNewEntryTable(List<String> oldTables) throws SQLException {
+    return listInternalTables().stream()
+        .filter(name -> !oldTables.contains(name) && !name.endsWith("outbox"))
+        .findAny()
+        .orElseThrow();
   }
 
   private List<String> listInternalTables() throws SQLException {

@@ -1,5 +1,6 @@
 package io.kiloshard.tests.paging;
 
+import static io.kiloshard.core.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.tests.harness.CommandResult;
@@ -58,6 +59,7 @@ class GlobalIndexTest {
         "INSERT INTO orders SELECT -100 - n, 24 + n FROM generate_series(0, 1) n",
         "INSERT INTO orders VALUES (3, 26, '2031-01-01Z') ON CONFLICT (id) DO UPDATE SET merchant = 27",
         "UPDATE orders SET merchant = 28 WHERE id = 5",
+        "WITH changed AS (UPDATE orders SET merchant = 2 WHERE id = 1) SELECT 1",
         "UPDATE orders SET at = '2029-01-01Z' WHERE id BETWEEN 2901 AND 2904",
         "DELETE FROM orders WHERE merchant = 6 AND id < 2500",
         "BEGIN; INSERT INTO orders VALUES (-5, 7, '2031-01-01Z'); ROLLBACK"
@@ -83,9 +85,13 @@ class GlobalIndexTest {
     cluster.runCommand("shard", "add");
 
     assertPagesAreExact();
-    // Four entries, then the row of the first.
-    assertThat(Sql.countRowsFromShards(connection, PAGE.formatted("merchant = 19", 1)))
-        .isEqualTo(5);
+    // A merchant without orders has no entry that names a shard.
+    waitUntil(
+        "the index serves a page",
+        () ->
+            Sql.queryRows(connection, "EXPLAIN ANALYZE " + PAGE.formatted("merchant = 1000", 1))
+                .contains(List.of("Shards: 1")));
+    assertPagesAreExact();
   }
 
   @Test
@@ -122,20 +128,23 @@ class GlobalIndexTest {
         connection,
         "ALTER INDEX online.by_kind RENAME TO renamed",
         "ALTER TABLE online.events RENAME kind TO type",
+        "ALTER TABLE online.events RENAME buyer TO customer",
+        "INSERT INTO online.events (customer, type) VALUES (1, 'renamed')",
         "REINDEX INDEX online.renamed");
 
-    String listEntries = "SELECT key_0, key_1 FROM online." + listEntryTables("online").getFirst();
+    String listEntries = "SELECT key_0, key_1 FROM " + listEntryTables().getLast();
     var entries = new ArrayList<>(cluster.queryShards(listEntries));
     entries.sort(Comparator.comparingLong(entry -> Long.parseLong(entry.getLast())));
     assertThat(entries)
         .isEqualTo(Sql.queryRows(connection, "SELECT type, id FROM online.events ORDER BY 2"));
+    String dropped = listEntryTables().getLast();
     Sql.executeSql(connection, "DROP INDEX online.renamed");
-    assertThat(listEntryTables("online")).isEmpty();
+    assertThat(listEntryTables()).doesNotContain(dropped);
   }
 
   @Test
   void repeatableReadNeverGetsAPageWithoutItsOwnRow() throws SQLException {
-    // The entry commits after the transaction has taken its snapshot.
+
     Sql.executeSql(
         connection,
         "BEGIN ISOLATION LEVEL REPEATABLE READ",
@@ -149,17 +158,29 @@ class GlobalIndexTest {
   @Test
   void clientsReadNeitherEntriesNorTheirStatistics() throws SQLException {
     Sql.executeSql(connection, "ANALYZE");
-    String name = listEntryTables("indexed").getFirst();
+    String name = listEntryTables().getFirst();
 
     Sql.assertSqlState("0A000", connection, "SELECT * FROM " + name);
     List<List<String>> analyzedColumns =
-        cluster.queryShards("SELECT attname FROM pg_stats WHERE tablename = ?", name);
-    assertThat(analyzedColumns).map(List::getFirst).containsOnly("bucket", "epoch");
+        cluster.queryShards(
+            "SELECT attname FROM pg_stats WHERE starts_with(schemaname || '.' || tablename, ?)",
+            name);
+    assertThat(analyzedColumns)
+        .map(List::getFirst)
+        .contains("bucket")
+        .isSubsetOf(
+            "bucket",
+            "is_deleted",
+            "owner_epoch",
+            "version",
+            "record_id",
+            "is_backfill",
+            "transaction_id");
   }
 
   @Test
   void refusesWhatWouldLeaveARowWithoutAnEntry() throws SQLException {
-    String entries = listEntryTables("indexed").getFirst();
+    String entries = listEntryTables().getFirst();
     for (String sql :
         List.of(
             "DELETE FROM " + entries,
@@ -167,7 +188,8 @@ class GlobalIndexTest {
             "ALTER TABLE orders ALTER merchant TYPE int USING merchant + 1",
             "ALTER TABLE orders ALTER at DROP NOT NULL",
             "ALTER TABLE orders DROP CONSTRAINT orders_pkey",
-            "WITH changed AS (UPDATE orders SET merchant = 2 WHERE id = 1) SELECT 1",
+            "ALTER TABLE orders DISABLE TRIGGER USER",
+            "DROP TRIGGER " + entries.substring(entries.indexOf('.') + 1) + "_rows ON orders",
             "CREATE INDEX ON orders (note, id) WITH (global = true)")) {
       Sql.assertSqlState("0A000", connection, sql);
     }
@@ -182,25 +204,30 @@ class GlobalIndexTest {
         "CREATE INDEX by_topic ON damaged.notes (topic, id) WITH (global = true)",
         "INSERT INTO damaged.notes SELECT n, ' \"a\\\\, ' || n % 9 FROM generate_series(1, 500) n",
         "DELETE FROM damaged.notes WHERE id <= 3");
+    String entries = listEntryTables().getLast();
+    waitUntil(
+        "the outbox is empty",
+        () -> cluster.queryShards("SELECT 1 FROM " + entries + "_outbox").isEmpty());
     assertThat(cluster.runCommand("index", "verify", "By_Topic"))
         .contains(
-            "consistent: 497 rows, 500 entries, 0 rows without an entry, 3 entries without a row");
+            "consistent: 497 rows, 497 entries, 0 rows without an entry, 0 entries without a row");
     cluster.queryShards(
-        "DELETE FROM damaged."
-            + listEntryTables("damaged").getFirst()
-            + " WHERE key_1 = 77 RETURNING 1");
+        "UPDATE "
+            + entries
+            + " SET is_deleted = NOT is_deleted WHERE key_1 IN (1, 77) RETURNING 1");
     CommandResult result = cluster.tryCommand("index", "verify", "by_topic");
     assertThat(result.exitCode()).isOne();
-    assertThat(result.output()).contains(",77,", "is inconsistent", "1 rows without an entry");
+    assertThat(result.output())
+        .contains(",77,", "is inconsistent", "1 rows without an entry, 1 entries without a row");
     assertThat(cluster.tryCommand("index", "verify", "notes_pkey").errorOutput())
         .contains("global index \"notes_pkey\" does not exist");
   }
 
-  private List<String> listEntryTables(String schemaName) throws SQLException {
+  /** The newest is last. */
+  private List<String> listEntryTables() throws SQLException {
     return cluster
         .queryShards(
-            "SELECT tablename FROM pg_tables WHERE schemaname = ? AND tablename ~ '^kiloshard_index_'",
-            schemaName)
+            "SELECT oid::regclass FROM pg_class WHERE relname ~ '^kiloshard_index_[0-9]+$' ORDER BY oid")
         .stream()
         .map(List::getFirst)
         .distinct()

@@ -271,26 +271,26 @@ class PageCacheTest {
   void writtenRowsEnterCachedPagesWithoutAQuery() throws SQLException {
     // The two topics have the same hash.
     schema.executeOnBoth(
-        "CREATE TABLE posts (id int PRIMARY KEY, topic text, rank int NOT NULL, score real) WITH (shard_key = 'id')",
+        "CREATE TABLE posts (id int PRIMARY KEY, topic bigint, rank int NOT NULL, score real) WITH (shard_key = 'id')",
         "CREATE INDEX ON posts (topic, rank, id)",
-        "INSERT INTO posts SELECT n, (ARRAY['Aa', 'BB'])[1 + n % 2], n, 0 FROM generate_series(1, 900) n");
-    String page = "SELECT score, id FROM posts WHERE topic = 'Aa' ORDER BY rank, id LIMIT 5";
+        "INSERT INTO posts SELECT n, (ARRAY[1, 4294967296])[1 + n % 2], n, 0 FROM generate_series(1, 900) n");
+    String page = "SELECT score, id FROM posts WHERE topic = 1 ORDER BY rank, id LIMIT 5";
     List<String> pages =
         List.of(
             page,
-            page.replace("Aa", "BB"),
+            page.replace("= 1", "= 4294967296"),
             page.replace("ORDER", "AND score < 1 ORDER"),
             page.replace("score, id", "*"),
             page.replace("rank, id", "rank"));
     List<String> appliedWrites =
         List.of(
-            "INSERT INTO posts VALUES (-1, 'Aa', -1, 1.5)",
-            "INSERT INTO posts AS p VALUES (2, 'Aa', 9) ON CONFLICT (id) DO UPDATE SET score = 2",
+            "INSERT INTO posts VALUES (-1, 1, -1, 1.5)",
+            "INSERT INTO posts AS p VALUES (2, 1, 9) ON CONFLICT (id) DO UPDATE SET score = 2",
             "UPDATE posts p SET score = NULL WHERE id = 4",
             "UPDATE posts SET score = 3 WHERE id = 900");
     List<String> invalidatingWrites =
         List.of(
-            "INSERT INTO posts VALUES (-2, 'BB', -2, 0)",
+            "INSERT INTO posts VALUES (-2, 4294967296, -2, 0)",
             "UPDATE posts SET rank = -3 WHERE id = 6",
             "DELETE FROM posts WHERE id = 2");
     schema.assertSameRows(page);
@@ -311,7 +311,7 @@ class PageCacheTest {
     }
     schema.executeOnBoth(
         "BEGIN",
-        "INSERT INTO posts VALUES (-5, 'Aa', -5, 0)",
+        "INSERT INTO posts VALUES (-5, 1, -5, 0)",
         "INSERT INTO accounts SELECT generate_series(100, 120)",
         "COMMIT");
     assertThat(Sql.countRowsFromShards(schema.getClusterConnection(), page)).isZero();

@@ -3,7 +3,6 @@ package io.kiloshard.proxy.engine.copy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.kiloshard.core.catalog.Column;
-import io.kiloshard.core.catalog.GlobalIndex;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.error.SqlException;
@@ -19,7 +18,6 @@ import io.kiloshard.proxy.engine.QueryContext;
 import io.kiloshard.proxy.engine.bucket.RowRouter;
 import io.kiloshard.proxy.engine.bucket.RowsByBucket;
 import io.kiloshard.proxy.engine.copy.CopyReader.Batch;
-import io.kiloshard.proxy.engine.index.EntryStore;
 import io.kiloshard.proxy.routing.ShardGateway;
 import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.sql.copy.CopyOptions;
@@ -114,12 +112,8 @@ final class CopyDistributor {
     int[] buckets = routeRows(batch, values);
     var rows = new RowsByBucket(buckets);
     return Futures.mapConcurrently(
-            table.listLookupIndexes(), index -> insertEntries(index, batch, values, buckets))
-        .thenCompose(
-            _ ->
-                Futures.mapConcurrently(
-                    gateway.splitByShard(rows.getBuckets()),
-                    part -> sendPart(batch, values, rows, buckets, part)))
+            gateway.splitByShard(rows.getBuckets()),
+            part -> sendPart(batch, values, rows, buckets, part))
         .thenApply(counts -> counts.stream().mapToLong(Long::longValue).sum());
   }
 
@@ -152,33 +146,6 @@ final class CopyDistributor {
                   .mapToLong(reply -> reply.result().getAffectedRowCount())
                   .sum();
             });
-  }
-
-  private CompletableFuture<Void> insertEntries(
-      GlobalIndex index, Batch batch, SuppliedColumns.Values values, int[] buckets) {
-    var store = new EntryStore(context.getGateway().getCatalog(), table, index);
-    List<byte[][]> rows = Arrays.stream(buckets).mapToObj(store::createEntry).toList();
-    for (int key = 0; key < index.columns().size(); key++) {
-      int fieldIndex = plan.columns().indexOf(index.columns().get(key));
-      int suppliedIndex = supplied.getNames().indexOf(index.columns().get(key));
-      for (int rowIndex = 0; rowIndex < buckets.length; rowIndex++) {
-        rows.get(rowIndex)[key] =
-            fieldIndex < 0
-                ? values.encodeRow(rowIndex, buckets[rowIndex])[suppliedIndex]
-                : readField(batch, rowIndex, fieldIndex);
-      }
-    }
-    EntryStore.Entries entries =
-        store.describeEntries(
-            options.isBinary() ? Parameters.BINARY_FORMAT : Parameters.TEXT_FORMAT, rows);
-    if (!store.canInsertEntries(entries)) {
-      throw new SqlException(
-          SqlState.INVALID_TEXT_REPRESENTATION,
-          "COPY data for the columns "
-              + index.columns()
-              + " of a global index is NULL, malformed or a relative time");
-    }
-    return store.insertEntries(context.getGateway(), entries);
   }
 
   private int[] routeRows(Batch batch, SuppliedColumns.Values values) {

@@ -3,7 +3,7 @@ package io.kiloshard.proxy.engine.index;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.kiloshard.core.catalog.Catalog;
-import io.kiloshard.core.catalog.CoveringIndex;
+import io.kiloshard.core.catalog.GlobalIndexSql;
 import io.kiloshard.core.catalog.IndexVerification;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.Table;
@@ -21,7 +21,6 @@ import io.kiloshard.proxy.engine.merge.Results;
 import io.kiloshard.proxy.routing.ShardGateway;
 import io.kiloshard.proxy.routing.ShardResult;
 import io.kiloshard.proxy.transport.Futures;
-import io.kiloshard.sql.plan.EntryTable;
 import io.kiloshard.sql.syntax.TokenCursor;
 import java.util.ArrayList;
 import java.util.List;
@@ -61,10 +60,10 @@ public final class IndexVerifier {
   }
 
   private final ShardGateway gateway;
-  private final EntryTable sql;
+  private final GlobalIndexSql sql;
   private final Table entryTable;
 
-  private IndexVerifier(ShardGateway gateway, EntryTable sql) {
+  private IndexVerifier(ShardGateway gateway, GlobalIndexSql sql) {
     this.gateway = gateway.withSettings(ExactText.SETTINGS);
     this.sql = sql;
     entryTable = gateway.getCatalog().findTable(sql.index().entries()).orElseThrow();
@@ -85,12 +84,11 @@ public final class IndexVerifier {
             _ -> new IndexVerifier(gateway, findIndex(gateway.getCatalog(), name)).compareSides());
   }
 
-  private static EntryTable findIndex(Catalog catalog, List<String> name) {
-    List<EntryTable> matches =
-        catalog.tables().stream()
-            .filter(table -> name.size() == 1 || table.name().schema().equals(name.getFirst()))
-            .flatMap(
-                table -> table.globalIndexes().stream().map(index -> new EntryTable(table, index)))
+  private static GlobalIndexSql findIndex(Catalog catalog, List<String> name) {
+    List<GlobalIndexSql> matches =
+        GlobalIndexSql.listIndexes(catalog)
+            .filter(
+                found -> name.size() == 1 || found.table().name().schema().equals(name.getFirst()))
             .filter(found -> found.index().name().equals(name.getLast()))
             .toList();
     String text = '"' + String.join(".", name) + '"';
@@ -101,7 +99,7 @@ public final class IndexVerifier {
               ? "global index " + text + " does not exist"
               : "several schemas have a global index " + text + "; qualify its name");
     }
-    if (!matches.getFirst().index().isReady()) {
+    if (!matches.getFirst().index().isReady() || !matches.getFirst().index().hasOutbox()) {
       throw new SqlException(
           SqlState.UNDEFINED_OBJECT,
           "the build of global index " + text + " is incomplete; run REINDEX INDEX");
@@ -110,47 +108,35 @@ public final class IndexVerifier {
   }
 
   private CompletableFuture<IndexVerification.Report> compareSides() {
-    boolean isCovering = sql.index().hasIncludedColumns();
-    var covering = new CoveringIndex(sql.table(), sql.index());
-    var hasRow =
-        new Condition(
-            isCovering ? covering.formatRowTest() : sql.formatRowTest(), Entry::rowBucket);
-    var hasEntry =
-        new Condition(
-            isCovering ? covering.formatEntryTest() : sql.formatEntryTest(), Entry::entryBucket);
+    var hasRow = new Condition(sql.formatRowTest(), Entry::rowBucket);
+    var hasEntry = new Condition(sql.formatEntryTest(), Entry::entryBucket);
     // A difference is expected while the row's change is in the outbox.
-    String isSettled = isCovering ? " AND NOT " + covering.formatOutboxTest() : "";
+    String isApplied = " AND NOT " + sql.formatOutboxTest();
     var rows = new Tally();
     var entries = new Tally();
     return scanSide(
             sql.table(),
-            isCovering ? covering.formatExpectedEntries() : sql.formatExpectedEntries(),
-            hasRow.append(isSettled),
+            sql.formatExpectedEntries(),
+            hasRow.append(isApplied),
             hasEntry.negate(),
             rows)
         .thenCompose(
             _ ->
                 scanSide(
                     entryTable,
-                    sql.formatStoredEntries() + (isCovering ? " AND NOT is_deleted" : ""),
+                    sql.formatStoredEntries(),
                     hasEntry,
-                    hasRow.negate().append(isSettled),
+                    hasRow.negate().append(isApplied),
                     entries))
         .thenApply(
-            _ -> {
-              // An orphaned entry of a lookup index only costs time.
-              List<String> samples =
-                  isCovering
-                      ? Stream.concat(rows.samples.stream(), entries.samples.stream()).toList()
-                      : rows.samples;
-              return new IndexVerification.Report(
-                  rows.scannedCount,
-                  entries.scannedCount,
-                  rows.differenceCount,
-                  entries.differenceCount,
-                  samples.isEmpty(),
-                  samples);
-            });
+            _ ->
+                new IndexVerification.Report(
+                    rows.scannedCount,
+                    entries.scannedCount,
+                    rows.differenceCount,
+                    entries.differenceCount,
+                    rows.differenceCount + entries.differenceCount == 0,
+                    Stream.concat(rows.samples.stream(), entries.samples.stream()).toList()));
   }
 
   /**

@@ -1,8 +1,10 @@
 package io.kiloshard.proxy.engine.paging;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
 
 import io.kiloshard.core.catalog.TypeOids;
+import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.PageCall;
 import io.kiloshard.core.shard.PageQuery;
 import io.kiloshard.core.shard.Parameters;
@@ -12,27 +14,25 @@ import io.kiloshard.pgwire.value.BinaryValues;
 import io.kiloshard.pgwire.value.PartitionHashes;
 import io.kiloshard.pgwire.value.ValueDecoder;
 import io.kiloshard.proxy.engine.bucket.BucketResolver;
-import io.kiloshard.proxy.engine.index.EntryLookup;
 import io.kiloshard.sql.analysis.KeyValue;
 import io.kiloshard.sql.plan.CacheablePage;
 import java.util.List;
-import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Creates the calls with which agents merge, and if possible cache, a sorted query. Immutable. */
 final class PageCalls {
   private final PageQuery query;
-  private final @Nullable EntryLookup entryLookup;
+  private final Set<Long> splitHashes;
   private final @Nullable CacheablePage cacheable;
 
   PageCalls(
       ShardStatement unsortedQuery, List<SortKey> sortKeys, @Nullable CacheablePage cacheable) {
     this.cacheable = cacheable;
-    entryLookup =
-        cacheable == null || !cacheable.isCacheable()
-            ? null
-            : EntryLookup.planLookup(cacheable, sortKeys);
+    CacheablePage.IndexQuery indexQuery = cacheable == null ? null : cacheable.indexQuery();
+    splitHashes =
+        indexQuery == null ? Set.of() : PartitionHashes.hashSplitValues(indexQuery.index());
     String orderBy = PageStatements.formatOrderBy(sortKeys);
     var prefix =
         cacheable == null
@@ -41,53 +41,70 @@ final class PageCalls {
                 cacheable.prefixQuery().appendSql(orderBy),
                 cacheable.table().name(),
                 cacheable.projection());
-    query = new PageQuery(unsortedQuery.appendSql(orderBy), List.copyOf(sortKeys), prefix);
+    query =
+        new PageQuery(
+            unsortedQuery.appendSql(orderBy),
+            List.copyOf(sortKeys),
+            prefix,
+            indexQuery == null
+                ? null
+                : new PageQuery.Index(
+                    indexQuery.statement().appendSql(orderBy), indexQuery.coverage()));
   }
 
-  PageCall createCall(Parameters parameters) {
+  PageCall createCall(Parameters parameters, BucketSet buckets) {
     return new PageCall(
         query,
         parameters,
-        cacheable == null || !cacheable.isCacheable() ? null : createLookup(cacheable, parameters));
+        cacheable == null || !cacheable.isCacheable() ? null : createLookup(cacheable, parameters),
+        createIndexLookup(parameters, buckets, 0));
   }
 
   /**
-   * Returns the call that names only the partition, or null if only a shard can interpret its
-   * value.
+   * Returns the call for the rows after the first {@code offset}, or null unless a global index has
+   * them.
    */
-  @Nullable PageCall createPartitionCall(Parameters parameters) {
-    CacheablePage page = Objects.requireNonNull(cacheable);
-    byte[] value =
-        convertValue(
-            new BucketResolver(query.statement().parameterTypes(), parameters),
-            page.partitionValue(),
-            page.partitionColumn().typeOid());
-    if (value == null) {
-      return null;
-    }
-    long hash =
-        PartitionHashes.hashValue(
-                page.partitionColumn(), page.partitionColumn().typeOid(), true, value)
-            .orElseThrow();
-    return new PageCall(
-        query,
-        parameters,
-        new PageCall.Lookup(Parameters.EMPTY, hash, value, new byte[0][], false));
+  @Nullable PageCall createOffsetCall(Parameters parameters, BucketSet buckets, long offset) {
+    PageQuery.Index index = query.index();
+    PageCall.IndexLookup lookup =
+        index != null && index.coverage() == PageQuery.Coverage.ROWS
+            ? createIndexLookup(parameters, buckets, offset)
+            : null;
+    return lookup == null ? null : new PageCall(query, parameters, null, lookup);
   }
 
-  /** Returns null unless a global index can serve this execution. */
-  IndexedPageSearch.@Nullable EntryQuery createEntryQuery(Parameters parameters) {
-    if (cacheable == null || entryLookup == null) {
+  /** Describes a call that has an index lookup. */
+  ScatterPlan.Method describeIndexMethod() {
+    CacheablePage.IndexQuery index = requireNonNull(requireNonNull(cacheable).indexQuery());
+    return new ScatterPlan.Method(
+        "page, %s global index %s"
+            .formatted(
+                index.coverage() == PageQuery.Coverage.ROWS ? "covered by" : "using",
+                index.index().index().name()),
+        "Index Query: " + requireNonNull(query.index()).statement().sql(),
+        "Shard Query: " + query.statement().sql());
+  }
+
+  private PageCall.@Nullable IndexLookup createIndexLookup(
+      Parameters parameters, BucketSet buckets, long offset) {
+    if (cacheable == null || query.index() == null || !buckets.equals(BucketSet.ALL)) {
       return null;
     }
-    PageCall.Lookup lookup = createLookup(cacheable, parameters);
-    byte[] value = lookup == null ? null : lookup.partitionValue();
-    return lookup == null || value == null
+    OptionalLong hash =
+        hashPartition(
+            cacheable, new BucketResolver(query.statement().parameterTypes(), parameters));
+    return hash.isEmpty() || splitHashes.contains(hash.getAsLong())
         ? null
-        : new IndexedPageSearch.EntryQuery(
-            entryLookup.getIndexName(),
-            entryLookup.getBucket(value),
-            limit -> entryLookup.createCall(value, lookup.cursor(), limit));
+        : new PageCall.IndexLookup(hash.getAsLong(), offset);
+  }
+
+  private static OptionalLong hashPartition(CacheablePage page, BucketResolver values) {
+    KeyValue partition = page.partitionValue();
+    byte[] value = values.getBytes(partition);
+    return value == null
+        ? OptionalLong.empty()
+        : PartitionHashes.hashValue(
+            page.partitionColumn(), values.getType(partition), values.isBinary(partition), value);
   }
 
   private static byte @Nullable [] convertValue(
@@ -111,23 +128,14 @@ final class PageCalls {
       }
       cursor[index] = converted;
     }
-    KeyValue partition = page.partitionValue();
-    byte[] partitionValue = values.getBytes(partition);
-    OptionalLong hash =
-        partitionValue == null
-            ? OptionalLong.empty()
-            : PartitionHashes.hashValue(
-                page.partitionColumn(),
-                values.getType(partition),
-                values.isBinary(partition),
-                partitionValue);
+    OptionalLong hash = hashPartition(page, values);
     Parameters prefixParameters = page.prefixSql().selectParameters(parameters);
     return hash.isEmpty() || mayDependOnClock(page.prefixQuery().parameterTypes(), prefixParameters)
         ? null
         : new PageCall.Lookup(
             prefixParameters,
             hash.getAsLong(),
-            convertValue(values, partition, page.partitionColumn().typeOid()),
+            convertValue(values, page.partitionValue(), page.partitionColumn().typeOid()),
             cursor,
             page.includesCursor());
   }

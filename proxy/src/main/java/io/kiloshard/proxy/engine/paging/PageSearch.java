@@ -1,8 +1,10 @@
 package io.kiloshard.proxy.engine.paging;
 
 import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.shard.PageCall;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.RowBatch;
+import io.kiloshard.pgwire.value.RowBatchBuilder;
 import io.kiloshard.proxy.engine.merge.RowRange;
 import io.kiloshard.proxy.engine.paging.WindowMerge.Goal;
 import io.kiloshard.proxy.engine.paging.WindowMerge.Outcome;
@@ -69,25 +71,42 @@ final class PageSearch {
 
   /** Returns the page, or nothing if its rows are too wide or too volatile and must be streamed. */
   CompletableFuture<Optional<RowBatch>> findPage(BucketSet buckets) {
-    if (!isShallow(range)) {
-      return searchShards(buckets);
-    }
-    return gateway
-        .tryReadAgentPage(
-            buckets,
-            statements.createPageCall(parameters),
-            (sourceCount, reader) -> {
-              var merge =
-                  new WindowMerge(
-                      new ArrayList<>(List.of(new Window(buckets, 1.0 / Math.max(sourceCount, 1)))),
-                      statements.getRowComparator(),
-                      window -> reader.apply(window.buckets, window.requestedCount),
-                      new Goal((int) range.offset(), (int) range.getEnd(), outputColumnCount));
-              return merge.mergeWindows(1).thenApply(_ -> merge.getOutput());
-            })
+    return (isShallow(range) ? mergeAgentPages(buckets) : readIndex(buckets))
         .thenCompose(
             page ->
                 page.isPresent() ? CompletableFuture.completedFuture(page) : searchShards(buckets));
+  }
+
+  private CompletableFuture<Optional<RowBatch>> mergeAgentPages(BucketSet buckets) {
+    return gateway.tryReadAgentPage(
+        buckets,
+        statements.getPageCalls().createCall(parameters, buckets),
+        (sourceCount, reader) -> {
+          var merge =
+              new WindowMerge(
+                  new ArrayList<>(List.of(new Window(buckets, 1.0 / Math.max(sourceCount, 1)))),
+                  statements.getRowComparator(),
+                  window -> reader.apply(window.buckets, window.requestedCount),
+                  new Goal((int) range.offset(), (int) range.getEnd(), outputColumnCount));
+          return merge.mergeWindows(1).thenApply(_ -> merge.getOutput());
+        });
+  }
+
+  /** The shard with the entries of a global index skips the offset by itself. */
+  private CompletableFuture<Optional<RowBatch>> readIndex(BucketSet buckets) {
+    PageCall call = statements.getPageCalls().createOffsetCall(parameters, buckets, range.offset());
+    return call == null
+        ? CompletableFuture.completedFuture(Optional.empty())
+        : gateway.tryReadAgentPage(
+            buckets,
+            call,
+            (_, reader) ->
+                reader
+                    .apply(buckets, (int) range.limit())
+                    .thenApply(
+                        replies ->
+                            RowBatchBuilder.keepColumns(
+                                replies.getFirst().result().rows(), outputColumnCount)));
   }
 
   private CompletableFuture<Optional<RowBatch>> searchShards(BucketSet buckets) {

@@ -4,7 +4,6 @@ import static java.util.stream.Collectors.joining;
 
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.shard.FetchSizes;
-import io.kiloshard.core.shard.PageCall;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement;
@@ -60,16 +59,8 @@ final class PageStatements {
     }
   }
 
-  PageCall createPageCall(Parameters parameters) {
-    return pageCalls.createCall(parameters);
-  }
-
-  IndexedPageSearch.@Nullable EntryQuery createEntryQuery(Parameters parameters) {
-    return pageCalls.createEntryQuery(parameters);
-  }
-
-  @Nullable PageCall createPartitionCall(Parameters parameters) {
-    return pageCalls.createPartitionCall(parameters);
+  PageCalls getPageCalls() {
+    return pageCalls;
   }
 
   RowComparator getRowComparator() {

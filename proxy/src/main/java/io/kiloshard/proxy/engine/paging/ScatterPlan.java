@@ -5,7 +5,6 @@ import io.kiloshard.core.shard.FetchSizes;
 import io.kiloshard.core.shard.PageCall;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
-import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.SortKey;
@@ -15,7 +14,6 @@ import io.kiloshard.proxy.routing.ScatterGateway;
 import io.kiloshard.proxy.routing.ShardResult;
 import io.kiloshard.sql.plan.CacheablePage;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +31,6 @@ public final class ScatterPlan {
   private static final long MAX_SEARCH_OFFSET = Long.MAX_VALUE >> 16;
 
   private final PageStatements statements;
-  private final @Nullable CoveredPageSearch coveredSearch;
   private final int visibleColumnCount;
   private final int columnCount;
   private final boolean isSorted;
@@ -56,10 +53,6 @@ public final class ScatterPlan {
       @Nullable CacheablePage cacheable) {
     String locking = lockingClause.strip();
     this.statements = new PageStatements(query, sortKeys, withTies, locking, cacheable);
-    coveredSearch =
-        cacheable == null || cacheable.coveredQuery() == null
-            ? null
-            : new CoveredPageSearch(cacheable, statements, sortKeys, visibleColumnCount);
     this.visibleColumnCount = visibleColumnCount;
     this.withTies = withTies;
     columnCount =
@@ -78,7 +71,8 @@ public final class ScatterPlan {
     if (!canSearchPage(range)) {
       return streamRows(gateway, buckets, arguments, range);
     }
-    return findPage(gateway.asOneRead(), buckets, arguments, range)
+    return new PageSearch(gateway.asOneRead(), statements, arguments, range, visibleColumnCount)
+        .findPage(buckets)
         .thenCompose(
             page ->
                 page.isPresent()
@@ -112,16 +106,17 @@ public final class ScatterPlan {
       return new Method(
           "stream", "Shard Query: " + statements.getLimitedStatement(range.getEnd()).sql());
     }
-    if (coveredSearch != null) {
-      return coveredSearch.describeMethod(range);
-    }
-    if (PageSearch.isShallow(range)) {
-      PageCall call = statements.createPageCall(parameters);
-      IndexedPageSearch.EntryQuery entries = statements.createEntryQuery(parameters);
-      String agentMethod = call.lookup() == null ? "merged in agents" : "cached in agents";
-      return new Method(
-          "page, " + (entries == null ? agentMethod : "using global index " + entries.indexName()),
-          "Shard Query: " + call.query().statement().sql());
+    PageCalls calls = statements.getPageCalls();
+    PageCall call =
+        PageSearch.isShallow(range)
+            ? calls.createCall(parameters, BucketSet.ALL)
+            : calls.createOffsetCall(parameters, BucketSet.ALL, offset);
+    if (call != null) {
+      return call.indexLookup() != null
+          ? calls.describeIndexMethod()
+          : new Method(
+              call.lookup() == null ? "page, merged in agents" : "page, cached in agents",
+              "Shard Query: " + call.query().statement().sql());
     }
     if (offset > PageSearch.getSampleBudget(shardCount)) {
       return new Method(
@@ -134,38 +129,6 @@ public final class ScatterPlan {
         FetchSizes.estimateFetchCount((int) range.getEnd(), 1.0 / Math.max(shardCount, 1), 1);
     return new Method(
         "page with refill", "Shard Query: " + statements.getLimitedStatement(fetchCount).sql());
-  }
-
-  private CompletableFuture<Optional<RowBatch>> findPage(
-      ScatterGateway gateway, BucketSet buckets, Parameters parameters, RowRange range) {
-    return coveredSearch == null
-        ? searchTable(gateway, buckets, parameters, range)
-        : coveredSearch
-            .findPage(gateway, buckets, parameters, range)
-            .thenCompose(
-                page ->
-                    page.isPresent()
-                        ? CompletableFuture.completedFuture(page)
-                        : searchTable(gateway, buckets, parameters, range));
-  }
-
-  private CompletableFuture<Optional<RowBatch>> searchTable(
-      ScatterGateway gateway, BucketSet buckets, Parameters parameters, RowRange range) {
-    var search = new PageSearch(gateway, statements, parameters, range, visibleColumnCount);
-    // Entries commit apart from their transaction, whose snapshot therefore lacks its own.
-    IndexedPageSearch.EntryQuery entries =
-        PageSearch.isShallow(range) && !gateway.hasSingleSnapshot()
-            ? statements.createEntryQuery(parameters)
-            : null;
-    return entries == null
-        ? search.findPage(buckets)
-        : new IndexedPageSearch(gateway, statements, parameters, range, visibleColumnCount)
-            .findPage(buckets, entries)
-            .thenCompose(
-                page ->
-                    page.isPresent()
-                        ? CompletableFuture.completedFuture(page)
-                        : search.findPage(buckets));
   }
 
   private boolean canSearchPage(RowRange range) {

@@ -73,12 +73,6 @@ final class WindowMerge {
     return fetchAndMerge(List.copyOf(windows));
   }
 
-  /** Fetches {@code added} with their requested counts, and merges them with the other windows. */
-  CompletableFuture<Outcome> addWindows(List<Window> added) {
-    windows.addAll(added);
-    return fetchAndMerge(added);
-  }
-
   RowBatch getOutput() {
     return output;
   }

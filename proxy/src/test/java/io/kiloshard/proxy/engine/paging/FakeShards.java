@@ -8,7 +8,6 @@ import io.kiloshard.core.shard.PageCall;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.core.shard.ShardCall;
-import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.pgwire.value.DataRows;
 import io.kiloshard.proxy.routing.ScatterGateway;
 import io.kiloshard.proxy.routing.ShardResult;
@@ -27,14 +26,14 @@ import java.util.stream.Stream;
 
 /** In-memory shards that answer the statements derived from a query of one bigint sort key. */
 final class FakeShards implements ScatterGateway {
-  private static final String ENTRY_QUERY = "SELECT key, bucket FROM entries LIMIT ";
+
   private static final Pattern LITERAL_LIMIT = Pattern.compile("(?:LIMIT|FIRST) (\\d+)");
 
   private final List<List<Long>> keysByBucket =
       Stream.<List<Long>>generate(ArrayList::new).limit(Buckets.COUNT).toList();
   private final Map<BucketSet, List<Long>> sortedKeys = new HashMap<>();
   private final Map<Integer, List<Long>> lastReadKeys = new HashMap<>();
-  private final List<byte[][]> entries = new ArrayList<>();
+
   private final int[] owners = new int[Buckets.COUNT];
 
   int maxBatchRows = Integer.MAX_VALUE;
@@ -51,19 +50,6 @@ final class FakeShards implements ScatterGateway {
   void insertKey(int bucket, long key) {
     keysByBucket.get(bucket).add(key);
     sortedKeys.keySet().removeIf(buckets -> buckets.contains(bucket));
-  }
-
-  /** Adds an entry of a global index. Keys must ascend. */
-  void appendEntry(int bucket, long key) {
-    entries.add(
-        new byte[][] {
-          ByteBuffer.allocate(Long.BYTES).putLong(key).array(),
-          ByteBuffer.allocate(Integer.BYTES).putInt(bucket).array()
-        });
-  }
-
-  static ShardCall createEntryCall(int limit) {
-    return ShardCall.ofText(ShardStatement.Access.READ, ENTRY_QUERY + limit);
   }
 
   void deleteKeysBelow(int bucket, long bound) {
@@ -127,12 +113,7 @@ final class FakeShards implements ScatterGateway {
   public CompletableFuture<List<ShardResult>> scatterCall(
       BucketSet buckets, Function<BucketSet, ShardCall> callFactory) {
     beforeStatement.run();
-    String sql = callFactory.apply(buckets).statement().sql();
-    if (sql.startsWith(ENTRY_QUERY)) {
-      int limit = Integer.parseInt(sql.substring(ENTRY_QUERY.length()));
-      RowBatch rows = RowBatch.encodeRows(entries.stream().limit(limit).toList());
-      return completedFuture(List.of(new ShardResult(0, buckets, Result.ofRows(rows))));
-    }
+
     var results = new ArrayList<ShardResult>();
     for (BucketSet share : splitByShard(buckets)) {
       statementCount++;

@@ -1,0 +1,152 @@
+package io.kiloshard.agent.index;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.catalog.GlobalIndexSql;
+import io.kiloshard.core.catalog.TableName;
+import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.shard.Effects;
+import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.core.shard.ShardCall;
+import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.core.shard.ShardStatement.Access;
+import io.kiloshard.core.shard.WriteScope;
+import io.kiloshard.pgwire.value.PartitionHashes;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The statements of one global index under one catalog, and a shard's position in its outbox. */
+final class Outbox {
+  /** The first limit whose records fit in one reply is used. */
+  private static final List<Integer> RECORD_LIMITS = List.of(1024, 256, 64, 16);
+
+  private static final String FIRST_RECORD_ID = new UUID(0, 0).toString();
+
+  /** A row of {@link GlobalIndexSql#formatReadOutbox}. */
+  record Change(
+      String transactionId,
+      String recordId,
+      String oldestTransactionId,
+      int rowBucket,
+      long partitionHash,
+      String entryPrefix) {
+    String formatEntry(long ownerEpoch, long version) {
+      return entryPrefix + ',' + ownerEpoch + ',' + version + ')';
+    }
+  }
+
+  final TableName table;
+  final boolean isReady;
+  final ShardStatement delete;
+  final ShardStatement store;
+  private final List<ShardStatement> reads;
+  private final WriteScope.PartitionColumn partitionColumn;
+
+  /** No earlier transaction has a record. */
+  private String firstTransactionId = "0";
+
+  /** The first and the last record of the scan in progress. */
+  private @Nullable Change firstChange;
+
+  private @Nullable Change lastChange;
+  private int limitIndex;
+
+  Outbox(Catalog catalog, GlobalIndexSql sql) {
+    table = sql.table().name();
+    isReady = sql.index().isReady();
+    partitionColumn = WriteScope.PartitionColumn.of(sql.table(), sql.getPartitionColumn());
+    List<TableName> outbox = List.of(sql.index().deriveOutboxName());
+    reads =
+        RECORD_LIMITS.stream()
+            .map(
+                limit ->
+                    createStatement(
+                        Access.READ,
+                        sql.formatReadOutbox(catalog, limit),
+                        3,
+                        List.of(outbox.getFirst(), table),
+                        List.of()))
+            .toList();
+    delete = createStatement(Access.BATCHED_WRITE, sql.formatDeleteRecords(), 2, outbox, outbox);
+    // A change of the table's definition rejects the entries that were read before it.
+    store =
+        createStatement(
+            Access.BATCHED_WRITE,
+            sql.formatStoreEntries(),
+            1,
+            List.of(table, sql.index().entries()),
+            List.of(sql.index().entries()));
+  }
+
+  /** Returns the call for the next records in {@code buckets}. */
+  ShardCall createReadCall(BucketSet buckets) {
+    Parameters position =
+        lastChange == null
+            ? Parameters.ofText(firstTransactionId, FIRST_RECORD_ID)
+            : Parameters.ofText(lastChange.transactionId(), lastChange.recordId());
+    return new ShardCall(
+        reads.get(limitIndex), position.appendValue(Parameters.BINARY_FORMAT, buckets.toBitmap()));
+  }
+
+  /** Returns false if the limit is already the lowest. */
+  boolean reduceLimit() {
+    if (limitIndex == reads.size() - 1) {
+      return false;
+    }
+    limitIndex++;
+    return true;
+  }
+
+  Change decodeChange(byte[][] row) {
+    List<String> values = Stream.of(row).map(value -> new String(value, UTF_8)).toList();
+    String entry = values.get(5);
+    return new Change(
+        values.get(0),
+        values.get(1),
+        values.get(2),
+        Integer.parseInt(values.get(3)),
+        PartitionHashes.hashText(partitionColumn, values.get(4)),
+        entry.substring(0, entry.length() - 1));
+  }
+
+  /** Moves past the deleted records of one read. Returns true if they end the scan. */
+  boolean advancePosition(List<Change> changes) {
+    if (firstChange == null && !changes.isEmpty()) {
+      firstChange = changes.getFirst();
+    }
+    if (changes.size() == RECORD_LIMITS.get(limitIndex)) {
+      lastChange = changes.getLast();
+      return false;
+    }
+    firstTransactionId =
+        firstChange == null ? firstTransactionId : firstChange.oldestTransactionId();
+    restartScan();
+    return true;
+  }
+
+  /** A record can commit behind the position, so only a new scan finds all that exist now. */
+  void restartScan() {
+    firstChange = null;
+    lastChange = null;
+    limitIndex = 0;
+  }
+
+  private static ShardStatement createStatement(
+      Access access,
+      String sql,
+      int parameterCount,
+      List<TableName> readTables,
+      List<TableName> writtenTables) {
+    return new ShardStatement(
+        sql,
+        null,
+        new int[parameterCount],
+        access,
+        WriteScope.EMPTY,
+        new Effects(readTables, writtenTables, Set.of()));
+  }
+}

@@ -1,0 +1,343 @@
+package io.kiloshard.core.catalog;
+
+import static java.util.stream.Collectors.joining;
+
+import io.kiloshard.core.config.ClusterConfig;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The SQL of a global index.
+ *
+ * <p>A trigger records the key of each changed row in an outbox table, in the row's bucket and
+ * transaction. The bucket's agent reads each such row again, stores it as an entry with a higher
+ * version, and deletes the record. The entry of a deleted row stays as a tombstone, so that a
+ * delayed older version cannot return. Entry columns are named by position, so they survive a
+ * rename. See journal/global-index.md.
+ */
+public record GlobalIndexSql(Table table, GlobalIndex index) {
+  public static final String ENTRY_SHARD_KEY = "key_0";
+  public static final String OUTBOX_SHARD_KEY = "shard_key";
+
+  /** A B-tree accepts 2,704 bytes, with its own header and the bookkeeping columns. */
+  private static final int MAX_ENTRY_BYTES = 2600;
+
+  /** Returns all indexes of {@code catalog}, also those that are not ready or have no outbox. */
+  public static Stream<GlobalIndexSql> listIndexes(Catalog catalog) {
+    return catalog.tables().stream()
+        .flatMap(
+            table -> table.globalIndexes().stream().map(index -> new GlobalIndexSql(table, index)));
+  }
+
+  public Column getPartitionColumn() {
+    return getColumn(index.columns().getFirst());
+  }
+
+  /** Returns the entry table's name for a column of the table, if the index has that column. */
+  public Optional<String> findEntryColumn(String columnName) {
+    int position = listColumns().indexOf(columnName);
+    return position < 0 ? Optional.empty() : Optional.of(listEntryColumns().get(position));
+  }
+
+  /** An index-only scan needs the visibility map, which only VACUUM sets. */
+  public String formatCreateEntries() {
+    return """
+        CREATE TABLE %s (%s, bucket int2, is_deleted bool, owner_epoch int8, version int8, PRIMARY KEY (%s) INCLUDE (%s))
+          WITH (autovacuum_vacuum_scale_factor = 0.005, autovacuum_vacuum_insert_scale_factor = 0.005)"""
+        .formatted(
+            index.entries().toSql(),
+            formatDefinitions(listColumns()),
+            formatKeys(""),
+            Stream.concat(listValueColumns().stream(), Stream.of("bucket", "is_deleted"))
+                .collect(joining(", ")));
+  }
+
+  /** The transaction ID lets a reader skip the dead records of earlier transactions. */
+  public String formatCreateOutbox() {
+    String keyType =
+        switch (table.getShardKeyColumn().typeOid()) {
+          case TypeOids.INT2, TypeOids.INT4, TypeOids.INT8 -> "int8";
+          case TypeOids.UUID -> "uuid";
+          default -> "text";
+        };
+    return """
+        CREATE TABLE %s (shard_key %s, %s, record_id uuid DEFAULT pg_catalog.gen_random_uuid(), is_backfill bool,
+          transaction_id xid8 DEFAULT pg_catalog.pg_current_xact_id(),
+          PRIMARY KEY (transaction_id, record_id, shard_key)) WITH (vacuum_truncate = false)"""
+        .formatted(getOutbox(), keyType, formatDefinitions(index.columns()));
+  }
+
+  /** Returns what follows the creation of the tables. */
+  public List<String> listSetupStatements() {
+    String name = index.entries().name();
+    String target = table.name().toSql();
+    String function = index.entries().toSql();
+    return List.of(
+        formatDisableStatistics(index.entries().toSql(), listEntryColumns().stream()),
+        formatDisableStatistics(
+            getOutbox(), Stream.concat(Stream.of(OUTBOX_SHARD_KEY), listKeyColumns().stream())),
+        formatCreateFunction(),
+        // Moves and imports both write as replicas, but only a move brings its own outbox records.
+        """
+        CREATE TRIGGER %s_rows AFTER INSERT OR UPDATE OR DELETE ON %s FOR EACH ROW
+          WHEN (pg_catalog.current_setting('session_replication_role') <> 'replica' OR session_user = '%s') EXECUTE FUNCTION %s()"""
+            .formatted(name, target, ClusterConfig.IMPORT_USER_NAME, function),
+        "ALTER TABLE %s ENABLE ALWAYS TRIGGER %s_rows".formatted(target, name),
+        "CREATE TRIGGER %s_truncate BEFORE TRUNCATE ON %s EXECUTE FUNCTION %s()"
+            .formatted(name, target, function));
+  }
+
+  /** Creates or replaces the trigger function, which names the table's columns. */
+  public String formatCreateFunction() {
+    String insert = "INSERT INTO " + getOutbox();
+    // A TRUNCATE of the entries could precede an entry that is already on its way.
+    String body =
+        """
+        BEGIN
+          IF TG_OP = 'INSERT' THEN
+            %1$s SELECT %2$s WHERE %3$s;
+          ELSIF TG_OP = 'TRUNCATE' THEN
+            EXECUTE pg_catalog.concat(%4$s, TG_RELID::regclass, %5$s);
+          ELSIF TG_OP = 'DELETE' THEN
+            %1$s SELECT %6$s WHERE %7$s;
+          ELSIF ROW(%8$s)::record *<> ROW(%9$s)::record THEN
+            %1$s SELECT %2$s WHERE %3$s;
+            IF ROW(%10$s)::record *<> ROW(%11$s)::record THEN
+              %1$s SELECT %6$s WHERE %7$s;
+            END IF;
+          END IF;
+          RETURN NULL;
+        END"""
+            .formatted(
+                insert,
+                formatRecord("NEW"),
+                formatEntryCondition("NEW"),
+                SqlText.quoteLiteral(insert + " SELECT " + formatRecord("t") + " FROM "),
+                SqlText.quoteLiteral(" t WHERE " + formatIsIndexed("t")),
+                formatRecord("OLD"),
+                formatIsIndexed("OLD"),
+                formatColumns("OLD", listColumns()),
+                formatColumns("NEW", listColumns()),
+                formatColumns("OLD", index.columns()),
+                formatColumns("NEW", index.columns()));
+    return "CREATE OR REPLACE FUNCTION %s() RETURNS trigger LANGUAGE plpgsql AS %s"
+        .formatted(index.entries().toSql(), SqlText.quoteLiteral(body));
+  }
+
+  /** Drops whatever remains of the index's tables, function and triggers. */
+  public List<String> listDropStatements() {
+    return List.of(
+        "DROP FUNCTION IF EXISTS %s() CASCADE".formatted(index.entries().toSql()),
+        "DROP TABLE IF EXISTS %s, %s".formatted(index.entries().toSql(), getOutbox()));
+  }
+
+  /**
+   * Records every row {@code t} in the outbox, in index order, so that adjacent entries are stored
+   * together. The statement ends with a condition.
+   */
+  public String formatBackfill() {
+    return """
+        INSERT INTO %s SELECT %s, pg_catalog.concat('%016x', pg_catalog.lpad(pg_catalog.to_hex(pg_catalog.row_number() OVER (ORDER BY %s)), 16, '0'))::uuid, true
+          FROM %s t WHERE %s"""
+        .formatted(
+            getOutbox(),
+            formatRecord("t"),
+            UUID.randomUUID().getMostSignificantBits(),
+            formatColumns("t", index.columns()),
+            table.name().toSql(),
+            formatEntryCondition("t"));
+  }
+
+  /**
+   * Reads the records after the key ($1, $2) in the buckets of the bitmap $3. The columns are the
+   * record's key, the oldest running transaction, the row's bucket, the partition, and the entry as
+   * a row value without its last two fields.
+   */
+  public String formatReadOutbox(Catalog catalog, int limit) {
+    Table outbox = catalog.findTable(index.deriveOutboxName()).orElseThrow();
+    String rowBucket = outbox.formatBucketExpression("o");
+    // Equal keys can differ, as 1.0 and 1.00 do.
+    Stream<String> keys =
+        index.columns().stream()
+            .map(
+                name ->
+                    "coalesce(t.%s, o.%s)"
+                        .formatted(
+                            SqlText.quoteIdentifier(name), findEntryColumn(name).orElseThrow()));
+    Stream<String> values =
+        index.includedColumns().stream().map(name -> "t." + SqlText.quoteIdentifier(name));
+    return """
+        SELECT o.transaction_id, o.record_id, pg_catalog.pg_snapshot_xmin(pg_catalog.pg_current_snapshot()), %1$s, o.key_0,
+               ROW(%2$s, %1$s, t.%3$s IS NULL)::text
+          FROM (SELECT * FROM %4$s o WHERE (transaction_id, record_id) > ($1::xid8, $2::uuid) AND %5$s ORDER BY transaction_id, record_id LIMIT %6$s) o
+          LEFT JOIN LATERAL (SELECT * FROM %7$s t WHERE (%8$s) = (%9$s) LIMIT 1) t ON true
+         ORDER BY 1, 2"""
+        .formatted(
+            rowBucket,
+            Stream.concat(keys, values).collect(joining(", ")),
+            SqlText.quoteIdentifier(index.columns().getFirst()),
+            getOutbox(),
+            outbox.formatBucketFilter("o", 3),
+            limit,
+            table.name().toSql(),
+            formatColumns("t", index.columns()),
+            formatKeys("o."));
+  }
+
+  /** Deletes the records whose keys are in the arrays $1 and $2. */
+  public String formatDeleteRecords() {
+    return "DELETE FROM %s WHERE (transaction_id, record_id) IN (SELECT * FROM unnest($1::text::xid8[], $2::text::uuid[]))"
+        .formatted(getOutbox());
+  }
+
+  /** Stores the entries of the array $1, unless newer versions of them exist. */
+  public String formatStoreEntries() {
+    Stream<String> columns =
+        Stream.concat(
+            listEntryColumns().stream(),
+            Stream.of("bucket", "is_deleted", "owner_epoch", "version"));
+    return """
+        INSERT INTO %1$s AS e SELECT DISTINCT ON (%2$s) * FROM pg_catalog.unnest($1::text::%1$s[]) ORDER BY %2$s, owner_epoch DESC, version DESC
+            ON CONFLICT (%2$s) DO UPDATE SET %3$s WHERE (e.owner_epoch, e.version) < (excluded.owner_epoch, excluded.version)"""
+        .formatted(
+            index.entries().toSql(),
+            formatKeys(""),
+            columns.map(name -> name + " = excluded." + name).collect(joining(", ")));
+  }
+
+  /** Selects the entry of each row {@code t} in the layout of the entry table. */
+  public String formatExpectedEntries() {
+    return "SELECT %s, %s AS bucket, false AS is_deleted, 0 AS owner_epoch, 0 AS version FROM %s t WHERE %s"
+        .formatted(
+            listColumns().stream()
+                .map(
+                    name ->
+                        formatColumns("t", List.of(name))
+                            + " AS "
+                            + findEntryColumn(name).orElseThrow())
+                .collect(joining(", ")),
+            table.formatBucketExpression("t"),
+            table.name().toSql(),
+            formatIsIndexed("t"));
+  }
+
+  public String formatStoredEntries() {
+    return "SELECT * FROM %s t WHERE NOT is_deleted".formatted(index.entries().toSql());
+  }
+
+  /** Tests whether a row has exactly the values of the entry {@code e}. */
+  public String formatRowTest() {
+    return formatMatch(
+        table.name().toSql(),
+        formatColumns("t", index.columns()),
+        formatColumns("t", listColumns()),
+        table.formatBucketExpression("t") + " = e.bucket");
+  }
+
+  /** Tests whether the entry {@code e} is stored, with any version. */
+  public String formatEntryTest() {
+    return formatMatch(
+        index.entries().toSql(),
+        formatKeys("t."),
+        formatColumns("t", listEntryColumns()),
+        "t.bucket = e.bucket AND NOT t.is_deleted");
+  }
+
+  /** Tests whether the outbox has a record for the entry {@code e}. */
+  public String formatOutboxTest() {
+    return "(%s) IN (SELECT %s FROM %s t)"
+        .formatted(formatKeys("e."), formatKeys("t."), getOutbox());
+  }
+
+  private String formatMatch(String relation, String keys, String values, String condition) {
+    return "EXISTS (SELECT FROM %s t WHERE (%s) = (%s) AND ROW(%s)::text = ROW(%s)::text AND %s)"
+        .formatted(
+            relation,
+            keys,
+            formatKeys("e."),
+            values,
+            formatColumns("e", listEntryColumns()),
+            condition);
+  }
+
+  /** Returns the keys, and then the included columns. */
+  private List<String> listColumns() {
+    return Stream.concat(index.columns().stream(), index.includedColumns().stream()).toList();
+  }
+
+  /** Returns the entry table's names for {@link #listColumns}. */
+  private List<String> listEntryColumns() {
+    return Stream.concat(listKeyColumns().stream(), listValueColumns().stream()).toList();
+  }
+
+  private List<String> listKeyColumns() {
+    return listNumberedNames("key_", index.columns().size());
+  }
+
+  private List<String> listValueColumns() {
+    return listNumberedNames("value_", index.includedColumns().size());
+  }
+
+  private static List<String> listNumberedNames(String prefix, int count) {
+    return IntStream.range(0, count).mapToObj(number -> prefix + number).toList();
+  }
+
+  private Column getColumn(String name) {
+    return table.findColumn(name).orElseThrow();
+  }
+
+  private String getOutbox() {
+    return index.deriveOutboxName().toSql();
+  }
+
+  private String formatDefinitions(List<String> names) {
+    return names.stream()
+        .map(name -> findEntryColumn(name).orElseThrow() + " " + getColumn(name).typeName())
+        .collect(joining(", "));
+  }
+
+  private String formatKeys(String prefix) {
+    return listKeyColumns().stream().map(name -> prefix + name).collect(joining(", "));
+  }
+
+  private String formatRecord(String row) {
+    return formatColumns(row, List.of(table.getShardKeyColumn().name()))
+        + ", "
+        + formatColumns(row, index.columns());
+  }
+
+  private String formatIsIndexed(String row) {
+    return index.splitValues().isEmpty()
+        ? "true"
+        : "%s <> ALL (%s)"
+            .formatted(
+                formatColumns(row, index.columns().subList(0, 1)),
+                SqlText.quoteLiteral(SqlText.formatArray(index.splitValues().stream())));
+  }
+
+  /** An entry that exceeds the limit of a B-tree would stay in the outbox forever. */
+  private String formatEntryCondition(String row) {
+    String size = "pg_catalog.pg_column_size(ROW(%s))".formatted(formatColumns(row, listColumns()));
+    return "%1$s AND (%2$s <= %3$s OR kiloshard.reject_entry_size(%2$s, %3$s))"
+        .formatted(formatIsIndexed(row), size, MAX_ENTRY_BYTES);
+  }
+
+  /**
+   * Keeps the values out of {@code pg_stats}, where users without access to the table could read
+   * them.
+   */
+  private static String formatDisableStatistics(String relation, Stream<String> columns) {
+    return columns
+        .map(name -> "ALTER " + name + " SET STATISTICS 0")
+        .collect(joining(", ", "ALTER TABLE " + relation + " ", ""));
+  }
+
+  private static String formatColumns(String row, List<String> names) {
+    return names.stream()
+        .map(name -> row + '.' + SqlText.quoteIdentifier(name))
+        .collect(joining(", "));
+  }
+}
