@@ -215,7 +215,20 @@ WITH RECURSIVE user_check AS MATERIALIZED (
                     'precedes_insert', tgtype & 6 = 6, 'precedes_update', tgtype & 18 = 18,
                     'has_guard', pg_get_triggerdef(t.oid) ~ 'kiloshard\.applies_copy', 'fires_on_replica', tgenabled <> 'O')
              FROM user_trigger t JOIN pg_catalog.pg_proc p ON p.oid = tgfoid
-            WHERE tgrelid = c.oid ORDER BY tgname) AS triggers
+            WHERE tgrelid = c.oid ORDER BY tgname) AS triggers,
+         ARRAY(
+           SELECT json_build_object('name', conname, 'numbers', coalesce(conkey, '{}'),
+                                    'expression', kiloshard.format_expression(conbin, c.oid))
+             FROM pg_catalog.pg_constraint WHERE conrelid = c.oid AND contype = 'c') AS checks,
+         ARRAY(
+           SELECT refobjsubid FROM pg_catalog.pg_depend
+            WHERE refclassid = c.tableoid AND refobjid = c.oid
+              AND CASE classid
+                WHEN c.tableoid THEN EXISTS (
+                  SELECT FROM pg_catalog.pg_index WHERE indexrelid = objid AND (indisunique OR indisexclusion))
+                WHEN 'pg_catalog.pg_constraint'::regclass THEN EXISTS (
+                  SELECT FROM pg_catalog.pg_constraint k WHERE k.oid = objid AND contype NOT IN ('c', 'n'))
+                WHEN 'pg_catalog.pg_attrdef'::regclass THEN deptype = 'n' END) AS constrained_numbers
     FROM pg_catalog.pg_class c
     JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace
    WHERE c.oid >= 16384 AND n.nspname <> 'kiloshard' AND c.relkind IN ('r', 'p', 'm', 'f')

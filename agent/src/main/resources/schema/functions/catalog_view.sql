@@ -11,11 +11,12 @@ SELECT name ->> 'schema' AS table_schema, name ->> 'name' AS table_name, lower(k
                FROM unnest(ARRAY['shard_key=' || shard_key, 'parent=' || parent_name,
                                  CASE WHEN kind = 'REFERENCE' THEN 'reference=true' END,
                                  CASE WHEN traits @> '"KEEPS_IDS"' THEN 'keep_ids=true' END]) option
-              WHERE option IS NOT NULL AND (traits @> '"PARTITION"') IS NOT TRUE) AS options
+              WHERE option IS NOT NULL AND (traits @> '"PARTITION"') IS NOT TRUE) AS options,
+       ARRAY(SELECT e.name FROM jsonb_to_recordset(escrow_columns) e(name text)) AS escrow_columns
   FROM kiloshard.catalog,
        jsonb_to_recordset(document::jsonb -> 'tables')
          t(name jsonb, kind text, shard_key text, routing_id text, parent jsonb, columns jsonb,
-           global_unique_keys jsonb, traits jsonb),
+           global_unique_keys jsonb, traits jsonb, escrow_columns jsonb),
        textcat(quote_ident(parent ->> 'schema') || '.', quote_ident(parent ->> 'name')) parent_name
  WHERE name ->> 'schema' <> 'kiloshard_claims' AND NOT starts_with(name ->> 'name', 'kiloshard_index_');
 GRANT SELECT ON kiloshard.tables TO PUBLIC;
@@ -27,6 +28,19 @@ RETURN (SELECT jsonb_object_agg(c.oid, options::text)
           JOIN pg_namespace n ON nspname = table_schema
           JOIN pg_class c ON relname = table_name AND relnamespace = n.oid
          WHERE options <> '{}');
+
+-- The same for each escrow column, under the key 'OID.NUMBER'.
+CREATE OR REPLACE FUNCTION kiloshard.map_column_options() RETURNS jsonb STABLE
+RETURN (SELECT jsonb_object_agg(c.oid || '.' || attnum, '{escrow=true}'::text)
+          FROM kiloshard.tables
+          JOIN pg_namespace n ON nspname = table_schema
+          JOIN pg_class c ON relname = table_name AND relnamespace = n.oid
+          JOIN pg_attribute ON attrelid = c.oid AND attname = ANY (escrow_columns));
+
+-- Adds a column's entry of map_column_options to its options.
+CREATE OR REPLACE FUNCTION kiloshard.attoptions(stored text[], relation oid, number smallint, options_by_key jsonb)
+RETURNS text[] STABLE
+RETURN stored || (options_by_key ->> (relation || '.' || number))::text[];
 
 -- Global IDs ignore their column's sequence, so a new position would have no effect. A restored
 -- dump sets the position that the sequence already has.

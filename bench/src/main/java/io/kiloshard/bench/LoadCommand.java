@@ -30,6 +30,9 @@ final class LoadCommand implements Callable<Integer> {
           "Treat each URL as one shard of a peer that routes by key modulo the URL count.")
   private boolean moduloShards;
 
+  @Option(names = "--escrow", description = "On Kiloshard, declare stock.quantity with escrow.")
+  private boolean usesEscrow;
+
   @Override
   public Integer call() throws Exception {
     Dataset dataset = data.createDataset();
@@ -43,6 +46,9 @@ final class LoadCommand implements Callable<Integer> {
       loader.loadModuloShards();
     } else {
       loader.loadDataset();
+      if (usesEscrow) {
+        loader.declareEscrow();
+      }
     }
     double seconds = (System.nanoTime() - startNanos) / 1e9;
     output.printResult(

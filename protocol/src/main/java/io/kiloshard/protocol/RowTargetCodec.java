@@ -20,6 +20,15 @@ final class RowTargetCodec {
           .setColumnTypeOid(key.columnTypeOid())
           .setValue(encodeOperand(key.value()));
     }
+    target.increments().forEach(term -> builder.addIncrements(encodeTerm(term)));
+    for (RowTarget.Guard guard : target.guards()) {
+      builder
+          .addGuardsBuilder()
+          .setTerm(encodeTerm(guard.term()))
+          .setIsLower(guard.isLower())
+          .setIsInclusive(guard.isInclusive())
+          .setLimit(encodeOperand(guard.limit()));
+    }
     return builder.build();
   }
 
@@ -29,8 +38,29 @@ final class RowTargetCodec {
         target.getIndexName(),
         mapList(
             target.getKeyValuesList(),
-            key ->
-                new RowTarget.KeyOperand(key.getColumnTypeOid(), decodeOperand(key.getValue()))));
+            key -> new RowTarget.KeyOperand(key.getColumnTypeOid(), decodeOperand(key.getValue()))),
+        mapList(target.getIncrementsList(), RowTargetCodec::decodeTerm),
+        mapList(
+            target.getGuardsList(),
+            guard ->
+                new RowTarget.Guard(
+                    decodeTerm(guard.getTerm()),
+                    guard.getIsLower(),
+                    guard.getIsInclusive(),
+                    decodeOperand(guard.getLimit()))));
+  }
+
+  private static Values.RowTarget.Term encodeTerm(RowTarget.Term term) {
+    return Values.RowTarget.Term.newBuilder()
+        .setColumn(term.column())
+        .setSubtracts(term.subtracts())
+        .setAmount(encodeOperand(term.amount()))
+        .build();
+  }
+
+  private static RowTarget.Term decodeTerm(Values.RowTarget.Term term) {
+    return new RowTarget.Term(
+        term.getColumn(), term.getSubtracts(), decodeOperand(term.getAmount()));
   }
 
   private static Values.RowTarget.Operand encodeOperand(RowTarget.Operand operand) {

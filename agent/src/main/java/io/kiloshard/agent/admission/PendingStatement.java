@@ -74,6 +74,9 @@ public final class PendingStatement extends PendingRequest {
   /** Whether another statement asked for the same row at the same time. */
   boolean hasWaitedForRow;
 
+  /** Ends the statement's registration as a writer of an escrow table. */
+  public @Nullable Runnable escrowRelease;
+
   private @Nullable RowKey rowKey;
 
   private final ShardIsolation isolation;
@@ -124,7 +127,7 @@ public final class PendingStatement extends PendingRequest {
   }
 
   /** Returns the rows that the statement can read, write or lock. A table lock protects DDL. */
-  Footprint getFootprint() {
+  public Footprint getFootprint() {
     Access access = getAccess();
     boolean usesRows =
         !describeOnly
@@ -277,6 +280,9 @@ public final class PendingStatement extends PendingRequest {
     finishBatchedCommit();
     if (ticket != null) {
       ticket.release();
+    }
+    if (escrowRelease != null) {
+      escrowRelease.run();
     }
     if (rowWaiter != null) {
       rowWaiter.leaveQueue();

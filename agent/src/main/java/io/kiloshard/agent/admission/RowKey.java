@@ -27,7 +27,7 @@ public record RowKey(TableName table, String indexName, List<String> values) {
   /** Returns null if the call has no target, or a key value is NULL or invalid. */
   static @Nullable RowKey findKey(ShardCall call) {
     RowTarget target = call.statement().effects().rowTarget();
-    if (target == null) {
+    if (target == null || call.executionCount() > 1) {
       return null;
     }
     var values = new ArrayList<String>(target.keyValues().size());
@@ -41,12 +41,17 @@ public record RowKey(TableName table, String indexName, List<String> values) {
     return new RowKey(target.table(), target.indexName(), values);
   }
 
-  /** Returns nothing if {@code operand} is NULL or not exactly an integer. */
+  /** Returns nothing if {@code operand} is NULL, or not exactly an integer of its type. */
   public static OptionalLong decodeInteger(ShardCall call, RowTarget.Operand operand) {
     Value value = findValue(call, operand);
-    return value == null
-        ? OptionalLong.empty()
-        : ValueDecoder.decodeLong(value.typeOid(), value.isBinary(), value.bytes());
+    if (value == null) {
+      return OptionalLong.empty();
+    }
+    OptionalLong number = ValueDecoder.decodeLong(value.typeOid(), value.isBinary(), value.bytes());
+    long maxValue = TypeOids.getMaxValue(value.typeOid());
+    return number.orElse(0) <= maxValue && number.orElse(0) >= -maxValue - 1
+        ? number
+        : OptionalLong.empty();
   }
 
   private static @Nullable String formatOperand(ShardCall call, RowTarget.KeyOperand operand) {

@@ -136,6 +136,12 @@ public final class RowQueues {
       return isBlocked || queue.head == null || !queue.head.statement.running;
     }
 
+    /** Ends the turn of a head that will not ask PostgreSQL for the row. */
+    public void passTurn() {
+      statement.rowWaiter = null;
+      queue.endTurn(false);
+    }
+
     /** Called when the bucket gate admits the statement. */
     void recordAdmission() {
       if (isHead()) {

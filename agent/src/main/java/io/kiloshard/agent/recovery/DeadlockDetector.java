@@ -57,6 +57,8 @@ final class DeadlockDetector {
       List<BackendUse> uses = shard.getService(TransactionControl.class).listBackends();
       Map<Integer, BackendUse> usesByPid = new HashMap<>();
       uses.stream().filter(use -> use.pid() != 0).forEach(use -> usesByPid.put(use.pid(), use));
+      Map<TransactionId, BackendUse> usesById = new HashMap<>();
+      uses.forEach(use -> usesById.put(use.transactionId(), use));
       List<Integer> slowPids = new ArrayList<>();
       for (BackendUse use : uses) {
         if (use.statementMillis() < MIN_WAIT_MILLIS || use.queueHeadId() != null) {
@@ -64,7 +66,13 @@ final class DeadlockDetector {
         }
         if (use.waitingForBackend()) {
           waits.add(createWait(shard.getShardId(), use, usesByPid.values()));
-        } else {
+        } else if (!use.blockerIds().isEmpty()) {
+          waits.add(
+              createWait(
+                  shard.getShardId(),
+                  use,
+                  use.blockerIds().stream().map(usesById::get).filter(Objects::nonNull).toList()));
+        } else if (use.pid() != 0) {
           slowPids.add(use.pid());
         }
       }
@@ -115,7 +123,8 @@ final class DeadlockDetector {
                 use.sessionId(),
                 true,
                 head.forBackend(),
-                head.blockers()));
+                head.blockers(),
+                true));
       }
     }
     return queuedWaits;
@@ -172,6 +181,7 @@ final class DeadlockDetector {
                     new Blocker(
                         use.transactionId(),
                         use.isAutocommit() ? Blocker.NO_SESSION : use.sessionId()))
-            .collect(Collectors.toSet()));
+            .collect(Collectors.toSet()),
+        waiter.waitingForBackend() || !waiter.blockerIds().isEmpty());
   }
 }

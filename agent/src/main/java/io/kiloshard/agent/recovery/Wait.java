@@ -11,6 +11,7 @@ import java.util.Set;
  * @param canAbort false once the waiter's commit has begun
  * @param forBackend true if the end of any blocker frees a backend for it; false if it waits for a
  *     lock, and so for all blockers
+ * @param isInAgent whether the wait is invisible to PostgreSQL
  */
 record Wait(
     int shardId,
@@ -18,7 +19,18 @@ record Wait(
     long sessionId,
     boolean canAbort,
     boolean forBackend,
-    Set<Blocker> blockers) {
+    Set<Blocker> blockers,
+    boolean isInAgent) {
+  /** Creates a wait for a backend, or for a lock in PostgreSQL. */
+  Wait(
+      int shardId,
+      TransactionId waiter,
+      long sessionId,
+      boolean canAbort,
+      boolean forBackend,
+      Set<Blocker> blockers) {
+    this(shardId, waiter, sessionId, canAbort, forBackend, blockers, forBackend);
+  }
 
   /**
    * The holder of a lock or a backend.

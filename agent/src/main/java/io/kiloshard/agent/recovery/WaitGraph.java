@@ -127,7 +127,7 @@ final class WaitGraph {
             .filter(wait -> !Collections.disjoint(wait.listBlockerIds(), deadlock))
             .toList();
     return waits.stream()
-        .allMatch(wait -> !wait.forBackend() && wait.shardId() == waits.getFirst().shardId());
+        .allMatch(wait -> !wait.isInAgent() && wait.shardId() == waits.getFirst().shardId());
   }
 
   private static Set<TransactionId> findReachable(

@@ -7,6 +7,7 @@ import io.kiloshard.core.shard.PreparedName;
 import io.kiloshard.core.shard.TransactionId;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What recovery needs from the transactions of one shard. Every method blocks the caller. */
@@ -18,6 +19,7 @@ public interface TransactionControl {
    * @param waitingForBackend whether it waits for any other listed transaction to free a backend
    * @param statementMillis how long the current statement has been running, or 0 when idle
    * @param queueHeadId the transaction whose wait for a row this one shares, without a backend
+   * @param blockerIds the transactions whose reservations it waits for
    */
   record BackendUse(
       int pid,
@@ -27,7 +29,8 @@ public interface TransactionControl {
       boolean isCommitting,
       boolean waitingForBackend,
       long statementMillis,
-      @Nullable TransactionId queueHeadId) {}
+      @Nullable TransactionId queueHeadId,
+      Set<TransactionId> blockerIds) {}
 
   /**
    * A prepared transaction. The age of an inherited one counts from the activation.
@@ -42,7 +45,7 @@ public interface TransactionControl {
   /** Whether some transaction has lasted longer than a typical one. Does not block. */
   boolean hasLongTransaction();
 
-  /** Describes the open transactions that PostgreSQL does not know. */
+  /** Describes the waits and the open transactions that PostgreSQL does not know. */
   List<OldTransactions.Entry> listWithoutBackend();
 
   List<PreparedTransaction> listPrepared();

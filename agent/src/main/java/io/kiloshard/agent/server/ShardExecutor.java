@@ -20,6 +20,7 @@ import io.kiloshard.agent.cache.PageCache;
 import io.kiloshard.agent.durability.CommitCounter;
 import io.kiloshard.agent.durability.CommitMarker;
 import io.kiloshard.agent.durability.CommitWitness;
+import io.kiloshard.agent.escrow.ShardEscrow;
 import io.kiloshard.agent.isolation.Footprint;
 import io.kiloshard.agent.isolation.ShardIsolation;
 import io.kiloshard.agent.pacing.BatchPacer;
@@ -74,6 +75,7 @@ public final class ShardExecutor {
   final StallDetector stallDetector;
 
   private final ShardResources shard;
+  private final ShardEscrow escrow;
   private final TransactionTable transactions;
   private final Map<ShardStatement, StatementProfile> profiles = new HashMap<>();
   private final BatchQueues batchQueues;
@@ -85,7 +87,8 @@ public final class ShardExecutor {
 
   private ShardExecutor(ShardResources shard) {
     this.shard = shard;
-    transactions = new TransactionTable(shard, this::runAutocommit);
+    escrow = new ShardEscrow(shard);
+    transactions = new TransactionTable(shard, escrow, this::runAutocommit);
     isolationCheck = new IsolationCheck(shard.isolation());
     batchQueues = new BatchQueues(shard, transactions::executeAlone);
     stallDetector = new StallDetector(shard.runtime(), shard.requests());
@@ -355,7 +358,7 @@ public final class ShardExecutor {
   }
 
   private void runAutocommit(PendingStatement statement) {
-    if (!statement.isBatchable()) {
+    if (!statement.isBatchable() || !escrow.admitToBatch(statement)) {
       transactions.executeAlone(statement);
     } else if (statement.mayWrite()) {
       Footprint written = statement.getWrittenFootprint();
@@ -417,6 +420,7 @@ public final class ShardExecutor {
                         "did not run the statement within " + QUEUE_TIMEOUT_MILLIS + " ms")));
     transactions.findLongTransactions(nowNanos);
     shard.rowQueues().checkQueues(nowNanos);
+    escrow.removeIdleRows();
     shard.pool().removeExpired(nowNanos);
     shard.barrier().removeFinished();
     batchQueues.removeFinished();

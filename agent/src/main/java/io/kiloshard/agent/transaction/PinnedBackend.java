@@ -29,6 +29,7 @@ import io.kiloshard.core.shard.ShardStatement.Access;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -100,21 +101,14 @@ final class PinnedBackend {
       return createFailure(
           shard.createOverloadError("has too many transactions waiting for a backend"));
     }
-    CompletableFuture<Backend> acquired =
-        shard.pool().acquireBackend(purpose, statement.request.settings());
-    acquiring = true;
     statement.awaitedPurpose = purpose;
-    statement.abortHandler = () -> acquired.completeExceptionally(statement.abortError);
-    return acquired
+    return acquireLease(statement, statement.request.settings())
         .handle(
-            (backend, failure) -> {
-              acquiring = false;
-              statement.abortHandler = null;
+            (acquired, failure) -> {
               if (failure != null) {
                 return createFailure(SqlException.from(failure));
               }
-              lease =
-                  new Lease(backend, new TransactionSettings(backend.getSettings()), new Portals());
+              Backend backend = acquired.backend();
               if (participation != null) {
                 commands.add(new Command(selectBegin(participation.isolation(), backend)));
               } else if (statement.needsCommit() || statement.getSnapshotName() != null) {
@@ -128,9 +122,67 @@ final class PinnedBackend {
                         statement.profile,
                         statement.isReport);
               }
-              return sendStatement(lease, statement, command, commands);
+              return sendStatement(acquired, statement, command, commands);
             })
         .thenCompose(reply -> reply);
+  }
+
+  /** Runs the agent's own writes in a READ COMMITTED transaction. An error fails the future. */
+  CompletableFuture<Void> runInternal(
+      PendingRequest request, SessionSettings settings, List<Command> writes) {
+    var commands = new ArrayList<Command>();
+    CompletableFuture<Lease> leased;
+    if (lease == null) {
+      purpose = Purpose.JOINING;
+      commands.add(new Command(BEGIN_BY_ISOLATION.get(Isolation.READ_COMMITTED.ordinal())));
+      leased = acquireLease(request, settings);
+    } else {
+      stopReportMonitor();
+      leased = CompletableFuture.completedFuture(lease);
+    }
+    hasWritten = true;
+    return leased
+        .thenCompose(
+            current -> {
+              current.backend().recordCustomParameters(settings);
+              current.settings().appendChanges(commands, settings);
+              commands.addAll(writes);
+              return commands.isEmpty()
+                  ? CompletableFuture.completedFuture(new Outcome(0, null))
+                  : runCancellable(current.backend(), request, commands);
+            })
+        .thenAccept(
+            outcome -> {
+              SqlException error = findError(request, outcome);
+              if (error != null) {
+                throw error;
+              }
+            });
+  }
+
+  /** Runs savepoint commands in the open transaction. An error fails the future. */
+  CompletableFuture<Void> runUncancellable(List<Command> commands) {
+    Lease current = Objects.requireNonNull(lease);
+    current.settings().markUnknown();
+    return current.backend().runCommands(commands);
+  }
+
+  private CompletableFuture<Lease> acquireLease(PendingRequest request, SessionSettings settings) {
+    CompletableFuture<Backend> acquired = shard.pool().acquireBackend(purpose, settings);
+    acquiring = true;
+    request.abortHandler = () -> acquired.completeExceptionally(request.abortError);
+    return acquired
+        .whenComplete(
+            (_, _) -> {
+              acquiring = false;
+              request.abortHandler = null;
+            })
+        .thenApply(
+            backend -> {
+              lease =
+                  new Lease(backend, new TransactionSettings(backend.getSettings()), new Portals());
+              return lease;
+            });
   }
 
   CompletableFuture<ShardReply> fetchRows(PendingRequest request, int portalId, int rowLimit) {

@@ -11,6 +11,8 @@ import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.backend.Command;
 import io.kiloshard.agent.cache.ReplyFence;
 import io.kiloshard.agent.durability.CommitCounter;
+import io.kiloshard.agent.escrow.EscrowPart;
+import io.kiloshard.agent.escrow.ShardEscrow;
 import io.kiloshard.agent.isolation.CommitHistory;
 import io.kiloshard.agent.isolation.Fence;
 import io.kiloshard.agent.isolation.Footprint;
@@ -83,6 +85,7 @@ public final class Transaction {
   private final ShardResources shard;
   private final PreparedSlots preparedSlots;
   private final PinnedBackend backend;
+  private final EscrowPart escrow;
   private final Consumer<Transaction> endListener;
   private final Queue<QueuedRequest> queue = new ArrayDeque<>(2);
   private final IsolationCheck isolationCheck;
@@ -107,6 +110,7 @@ public final class Transaction {
   Transaction(
       ShardResources shard,
       PreparedSlots preparedSlots,
+      ShardEscrow shardEscrow,
       TransactionId id,
       Object origin,
       Consumer<Transaction> endListener) {
@@ -116,6 +120,7 @@ public final class Transaction {
     this.origin = origin;
     this.endListener = endListener;
     backend = new PinnedBackend(shard);
+    escrow = new EscrowPart(shardEscrow, id, new EscrowBackend(backend));
     isolationCheck = new IsolationCheck(shard.isolation());
   }
 
@@ -168,9 +173,11 @@ public final class Transaction {
     enqueueOpenRequest(
         statement,
         () -> {
-          // A probe has no snapshot, and a transaction with a backend may hold the row itself.
+          // A probe has no snapshot, and the head may be waiting for a lock or a reservation of
+          // this transaction.
           if (participation.isolation() != Isolation.READ_COMMITTED
               || backend.getPid() != 0
+              || escrow.hasReservations()
               || statement.request.call().rowLimit() == ShardCall.NO_ROWS) {
             admit.run();
             return;
@@ -267,12 +274,20 @@ public final class Transaction {
   }
 
   void commit(PendingRequest request) {
-    enqueueOpenRequest(
+    enqueueCommitRequest(
         request,
+        /* allowsGroup= */ true,
         () -> {
           state = State.COMMITTING;
           endWithReply(request, commitLocally());
         });
+  }
+
+  void applyReservations(PendingRequest request) {
+    enqueueCommitRequest(
+        request,
+        /* allowsGroup= */ false,
+        () -> request.completeWithReply(Completed.ofCommand("", 0)));
   }
 
   /** Commits the first part of a cross-shard transaction, together with its decision row. */
@@ -280,9 +295,13 @@ public final class Transaction {
     Command decision =
         CommitCounter.createDecisionCommand(id, end.partnerCounters(), /* isAsynchronous= */ false);
     Supplier<CompletableFuture<ShardReply>> commit =
-        () -> runCommit(() -> backend.commit(decision, new Command(COMMIT)));
-    enqueueOpenRequest(
+        () ->
+            escrow.commitsInGroup()
+                ? escrow.commitInGroup(decision)
+                : runCommit(() -> backend.commit(decision, new Command(COMMIT)));
+    enqueueCommitRequest(
         request,
+        /* allowsGroup= */ true,
         () ->
             runAfterConstraintChecks(
                 request,
@@ -310,8 +329,9 @@ public final class Transaction {
                           request.completeWithReply(
                               ForeignKeyErrors.translateReply(reply, shard, ticket))));
         };
-    enqueueOpenRequest(
+    enqueueCommitRequest(
         request,
+        /* allowsGroup= */ false,
         end.getPreparedName().isOneRound()
             ? () -> runAfterConstraintChecks(request, prepare)
             : prepare);
@@ -400,8 +420,11 @@ public final class Transaction {
         .awaitCommitStart(writes.getUnion().tables())
         .thenCompose(
             _ ->
-                runCommit(
-                    () -> backend.commit(CommitCounter.createMarkCommand(), new Command(COMMIT))))
+                escrow.commitsInGroup()
+                    ? escrow.commitInGroup(null)
+                    : runCommit(
+                        () ->
+                            backend.commit(CommitCounter.createMarkCommand(), new Command(COMMIT))))
         .whenComplete((_, _) -> commit.finish());
   }
 
@@ -418,19 +441,36 @@ public final class Transaction {
       commit.run();
       return;
     }
+    runAfterCheck(request, backend.checkConstraints(request), commit);
+  }
+
+  /** Runs {@code commit} once it cannot wait for an escrow row any more. */
+  private void enqueueCommitRequest(PendingRequest request, boolean allowsGroup, Runnable commit) {
+    enqueueOpenRequest(
+        request,
+        () -> {
+          if (escrow.isUsed()) {
+            runAfterCheck(request, escrow.prepareCommit(request, allowsGroup), commit);
+          } else {
+            commit.run();
+          }
+        });
+  }
+
+  /** Rolls back instead if {@code check} has an error, or the transaction is aborted meanwhile. */
+  private void runAfterCheck(
+      PendingRequest request, CompletableFuture<@Nullable SqlException> check, Runnable commit) {
     shard.restartOnFailure(
-        backend
-            .checkConstraints(request)
-            .thenAccept(
-                checkError -> {
-                  SqlException error = checkError != null ? checkError : abortError;
-                  if (error == null) {
-                    commit.run();
-                  } else {
-                    state = State.COMMITTING;
-                    endWithReply(request, backend.rollback().thenApply(_ -> new Failed(error)));
-                  }
-                }));
+        check.thenAccept(
+            checkError -> {
+              SqlException error = checkError != null ? checkError : abortError;
+              if (error == null) {
+                commit.run();
+              } else {
+                state = State.COMMITTING;
+                endWithReply(request, backend.rollback().thenApply(_ -> new Failed(error)));
+              }
+            }));
   }
 
   private CompletableFuture<Void> markPending(End end) {
@@ -493,7 +533,12 @@ public final class Transaction {
   Optional<TransactionControl.BackendUse> describeBackend(long nowNanos) {
     RowQueues.Waiter waiter = findRowWaiter();
     TransactionId headId = waiter != null && waiter.sharesBlockers() ? waiter.findHeadId() : null;
-    if (backend.getPid() == 0 && !backend.isWaitingForPool() && headId == null) {
+    Set<TransactionId> blockerIds = escrow.findBlockers();
+    if (backend.getPid() == 0
+        && !backend.isWaitingForPool()
+        && headId == null
+        && !escrow.isUsed()
+        && blockerIds.isEmpty()) {
       return Optional.empty();
     }
     long statementMillis =
@@ -509,22 +554,24 @@ public final class Transaction {
             state != State.OPEN,
             backend.isWaitingForPool(),
             statementMillis,
-            headId));
+            headId,
+            blockerIds));
   }
 
-  /** Describes a transaction that waits for a row without a backend. */
+  /** Describes a transaction that waits in the agent, or has reservations and no backend. */
   Optional<OldTransactions.Entry> describeState(long nowNanos) {
     RowQueues.Waiter waiter = findRowWaiter();
     TransactionId headId = waiter == null ? null : waiter.findHeadId();
-    return headId == null || lastStatement == null
+    Set<TransactionId> blockerIds = headId == null ? escrow.findBlockers() : Set.of(headId);
+    return lastStatement == null || (blockerIds.isEmpty() && !escrow.commitsInGroup())
         ? Optional.empty()
         : Optional.of(
             new OldTransactions.Entry(
                 id.toString(),
                 TimeUnit.NANOSECONDS.toMillis(nowNanos - startNanos),
                 lastStatement.request.settings().getUser(),
-                "waiting for a row",
-                List.of(headId.toString()),
+                blockerIds.isEmpty() ? "idle in transaction" : "waiting for a row",
+                blockerIds.stream().map(TransactionId::toString).sorted().toList(),
                 lastStatement.profile.statement.sql()));
   }
 
@@ -587,6 +634,7 @@ public final class Transaction {
                 addHints(statement, ForeignKeyErrors.translateReply(reply, shard, ticket)));
           } else if (statementCount == 1) {
             statementCount = 0;
+            escrow.reset();
             shard.restartOnFailure(
                 backend
                     .rollback()
@@ -604,7 +652,10 @@ public final class Transaction {
     if (!statement.mayWrite() || !(reply instanceof Completed completed)) {
       return reply;
     }
-    if (statement.hasWaitedForRow()) {
+    if (escrow.hasReservations()) {
+      return completed.withHints(Set.of(CommitHint.HAS_RESERVATIONS));
+    }
+    if (statement.hasWaitedForRow() || escrow.commitsInGroup()) {
       return completed.withHints(Set.of(CommitHint.CONTENDED));
     }
     return shard.pacer().isHostBusy() ? completed.withHints(Set.of(CommitHint.HOST_BUSY)) : reply;
@@ -614,8 +665,8 @@ public final class Transaction {
   private void runAndValidate(
       PendingStatement statement, Command command, BiConsumer<ShardReply, Boolean> handler) {
     shard.restartOnFailure(
-        backend
-            .runStatement(statement, command)
+        escrow
+            .runStatement(statement, () -> backend.runStatement(statement, command))
             .thenAccept(
                 reply ->
                     shard
@@ -656,6 +707,7 @@ public final class Transaction {
   private void markEnded(boolean isCommitted) {
     if (state != State.ENDED) {
       state = State.ENDED;
+      escrow.releaseReservations(isCommitted);
       shard.writes().endTransaction(id, isCommitted);
       endListener.accept(this);
       if (ticket != null) {

@@ -5,6 +5,7 @@ import io.kiloshard.agent.admission.PendingStatement;
 import io.kiloshard.agent.admission.ShardResources;
 import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.backend.Command;
+import io.kiloshard.agent.escrow.ShardEscrow;
 import io.kiloshard.agent.isolation.Decision;
 import io.kiloshard.agent.runtime.TransactionControl;
 import io.kiloshard.core.config.Setting;
@@ -51,6 +52,7 @@ public final class TransactionTable implements TransactionControl {
   private static final String ROLLBACK_TAG = "ROLLBACK";
 
   private final ShardResources shard;
+  private final ShardEscrow escrow;
   private final Consumer<PendingStatement> autocommitRunner;
   private final PreparedSlots preparedSlots;
   private final Map<TransactionId, Transaction> transactions = new HashMap<>();
@@ -59,8 +61,10 @@ public final class TransactionTable implements TransactionControl {
   private volatile boolean hasLongTransaction;
 
   /** {@code autocommitRunner} takes back an admitted statement that need not run alone any more. */
-  public TransactionTable(ShardResources shard, Consumer<PendingStatement> autocommitRunner) {
+  public TransactionTable(
+      ShardResources shard, ShardEscrow escrow, Consumer<PendingStatement> autocommitRunner) {
     this.shard = shard;
+    this.escrow = escrow;
     this.autocommitRunner = autocommitRunner;
     preparedSlots =
         new PreparedSlots(
@@ -108,6 +112,7 @@ public final class TransactionTable implements TransactionControl {
       return;
     }
     statement.finishBatchedCommit();
+    escrow.removeWriter(statement);
     shard.metrics().isolatedStatements.increment();
     var localId =
         new TransactionId(System.currentTimeMillis(), ThreadLocalRandom.current().nextLong());
@@ -140,6 +145,7 @@ public final class TransactionTable implements TransactionControl {
       return;
     }
     switch (end.step()) {
+      case APPLY_RESERVATIONS -> transaction.applyReservations(request);
       case COMMIT -> transaction.commit(request);
       case COMMIT_WITH_DECISION -> transaction.commitDecision(request, end);
       case PREPARE -> transaction.prepareCommit(request, end);
@@ -278,14 +284,15 @@ public final class TransactionTable implements TransactionControl {
 
   private Transaction createTransaction(TransactionId id, Object origin) {
     var transaction =
-        new Transaction(shard, preparedSlots, id, origin, ended -> transactions.remove(ended.id));
+        new Transaction(
+            shard, preparedSlots, escrow, id, origin, ended -> transactions.remove(ended.id));
     transactions.put(id, transaction);
     return transaction;
   }
 
   private void replyAfterEnd(PendingRequest request, End end) {
     switch (end.step()) {
-      case COMMIT, COMMIT_WITH_DECISION, PREPARE ->
+      case APPLY_RESERVATIONS, COMMIT, COMMIT_WITH_DECISION, PREPARE ->
           request.completeWithError(Transaction.createUnknownError());
       case COMMIT_PREPARED -> request.completeWithReply(Completed.ofCommand(COMMIT_TAG, 0));
       case ROLLBACK, ROLLBACK_PREPARED ->

@@ -40,8 +40,7 @@ public final class Loader {
 
   /** Loads one database, which all endpoints serve. */
   public void loadDataset() throws SQLException, InterruptedException, ExecutionException {
-    // Catalog listings hide that schema, but name lookups find it.
-    boolean sharded = hasRows("SELECT 1 WHERE to_regnamespace('kiloshard') IS NOT NULL");
+    boolean sharded = isKiloshard();
     try (Connection connection = endpoints.getFirst().openConnection()) {
       // With a sequence option, Kiloshard would use the sequence instead of global IDs.
       createTables(connection, sharded, sharded ? "" : "(START " + Dataset.MIN_GENERATED_ID + ")");
@@ -79,6 +78,21 @@ public final class Loader {
           copyAccountsAndStock(connection, key -> key % shardCount == shardIndex);
           createIndexes(connection, false);
         });
+  }
+
+  /** Lets decrements of one product run concurrently. No other system has that option. */
+  public void declareEscrow() throws SQLException {
+    if (isKiloshard()) {
+      try (Connection connection = endpoints.getFirst().openConnection();
+          Statement statement = connection.createStatement()) {
+        statement.execute("ALTER TABLE stock ALTER COLUMN quantity SET (escrow = true)");
+      }
+    }
+  }
+
+  /** Catalog listings hide the internal schema, but name lookups find it. */
+  private boolean isKiloshard() throws SQLException {
+    return hasRows("SELECT 1 WHERE to_regnamespace('kiloshard') IS NOT NULL");
   }
 
   /** Whether {@link #loadDataset} would drop a table. */

@@ -82,15 +82,27 @@ final class RecordingClient implements AutoCloseable {
 
   /** Runs a statement with bigint parameters and columns. In a transaction, rows use a portal. */
   List<long[]> executeStatement(String sql, long... parameters) throws SQLException {
-    Connection connection = getConnection();
-    try (PreparedStatement statement = connection.prepareStatement(sql)) {
-      for (int index = 0; index < parameters.length; index++) {
-        statement.setLong(index + 1, parameters[index]);
-      }
+    try (PreparedStatement statement = prepareStatement(sql, parameters)) {
       statement.setFetchSize(sql.startsWith("SELECT") ? random.nextInt(5, 50) : 0);
-      mayCommit = connection.getAutoCommit();
       return statement.execute() ? readRows(statement.getResultSet()) : List.of();
     }
+  }
+
+  /** Runs a write with bigint parameters, and returns its row count. */
+  int executeUpdate(String sql, long... parameters) throws SQLException {
+    try (PreparedStatement statement = prepareStatement(sql, parameters)) {
+      return statement.executeUpdate();
+    }
+  }
+
+  private PreparedStatement prepareStatement(String sql, long... parameters) throws SQLException {
+    Connection connection = getConnection();
+    PreparedStatement statement = connection.prepareStatement(sql);
+    for (int index = 0; index < parameters.length; index++) {
+      statement.setLong(index + 1, parameters[index]);
+    }
+    mayCommit = connection.getAutoCommit();
+    return statement;
   }
 
   /** Runs a query with bigint columns, which pgjdbc then always requests as text. */

@@ -57,6 +57,7 @@ public final class VerificationRound {
                 new PagingWorkload(pagingIndexOptions),
                 new StaticQueryWorkload(),
                 new LockWorkload(),
+                new EscrowWorkload(),
                 new UniqueWorkload(),
                 new VersionWorkload(false),
                 new VersionWorkload(true)));

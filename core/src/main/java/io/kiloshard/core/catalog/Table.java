@@ -34,7 +34,8 @@ public record Table(
     List<GlobalIndex> globalIndexes,
     @Nullable List<ForeignKey> foreignKeys,
     List<GlobalUniqueKey> globalUniqueKeys,
-    List<Trait> traits) {
+    List<Trait> traits,
+    List<EscrowColumn> escrowColumns) {
   /** Properties that few tables have. */
   public enum Trait {
     /** Declared with {@code keep_ids}, so it never gets a routing ID. */
@@ -47,10 +48,11 @@ public record Table(
     TRIGGERS
   }
 
-  /** A catalog of format version 1 lacks the last two lists. */
+  /** A catalog of format version 1 lacks the last three lists. */
   public Table {
     globalUniqueKeys = Objects.requireNonNullElse(globalUniqueKeys, List.of());
     traits = Objects.requireNonNullElse(traits, List.of());
+    escrowColumns = Objects.requireNonNullElse(escrowColumns, List.of());
   }
 
   public boolean hasTrait(Trait trait) {
@@ -90,7 +92,8 @@ public record Table(
         newIndexes,
         foreignKeys,
         globalUniqueKeys,
-        traits);
+        traits,
+        escrowColumns);
   }
 
   /** Where the rows are. */

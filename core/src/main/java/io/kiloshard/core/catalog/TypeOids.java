@@ -71,6 +71,15 @@ public final class TypeOids {
     return TIME_TYPES.contains(typeOid);
   }
 
+  /** Returns the largest value of int2 or int4, and that of int8 for any other type. */
+  public static long getMaxValue(int typeOid) {
+    return switch (typeOid) {
+      case INT2 -> Short.MAX_VALUE;
+      case INT4 -> Integer.MAX_VALUE;
+      default -> Long.MAX_VALUE;
+    };
+  }
+
   /** User-defined types have a different OID on each shard. */
   public static boolean isUserDefined(int typeOid) {
     return Integer.compareUnsigned(typeOid, FIRST_USER_OID) >= 0;

@@ -41,6 +41,10 @@ public record Effects(
      * Selects user rows for a client under the statement's snapshot. An INSERT of values does not.
      */
     SCANS_ROWS,
+    /** Has ON CONFLICT DO UPDATE. */
+    UPDATES_ON_CONFLICT,
+    /** Is DDL or LOCK TABLE, and may need a lock on a table with an escrow column. */
+    LOCKS_ESCROW_TABLES,
     /** Is LOCK TABLE, which takes no snapshot. */
     LOCKS_TABLES,
     /** Takes an ACCESS EXCLUSIVE lock, for which PostgreSQL assigns a transaction ID. */
@@ -75,6 +79,11 @@ public record Effects(
 
   public Effects withRowTarget(@Nullable RowTarget target) {
     return new Effects(readTables, writtenTables, flags, target);
+  }
+
+  /** Whether an agent may answer the statement with a reservation. */
+  public boolean hasIncrements() {
+    return rowTarget != null && !rowTarget.increments().isEmpty();
   }
 
   public boolean hasFlag(Flag flag) {

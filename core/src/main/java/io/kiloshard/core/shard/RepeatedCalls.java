@@ -24,6 +24,7 @@ public final class RepeatedCalls {
     ShardCall first = calls.get(startIndex);
     int maxCount =
         first.statement().access() == ShardStatement.Access.READ
+                || first.statement().effects().hasIncrements()
             ? 1
             : Math.min(
                 MAX_EXECUTION_COUNT, MAX_VALUE_COUNT / (first.parameters().values().length + 1));

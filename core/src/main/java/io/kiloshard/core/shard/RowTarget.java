@@ -7,8 +7,21 @@ import java.util.List;
  * The only row that a statement can lock exclusively, named by the values of a unique index.
  *
  * @param keyValues one for each column of the index
+ * @param increments empty unless the statement does nothing but assign each of these terms to its
+ *     escrow column, if all {@code guards} hold
  */
-public record RowTarget(TableName table, String indexName, List<KeyOperand> keyValues) {
+public record RowTarget(
+    TableName table,
+    String indexName,
+    List<KeyOperand> keyValues,
+    List<Term> increments,
+    List<Guard> guards) {
+  /** The value of an escrow column, plus or minus {@code amount}. */
+  public record Term(String column, boolean subtracts, Operand amount) {}
+
+  /** Requires that {@code term} is greater than {@code limit} if {@code isLower}, and else less. */
+  public record Guard(Term term, boolean isLower, boolean isInclusive, Operand limit) {}
+
   /** The value that a key column of the type {@code columnTypeOid} must equal. */
   public record KeyOperand(int columnTypeOid, Operand value) {}
 

@@ -131,6 +131,8 @@ public sealed interface ShardReply {
   enum CommitHint {
     /** Other transactions wait for this one's rows, so the shard should be the decision shard. */
     CONTENDED,
+    /** The part has a reservation on an escrow row, which a decision shard commits in a group. */
+    HAS_RESERVATIONS,
     /** The host has no CPU time to spare for the additional work of a one-round commit. */
     HOST_BUSY,
     /** In the reply to PREPARE: no fence covers the part, so the client must wait for its end. */

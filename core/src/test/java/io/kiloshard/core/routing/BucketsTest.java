@@ -90,6 +90,7 @@ class BucketsTest {
             List.of(),
             List.of(),
             List.of(),
+            List.of(),
             List.of());
     BucketSet selected = BucketSet.fromPredicate(_ -> random.nextBoolean());
     String sql =

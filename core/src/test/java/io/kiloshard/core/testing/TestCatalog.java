@@ -85,6 +85,7 @@ public final class TestCatalog {
         List.of(),
         List.of(foreignKeys),
         List.of(),
+        List.of(),
         List.of());
   }
 

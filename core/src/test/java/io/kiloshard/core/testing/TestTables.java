@@ -24,6 +24,7 @@ public final class TestTables {
         List.of(),
         List.of(),
         List.of(),
+        List.of(),
         List.of());
   }
 }

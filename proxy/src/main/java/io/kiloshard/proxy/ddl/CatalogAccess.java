@@ -4,8 +4,11 @@ import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.json.Json;
 import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.InternalCall;
 import io.kiloshard.core.shard.Result;
+import io.kiloshard.core.shard.SavepointCommand;
+import io.kiloshard.core.shard.SavepointCommand.Action;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement.Access;
 import io.kiloshard.core.shard.WriteScope;
@@ -30,23 +33,32 @@ record CatalogAccess(ShardGateway gateway) {
         shardId, ShardCall.ofText(Access.DDL, sql, arguments).withWriteScope(WriteScope.EMPTY));
   }
 
+  /** Runs a client's statement. */
+  CompletableFuture<Result> executeChange(int shardId, String sql) {
+    return gateway.executeOnShard(
+        shardId,
+        ShardCall.ofText(Access.DDL, sql)
+            .withWriteScope(WriteScope.EMPTY)
+            .withEffects(EscrowRules.declareLocks(sql, gateway.getCatalog(), Effects.UNKNOWN)));
+  }
+
   /** Runs {@code sql} in a savepoint that is then rolled back, and returns its error, if any. */
   CompletableFuture<Optional<SqlException>> executeAndRollBack(int shardId, String sql) {
-    return sendSavepointCommand(shardId, "SAVEPOINT")
+    return sendSavepointCommand(shardId, Action.SAVEPOINT)
         .thenCompose(
             _ ->
                 execute(shardId, sql)
                     .handle((_, failure) -> Optional.ofNullable(failure).map(SqlException::from)))
         .thenCompose(
             error ->
-                sendSavepointCommand(shardId, "ROLLBACK TO")
-                    .thenCompose(_ -> sendSavepointCommand(shardId, "RELEASE"))
+                sendSavepointCommand(shardId, Action.ROLLBACK_TO)
+                    .thenCompose(_ -> sendSavepointCommand(shardId, Action.RELEASE))
                     .thenApply(_ -> error));
   }
 
-  CompletableFuture<Result> sendSavepointCommand(int shardId, String command) {
+  CompletableFuture<Result> sendSavepointCommand(int shardId, Action action) {
     return gateway.executeOnShard(
-        shardId, ShardCall.ofText(Access.TRANSACTION_CONTROL, command + " schema_change"));
+        shardId, new SavepointCommand(action, "schema_change").createCall());
   }
 
   /** Returns the single value of a query, as text. */

@@ -2,6 +2,7 @@ package io.kiloshard.proxy.ddl;
 
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.Column;
+import io.kiloshard.core.catalog.EscrowColumn;
 import io.kiloshard.core.catalog.GlobalUniqueKey;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TableName;
@@ -62,6 +63,7 @@ final class CatalogBuilder {
     ClockRules.requireClientTime(after);
     after.relations().forEach(relation -> PlacementRules.checkRelation(withTables, relation));
     Catalog next = RoutineRules.addRoutines(withTables, after, change.sql());
+    next.tables().forEach(table -> EscrowRules.checkTable(table, after.isRestoringDump()));
     next.views().forEach(view -> ViewExpander.checkSupported(view, next));
     ClockRules.createCastCheck(change.sql()).ifPresent(rowChecks::add);
     if (change.sql().toLowerCase(Locale.ROOT).contains("cache")) {
@@ -265,11 +267,28 @@ final class CatalogBuilder {
             List.of(),
             relation.foreignKeys(),
             globalKeys,
-            listTraits(relation, placement));
+            listTraits(relation, placement),
+            defineEscrowColumns(relation));
     if (previous != null && routingId != null && !routingId.equals(previousRoutingId)) {
       tablesWithNewRoutingId.add(table);
     }
     return table;
+  }
+
+  private List<EscrowColumn> defineEscrowColumns(Relation relation) {
+    var previousNumbers = new ArrayList<Integer>();
+    before
+        .findRelation(relation.oid())
+        .ifPresent(
+            old ->
+                catalog.findTable(old.name()).stream()
+                    .flatMap(table -> table.escrowColumns().stream())
+                    .flatMap(column -> old.findAttribute(column.name()).stream())
+                    .forEach(attribute -> previousNumbers.add(attribute.number())));
+    return EscrowRules.defineColumns(
+        relation,
+        previousNumbers,
+        relation.oid() == after.targetOid() ? change.escrowOptions() : Map.of());
   }
 
   private Column defineColumn(

@@ -153,7 +153,11 @@ public final class DdlEngine {
       throw new SqlException(
           SqlState.NO_ACTIVE_TRANSACTION, "LOCK TABLE can only be used in transaction blocks");
     }
-    Effects effects = Effects.UNKNOWN.withFlags(Effects.Flag.LOCKS_TABLES);
+    Effects effects =
+        EscrowRules.declareLocks(
+            lock.sql(),
+            context.getGateway().getCatalog(),
+            Effects.UNKNOWN.withFlags(Effects.Flag.LOCKS_TABLES));
     ShardCall call =
         ShardCall.ofText(Access.WRITE, lock.sql())
             .withWriteScope(WriteScope.EMPTY)

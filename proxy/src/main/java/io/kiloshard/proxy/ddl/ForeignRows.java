@@ -6,6 +6,7 @@ import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.Result;
+import io.kiloshard.core.shard.SavepointCommand.Action;
 import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.sql.ddl.ObjectKind;
 import java.util.HashSet;
@@ -70,18 +71,18 @@ final class ForeignRows {
   CompletableFuture<Result> executeChange(int shardId, String sql) {
     return affectedShardIds.contains(shardId)
         ? executeInSavepoint(shardId, sql, new HashSet<>())
-        : access.execute(shardId, sql);
+        : access.executeChange(shardId, sql);
   }
 
   private CompletableFuture<Result> executeInSavepoint(
       int shardId, String sql, Set<TableName> cleanedTables) {
     return access
-        .sendSavepointCommand(shardId, "SAVEPOINT")
-        .thenCompose(_ -> access.execute(shardId, sql))
+        .sendSavepointCommand(shardId, Action.SAVEPOINT)
+        .thenCompose(_ -> access.executeChange(shardId, sql))
         .exceptionallyCompose(
             failure -> retryChange(shardId, sql, cleanedTables, SqlException.from(failure)))
         .thenCompose(
-            result -> access.sendSavepointCommand(shardId, "RELEASE").thenApply(_ -> result));
+            result -> access.sendSavepointCommand(shardId, Action.RELEASE).thenApply(_ -> result));
   }
 
   private CompletableFuture<Result> retryChange(
@@ -96,7 +97,7 @@ final class ForeignRows {
       throw error;
     }
     return access
-        .sendSavepointCommand(shardId, "ROLLBACK TO")
+        .sendSavepointCommand(shardId, Action.ROLLBACK_TO)
         .thenCompose(_ -> deleteRows(shardId, findMovableTable(name).orElseThrow()))
         .thenCompose(_ -> executeInSavepoint(shardId, sql, cleanedTables));
   }

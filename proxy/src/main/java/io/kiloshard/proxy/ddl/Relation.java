@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param unsupportedFeature why the relation cannot be distributed or moved, if so
  * @param rootOid the top-level table of a partition, or 0
  * @param replicaIdentity as in {@code pg_class.relreplident}
+ * @param constrainedNumbers the columns in a unique, exclusion or foreign key or a generated column
  */
 record Relation(
     long oid,
@@ -33,7 +34,12 @@ record Relation(
     List<Index> indexes,
     List<UniqueKey> uniqueKeys,
     List<ForeignKey> foreignKeys,
-    List<Trigger> triggers) {
+    List<Trigger> triggers,
+    List<Check> checks,
+    List<Integer> constrainedNumbers) {
+  /** A CHECK constraint, with the {@code numbers} of the columns that it reads. */
+  record Check(String name, String expression, List<Integer> numbers) {}
+
   /** A user's trigger that is not disabled. */
   record Trigger(
       String name,

@@ -30,6 +30,9 @@ record RouteOperator(RouteNode node, int maxBytes) implements Operator {
     int bucket = findBucket(parameters);
     ShardStatement statement = node.query().statement();
     var details = new ArrayList<>(List.of("Shard Query: " + statement.sql()));
+    if (statement.effects().hasIncrements()) {
+      details.add("Escrow: true");
+    }
     if (node.invalidation() != null && !CompiledBinding.hasUnknownRows(parameters)) {
       var explain =
           new ShardCall(

@@ -2,6 +2,7 @@ package io.kiloshard.proxy.transaction;
 
 import io.kiloshard.core.shard.ShardReply.CommitHint;
 import io.kiloshard.core.shard.TableSet;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +34,12 @@ public record CommitPlan(
         decider = participant;
       }
     }
+    // Transaction.applyReservations leaves the reservations on the highest shard to the commit.
+    decider =
+        participants.stream()
+            .filter(participant -> participant.hints.contains(CommitHint.HAS_RESERVATIONS))
+            .max(Comparator.comparingInt(participant -> participant.shardId))
+            .orElse(decider);
 
     return new CommitPlan(
         tablesByShard, isOneRound ? List.copyOf(tablesByShard.keySet()) : List.of(decider.shardId));

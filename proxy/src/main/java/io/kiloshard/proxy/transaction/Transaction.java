@@ -5,8 +5,9 @@ import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.Isolation;
-import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
+import io.kiloshard.core.shard.SavepointCommand;
+import io.kiloshard.core.shard.SavepointCommand.Action;
 import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardReply;
@@ -23,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
@@ -199,7 +201,7 @@ public final class Transaction {
     if (participant.savepointCount >= savepoints.size()) {
       return sendNow(participant, requestFactory);
     }
-    return sendSavepointCommand(participant, "SAVEPOINT", participant.savepointCount)
+    return sendSavepointCommand(participant, Action.SAVEPOINT, participant.savepointCount)
         .thenCompose(
             reply -> {
               if (!(reply instanceof ShardReply.Completed)) {
@@ -211,11 +213,8 @@ public final class Transaction {
   }
 
   private CompletableFuture<ShardReply> sendSavepointCommand(
-      Participant participant, String command, int savepointIndex) {
-    var call =
-        new ShardCall(
-            ShardStatement.of(Access.TRANSACTION_CONTROL, command + " level_" + savepointIndex),
-            Parameters.EMPTY);
+      Participant participant, Action command, int savepointIndex) {
+    ShardCall call = new SavepointCommand(command, "level_" + savepointIndex).createCall();
     long catalogVersion = client.getView().getCatalog().version();
     return sendNow(
         participant,
@@ -284,17 +283,18 @@ public final class Transaction {
   }
 
   public CompletableFuture<Void> releaseSavepoint(int index) {
-    return truncateSavepoints("RELEASE", index, index);
+    return truncateSavepoints(Action.RELEASE, index, index);
   }
 
   public CompletableFuture<Void> rollbackToSavepoint(int index) {
     stagedCatalog = savepoints.get(index).stagedCatalog();
     // A failed statement can leave requests in flight, and those must be undone too.
-    return awaitRequests().thenCompose(_ -> truncateSavepoints("ROLLBACK TO", index, index + 1));
+    return awaitRequests()
+        .thenCompose(_ -> truncateSavepoints(Action.ROLLBACK_TO, index, index + 1));
   }
 
   private CompletableFuture<Void> truncateSavepoints(
-      String command, int index, int remainingCount) {
+      Action command, int index, int remainingCount) {
     savepoints.subList(remainingCount, savepoints.size()).clear();
     List<Participant> affected =
         participants.values().stream()
@@ -322,7 +322,41 @@ public final class Transaction {
   }
 
   public CompletableFuture<Void> commit() {
-    return awaitRequests().thenCompose(_ -> commitParticipants());
+    return awaitRequests()
+        .thenCompose(_ -> applyReservations())
+        .thenCompose(_ -> commitParticipants());
+  }
+
+  /**
+   * A commit locks the reserved rows. In ascending order of shards that cannot deadlock. The last
+   * shard does it in its own commit step, which it can share with other transactions.
+   */
+  private CompletableFuture<Void> applyReservations() {
+    var shardIds = new TreeSet<Integer>();
+    for (Participant participant : participants.values()) {
+      if (participant.hints.contains(ShardReply.CommitHint.HAS_RESERVATIONS)) {
+        shardIds.add(participant.shardId);
+      }
+    }
+    shardIds.pollLast();
+    return Futures.runSequentially(shardIds, this::applyShardReservations);
+  }
+
+  private CompletableFuture<?> applyShardReservations(int shardId) {
+    if (terminalError != null) {
+      return CompletableFuture.allOf();
+    }
+    return client
+        .sendRequest(
+            new ShardRequest.End(shardId, ShardRequest.Step.APPLY_RESERVATIONS, id, shardId))
+        .thenAccept(
+            reply -> {
+              if (reply instanceof ShardReply.Failed failed && !reply.isOutcomeUnknown()) {
+                terminalError = failed.error();
+              } else if (!(reply instanceof ShardReply.Completed)) {
+                recordLostShard(shardId);
+              }
+            });
   }
 
   private CompletableFuture<Void> commitParticipants() {

@@ -64,6 +64,13 @@ public final class EffectAnalyzer {
     if (sources.stream().anyMatch(source -> !isInsertTarget(source))) {
       flags.add(Effects.Flag.SCANS_ROWS);
     }
+    if (analysis.writes().stream()
+        .anyMatch(
+            write ->
+                write.getStatement() instanceof Insert insert
+                    && !insert.getAssignments().isEmpty())) {
+      flags.add(Effects.Flag.UPDATES_ON_CONFLICT);
+    }
     if (!Collections.disjoint(names, analysis.catalog().timeChecks().typeNames())) {
       flags.add(Effects.Flag.CASTS_WITH_TIME_CHECK);
     }

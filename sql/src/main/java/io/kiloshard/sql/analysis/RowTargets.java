@@ -21,7 +21,7 @@ public final class RowTargets {
   private RowTargets() {}
 
   /** Returns null for any other statement. */
-  public static @Nullable RowTarget findTarget(Analysis analysis) {
+  public static @Nullable RowTarget findTarget(Analysis analysis, int[] parameterTypes) {
     List<Source> sources = analysis.root().getSubtreeSources();
     Table table = sources.size() == 1 ? sources.getFirst().getTable() : null;
     Expression condition = table == null ? null : findLockingCondition(analysis);
@@ -38,7 +38,10 @@ public final class RowTargets {
                 new RowTarget(
                     table.name(),
                     index.name(),
-                    index.getColumnNames().stream().map(valuesByColumn::get).toList()))
+                    index.getColumnNames().stream().map(valuesByColumn::get).toList(),
+                    List.of(),
+                    List.of()))
+        .map(new Increments(analysis, table, parameterTypes)::extendTarget)
         .orElse(null);
   }
 

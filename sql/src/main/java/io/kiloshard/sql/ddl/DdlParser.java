@@ -3,10 +3,13 @@ package io.kiloshard.sql.ddl;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.sql.ddl.DdlStatement.SchemaChange;
+import io.kiloshard.sql.syntax.Span;
+import io.kiloshard.sql.syntax.Splicer;
 import io.kiloshard.sql.syntax.Token;
 import io.kiloshard.sql.syntax.TokenCursor;
 import io.kiloshard.sql.syntax.TokenKind;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -218,7 +221,8 @@ public final class DdlParser {
     cursor.acceptTokens("only");
     String table = parseTableName();
     cursor.acceptTokens("*");
-    String shardSql = sql;
+    var splicer = new Splicer(sql);
+    var escrowOptions = new HashMap<String, Boolean>();
     Placement placement = null;
     var convertedColumns = new HashSet<String>();
     do {
@@ -228,15 +232,23 @@ public final class DdlParser {
         StorageOptions options = StorageOptions.parse(cursor, TABLE_OPTIONS);
         if (!options.extracted().isEmpty()) {
           placement = createPlacement(options, true);
-          shardSql =
-              sql.substring(0, actionStart)
-                  + formatLockingAction(options)
-                  + sql.substring(cursor.getPreviousEnd());
+          splicer.replaceSpan(
+              new Span(actionStart, cursor.getPreviousEnd()), formatLockingAction("SET ", options));
         }
       } else if (cursor.acceptTokens("alter")) {
         cursor.acceptTokens("column");
         String column = cursor.expectIdentifier();
-        if (skipToUsingClause()) {
+        if (cursor.isAt("set", "(") || cursor.isAt("reset", "(")) {
+          boolean isSet = cursor.next().is("set");
+          String action = sql.substring(actionStart, cursor.getPreviousEnd());
+          StorageOptions options = StorageOptions.parse(cursor, Set.of("escrow"));
+          if (!options.extracted().isEmpty()) {
+            escrowOptions.put(column, isSet && options.getBoolean("escrow"));
+            splicer.replaceSpan(
+                new Span(actionStart, cursor.getPreviousEnd()),
+                formatLockingAction(action, options));
+          }
+        } else if (skipToUsingClause()) {
           convertedColumns.add(column);
         }
       }
@@ -244,15 +256,21 @@ public final class DdlParser {
         cursor.next();
       }
     } while (cursor.acceptTokens(","));
-    return new SchemaChange(shardSql, ObjectKind.TABLE, table, placement, convertedColumns);
+    return new SchemaChange(
+        splicer.renderSpan(new Span(0, sql.length())),
+        ObjectKind.TABLE,
+        table,
+        placement,
+        convertedColumns,
+        escrowOptions);
   }
 
-  /** SET WITHOUT OIDS changes nothing, but takes the exclusive lock that keeps the table empty. */
-  private static String formatLockingAction(StorageOptions options) {
+  /** SET WITHOUT OIDS changes nothing, but takes the exclusive lock that keeps writers out. */
+  private static String formatLockingAction(String action, StorageOptions options) {
     return "SET WITHOUT OIDS"
         + (options.remaining().isEmpty()
             ? ""
-            : ", SET (" + String.join(", ", options.remaining()) + ")");
+            : ", " + action + "(" + String.join(", ", options.remaining()) + ")");
   }
 
   /** Advances within one ALTER TABLE action, and returns false at the action's end. */

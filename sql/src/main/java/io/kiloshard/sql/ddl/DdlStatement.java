@@ -1,6 +1,7 @@
 package io.kiloshard.sql.ddl;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -15,16 +16,27 @@ public sealed interface DdlStatement {
    *
    * @param table the quoted name of the table that is created or altered
    * @param convertedColumns the columns of {@code table} that a USING clause rewrites
+   * @param escrowOptions the value of the option {@code escrow} for each column that gets one
    */
   record SchemaChange(
       String sql,
       ObjectKind objectKind,
       @Nullable String table,
       @Nullable Placement placement,
-      Set<String> convertedColumns)
+      Set<String> convertedColumns,
+      Map<String, Boolean> escrowOptions)
       implements DdlStatement {
     public SchemaChange(String sql, ObjectKind objectKind) {
       this(sql, objectKind, null, null, Set.of());
+    }
+
+    public SchemaChange(
+        String sql,
+        ObjectKind objectKind,
+        @Nullable String table,
+        @Nullable Placement placement,
+        Set<String> convertedColumns) {
+      this(sql, objectKind, table, placement, convertedColumns, Map.of());
     }
   }
 

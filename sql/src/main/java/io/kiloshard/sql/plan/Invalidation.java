@@ -10,6 +10,7 @@ import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.core.shard.RowTarget;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.WriteScope;
@@ -117,6 +118,14 @@ public record Invalidation(
                                 table, Objects.requireNonNull(uniqueKey), qualifier, column)))
             .collect(joining(", ", visibleColumnCount > 0 ? ", " : " RETURNING ", ""));
     return new Invalidation(scope, suffix, visibleColumnCount, effects);
+  }
+
+  /** An agent answers an increment without its row, so that invalidates the whole table. */
+  public Invalidation withRowTarget(@Nullable RowTarget row) {
+    Effects newEffects = effects.withRowTarget(row);
+    return newEffects.hasIncrements() && scope != null
+        ? new Invalidation(new WriteScope(scope.tables(), List.of(), true, null), "", 0, newEffects)
+        : new Invalidation(scope, returningSuffix, visibleColumnCount, newEffects);
   }
 
   /** Creates the statement for {@code sql}, which must not end with a semicolon or a comment. */

@@ -3,6 +3,7 @@ package io.kiloshard.sql.planner;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.shard.Description;
+import io.kiloshard.core.shard.RowTarget;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.ShardStatement.Access;
 import io.kiloshard.sql.analysis.Analysis;
@@ -122,7 +123,9 @@ record NodePlanner(StatementPlanner planner) {
 
   private static PlanNode planRoute(Analysis analysis, Description description) {
     Routing routing = Routing.analyzeRouting(analysis);
-    Invalidation invalidation = Invalidation.planInvalidation(analysis, description);
+    RowTarget row = RowTargets.findTarget(analysis, description.parameterTypes());
+    Invalidation invalidation =
+        Invalidation.planInvalidation(analysis, description).withRowTarget(row);
     boolean isQuery = analysis.writes().isEmpty();
     String sql =
         isQuery
@@ -131,9 +134,7 @@ record NodePlanner(StatementPlanner planner) {
     int[] types = description.parameterTypes();
     var query =
         new ShardQuery(
-            invalidation
-                .createStatement(routing.access(), sql, types)
-                .withEffects(invalidation.effects().withRowTarget(RowTargets.findTarget(analysis))),
+            invalidation.createStatement(routing.access(), sql, types),
             routing.buckets(),
             types,
             null);

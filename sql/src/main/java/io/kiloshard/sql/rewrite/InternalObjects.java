@@ -18,8 +18,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Hides Kiloshard's own objects from the system relations that tools list, and shows the placement
- * options in {@code pg_class.reloptions}, from where pg_dump copies them.
+ * Hides Kiloshard's own objects from the system relations that tools list, and shows Kiloshard's
+ * options in {@code reloptions} and {@code attoptions}, from where pg_dump copies them.
  */
 public final class InternalObjects {
   /** Names the added subqueries, and so marks a statement that has been rewritten. */
@@ -149,17 +149,28 @@ public final class InternalObjects {
           " JOIN (SELECT) %s_%d ON %s)".formatted(MARKER, rewrittenSpans.size(), condition));
     }
     if (source.getSystemRelationName().equals("pg_class")) {
-      addPlacementOptions(source, reference);
+      addOptions(
+          source,
+          reference,
+          "reloptions",
+          "kiloshard.reloptions(%1$s.reloptions, %1$s.oid, (SELECT kiloshard.map_table_options()))");
+    } else if (source.getSystemRelationName().equals("pg_attribute")) {
+      addOptions(
+          source,
+          reference,
+          "attoptions",
+          "kiloshard.attoptions(%1$s.attoptions, %1$s.attrelid, %1$s.attnum, (SELECT kiloshard.map_column_options()))");
     }
   }
 
-  private void addPlacementOptions(Source source, FromItem.TableReference reference) {
+  private void addOptions(
+      Source source, FromItem.TableReference reference, String columnName, String format) {
     source
         .getBlock()
         .getReferences()
         .forEach(
             (span, column) -> {
-              if (!column.getName().equals("reloptions") || column.getSource() != null) {
+              if (!column.getName().equals(columnName) || column.getSource() != null) {
                 return;
               }
               List<String> names =
@@ -167,10 +178,7 @@ public final class InternalObjects {
               if ((names.size() == 1
                       || names.get(names.size() - 2).equals(reference.getVisibleName()))
                   && rewrittenSpans.add(span)) {
-                splicer.replaceSpan(
-                    span,
-                    "kiloshard.reloptions(%1$s.reloptions, %1$s.oid, (SELECT kiloshard.map_table_options()))"
-                        .formatted(source.getQualifier()));
+                splicer.replaceSpan(span, format.formatted(source.getQualifier()));
               }
             });
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.sql.ddl.DdlStatement.SchemaChange;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,6 +24,19 @@ class DdlParserTest {
                 "\"s\".\"t\"",
                 new Placement("a", null, false, false, false),
                 Set.of()));
+  }
+
+  @Test
+  void extractsEscrowOptions() {
+    var change =
+        (SchemaChange)
+            DdlParser.parseDdl(
+                "ALTER TABLE t ALTER a SET (escrow, n_distinct = 1), ALTER COLUMN b RESET (escrow), ALTER c SET (n_distinct = 2)");
+
+    assertThat(change.escrowOptions()).isEqualTo(Map.of("a", true, "b", false));
+    assertThat(change.sql())
+        .isEqualTo(
+            "ALTER TABLE t SET WITHOUT OIDS, ALTER a SET(n_distinct = 1), SET WITHOUT OIDS, ALTER c SET (n_distinct = 2)");
   }
 
   @Test

@@ -25,6 +25,8 @@ final class SimulatedShard implements TransactionControl {
   ShardReply applyStep(ShardRequest.End request) {
     TransactionId id = request.transactionId();
     switch (request.step()) {
+      case APPLY_RESERVATIONS ->
+          throw new IllegalArgumentException("no escrow column is simulated");
       case COMMIT, COMMIT_WITH_DECISION, PREPARE -> {
         if (!open.remove(id)) {
           return new ShardReply.Failed(

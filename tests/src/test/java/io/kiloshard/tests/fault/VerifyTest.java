@@ -40,6 +40,8 @@ class VerifyTest {
               "SCAN_ROWS",
               "STATIC_QUERY",
               "LOCKED_INCREMENT",
+              "SELL",
+              "READ_STOCK",
               "WRITE_GROUP",
               "READ_VERSIONS",
               "READ_SNAPSHOT");

@@ -124,6 +124,8 @@ final class SimulatedAgent implements IsolationHost {
       }
       case COMMIT_PREPARED, ROLLBACK_PREPARED ->
           finishPart(id, end.step() == Step.COMMIT_PREPARED, end.timestamp());
+      case APPLY_RESERVATIONS ->
+          throw new IllegalArgumentException("no escrow column is simulated");
       case ROLLBACK, RESOLVE -> {
         open.remove(id);
         yield commits
