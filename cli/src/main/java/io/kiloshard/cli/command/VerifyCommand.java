@@ -31,8 +31,6 @@ import picocli.CommandLine.Option;
     name = "verify",
     description = "Record client histories under faults and check them against the promises.")
 final class VerifyCommand implements Callable<Integer> {
-  /** A round's history is checked and discarded before the next round starts. */
-  private static final int ROUND_SECONDS = 60;
 
   @Mixin ClusterOptions options;
 
@@ -64,6 +62,13 @@ final class VerifyCommand implements Callable<Integer> {
       defaultValue = "60",
       description = "Seconds of traffic (default ${DEFAULT-VALUE}).")
   int durationSeconds;
+
+  @Option(
+      names = "--round-duration",
+      defaultValue = "60",
+      description =
+          "Seconds after which the history is checked and the tables are created again (default ${DEFAULT-VALUE}).")
+  private int roundSeconds;
 
   @Option(
       names = "--clients",
@@ -102,11 +107,11 @@ final class VerifyCommand implements Callable<Integer> {
     printProgress("seed " + seed);
     for (int remainingSeconds = durationSeconds;
         remainingSeconds > 0 && report.isSuccessful();
-        remainingSeconds -= ROUND_SECONDS) {
+        remainingSeconds -= Math.max(1, roundSeconds)) {
       var round = new VerificationRound(endpoints, random.split(), !skipsSchemaChanges);
       round.runRound(
           clientsPerWorkload,
-          Duration.ofSeconds(Math.min(remainingSeconds, ROUND_SECONDS)),
+          Duration.ofSeconds(Math.min(remainingSeconds, roundSeconds)),
           faults,
           report);
       printProgress("checked " + report.formatSummary());
