@@ -47,7 +47,9 @@ public enum Setting {
   /**
    * How long a primary or a standby may be silent before the controller replaces or releases it.
    */
-  FAILOVER_TIMEOUT_MILLIS(2_000, 500, 600_000),
+  FAILOVER_TIMEOUT_MILLIS(750, 500, 600_000),
+  /** The share of busy sessions above which a statement fails instead of waiting for a failover. */
+  FAILOVER_WAIT_PERCENT(50, 0, 100),
 
   // Agents
 

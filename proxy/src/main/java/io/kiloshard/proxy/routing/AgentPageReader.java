@@ -115,11 +115,14 @@ public final class AgentPageReader {
   }
 
   private int findCachingShard(RoutingIndex routing) {
+    return routing.getOwner(findCachingBucket());
+  }
+
+  private int findCachingBucket() {
     long partitionHash = Objects.requireNonNull(call.findPartitionHash());
-    return routing.getOwner(
-        call.indexLookup() != null
-            ? PartitionHashes.getEntryBucket(partitionHash)
-            : Buckets.hashInteger(partitionHash));
+    return call.indexLookup() != null
+        ? PartitionHashes.getEntryBucket(partitionHash)
+        : Buckets.hashInteger(partitionHash);
   }
 
   /**
@@ -142,8 +145,9 @@ public final class AgentPageReader {
           break;
         }
         // The agent is unreachable. Only its own shards depend on it.
-        unavailableBuckets = unavailableBuckets.union(group.getBuckets());
-        isRetryable &= !isShared;
+        unavailableBuckets =
+            unavailableBuckets.union(
+                isShared ? BucketSet.of(findCachingBucket()) : group.getBuckets());
       }
     }
     isRejected = true;

@@ -59,6 +59,7 @@ public final class Session implements QueryContext {
     transaction = new TransactionBlock(gateway, settings, portals, client);
     advisoryLocks = new AdvisoryLocks(services.shardClient(), client);
     gateway.setClock(this::getStartTimes);
+    services.shardClient().getLoadShedder().addSessions(1);
   }
 
   /** Opens a session for an authenticated {@code user}, with the parameters of its login. */
@@ -135,6 +136,7 @@ public final class Session implements QueryContext {
     portals.closePortals(_ -> true);
     gateway.rollback();
     advisoryLocks.releaseAll();
+    services.shardClient().getLoadShedder().addSessions(-1);
   }
 
   /** Whether a transaction block or a suspended portal may hold locks or backends. */

@@ -34,10 +34,11 @@ final class AgentConnection {
   private final ArrayDeque<QueuedRequest> queue = new ArrayDeque<>();
   private @Nullable ShardConnection requests;
   private @Nullable RpcConnection connection;
-  private AgentLoad load = new AgentLoad(this::sendProbe);
+  private final SilenceDetector silence = new SilenceDetector(this::sendProbe);
+  private AgentLoad load = new AgentLoad(this::sendProbe, this::recordReply);
   private boolean connecting;
   private long attemptStartNanos;
-  private boolean failureLogged;
+  private boolean hasConnectFailed;
   private long nextAttemptNanos = System.nanoTime();
 
   AgentConnection(EventLoop loop, LoopAddress address, RpcSecurity security) {
@@ -74,6 +75,37 @@ final class AgentConnection {
     return connection != null && connection.isOpen();
   }
 
+  /** Whether the agent has been silent for {@code timeoutMillis}, or cannot be connected to. */
+  boolean isLost(long timeoutMillis) {
+    return silence.getSilenceMillis() >= timeoutMillis || hasConnectFailed;
+  }
+
+  boolean isSilent() {
+    return silence.isSilent();
+  }
+
+  /** Runs every {@link SilenceDetector#TICK_MILLIS}, until it returns false. */
+  boolean checkSilence() {
+    if (isSilent() && !isOpen() && !connecting) {
+      sendProbe();
+    }
+    return silence.handleTick(load.hasPendingRequests() || connecting);
+  }
+
+  /** Fails the requests in flight, whose outcomes are then unknown. */
+  void close() {
+    if (connection != null) {
+      connection.close();
+    }
+  }
+
+  /** Closing a connection completes its requests too. */
+  private void recordReply() {
+    if (isOpen()) {
+      silence.recordReply();
+    }
+  }
+
   AgentLoad getLoad() {
     return load;
   }
@@ -95,14 +127,15 @@ final class AgentConnection {
   }
 
   private void finishConnecting(@Nullable RpcConnection opened, @Nullable Throwable failure) {
-    if (failure != null && !failureLogged) {
+    if (failure != null && !hasConnectFailed) {
       LOG.warn("Agent connection failed: {}", failure.getMessage());
     }
-    failureLogged = failure != null;
+    hasConnectFailed = failure != null;
     connecting = false;
     connection = opened;
     requests = opened == null ? null : new ShardConnection(opened);
-    load = new AgentLoad(this::sendProbe);
+    load = new AgentLoad(this::sendProbe, this::recordReply);
+    recordReply();
     nextAttemptNanos = System.nanoTime() + RECONNECT_INTERVAL_NANOS;
     for (int remaining = queue.size(); remaining > 0; remaining--) {
       QueuedRequest queued = queue.remove();

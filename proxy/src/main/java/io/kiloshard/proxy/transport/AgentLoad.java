@@ -14,14 +14,20 @@ final class AgentLoad {
 
   private final ConcurrencyLimiter limiter = new ConcurrencyLimiter();
   private final Supplier<CompletableFuture<?>> probeSender;
+  private final Runnable replyListener;
   private int pendingCount;
   private boolean sampling;
   private long sampleStartNanos;
   private boolean probing;
   private long lastMeasurementNanos = System.nanoTime();
 
-  AgentLoad(Supplier<CompletableFuture<?>> probeSender) {
+  AgentLoad(Supplier<CompletableFuture<?>> probeSender, Runnable replyListener) {
+    this.replyListener = replyListener;
     this.probeSender = probeSender;
+  }
+
+  boolean hasPendingRequests() {
+    return pendingCount > 0;
   }
 
   boolean permitsStatement() {
@@ -39,6 +45,7 @@ final class AgentLoad {
     return reply.whenComplete(
         (_, _) -> {
           pendingCount--;
+          replyListener.run();
           if (isSample) {
             finishSample();
           }

@@ -26,12 +26,19 @@ public final class ClusterView {
   private final Map<Integer, AtomicLong> commitCounters = new ConcurrentHashMap<>();
   private final int sharedCacheMinAgentCount;
   private final int agentLoopCount;
+  final int outageWaitPercent;
+
+  /** Shorter stalls are common on shared hosts, and must cause no error. */
+  final long lostAgentMillis;
+
   private volatile RoutingIndex routing;
   private volatile Catalogs catalogs;
 
   public ClusterView(ClusterConfig config) {
     sharedCacheMinAgentCount = config.computeSharedCacheMinAgentCount();
     agentLoopCount = config.getInt(Setting.AGENT_EVENT_LOOPS);
+    lostAgentMillis = config.getLong(Setting.FAILOVER_TIMEOUT_MILLIS);
+    outageWaitPercent = config.getInt(Setting.FAILOVER_WAIT_PERCENT);
     RoutingTable initialTable = config.createInitialRoutingTable();
     routing = new RoutingIndex(initialTable, agentLoopCount);
     // Every shard rejects version 0 as stale, which loads the real catalog.

@@ -22,19 +22,30 @@ public final class LoadShedder {
 
   private static final int MAX_LONG_WAIT_COUNT = 2;
 
+  /** A small pool would be occupied within milliseconds anyway, so all of it may wait. */
+  private static final int MIN_OUTAGE_WAIT_COUNT = 32;
+
+  private final int outageWaitPercent;
   private final ConcurrencyLimiter limiter = new ConcurrencyLimiter();
   private final BitSet overloadedShardIds = new BitSet();
   private final EventLoop loop;
   private final LongConsumer agentProber;
   private int remainingTickCount;
+  private int sessionCount;
   private int busySessionCount;
   private long lastTickNanos = System.nanoTime();
   private long longWaitPeriodStartNanos = lastTickNanos - RetryState.TIMEOUT_NANOS;
   private int longWaitCount;
 
-  LoadShedder(EventLoop loop, LongConsumer agentProber) {
+  LoadShedder(EventLoop loop, int outageWaitPercent, LongConsumer agentProber) {
+    this.outageWaitPercent = outageWaitPercent;
     this.loop = loop;
     this.agentProber = agentProber;
+  }
+
+  /** Counts a session that opens (1) or closes (-1). */
+  public void addSessions(int delta) {
+    sessionCount += delta;
   }
 
   /** Counts a session that starts (1) or stops (-1) waiting for the result of a message. */
@@ -91,6 +102,16 @@ public final class LoadShedder {
   }
 
   /**
+   * Returns whether a statement may wait for a failover. Once it may, it keeps that right. The
+   * others fail, so that clients have connections left for the other shards.
+   */
+  boolean permitsFailoverWait(WaitPermit permit) {
+    permit.awaitsFailover |=
+        busySessionCount <= Math.max(MIN_OUTAGE_WAIT_COUNT, sessionCount * outageWaitPercent / 100);
+    return permit.awaitsFailover;
+  }
+
+  /**
    * Returns whether {@code statement} keeps waiting for an unavailable shard. Waiting statements
    * soon occupy every client connection, so only a few wait once no restart or failover is
    * expected.
@@ -115,8 +136,9 @@ public final class LoadShedder {
     return new SqlException(SqlState.OVERLOADED, nodeDescription + " is overloaded");
   }
 
-  /** Marks one of the few statements that wait for a shard whose outage has lasted. */
+  /** Records what a statement may wait for: a failover, or a shard whose outage has lasted. */
   public static final class WaitPermit {
     private boolean isGranted;
+    private boolean awaitsFailover;
   }
 }

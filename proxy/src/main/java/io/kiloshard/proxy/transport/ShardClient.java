@@ -50,6 +50,7 @@ public final class ShardClient implements ShardTransport {
 
   private final Map<Class<?>, Object> services = new HashMap<>();
   private final LoadShedder loadShedder;
+  private boolean isSilenceCheckScheduled;
   private long nextRefreshNanos = System.nanoTime();
 
   public ShardClient(EventLoop loop, ClusterView view, RpcSecurity security) {
@@ -59,6 +60,7 @@ public final class ShardClient implements ShardTransport {
     loadShedder =
         new LoadShedder(
             loop,
+            view.outageWaitPercent,
             nowNanos ->
                 List.copyOf(connections.values())
                     .forEach(agent -> agent.getLoad().probeIfSlow(nowNanos)));
@@ -132,8 +134,9 @@ public final class ShardClient implements ShardTransport {
   public boolean permitsWaiting(LoadShedder.WaitPermit permit, int shardId) {
     Endpoint endpoint = findEndpoint(shardId);
     return endpoint == null
-        || loadShedder.permitsWaiting(
-            permit, endpoint.getOutageNanos(), endpoint.getExpectedOutageNanos());
+        || ((!endpoint.awaitsFailover() || loadShedder.permitsFailoverWait(permit))
+            && loadShedder.permitsWaiting(
+                permit, endpoint.getOutageNanos(), endpoint.getExpectedOutageNanos()));
   }
 
   /** Returns the event loop's one instance of {@code type}, which a higher layer defines. */
@@ -190,6 +193,32 @@ public final class ShardClient implements ShardTransport {
     }
   }
 
+  private void scheduleSilenceCheck() {
+    if (!isSilenceCheckScheduled) {
+      isSilenceCheckScheduled = true;
+      loop.schedule(this::checkSilence, SilenceDetector.TICK_MILLIS, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  /** The requests in flight to a replaced agent would otherwise wait for the heartbeat timeout. */
+  private void checkSilence() {
+    isSilenceCheckScheduled = false;
+    for (AgentConnection agent : List.copyOf(connections.values())) {
+      if (agent.checkSilence()) {
+        scheduleSilenceCheck();
+      }
+      if (agent.isSilent() && agent.isOpen() && !servesPrimary(agent)) {
+        agent.close();
+      }
+    }
+  }
+
+  private boolean servesPrimary(AgentConnection agent) {
+    return view.getRoutingTable().shards().stream()
+        .map(shard -> findEndpoint(shard.id()))
+        .anyMatch(endpoint -> endpoint != null && endpoint.primaryAgent.equals(agent));
+  }
+
   private void applyTopology(ShardReply reply) {
     if (reply instanceof ShardReply.Topology(RoutingTable routingTable, Catalog catalog)) {
       view.updateRouting(routingTable);
@@ -215,6 +244,7 @@ public final class ShardClient implements ShardTransport {
   /** The agents of one shard's nodes. While the shard is unavailable they are tried in turn. */
   private final class Endpoint {
     private final List<AgentConnection> agents;
+    private final AgentConnection primaryAgent;
     private final AtomicLong commitCounter;
     private ShardInfo shard;
     private int agentIndex;
@@ -236,10 +266,15 @@ public final class ShardClient implements ShardTransport {
               .toList();
       agentIndex = shard.nodes().indexOf(shard.getPrimaryNode());
       servingAgentIndex = agentIndex;
+      primaryAgent = agents.get(agentIndex);
       commitCounter = view.getCommitCounter(shard.id());
     }
 
     CompletableFuture<ShardReply> sendRequest(ShardRequest request) {
+      if (agents.size() > 1) {
+        scheduleSilenceCheck();
+        skipSilentAgents();
+      }
       int usedIndex = continuesOpenTransaction(request) ? servingAgentIndex : agentIndex;
       if (agents.size() > 1 && abortsWork(request)) {
         // These are never retried, and the work to abort may be in flight to any of the agents.
@@ -253,6 +288,19 @@ public final class ShardClient implements ShardTransport {
       return request instanceof ShardRequest.GetTopology || request instanceof ShardRequest.Cancel
           ? reply
           : reply.thenApply(received -> recordReply(usedIndex, received));
+    }
+
+    /** A request that a silent agent holds cannot be taken back, whereas a standby's refuses it. */
+    private void skipSilentAgents() {
+      for (int count = 0; count < agents.size() && agents.get(agentIndex).isSilent(); count++) {
+        agentIndex = (agentIndex + 1) % agents.size();
+      }
+    }
+
+    /** In a switchover, the old primary's agent keeps replying. */
+    boolean awaitsFailover() {
+      return agents.size() > 1
+          && agents.stream().anyMatch(agent -> agent.isLost(view.lostAgentMillis));
     }
 
     long getOutageNanos() {
