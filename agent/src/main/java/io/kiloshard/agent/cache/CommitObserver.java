@@ -79,7 +79,10 @@ public final class CommitObserver {
       // tables.
       BucketSet buckets =
           request.buckets().isEmpty() ? BucketSet.of(Buckets.HOME_BUCKET) : request.buckets();
-      executor.accept(request, reply -> publisher.sendAfterDelivery(buckets, reply, replySink));
+      executor.accept(
+          request,
+          reply ->
+              publisher.sendAfterDelivery(buckets, request.call().keyHash(), reply, replySink));
       return;
     }
     ObservedTransaction transaction = findTransaction(request);
@@ -201,8 +204,8 @@ public final class CommitObserver {
     BucketSet buckets = request.buckets().isEmpty() ? BucketSet.ALL : request.buckets();
     if (request.transaction() == null) {
       ShardReply clientReply = write.extractChanges(reply, cache.captures, this::applyChange);
-      publisher.recordWrittenBuckets(buckets);
-      publisher.sendAfterDelivery(buckets, clientReply, replySink);
+      publisher.recordWrittenKey(buckets, request.call().keyHash());
+      publisher.sendAfterDelivery(buckets, request.call().keyHash(), clientReply, replySink);
       return;
     }
     // A failed statement changes nothing, and its transaction may have ended already.

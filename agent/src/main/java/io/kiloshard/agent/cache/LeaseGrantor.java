@@ -17,9 +17,20 @@ import java.util.stream.Collectors;
 
 /**
  * Decides whether a shard runtime grants page leases. The shard durably records its first one, so
- * that every later runtime, on any agent, waits until its predecessor's leases have expired.
+ * that every later runtime, on any agent, waits until its predecessor's leases have expired. After
+ * a promotion, the controller's fence has done that.
  */
 public final class LeaseGrantor {
+  private static final String TIMELINE =
+      "('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::bigint";
+  private static final String RECORD_LEASES =
+      """
+      WITH flagged AS (UPDATE kiloshard.shard SET has_page_leases = true)
+      INSERT INTO kiloshard.page_leases VALUES (%s) ON CONFLICT DO NOTHING
+      """
+          .formatted(TIMELINE);
+  private static final long ACTIVATION_POLL_MILLIS = 5;
+
   private final ShardRuntime runtime;
   private final ChangePublisher publisher;
   private final BooleanSupplier servesReads;
@@ -48,7 +59,7 @@ public final class LeaseGrantor {
       ShardRuntime runtime, ChangePublisher publisher, BooleanSupplier servesReads)
       throws SQLException {
     var grantor = new LeaseGrantor(runtime, publisher, servesReads);
-    if (grantor.isRecorded) {
+    if (grantor.isRecorded && !grantor.claimNewTimeline()) {
       runtime.awaitOnLoop(
           () ->
               new CompletableFuture<Boolean>()
@@ -64,6 +75,7 @@ public final class LeaseGrantor {
             grantor::grantsLeases);
     runtime.putService(ShardPublisher.class, shard);
     runtime.getEventLoop().execute(() -> publisher.addShard(shard));
+    runtime.getEventLoop().execute(grantor::replaceLeasesOnceActive);
     runtime.addCloseHook(() -> publisher.removeShard(shard));
   }
 
@@ -90,9 +102,39 @@ public final class LeaseGrantor {
     return indexedTables;
   }
 
+  /** Records the current timeline, and returns whether all leases preceded a promotion. */
+  private boolean claimNewTimeline() throws SQLException {
+    return runtime.withConnection(
+        connection -> {
+          boolean isPromoted =
+              Queries.queryValue(
+                  connection,
+                  Boolean.class,
+                  "SELECT coalesce(max(timeline) < "
+                      + TIMELINE
+                      + ", false) FROM kiloshard.page_leases");
+          Queries.execute(connection, RECORD_LEASES);
+          return isPromoted && runtime.getInfo().replicated();
+        });
+  }
+
+  /** Subscribers would otherwise get the first lease only with their next renewal. */
+  private void replaceLeasesOnceActive() {
+    if (isActive()) {
+      publisher.replaceLeases();
+    } else if (runtime.isOpen()) {
+      runtime
+          .getEventLoop()
+          .schedule(this::replaceLeasesOnceActive, ACTIVATION_POLL_MILLIS, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  private boolean isActive() {
+    return runtime.equals(runtime.getAgent().findShard(runtime.getShardId()));
+  }
+
   private boolean grantsLeases() {
-    if (!runtime.equals(runtime.getAgent().findShard(runtime.getShardId()))
-        || !servesReads.getAsBoolean()) {
+    if (!isActive() || !servesReads.getAsBoolean()) {
       return false;
     }
     if (!isRecorded && !isRecording) {
@@ -104,7 +146,7 @@ public final class LeaseGrantor {
 
   private void recordLeases() {
     try (Connection connection = runtime.openConnection()) {
-      Queries.execute(connection, "UPDATE kiloshard.shard SET has_page_leases = true");
+      Queries.execute(connection, RECORD_LEASES);
       isRecorded = true;
       runtime.getEventLoop().execute(publisher::replaceLeases);
     } catch (SQLException | SqlException e) {

@@ -2,10 +2,13 @@ package io.kiloshard.agent.cache;
 
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;
+import io.kiloshard.core.shard.ShardCall;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -26,6 +29,12 @@ public final class ReplyFence {
   private final EventLoop loop;
   private final Function<BucketSet, Runnable> overdueCommitMarker;
   private final List<Commit> commits = new ArrayList<>();
+  private final Map<Long, CompletableFuture<Void>> deliveriesByKey = new HashMap<>();
+
+  /** The deliveries of writes without a single shard key. */
+  private final List<CompletableFuture<Void>> keylessDeliveriesByBucket =
+      new ArrayList<>(Collections.nCopies(Buckets.COUNT, Deliveries.DELIVERED));
+
   private final List<CompletableFuture<Void>> deliveriesByBucket =
       new ArrayList<>(Collections.nCopies(Buckets.COUNT, Deliveries.DELIVERED));
   private int deliveryCount;
@@ -82,33 +91,53 @@ public final class ReplyFence {
     return commit;
   }
 
-  void addDelivery(BucketSet buckets, CompletableFuture<Void> delivery) {
+  void addDelivery(BucketSet buckets, long keyHash, CompletableFuture<Void> delivery) {
     if (delivery.isDone()) {
       return;
     }
     deliveryCount++;
     delivery.thenRun(() -> deliveryCount--);
-    for (int bucket = buckets.findNext(0); bucket >= 0; bucket = buckets.findNext(bucket + 1)) {
-      deliveriesByBucket.set(bucket, Deliveries.combine(deliveriesByBucket.get(bucket), delivery));
+    addToBuckets(deliveriesByBucket, buckets, delivery);
+    if (keyHash == ShardCall.ANY_KEY) {
+      addToBuckets(keylessDeliveriesByBucket, buckets, delivery);
+    } else {
+      CompletableFuture<Void> combined =
+          deliveriesByKey.merge(keyHash, delivery, Deliveries::combine);
+      combined.thenRun(() -> deliveriesByKey.remove(keyHash, combined));
     }
   }
 
-  /** Runs {@code reply} once every write to {@code buckets} that is visible now is delivered. */
-  void runAfterVisibleWrites(BucketSet buckets, Runnable reply) {
+  private static void addToBuckets(
+      List<CompletableFuture<Void>> deliveries,
+      BucketSet buckets,
+      CompletableFuture<Void> delivery) {
+    for (int bucket = buckets.findNext(0); bucket >= 0; bucket = buckets.findNext(bucket + 1)) {
+      deliveries.set(bucket, Deliveries.combine(deliveries.get(bucket), delivery));
+    }
+  }
+
+  /**
+   * Runs {@code reply} once every write that is visible now is delivered, within {@code buckets}
+   * and the shard key of {@code keyHash}.
+   */
+  void runAfterVisibleWrites(BucketSet buckets, long keyHash, Runnable reply) {
     CompletableFuture<Void> publications = Deliveries.DELIVERED;
     for (Commit commit : commits) {
       if (commit.buckets.intersects(buckets)) {
         publications = Deliveries.combine(publications, commit.awaitPublication());
       }
     }
-    Deliveries.runAfter(publications, () -> Deliveries.runAfter(awaitDeliveries(buckets), reply));
+    Deliveries.runAfter(
+        publications, () -> Deliveries.runAfter(awaitDeliveries(buckets, keyHash), reply));
   }
 
-  private CompletableFuture<Void> awaitDeliveries(BucketSet buckets) {
+  private CompletableFuture<Void> awaitDeliveries(BucketSet buckets, long keyHash) {
     CompletableFuture<Void> deliveries = Deliveries.DELIVERED;
     if (deliveryCount > 0) {
+      var awaited = keyHash == ShardCall.ANY_KEY ? deliveriesByBucket : keylessDeliveriesByBucket;
+      deliveries = deliveriesByKey.getOrDefault(keyHash, deliveries);
       for (int bucket = buckets.findNext(0); bucket >= 0; bucket = buckets.findNext(bucket + 1)) {
-        deliveries = Deliveries.combine(deliveries, deliveriesByBucket.get(bucket));
+        deliveries = Deliveries.combine(deliveries, awaited.get(bucket));
       }
     }
     return deliveries;

@@ -4,6 +4,7 @@ import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.ChangeBatch;
 import io.kiloshard.core.shard.MoveAttempt;
+import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.TransactionId;
 import io.kiloshard.core.shard.WrittenRow;
@@ -205,7 +206,7 @@ public final class ShardPublisher {
   }
 
   void delayReplies(BucketSet buckets, CompletableFuture<Void> delivery) {
-    fence.addDelivery(buckets, delivery);
+    fence.addDelivery(buckets, ShardCall.ANY_KEY, delivery);
   }
 
   /** Returns the action that removes the mark. */
@@ -219,8 +220,13 @@ public final class ShardPublisher {
 
   /** Attributes the changes that were just published to {@code buckets}. */
   void recordWrittenBuckets(BucketSet buckets) {
+    recordWrittenKey(buckets, ShardCall.ANY_KEY);
+  }
+
+  /** The same, for changes within the shard key of {@code keyHash}. */
+  void recordWrittenKey(BucketSet buckets, long keyHash) {
     if (!unassignedDelivery.isDone()) {
-      fence.addDelivery(buckets, unassignedDelivery);
+      fence.addDelivery(buckets, keyHash, unassignedDelivery);
     }
   }
 
@@ -229,13 +235,19 @@ public final class ShardPublisher {
    * delivered.
    */
   void sendAfterDelivery(BucketSet buckets, ShardReply reply, Consumer<ShardReply> replySink) {
+    sendAfterDelivery(buckets, ShardCall.ANY_KEY, reply, replySink);
+  }
+
+  /** The same, for a statement on the shard key of {@code keyHash}. */
+  void sendAfterDelivery(
+      BucketSet buckets, long keyHash, ShardReply reply, Consumer<ShardReply> replySink) {
     if (!hasCachedRows()) {
       replySink.accept(reply);
       return;
     }
     CompletableFuture<Void> delivery = takeDelivery();
     fence.runAfterVisibleWrites(
-        buckets, () -> Deliveries.runAfter(delivery, () -> replySink.accept(reply)));
+        buckets, keyHash, () -> Deliveries.runAfter(delivery, () -> replySink.accept(reply)));
   }
 
   /** Attributes the changes that were just published to a transaction that has ended. */

@@ -24,6 +24,7 @@ final class SharedPageRead implements PageSource {
   final PageSource origin;
 
   final ReadPage request;
+  final long arrivalNanos;
   final Consumer<ShardReply> replySink;
   private final ChangeSubscriber subscriber;
   private final List<Assignment> assignments;
@@ -42,10 +43,12 @@ final class SharedPageRead implements PageSource {
       PageSource origin,
       ReadPage request,
       long forwardedQueryId,
+      long arrivalNanos,
       Consumer<ShardReply> replySink) {
     this.subscriber = subscriber;
     this.origin = origin;
     this.request = request;
+    this.arrivalNanos = arrivalNanos;
     this.forwardedQueryId = forwardedQueryId;
     this.replySink = replySink;
     assignments = request.group().getAssignments();

@@ -31,7 +31,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SharedPageService {
   /** Covers a slow agent, whose shard would otherwise get a query for every page. */
-  private static final long LEASE_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long LEASE_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /** A shard without a lease for this long is down, and reads no longer wait for it. */
+  private static final long MAX_LAPSE_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  private static final long CONSISTENCY_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private static final long RETRY_INTERVAL_MILLIS = 50;
   private static final int MAX_WAITING_COUNT = 8192;
@@ -102,7 +107,9 @@ public final class SharedPageService {
   /** {@code origin} identifies the proxy's connection. */
   public void readPage(
       PageSource origin, ShardRequest.ReadPage request, Consumer<ShardReply> replySink) {
-    var read = new SharedPageRead(subscriber, origin, request, ++lastQueryId, replySink);
+    var read =
+        new SharedPageRead(
+            subscriber, origin, request, ++lastQueryId, loop.ticker().nanoTime(), replySink);
     readsByQueryId.put(lastQueryId, read);
     startOrEnqueueRead(read);
   }
@@ -121,7 +128,8 @@ public final class SharedPageService {
 
   private void startOrEnqueueRead(SharedPageRead read) {
     long nowNanos = loop.ticker().nanoTime();
-    if (read.checkLeases(nowNanos, this::isLeaseAwaited)) {
+    if (read.checkLeases(
+        nowNanos, shardId -> isLeaseAwaited(shardId, nowNanos - read.arrivalNanos))) {
       ShardRequest.ReadPage leased = read.createLeasedRequest(nowNanos);
       LongSummaryStatistics versions = read.summarizeVersions(leased.group());
       boolean isConsistent =
@@ -156,7 +164,7 @@ public final class SharedPageService {
     reads.forEach(this::startOrEnqueueRead);
   }
 
-  private boolean isLeaseAwaited(int shardId) {
+  private boolean isLeaseAwaited(int shardId, long waitedNanos) {
     long nowNanos = loop.ticker().nanoTime();
     HeldLease lease = subscriber.findLease(shardId);
     long expiryNanos = lease == null ? 0 : lease.expiryNanos;
@@ -165,7 +173,8 @@ public final class SharedPageService {
       lapse = new Lapse(expiryNanos, nowNanos);
       lapsesByShard.put(shardId, lapse);
     }
-    return canWait(nowNanos - lapse.startNanos());
+    return waitedNanos < LEASE_WAIT_NANOS
+        && canWait(nowNanos - lapse.startNanos(), MAX_LAPSE_NANOS);
   }
 
   /** The shards' leases report a cutover or a schema change at slightly different times. */
@@ -177,11 +186,11 @@ public final class SharedPageService {
     if (gapStartNanos == null) {
       gapStartNanos = nowNanos;
     }
-    return canWait(nowNanos - gapStartNanos);
+    return canWait(nowNanos - gapStartNanos, CONSISTENCY_WAIT_NANOS);
   }
 
-  private boolean canWait(long elapsedNanos) {
-    return elapsedNanos < LEASE_WAIT_NANOS && waitingReads.size() < MAX_WAITING_COUNT;
+  private boolean canWait(long elapsedNanos, long maxNanos) {
+    return elapsedNanos < maxNanos && waitingReads.size() < MAX_WAITING_COUNT;
   }
 
   private void startRead(SharedPageRead read, ShardRequest.ReadPage leased) {

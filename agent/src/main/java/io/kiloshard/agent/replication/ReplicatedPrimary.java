@@ -17,7 +17,7 @@ import java.util.concurrent.TimeUnit;
 
 /** The agent's part in replication: it renews the read lease, and drains for a switchover. */
 public final class ReplicatedPrimary {
-  private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(200);
+  private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(100);
 
   /** A drained shard admits work again if the controller has not stopped it within this time. */
   private static final Duration RESUME_DELAY = Duration.ofSeconds(3);
@@ -67,7 +67,7 @@ public final class ReplicatedPrimary {
     // The controller releases a lost standby within this time, and the lease then resumes.
     long maxExpiredNanos =
         Replication.READ_LEASE
-            .plusMillis(shard.getAgent().getConfig().getLong(Setting.FAILOVER_TIMEOUT_MILLIS))
+            .plusMillis(shard.getAgent().getConfig().getLong(Setting.FAILOVER_TIMEOUT_MILLIS) * 3)
             .toNanos();
     Runnable checkExpiry =
         () -> {

@@ -4,8 +4,10 @@ import static io.kiloshard.agent.cache.PageSimulation.NO_CURSOR;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.shard.Isolation;
 import io.kiloshard.core.shard.MoveAttempt;
+import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardRequest;
 import io.kiloshard.core.shard.TransactionId;
@@ -229,6 +231,30 @@ class SharedPageServiceTest {
 
     simulation.runAllEvents();
     assertThat(repliedBuckets).containsExactly(3, 2, 1);
+  }
+
+  @Example
+  void undeliveredWriteDelaysOnlyReadsThatCanHaveItsShardKey() {
+    SharedPageSimulation simulation = createWarmSimulation();
+    ShardPublisher shard = simulation.shardPublishers.getFirst();
+    long writtenKeyHash = 1;
+    long otherKeyHash = 1 + Buckets.COUNT;
+    var repliedKeyHashes = new ArrayList<Long>();
+    shard.invalidateBuckets(BucketSet.of(1));
+    shard.recordWrittenKey(BucketSet.of(1), writtenKeyHash);
+    shard.sendAfterDelivery(
+        BucketSet.of(1), writtenKeyHash, ShardReply.Completed.ofCommand("", 0), _ -> {});
+    for (long keyHash : List.of(writtenKeyHash, otherKeyHash, ShardCall.ANY_KEY)) {
+      shard.sendAfterDelivery(
+          BucketSet.of(1),
+          keyHash,
+          ShardReply.Completed.ofCommand("", 0),
+          _ -> repliedKeyHashes.add(keyHash));
+    }
+    assertThat(repliedKeyHashes).containsExactly(otherKeyHash);
+
+    simulation.runAllEvents();
+    assertThat(repliedKeyHashes).hasSize(3);
   }
 
   @Example

@@ -17,7 +17,7 @@ final class AgentMonitor {
   static final Duration PING_INTERVAL = Duration.ofMillis(250);
 
   /** An agent that is merely restarted should be back before its shards fail over. */
-  private static final Duration RESTART_GRACE_PERIOD = Duration.ofMillis(750);
+  private static final Duration RESTART_GRACE_PERIOD = Duration.ofSeconds(2);
 
   private final ControlClient client;
   private final Duration timeout;

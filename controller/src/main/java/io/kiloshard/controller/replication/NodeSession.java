@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
@@ -39,6 +40,7 @@ final class NodeSession implements AutoCloseable {
              fork_lsn IS NOT NULL AS forked,
         (CASE WHEN in_recovery THEN least(fork_lsn, pg_last_wal_replay_lsn())
                    ELSE pg_current_wal_flush_lsn() END - '0/0'::pg_lsn)::bigint AS lsn,
+             coalesce(pg_last_wal_replay_lsn() - '0/0'::pg_lsn, 0)::bigint AS replay_lsn,
              replay_idle,
              current_setting('primary_conninfo') AS upstream,
              current_setting('synchronous_standby_names') AS required_standbys,
@@ -58,6 +60,8 @@ final class NodeSession implements AutoCloseable {
   private final long systemId;
   private boolean hasShardData;
   private boolean forked;
+  private long replayLsn = -1;
+  private long replayedSinceMillis;
   private volatile boolean closed;
 
   /** Takes {@code connection} over, and waits until every other controller session has ended. */
@@ -84,6 +88,11 @@ final class NodeSession implements AutoCloseable {
       query.setString(1, Replication.FORK_LSN_PARAMETER);
       ResultSet row = query.executeQuery();
       row.next();
+      long nowMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+      if (replayLsn != row.getLong("replay_lsn")) {
+        replayLsn = row.getLong("replay_lsn");
+        replayedSinceMillis = nowMillis;
+      }
       forked = row.getBoolean("forked");
       hasShardData = hasShardData || hasIdentity(shardIdentity);
       Map<String, Long> flushLsns = new HashMap<>();
@@ -98,6 +107,9 @@ final class NodeSession implements AutoCloseable {
           hasShardData,
           row.getBoolean("in_recovery"),
           row.getLong("lsn"),
+          replayLsn,
+          replayedSinceMillis,
+          nowMillis,
           forked,
           row.getBoolean("replay_idle"),
           upstreamNamer.apply(row.getString("upstream")),
@@ -113,7 +125,12 @@ final class NodeSession implements AutoCloseable {
   }
 
   void promoteServer() {
-    executeCommand("SELECT pg_promote(true, 1) WHERE pg_is_in_recovery()");
+    // pg_promote itself would check only every 100 ms.
+    executeCommand(
+        """
+        SELECT pg_promote(false) WHERE pg_is_in_recovery();
+        SELECT pg_sleep(0.005) FROM generate_series(1, 200) WHERE pg_is_in_recovery()
+        """);
     setParameters(Map.of("primary_conninfo", ""));
   }
 

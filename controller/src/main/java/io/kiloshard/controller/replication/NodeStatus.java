@@ -9,6 +9,9 @@ import java.util.Set;
  * @param sessionId differs for each connection of this controller to the server
  * @param hasShardData whether the database carries the shard's identity
  * @param lsn the end of the replayed WAL in recovery, otherwise the end of the flushed WAL
+ * @param replayLsn the end of the replayed WAL, which stays constant after a promotion
+ * @param replayedSinceMillis when this session first saw {@code replayLsn}, on the monotonic clock
+ * @param probeMillis when the probe's result arrived
  * @param forked whether an offline recovery has appended WAL, which {@code lsn} omits in recovery
  * @param replayIdle whether recovery has applied all the WAL that the server has
  * @param upstream the node that the server is configured to stream from, or an empty string
@@ -22,6 +25,9 @@ record NodeStatus(
     boolean hasShardData,
     boolean inRecovery,
     long lsn,
+    long replayLsn,
+    long replayedSinceMillis,
+    long probeMillis,
     boolean forked,
     boolean replayIdle,
     String upstream,

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -31,6 +32,7 @@ import org.slf4j.LoggerFactory;
 final class PostgresReplicaSet implements ReplicaSet, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(PostgresReplicaSet.class);
   private static final Duration LEASE_CALL_TIMEOUT = Duration.ofMillis(500);
+  private static final long REPROBE_MILLIS = 50;
 
   private final ClusterConfig config;
   private final MetadataStore store;
@@ -138,15 +140,19 @@ final class PostgresReplicaSet implements ReplicaSet, AutoCloseable {
   public Map<String, NodeStatus> probeNodes() {
     Map<String, NodeStatus> statuses = new ConcurrentHashMap<>();
     probedSessions.clear();
+    connectors.forEach(
+        (name, connector) -> {
+          NodeSession session = connector.findSession();
+          if (session != null) {
+            probedSessions.put(name, session);
+          }
+        });
+    var firstProbes = new CountDownLatch(probedSessions.size());
     try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
-      connectors.forEach(
-          (name, connector) -> {
-            NodeSession session = connector.findSession();
-            if (session != null) {
-              probedSessions.put(name, session);
-              executor.execute(() -> probeNode(name, session, statuses));
-            }
-          });
+      probedSessions.forEach(
+          (name, session) ->
+              executor.execute(
+                  () -> probeUntilAllHaveAnswered(name, session, statuses, firstProbes)));
     }
     return statuses;
   }
@@ -241,11 +247,32 @@ final class PostgresReplicaSet implements ReplicaSet, AutoCloseable {
         .toList();
   }
 
+  /** A single status would be outdated by the time that the probe of a silent node has failed. */
+  private void probeUntilAllHaveAnswered(
+      String name,
+      NodeSession session,
+      Map<String, NodeStatus> statuses,
+      CountDownLatch firstProbes) {
+    try {
+      probeNode(name, session, statuses);
+    } finally {
+      firstProbes.countDown();
+    }
+    try {
+      while (!session.isClosed() && !firstProbes.await(REPROBE_MILLIS, TimeUnit.MILLISECONDS)) {
+        probeNode(name, session, statuses);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
   private void probeNode(String name, NodeSession session, Map<String, NodeStatus> statuses) {
     try {
       statuses.put(
           name, session.readStatus(shard.identity(), this::findUpstreamName, timeoutMillis));
     } catch (SqlException e) {
+      statuses.remove(name);
       LOG.warn("Lost the session on {}: {}", name, e.getMessage());
     }
   }

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs one {@link ShardReplicator} for each replicated shard while this controller leads. */
 public final class ReplicationManager {
-  private static final Duration ROUND_INTERVAL = Duration.ofMillis(200);
+  private static final Duration ROUND_INTERVAL = Duration.ofMillis(100);
 
   private final ClusterConfig config;
   private final MetadataStore store;

@@ -3,9 +3,11 @@ package io.kiloshard.controller.replication;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.replication.RestartRequest.Repair;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,11 +20,18 @@ import org.slf4j.LoggerFactory;
 final class ShardReplicator {
   private static final Logger LOG = LoggerFactory.getLogger(ShardReplicator.class);
 
+  /** A primary whose WAL still reaches a standby may only have a bad link to this controller. */
+  private static final int STREAMING_TIMEOUT_FACTOR = 3;
+
+  /** A promotable standby as it was when this controller elected it. */
+  private record Election(long term, NodeStatus standby) {}
+
   private final ReplicaSet replicas;
   private final long timeoutMillis;
   private Map<String, Long> claimedSessionIds = Map.of();
   private @Nullable ClaimedState claim;
   private @Nullable StandbyManager standbys;
+  private @Nullable Election election;
   private String preferredPrimary = "";
   private long primarySeenMillis;
 
@@ -49,11 +58,15 @@ final class ShardReplicator {
     }
     if (primary.inRecovery()) {
       replicas.promoteNode(state.primary());
-      return;
     }
     replicas.publishPrimary(state.primary(), state.term());
+    if (primary.inRecovery()) {
+      return;
+    }
     if (standbys == null) {
-      standbys = new StandbyManager(replicas, current, timeoutMillis);
+      standbys =
+          new StandbyManager(
+              replicas, current, timeoutMillis, findFenceStartMillis(state, primary));
     }
     standbys.runRound(primary, statuses);
   }
@@ -67,6 +80,11 @@ final class ShardReplicator {
     ReplicationState state = requireClaim(statuses).getState();
     if (state.term() != term) {
       return;
+    }
+    if (Collections.disjoint(statuses.keySet(), state.promotable().keySet())
+        && !state.promotable().isEmpty()) {
+      // A new leader's sessions are still opening, so the caller repeats the request.
+      throw new SqlException(SqlState.UNAVAILABLE, "no promotable standby is reachable");
     }
     String successor =
         Candidates.findCandidates(state, statuses).keySet().stream()
@@ -152,11 +170,34 @@ final class ShardReplicator {
     return current;
   }
 
+  /**
+   * Returns a time after which no earlier primary has sent a heartbeat that was acknowledged. A
+   * promotable standby has every such heartbeat, and its promotion replays them all.
+   */
+  private long findFenceStartMillis(ReplicationState state, NodeStatus primary) {
+    return election != null
+            && election.term() == state.term()
+            && election.standby().incarnation() == primary.incarnation()
+            && election.standby().replayLsn() == primary.replayLsn()
+        ? election.standby().replayedSinceMillis()
+        : replicas.getMonotonicMillis();
+  }
+
+  /** The primary's heartbeats write WAL even without clients. */
+  private boolean isStreaming(ReplicationState state, Map<String, NodeStatus> statuses) {
+    return state.promotable().keySet().stream()
+        .map(statuses::get)
+        .filter(Objects::nonNull)
+        .anyMatch(
+            standby -> standby.probeMillis() - standby.replayedSinceMillis() < timeoutMillis / 2);
+  }
+
   private boolean needsNewPrimary(ReplicationState state, Map<String, NodeStatus> statuses) {
     NodeStatus primary = statuses.get(state.primary());
     if (primary == null) {
+      int factor = isStreaming(state, statuses) ? STREAMING_TIMEOUT_FACTOR : 1;
       return replicas.isStopped(state.primary())
-          || replicas.getMonotonicMillis() - primarySeenMillis >= timeoutMillis;
+          || replicas.getMonotonicMillis() - primarySeenMillis >= factor * timeoutMillis;
     }
     primarySeenMillis = replicas.getMonotonicMillis();
     return !holdsTerm(state, primary)
@@ -178,7 +219,16 @@ final class ShardReplicator {
                 .thenComparing(node -> replicas.isAgentResponsive(node.getKey()))
                 .thenComparing(node -> node.getKey().equals(current.getState().primary()))
                 .thenComparingLong(node -> node.getValue().lsn()))
-        .ifPresent(node -> startTerm(current, node.getKey(), node.getValue()));
+        .ifPresent(
+            node -> {
+              boolean isPromotable =
+                  Objects.equals(
+                      current.getState().promotable().get(node.getKey()),
+                      node.getValue().incarnation());
+              startTerm(current, node.getKey(), node.getValue());
+              election =
+                  isPromotable ? new Election(current.getState().term(), node.getValue()) : null;
+            });
   }
 
   private void startTerm(ClaimedState current, String name, NodeStatus status) {

@@ -21,11 +21,17 @@ import org.slf4j.LoggerFactory;
 final class StandbyManager {
   private static final Logger LOG = LoggerFactory.getLogger(StandbyManager.class);
 
-  /** The read lease, plus 10% for clocks that run at different rates. */
-  private static final long FENCE_MILLIS = Replication.READ_LEASE.toMillis() * 11 / 10;
+  /** The old primary's last lease, plus 10% for clocks that run at different rates. */
+  private static final long FENCE_MILLIS = Replication.MAX_LEASE_CHAIN.toMillis() * 11 / 10;
 
   /** A failing primary may lose its WAL senders first. Its standbys must then stay promotable. */
   private static final long DISCONNECT_MILLIS = 400;
+
+  /** The standby's probe has failed too, usually after the whole timeout. */
+  private static final long UNREACHABLE_MILLIS = 150;
+
+  /** A standby that answers may only have a slow disk, and releasing it leaves a single copy. */
+  private static final int SLOW_TIMEOUT_FACTOR = 2;
 
   /** A standby that finds no WAL to replay for this long has diverged or lost its WAL. */
   private static final long REPAIR_DELAY_MILLIS = 5000;
@@ -34,7 +40,7 @@ final class StandbyManager {
   private final ClaimedState claim;
   private final String primaryName;
   private final long timeoutMillis;
-  private final long startMillis;
+  private final long fenceStartMillis;
   private final Map<String, Progress> flushProgress = new HashMap<>();
   private final Map<String, Progress> replayProgress = new HashMap<>();
   private final Map<String, Join> joins = new TreeMap<>();
@@ -59,17 +65,18 @@ final class StandbyManager {
   }
 
   /** Must be created after the primary has left recovery. */
-  StandbyManager(ReplicaSet replicas, ClaimedState claim, long timeoutMillis) {
+  StandbyManager(
+      ReplicaSet replicas, ClaimedState claim, long timeoutMillis, long fenceStartMillis) {
     this.replicas = replicas;
     this.claim = claim;
     this.primaryName = claim.getState().primary();
     this.timeoutMillis = timeoutMillis;
-    this.startMillis = replicas.getMonotonicMillis();
+    this.fenceStartMillis = fenceStartMillis;
   }
 
   void runRound(NodeStatus primary, Map<String, NodeStatus> statuses) {
     if (primary.requiredStandbys().contains(Replication.FENCE_STANDBY)
-        && replicas.getMonotonicMillis() - startMillis < FENCE_MILLIS) {
+        && replicas.getMonotonicMillis() - fenceStartMillis < FENCE_MILLIS) {
       return;
     }
     updatePromotable(primary, statuses);
@@ -146,12 +153,18 @@ final class StandbyManager {
     } else if (flushLsn >= progress.primaryLsn()) {
       // A single probe can catch a healthy standby between a commit and its acknowledgement.
       progress = new Progress(flushLsn, primary.lsn(), progress.sinceMillis());
-    } else if (nowMillis - progress.sinceMillis()
-        >= (flushLsn == 0 || standby == null ? DISCONNECT_MILLIS : timeoutMillis)) {
+    } else if (nowMillis - progress.sinceMillis() >= getMaxStallMillis(flushLsn, standby)) {
       return true;
     }
     flushProgress.put(name, progress);
     return false;
+  }
+
+  private long getMaxStallMillis(long flushLsn, @Nullable NodeStatus standby) {
+    if (standby == null) {
+      return UNREACHABLE_MILLIS;
+    }
+    return flushLsn == 0 ? DISCONNECT_MILLIS : timeoutMillis * SLOW_TIMEOUT_FACTOR;
   }
 
   private void attachStandby(String name, NodeStatus standby, NodeStatus primary) {

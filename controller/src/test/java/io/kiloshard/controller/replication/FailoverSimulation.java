@@ -23,6 +23,7 @@ final class FailoverSimulation {
   enum Defect {
     NONE,
     PROMOTION_NOT_FENCED,
+    FINAL_REPLAY_NOT_REPORTED,
     RELOAD_NOT_CONFIRMED,
     OLD_DISK_KEEPS_INCARNATION
   }
@@ -35,7 +36,7 @@ final class FailoverSimulation {
   long nowMillis;
   int removalCount;
 
-  private final List<SimulatedController> controllers = new ArrayList<>();
+  final List<SimulatedController> controllers = new ArrayList<>();
   private final List<String> violations = new ArrayList<>();
   private final SplittableRandom random;
   private boolean removesStandbys;
@@ -78,6 +79,14 @@ final class FailoverSimulation {
     return violations;
   }
 
+  /** Runs the first controller and all nodes at the production interval, without new faults. */
+  void runForMillis(long durationMillis) {
+    for (long endMillis = nowMillis + durationMillis; nowMillis < endMillis; nowMillis += 100) {
+      controllers.getFirst().runRound();
+      nodes.values().forEach(this::advanceNode);
+    }
+  }
+
   /** Pauses the calling controller, sometimes for long, and sometimes fails its operation. */
   void interleaveFaults() {
     if (faultsEnabled) {
@@ -91,6 +100,9 @@ final class FailoverSimulation {
   void promoteNode(SimulatedNode node) {
     if (removedNames.contains(stored.value().primary())) {
       violations.add("removed node " + stored.value().primary() + " was elected");
+    }
+    if (defect != Defect.FINAL_REPLAY_NOT_REPORTED) {
+      node.replayLsn = node.wal.size();
     }
     node.inRecovery = false;
     node.upstream = "";
@@ -196,7 +208,7 @@ final class FailoverSimulation {
     while (!node.waitingCommits.isEmpty() && node.isReplicated(node.waitingCommits.element())) {
       Commit commit = node.waitingCommits.remove();
       node.served = true;
-      node.leaseExpiryMillis = commit.sentMillis() + Replication.READ_LEASE.toMillis();
+      node.leaseExpiryMillis = commit.sentMillis() + Replication.MAX_LEASE_CHAIN.toMillis();
       if (node.wal.get(commit.lsn() - 1) > acknowledgedRecord) {
         checkHasAcknowledgedWrites(node, "lost write");
         acknowledgedLsn = commit.lsn();

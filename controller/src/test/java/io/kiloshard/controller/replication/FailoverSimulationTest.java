@@ -41,7 +41,10 @@ class FailoverSimulationTest {
         IntStream.range(0, SEED_COUNT)
             .boxed()
             .flatMap(seed -> new FailoverSimulation(seed, defect).findViolations().stream());
-    String expected = defect == Defect.PROMOTION_NOT_FENCED ? "stale read" : "lost write";
+    String expected =
+        defect == Defect.PROMOTION_NOT_FENCED || defect == Defect.FINAL_REPLAY_NOT_REPORTED
+            ? "stale read"
+            : "lost write";
     assertThat(violations.anyMatch(violation -> violation.startsWith(expected))).isTrue();
   }
 }

@@ -15,10 +15,14 @@ import java.util.concurrent.Future;
 
 /** The production {@link ShardReplicator} with its own sessions on the simulated nodes. */
 final class SimulatedController implements ReplicaSet {
-  private static final long TIMEOUT_MILLIS = 2000;
+  private static final long TIMEOUT_MILLIS = 750;
 
   final Set<String> unreachableNames = new HashSet<>();
 
+  private record ReplayPosition(long sessionId, long lsn) {}
+
+  private final Map<String, ReplayPosition> replayPositions = new HashMap<>();
+  private final Map<String, Long> replayedSinceMillis = new HashMap<>();
   private final FailoverSimulation simulation;
   private final Map<String, Long> sessionIds = new HashMap<>();
   private final ShardReplicator replicator;
@@ -107,7 +111,13 @@ final class SimulatedController implements ReplicaSet {
         if (sessionIds.getOrDefault(node.name, 0L) != node.sessionId) {
           sessionIds.put(node.name, ++node.sessionId);
         }
-        statuses.put(node.name, node.getStatus());
+        var position = new ReplayPosition(node.sessionId, node.replayLsn);
+        if (!position.equals(replayPositions.put(node.name, position))) {
+          replayedSinceMillis.put(node.name, simulation.nowMillis);
+        }
+        statuses.put(
+            node.name,
+            node.getStatus(replayedSinceMillis.getOrDefault(node.name, 0L), simulation.nowMillis));
         simulation.interleaveFaults();
       }
     }

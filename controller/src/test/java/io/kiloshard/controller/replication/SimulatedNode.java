@@ -72,6 +72,10 @@ final class SimulatedNode {
   }
 
   NodeStatus getStatus() {
+    return getStatus(0, 0);
+  }
+
+  NodeStatus getStatus(long replayedSinceMillis, long nowMillis) {
     return new NodeStatus(
         sessionId,
         incarnation,
@@ -79,6 +83,9 @@ final class SimulatedNode {
         true,
         inRecovery,
         inRecovery ? replayLsn : wal.size(),
+        replayLsn,
+        replayedSinceMillis,
+        nowMillis,
         false,
         replayLsn == wal.size(),
         upstream,

@@ -2,6 +2,7 @@ package io.kiloshard.core.replication;
 
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.routing.Address;
+import io.kiloshard.core.shard.ChangeBatch;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Properties;
@@ -10,11 +11,15 @@ import java.util.stream.Collectors;
 /** What the controller, the agents and the shard launcher agree on for replicated shards. */
 public final class Replication {
   /** For this long after sending a heartbeat that got replicated, an agent may answer requests. */
-  public static final Duration READ_LEASE = Duration.ofSeconds(1);
+  public static final Duration READ_LEASE = Duration.ofMillis(450);
+
+  /** An agent grants page leases under its read lease, so they end this long after a heartbeat. */
+  public static final Duration MAX_LEASE_CHAIN =
+      READ_LEASE.plusNanos(ChangeBatch.Lease.DURATION_NANOS);
 
   /**
    * A standby that never connects. Every replicated node starts with it as its synchronous standby,
-   * so that after a promotion it commits nothing until the previous primary's lease has expired.
+   * so that after a promotion it commits nothing until the previous primary's leases have expired.
    */
   public static final String FENCE_STANDBY = "kiloshard_fence";
 

@@ -69,6 +69,6 @@ public record ChangeBatch(
       List<MoveAttempt> exports,
       List<MoveAttempt> imports,
       boolean hasIndexLag) {
-    public static final long DURATION_NANOS = TimeUnit.SECONDS.toNanos(1);
+    public static final long DURATION_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   }
 }
