@@ -11,6 +11,9 @@ package io.kiloshard.core.shard;
  *     call has its snapshot
  */
 public record ReadScope(TableSet tables, TableSet earlierTables, long cutId, boolean isLastStep) {
+  /** Asks for the time since the last commit of any transaction that wrote the call's rows. */
+  public static final ReadScope ALL_COMMITS = new ReadScope(TableSet.ALL, TableSet.ALL, 0, false);
+
   /** Monotonic clocks may differ in rate by this fraction. */
   private static final int CLOCK_RATE_TOLERANCE_DIVISOR = 32;
 

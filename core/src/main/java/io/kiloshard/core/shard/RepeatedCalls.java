@@ -19,8 +19,17 @@ public final class RepeatedCalls {
 
   private RepeatedCalls() {}
 
+  /** Returns as few calls as possible that execute {@code calls} in order. */
+  public static List<ShardCall> combineRuns(List<ShardCall> calls) {
+    var combined = new ArrayList<ShardCall>();
+    for (int index = 0; index < calls.size(); index += combined.getLast().executionCount()) {
+      combined.add(combineCalls(calls.subList(index, findRunEnd(calls, index))));
+    }
+    return combined;
+  }
+
   /** Returns the end index of the run from {@code startIndex} that one call can execute. */
-  public static int findRunEnd(List<ShardCall> calls, int startIndex) {
+  private static int findRunEnd(List<ShardCall> calls, int startIndex) {
     ShardCall first = calls.get(startIndex);
     int maxCount =
         first.statement().access() == ShardStatement.Access.READ
@@ -38,8 +47,7 @@ public final class RepeatedCalls {
     return endIndex;
   }
 
-  /** Combines a run of {@link #findRunEnd}. */
-  public static ShardCall combineCalls(List<ShardCall> run) {
+  private static ShardCall combineCalls(List<ShardCall> run) {
     ShardCall first = run.getFirst();
     if (run.size() == 1) {
       return first;

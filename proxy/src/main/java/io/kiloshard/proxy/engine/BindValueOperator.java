@@ -4,8 +4,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
+import io.kiloshard.proxy.routing.RoutedStatement;
 import io.kiloshard.sql.plan.BindValueNode;
 import java.nio.ByteBuffer;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Runs a {@link BindValueNode}. */
@@ -16,6 +18,12 @@ record BindValueOperator(BindValueNode.Value value, Operator input) implements O
   @Override
   public CompletableFuture<Result> execute(QueryContext context, Parameters parameters) {
     return input.execute(context, appendValue(context, parameters));
+  }
+
+  @Override
+  public CompletableFuture<Optional<RoutedStatement>> routeStatement(
+      QueryContext context, Parameters parameters) {
+    return input.routeStatement(context, appendValue(context, parameters));
   }
 
   @Override

@@ -2,8 +2,10 @@ package io.kiloshard.proxy.engine;
 
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
+import io.kiloshard.proxy.routing.RoutedStatement;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Runs a {@link ChooseKeysetNode}. */
@@ -13,6 +15,12 @@ record ChooseKeysetOperator(
   @Override
   public CompletableFuture<Result> execute(QueryContext context, Parameters parameters) {
     return selectOperator(parameters).execute(context, parameters);
+  }
+
+  @Override
+  public CompletableFuture<Optional<RoutedStatement>> routeStatement(
+      QueryContext context, Parameters parameters) {
+    return selectOperator(parameters).routeStatement(context, parameters);
   }
 
   @Override

@@ -9,6 +9,8 @@ import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.proxy.engine.bucket.BucketResolver;
 import io.kiloshard.proxy.engine.merge.Results;
+import io.kiloshard.proxy.routing.RoutedStatement;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Runs a {@link ChooseRouteNode}. */
@@ -31,6 +33,12 @@ record ChooseRouteOperator(
     ShardCall call = route.createCall(context, parameters);
     return route.executeOnBucket(
         context, bucket, fetchesOnDemand ? call.withFetchSize(context.getFetchSize()) : call);
+  }
+
+  @Override
+  public CompletableFuture<Optional<RoutedStatement>> routeStatement(
+      QueryContext context, Parameters parameters) {
+    return route.routeStatement(context, parameters);
   }
 
   @Override

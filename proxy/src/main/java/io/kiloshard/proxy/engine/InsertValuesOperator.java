@@ -15,8 +15,10 @@ import io.kiloshard.proxy.engine.bucket.BucketResolver;
 import io.kiloshard.proxy.engine.bucket.RowRouter;
 import io.kiloshard.proxy.engine.bucket.RowsByBucket;
 import io.kiloshard.proxy.engine.merge.Results;
+import io.kiloshard.proxy.routing.RoutedStatement;
 import io.kiloshard.proxy.routing.ShardGateway;
 import io.kiloshard.proxy.routing.ShardResult;
+import io.kiloshard.proxy.routing.StatementGroup;
 import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.sql.analysis.KeyValue;
 import io.kiloshard.sql.plan.InsertValuesNode;
@@ -25,6 +27,7 @@ import io.kiloshard.sql.plan.RenumberedSql;
 import io.kiloshard.sql.plan.ValuesPlan;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +49,8 @@ final class InsertValuesOperator implements Operator {
 
   /** The statement for all rows, once an execution has had them in one bucket. */
   private volatile @Nullable WholeInsert wholeInsert;
+
+  private volatile @Nullable RowInserts rowInserts;
 
   private record WholeInsert(RenumberedSql text, ShardStatement statement) {}
 
@@ -75,20 +80,23 @@ final class InsertValuesOperator implements Operator {
   }
 
   CompletableFuture<Result> execute(QueryContext context, Parameters parameters, Sender sender) {
-    int[] types = node.parameterTypes();
-    var arguments =
-        InsertArguments.extendParameters(
-            types, parameters, plan.generatedIdCount() + plan.evaluatedCells().size());
-    if (plan.generatedIdCount() == 0) {
-      return evaluateAndInsert(context, arguments, sender);
-    }
-    return context
-        .allocateIds(plan.generatedIdCount())
-        .thenCompose(
-            ids -> {
-              arguments.setIds(types.length, ids);
-              return evaluateAndInsert(context, arguments, sender);
-            });
+    return createArguments(context, parameters)
+        .thenCompose(arguments -> evaluateAndInsert(context, arguments, sender));
+  }
+
+  @Override
+  public CompletableFuture<Optional<RoutedStatement>> routeStatement(
+      QueryContext context, Parameters parameters) {
+    return RowInserts.isSplittable(node)
+        ? createArguments(context, parameters)
+            .thenApply(
+                arguments -> {
+                  int[] buckets = findBuckets(arguments);
+                  return buckets == null
+                      ? Optional.empty()
+                      : routeRows(context, arguments, buckets);
+                })
+        : NOT_ROUTED;
   }
 
   @Override
@@ -134,23 +142,81 @@ final class InsertValuesOperator implements Operator {
 
   private CompletableFuture<Result> insertRows(
       QueryContext context, InsertArguments arguments, Sender sender) {
+    int[] buckets = findBuckets(arguments);
+    if (buckets == null) {
+      return withEvaluatedKeys
+          .loadOperator(context)
+          .thenCompose(
+              operator ->
+                  ((InsertValuesOperator) operator)
+                      .execute(context, arguments.parameters(), sender));
+    }
+    if (buckets.length == 1 || Arrays.stream(buckets).allMatch(bucket -> bucket == buckets[0])) {
+      return sender.sendRows(arguments, buckets[0], createWholeCall(arguments));
+    }
+    return tryShareTransaction(context, arguments, buckets)
+        .thenCompose(
+            shared ->
+                shared.isCommitted()
+                    ? CompletableFuture.completedFuture(shared.results().getFirst())
+                    : context
+                        .getGateway()
+                        .runAtomically(gateway -> scatterRows(gateway, arguments, buckets)));
+  }
+
+  private CompletableFuture<InsertArguments> createArguments(
+      QueryContext context, Parameters parameters) {
+    int[] types = node.parameterTypes();
+    var arguments =
+        InsertArguments.extendParameters(
+            types, parameters, plan.generatedIdCount() + plan.evaluatedCells().size());
+    if (plan.generatedIdCount() == 0) {
+      return CompletableFuture.completedFuture(arguments);
+    }
+    return context
+        .allocateIds(plan.generatedIdCount())
+        .thenApply(
+            ids -> {
+              arguments.setIds(types.length, ids);
+              return arguments;
+            });
+  }
+
+  /** Returns null if only a shard can interpret some row's key. */
+  private int @Nullable [] findBuckets(InsertArguments arguments) {
     int[] buckets = new int[plan.rows().size()];
-    boolean hasOneBucket = true;
     for (int index = 0; index < buckets.length; index++) {
       buckets[index] = arguments.routeRow(plan.rows().get(index), router);
       if (buckets[index] == ShardKeys.UNKNOWN) {
-        return withEvaluatedKeys
-            .loadOperator(context)
-            .thenCompose(
-                operator ->
-                    ((InsertValuesOperator) operator)
-                        .execute(context, arguments.parameters(), sender));
+        return null;
       }
-      hasOneBucket &= buckets[index] == buckets[0];
     }
-    return hasOneBucket
-        ? sender.sendRows(arguments, buckets[0], createWholeCall(arguments))
-        : context.getGateway().runAtomically(gateway -> scatterRows(gateway, arguments, buckets));
+    return buckets;
+  }
+
+  private CompletableFuture<StatementGroup.Outcome> tryShareTransaction(
+      QueryContext context, InsertArguments arguments, int[] buckets) {
+    return context
+        .getGateway()
+        .findAutocommitSession()
+        .filter(_ -> !context.isSubstatement() && RowInserts.isSplittable(node))
+        .flatMap(
+            session ->
+                routeRows(context, arguments, buckets)
+                    .map(statement -> new StatementGroup(session, List.of(statement)).tryCommit()))
+        .orElseGet(() -> CompletableFuture.completedFuture(StatementGroup.Outcome.NONE));
+  }
+
+  private Optional<RoutedStatement> routeRows(
+      QueryContext context, InsertArguments arguments, int[] buckets) {
+    RowInserts inserts = rowInserts;
+    if (inserts == null) {
+      inserts = new RowInserts(node, arguments.types());
+      rowInserts = inserts;
+    }
+    long[] keyHashes = new long[buckets.length];
+    Arrays.setAll(keyHashes, index -> findKeyHash(arguments, plan.rows().get(index)));
+    return inserts.routeRows(arguments, buckets, keyHashes, context.getGateway().getCatalog());
   }
 
   private ShardCall createWholeCall(InsertArguments arguments) {
@@ -167,18 +233,17 @@ final class InsertValuesOperator implements Operator {
     }
     return invalidation
         .createCall(whole.statement(), whole.text().selectParameters(arguments.parameters()))
-        .withRouting(findKeyHash(arguments), false);
+        .withRouting(
+            plan.rows().size() > 1
+                ? ShardCall.ANY_KEY
+                : findKeyHash(arguments, plan.rows().getFirst()),
+            false);
   }
 
   /** An explicit ID can conflict with a row of another key. */
-  private long findKeyHash(InsertArguments arguments) {
-    ValuesPlan.Row row = plan.rows().getFirst();
+  private long findKeyHash(InsertArguments arguments, ValuesPlan.Row row) {
     KeyValue key = row.key();
-    if (router == null
-        || key == null
-        || plan.rows().size() > 1
-        || row.explicitId() != null
-        || !node.touchesOnlyOwnKey()) {
+    if (router == null || key == null || row.explicitId() != null || !node.touchesOnlyOwnKey()) {
       return ShardCall.ANY_KEY;
     }
     var resolver = new BucketResolver(arguments.types(), arguments.parameters());

@@ -2,6 +2,8 @@ package io.kiloshard.proxy.engine;
 
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
+import io.kiloshard.proxy.routing.RoutedStatement;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 
@@ -15,6 +17,12 @@ record MapParametersOperator(UnaryOperator<Parameters> mapper, Operator input) i
   @Override
   public CompletableFuture<Result> execute(QueryContext context, Parameters parameters) {
     return input.execute(context, mapper.apply(parameters));
+  }
+
+  @Override
+  public CompletableFuture<Optional<RoutedStatement>> routeStatement(
+      QueryContext context, Parameters parameters) {
+    return input.routeStatement(context, mapper.apply(parameters));
   }
 
   @Override

@@ -5,21 +5,28 @@ import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.core.shard.RepeatedCalls;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.pgwire.value.RowBatchBuilder;
 import io.kiloshard.proxy.engine.merge.Results;
+import io.kiloshard.proxy.routing.RoutedCall;
 import io.kiloshard.proxy.routing.ShardGateway;
 import io.kiloshard.proxy.routing.ShardResult;
+import io.kiloshard.proxy.routing.SharedTransactions;
+import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.sql.ddl.TriggerGuard;
 import io.kiloshard.sql.plan.ModifyReferenceNode;
 import io.kiloshard.sql.plan.ReferenceWritePlan;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Gatherers;
 
 /** Runs a {@link ModifyReferenceNode}. */
 final class ModifyReferenceOperator implements Operator {
@@ -30,6 +37,8 @@ final class ModifyReferenceOperator implements Operator {
 
   private final ReferenceWritePlan plan;
   private final ShardStatement homeStatement;
+  private final ShardStatement singleRowStatement;
+  private final SharedTransactions.Runner<ShardCall, Result> sharedRunner = this::runWrites;
   private final int visibleColumnCount;
 
   private final int maxBytes;
@@ -40,6 +49,7 @@ final class ModifyReferenceOperator implements Operator {
     plan = node.statements();
     homeStatement = node.homeStatement();
     visibleColumnCount = node.visibleColumnCount();
+    singleRowStatement = createApplyStatement(1);
   }
 
   @Override
@@ -49,14 +59,39 @@ final class ModifyReferenceOperator implements Operator {
             homeStatement,
             parameters.withBinaryColumns(
                 visibleColumnCount, visibleColumnCount + plan.getColumnCount()));
-    return context
-        .getGateway()
-        .runAtomically(
-            gateway ->
-                ReferenceCopies.lockMembership(gateway, table)
-                    .thenCompose(
-                        _ -> gateway.scatterCall(BucketSet.of(Buckets.HOME_BUCKET), _ -> call))
-                    .thenCompose(replies -> replicateResult(gateway, replies.getFirst())));
+    return tryShareTransaction(context, call)
+        .thenCompose(
+            shared ->
+                shared.isPresent()
+                    ? CompletableFuture.completedFuture(shared.get())
+                    : context
+                        .getGateway()
+                        .runAtomically(
+                            gateway ->
+                                runWrites(gateway, List.of(call)).thenApply(List::getFirst)));
+  }
+
+  /** Runs the writes on the home copy in order, and then applies their rows to the others. */
+  private CompletableFuture<List<Result>> runWrites(ShardGateway gateway, List<ShardCall> calls) {
+    var homeReplies = new ArrayList<ShardResult>();
+    var results = new ArrayList<Result>(calls.size());
+    return ReferenceCopies.lockMembership(gateway, table)
+        .thenCompose(
+            _ ->
+                Futures.runSequentially(
+                    RepeatedCalls.combineRuns(calls),
+                    call ->
+                        gateway
+                            .scatterCall(BucketSet.of(Buckets.HOME_BUCKET), _ -> call)
+                            .thenCompose(
+                                replies -> {
+                                  homeReplies.addAll(replies);
+                                  return Results.collectRows(replies.getFirst().result(), maxBytes);
+                                })
+                            .thenAccept(
+                                result -> results.addAll(RepeatedCalls.splitResult(result)))))
+        .thenCompose(_ -> replicateResults(gateway, homeReplies.getFirst().shardId(), results))
+        .thenApply(_ -> results.stream().map(this::keepVisibleColumns).toList());
   }
 
   @Override
@@ -67,38 +102,65 @@ final class ModifyReferenceOperator implements Operator {
         "Copy Query: " + plan.formatApplySql(1));
   }
 
-  private CompletableFuture<Result> replicateResult(ShardGateway gateway, ShardResult home) {
-    List<Integer> otherShardIds =
-        gateway.getCatalog().shardIds().stream()
-            .filter(shardId -> shardId != home.shardId())
-            .toList();
-    return Results.collectRows(home.result(), maxBytes)
-        .thenCompose(
-            result -> {
-              List<byte[][]> rows = result.rows().decodeRows();
-              RowBatch visibleRows =
-                  visibleColumnCount == 0
-                      ? RowBatch.EMPTY
-                      : RowBatchBuilder.keepColumns(result.rows(), visibleColumnCount);
-              return applyRows(gateway, otherShardIds, rows)
-                  .thenApply(_ -> new Result(visibleRows, result.commandTag(), null));
-            });
+  private CompletableFuture<Optional<Result>> tryShareTransaction(
+      QueryContext context, ShardCall call) {
+    return context
+        .getGateway()
+        .findAutocommitSession()
+        .filter(
+            session ->
+                !context.isSubstatement()
+                    && table.canShareCommit()
+                    && !plan.mayUseSequence()
+                    && RoutedCall.isReplayable(homeStatement, session.getCatalog()))
+        .map(
+            session ->
+                SharedTransactions.tryCommit(
+                    session,
+                    new SharedTransactions.Kind<>(
+                        homeStatement, RoutedCall.ANY_SHARD, sharedRunner),
+                    call,
+                    1))
+        .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty()));
   }
 
-  private CompletableFuture<Void> applyRows(
-      ShardGateway gateway, List<Integer> shardIds, List<byte[][]> rows) {
-    if (rows.isEmpty()) {
-      return CompletableFuture.allOf();
-    }
-    int rowCount = Math.min(rows.size(), VALUES_PER_STATEMENT / plan.getColumnCount());
+  private Result keepVisibleColumns(Result result) {
+    return new Result(
+        visibleColumnCount == 0
+            ? RowBatch.EMPTY
+            : RowBatchBuilder.keepColumns(result.rows(), visibleColumnCount),
+        result.commandTag(),
+        null);
+  }
+
+  private CompletableFuture<Void> replicateResults(
+      ShardGateway gateway, int homeShardId, List<Result> results) {
+    List<Integer> otherShardIds =
+        gateway.getCatalog().shardIds().stream().filter(shardId -> shardId != homeShardId).toList();
+    List<ShardCall> calls =
+        results.stream()
+            .flatMap(
+                result ->
+                    result.rows().decodeRows().stream()
+                        .gather(
+                            Gatherers.windowFixed(VALUES_PER_STATEMENT / plan.getColumnCount())))
+            .map(this::createApplyCall)
+            .toList();
+    ShardGateway copies =
+        gateway.withSettings(Map.of("xmloption", "content", TriggerGuard.SETTING, "on"));
+    return Futures.runSequentially(
+        RepeatedCalls.combineRuns(calls),
+        call ->
+            copies
+                .executeOnShards(otherShardIds, call)
+                .thenAccept(replies -> checkRowCounts(call, replies)));
+  }
+
+  private ShardCall createApplyCall(List<byte[][]> rows) {
     byte[][] values =
         rows.stream()
-            .limit(rowCount)
             .flatMap(row -> Arrays.stream(row, visibleColumnCount, row.length))
             .toArray(byte[][]::new);
-    var statement =
-        ShardStatement.ofTableWrite(table, plan.formatApplySql(rowCount), new int[values.length]);
-
     short[] formats = new short[values.length];
     for (int index = 0; index < formats.length; index++) {
       formats[index] =
@@ -106,19 +168,24 @@ final class ModifyReferenceOperator implements Operator {
               ? Parameters.BINARY_FORMAT
               : Parameters.TEXT_FORMAT;
     }
-    var call = new ShardCall(statement, new Parameters(formats, values, ALL_BINARY));
-    return gateway
-        .withSettings(Map.of("xmloption", "content", TriggerGuard.SETTING, "on"))
-        .executeOnShards(shardIds, call)
-        .thenCompose(
-            results -> {
-              if (results.stream().anyMatch(result -> result.getAffectedRowCount() != rowCount)) {
-                throw SqlException.unsupported(
-                    "the changed rows cannot be identified in every copy of reference table "
-                        + table.name(),
-                    "Change fewer rows at once.");
-              }
-              return applyRows(gateway, shardIds, rows.subList(rowCount, rows.size()));
-            });
+    return new ShardCall(
+        rows.size() == 1 ? singleRowStatement : createApplyStatement(rows.size()),
+        new Parameters(formats, values, ALL_BINARY));
+  }
+
+  private ShardStatement createApplyStatement(int rowCount) {
+    return ShardStatement.ofTableWrite(
+        table, plan.formatApplySql(rowCount), new int[rowCount * plan.getColumnCount()]);
+  }
+
+  private void checkRowCounts(ShardCall call, List<Result> replies) {
+    int rowCount = call.statement().parameterTypes().length / plan.getColumnCount();
+    if (replies.stream()
+        .flatMap(reply -> RepeatedCalls.splitResult(reply).stream())
+        .anyMatch(result -> result.getAffectedRowCount() != rowCount)) {
+      throw SqlException.unsupported(
+          "the changed rows cannot be identified in every copy of reference table " + table.name(),
+          "Change fewer rows at once.");
+    }
   }
 }

@@ -5,9 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
+import io.kiloshard.proxy.routing.RoutedStatement;
 import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.sql.rewrite.RelativeWords;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
@@ -16,18 +18,30 @@ record ResolveTimesOperator(int[] timeTypes, Operator input) implements Operator
 
   @Override
   public CompletableFuture<Result> execute(QueryContext context, Parameters parameters) {
-    for (int index = 0; index < timeTypes.length; index++) {
-      if (isRelative(parameters, index)) {
-        return resolveParameters(context, parameters)
-            .thenCompose(resolved -> input.execute(context, resolved));
-      }
-    }
-    return input.execute(context, parameters);
+    return hasRelativeTime(parameters)
+        ? resolveParameters(context, parameters)
+            .thenCompose(resolved -> input.execute(context, resolved))
+        : input.execute(context, parameters);
+  }
+
+  @Override
+  public CompletableFuture<Optional<RoutedStatement>> routeStatement(
+      QueryContext context, Parameters parameters) {
+    return hasRelativeTime(parameters) ? NOT_ROUTED : input.routeStatement(context, parameters);
   }
 
   @Override
   public Explanation explain(ExplainContext context, Parameters parameters) {
     return input.explain(context, parameters);
+  }
+
+  private boolean hasRelativeTime(Parameters parameters) {
+    for (int index = 0; index < timeTypes.length; index++) {
+      if (isRelative(parameters, index)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean isRelative(Parameters parameters, int index) {

@@ -10,12 +10,15 @@ import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.ShardStatement.Access;
 import io.kiloshard.proxy.engine.bucket.BucketResolver;
 import io.kiloshard.proxy.engine.merge.Results;
+import io.kiloshard.proxy.routing.RoutedCall;
+import io.kiloshard.proxy.routing.RoutedStatement;
 import io.kiloshard.proxy.routing.ShardGateway;
 import io.kiloshard.sql.plan.Invalidation;
 import io.kiloshard.sql.plan.RouteNode;
 import io.kiloshard.sql.plan.ShardQuery;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Runs a {@link RouteNode}. */
@@ -23,6 +26,24 @@ record RouteOperator(RouteNode node, int maxBytes) implements Operator {
   @Override
   public CompletableFuture<Result> execute(QueryContext context, Parameters parameters) {
     return executeOnBucket(context, findBucket(parameters), createCall(context, parameters));
+  }
+
+  @Override
+  public CompletableFuture<Optional<RoutedStatement>> routeStatement(
+      QueryContext context, Parameters parameters) {
+    int bucket = findBucket(parameters);
+    ShardStatement statement = node.query().statement();
+    if (bucket == BucketResolver.MANY_BUCKETS
+        || bucket == BucketResolver.NO_BUCKET && statement.access() != Access.READ) {
+      return NOT_ROUTED;
+    }
+    var call =
+        new RoutedCall(
+            bucket == BucketResolver.NO_BUCKET ? RoutedCall.ANY_SHARD : bucket,
+            createCall(context, parameters),
+            statement.effects().rowTarget() != null);
+    return CompletableFuture.completedFuture(
+        RoutedStatement.createIfGroupable(List.of(call), context.getGateway().getCatalog()));
   }
 
   @Override

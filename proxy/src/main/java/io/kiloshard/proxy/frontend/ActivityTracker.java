@@ -34,6 +34,10 @@ final class ActivityTracker {
     }
     isActive = true;
     stateStartNanos = System.nanoTime();
+    restartStatementTimeout();
+  }
+
+  void restartStatementTimeout() {
     cancelTimeout();
     long timeoutMillis = session.getSettingValues().getStatementTimeoutMillis();
     if (timeoutMillis > 0) {

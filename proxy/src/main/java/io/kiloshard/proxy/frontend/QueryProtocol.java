@@ -40,10 +40,14 @@ final class QueryProtocol {
   private final CopyStream copyStream;
   private final ActivityTracker activity;
   private final Supplier<ResultSpool> spoolFactory;
+  private final Pipeline pipeline;
   private @Nullable SettingValues reportedSettings;
 
   /** Whether a portal's RowDescription waits for the Execute that follows its Describe. */
   private boolean isDescribeDeferred;
+
+  /** Whether the error to report belongs to a deferred Execute instead of the current message. */
+  private boolean hasExecuteFailed;
 
   private boolean isSkippingUntilSync;
   private boolean isReady;
@@ -61,6 +65,7 @@ final class QueryProtocol {
     this.copyStream = copyStream;
     this.activity = activity;
     this.spoolFactory = spoolFactory;
+    pipeline = new Pipeline(session, activity);
   }
 
   /**
@@ -86,15 +91,46 @@ final class QueryProtocol {
       session.clearCancellation();
       session.getTransaction().clearStartTimeIfIdle();
     }
+    if (pipeline.isEmpty()) {
+      return dispatchMessage(message);
+    }
+    if (pipeline.isFull() || !canPrecedeExecution(message)) {
+      boolean isBeforeCommit =
+          message == ClientMessage.Signal.SYNC && !session.getTransaction().isExplicit();
+      return pipeline
+          .executeStatements(isBeforeCommit)
+          .whenComplete((_, failure) -> hasExecuteFailed = failure != null)
+          .thenCompose(_ -> dispatchMessage(message));
+    }
+    return executePipelineOnError(() -> dispatchMessage(message));
+  }
+
+  /** Tests for a message that does not depend on earlier statements, and is easy to undo. */
+  private static boolean canPrecedeExecution(ClientMessage message) {
+    return switch (message) {
+      case ClientMessage.Parse parse -> parse.statementName().isEmpty();
+      case ClientMessage.Bind bind -> bind.portalName().isEmpty();
+      case ClientMessage.Execute execute -> execute.portalName().isEmpty();
+      case ClientMessage.Describe _ -> true;
+      default -> false;
+    };
+  }
+
+  /** Reports a failure of {@code action} after the results, or the error, of earlier statements. */
+  private <T> CompletableFuture<T> executePipelineOnError(Supplier<CompletableFuture<T>> action) {
+    return Futures.callSafely(action)
+        .exceptionallyCompose(
+            failure ->
+                pipeline
+                    .executeStatements(false)
+                    .thenCompose(_ -> CompletableFuture.failedFuture(failure)));
+  }
+
+  private CompletableFuture<Void> dispatchMessage(ClientMessage message) {
     session.resetStatementTime();
     return switch (message) {
       case ClientMessage.Bind bind -> bindPortal(bind);
-      case ClientMessage.Execute execute ->
-          executePortal(
-              execute,
-              input.peekMessage() == ClientMessage.Signal.SYNC
-                  ? StatementPosition.LAST
-                  : StatementPosition.IN_PIPELINE);
+      case ClientMessage.Execute execute -> handleExecute(execute);
       case ClientMessage.Signal.SYNC -> {
         isSkippingUntilSync = false;
         yield session.getTransaction().commitImplicit().thenRun(this::writeReadyForQuery);
@@ -118,9 +154,11 @@ final class QueryProtocol {
     copyStream.abortCopy(error);
     activity.finishStatement();
     isSkippingUntilSync =
-        !(message instanceof ClientMessage.Query
-            || message == ClientMessage.Signal.SYNC
-            || message instanceof ClientMessage.Invalid invalid && invalid.expectsReady());
+        message != ClientMessage.Signal.SYNC
+            && (hasExecuteFailed
+                || !(message instanceof ClientMessage.Query
+                    || message instanceof ClientMessage.Invalid invalid && invalid.expectsReady()));
+    hasExecuteFailed = false;
     return session
         .abortStatement(error)
         .thenRun(
@@ -175,22 +213,50 @@ final class QueryProtocol {
         .thenCompose(
             statements ->
                 statements.size() == 1
-                    ? executeSimpleStatement(statements.getFirst(), 0, 1)
+                    ? bindSimpleStatement(statements.getFirst())
+                        .thenCompose(
+                            portal -> executeSimpleStatement(portal, StatementPosition.LAST, true))
                     : QuerySyntax.checkQuery(session, sql, statements)
                         .thenCompose(_ -> executeStatements(sql, statements)));
   }
 
   private CompletableFuture<Void> executeStatements(String sql, List<StatementText> statements) {
 
-    return Futures.runSequentially(
-        IntStream.range(0, statements.size()).boxed().toList(),
-        index ->
-            Futures.callSafely(
-                    () -> executeSimpleStatement(statements.get(index), index, statements.size()))
-                .exceptionally(
-                    failure -> {
-                      throw locateInQuery(SqlException.from(failure), sql, index);
-                    }));
+    return executePipelineOnError(
+            () ->
+                Futures.runSequentially(
+                    IntStream.range(0, statements.size()).boxed().toList(),
+                    index ->
+                        (pipeline.isFull() ? pipeline.executeStatements(false) : DONE)
+                            .thenCompose(_ -> addQueryStatement(sql, statements, index))))
+        .thenCompose(_ -> pipeline.executeStatements(!session.getTransaction().isExplicit()));
+  }
+
+  private CompletableFuture<Void> addQueryStatement(
+      String sql, List<StatementText> statements, int index) {
+    boolean isLast = index == statements.size() - 1;
+    return runInQuery(sql, index, () -> bindSimpleStatement(statements.get(index)))
+        .thenCompose(
+            portal ->
+                deferOrExecute(
+                    portal,
+                    Long.MAX_VALUE,
+                    () ->
+                        runInQuery(
+                            sql,
+                            index,
+                            () ->
+                                executeSimpleStatement(
+                                    portal, StatementPosition.IN_QUERY, isLast))));
+  }
+
+  private static <T> CompletableFuture<T> runInQuery(
+      String query, int statementIndex, Supplier<CompletableFuture<T>> action) {
+    return Futures.callSafely(action)
+        .exceptionally(
+            failure -> {
+              throw locateInQuery(SqlException.from(failure), query, statementIndex);
+            });
   }
 
   /** Makes the position of an error in one statement count from the start of {@code query}. */
@@ -205,28 +271,32 @@ final class QueryProtocol {
         'P', Integer.toString(query.codePointCount(0, startOffset) + Integer.parseInt(position)));
   }
 
-  private CompletableFuture<Void> executeSimpleStatement(
-      StatementText text, int index, int statementCount) {
-    boolean isLast = index == statementCount - 1;
-    var position = statementCount == 1 ? StatementPosition.LAST : StatementPosition.IN_QUERY;
+  private CompletableFuture<Portal> bindSimpleStatement(StatementText text) {
     activity.startStatement(text.sql());
     return session
         .prepareStatement(text, NO_TYPES)
-        .thenCompose(
+        .thenApply(
             statement -> {
               if (statement.getParameterTypes().length > 0) {
                 throw new SqlException(SqlState.UNDEFINED_PARAMETER, "there is no parameter $1");
               }
-              Portal portal = session.bindPortal("", statement, selectSimpleFormat(text));
-              return portal
-                  .execute(Long.MAX_VALUE, position)
-                  .thenCompose(
-                      result -> {
-                        if (statement.returnsRows()) {
-                          writeRowDescription(statement, portal.getParameters());
-                        }
-                        return writeRows(result);
-                      });
+              pipeline.retainLastPortal();
+              return session.bindPortal("", statement, selectSimpleFormat(text));
+            });
+  }
+
+  private CompletableFuture<Void> executeSimpleStatement(
+      Portal portal, StatementPosition position, boolean isLast) {
+    ClientStatement statement = portal.getStatement();
+    activity.startStatement(statement.getText().sql());
+    return portal
+        .execute(Long.MAX_VALUE, position)
+        .thenCompose(
+            result -> {
+              if (statement.returnsRows()) {
+                writeRowDescription(statement, portal.getParameters());
+              }
+              return writeRows(result);
             })
         // As in PostgreSQL, a failed commit replaces the last CommandComplete.
         .thenCompose(
@@ -254,23 +324,28 @@ final class QueryProtocol {
         .thenAccept(
             statement -> {
               session.getStatements().addStatement(parse.statementName(), statement);
-              BackendMessages.writeParseComplete(output.getBuffer());
+              pipeline.writeReply(() -> BackendMessages.writeParseComplete(output.getBuffer()));
             });
   }
 
   private CompletableFuture<Void> bindPortal(ClientMessage.Bind bind) {
+    pipeline.retainLastPortal();
     session.bindPortal(
         bind.portalName(),
         session.getStatements().getStatement(bind.statementName()),
         bind.parameters());
-    BackendMessages.writeBindComplete(output.getBuffer());
+    pipeline.writeReply(() -> BackendMessages.writeBindComplete(output.getBuffer()));
     return DONE;
   }
 
   private CompletableFuture<Void> describeStatement(String name) {
     ClientStatement statement = session.getStatements().getStatement(name);
-    BackendMessages.writeParameterDescription(output.getBuffer(), statement.getParameterTypes());
-    writeRowDescription(statement, Parameters.EMPTY);
+    pipeline.writeReply(
+        () -> {
+          BackendMessages.writeParameterDescription(
+              output.getBuffer(), statement.getParameterTypes());
+          writeRowDescription(statement, Parameters.EMPTY);
+        });
     return DONE;
   }
 
@@ -282,22 +357,61 @@ final class QueryProtocol {
       // Only the execution reveals whether DDL on another proxy has changed the columns.
       isDescribeDeferred = true;
     } else {
-      writeRowDescription(portal.getStatement(), portal.getParameters());
+      pipeline.writeReply(() -> writeRowDescription(portal.getStatement(), portal.getParameters()));
     }
     return DONE;
   }
 
-  private CompletableFuture<Void> executePortal(
-      ClientMessage.Execute execute, StatementPosition position) {
+  private CompletableFuture<Void> handleExecute(ClientMessage.Execute execute) {
     Portal portal = session.getPortals().getPortal(execute.portalName());
+    ClientMessage next = input.peekMessage();
+    var position =
+        next == ClientMessage.Signal.SYNC ? StatementPosition.LAST : StatementPosition.IN_PIPELINE;
+    boolean describes = isDescribeDeferred;
+    isDescribeDeferred = false;
+    boolean hasSuccessor =
+        next instanceof ClientMessage.Bind || next instanceof ClientMessage.Parse;
+    if (pipeline.isEmpty() && !hasSuccessor || !execute.portalName().isEmpty()) {
+      return executePortal(portal, execute.rowLimit(), position, describes);
+    }
+    return deferOrExecute(
+        portal,
+        execute.rowLimit(),
+        () -> {
+          session.resetStatementTime();
+          return executePortal(portal, execute.rowLimit(), position, describes);
+        });
+  }
+
+  private CompletableFuture<Void> deferOrExecute(
+      Portal portal, long rowLimit, Supplier<CompletableFuture<Void>> execution) {
+    if (pipeline.endsWith(portal)) {
+      return pipeline.executeStatements(false).thenCompose(_ -> execution.get());
+    }
+    return portal
+        .tryDefer(rowLimit)
+        .thenCompose(
+            deferred -> {
+              if (deferred.isPresent()) {
+                pipeline.addStatement(deferred.get(), execution);
+                return DONE;
+              }
+              boolean commits =
+                  portal.getStatement().getText().command() instanceof Command.Commit commit
+                      && !commit.chains();
+              return pipeline.executeStatements(commits).thenCompose(_ -> execution.get());
+            });
+  }
+
+  private CompletableFuture<Void> executePortal(
+      Portal portal, long rowLimit, StatementPosition position, boolean describes) {
     activity.startStatement(portal.getStatement().getText().sql());
     return portal
-        .execute(execute.rowLimit(), position)
+        .execute(rowLimit, position)
         .thenCompose(
             result -> {
               portal.getStatement().pinDescription();
-              if (isDescribeDeferred) {
-                isDescribeDeferred = false;
+              if (describes) {
                 writeRowDescription(portal.getStatement(), portal.getParameters());
               }
               return writeRows(result);

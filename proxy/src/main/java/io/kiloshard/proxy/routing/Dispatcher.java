@@ -124,26 +124,8 @@ final class Dispatcher {
 
   private CompletableFuture<Optional<Result>> executeIn(
       @Nullable Transaction owner, int shardId, BucketSet buckets, ShardCall call) {
-    lastCall = call;
     boolean writes = call.statement().access() != Access.READ;
-    return sendRequest(
-            owner,
-            shardId,
-            call.statement(),
-            writes,
-            participation ->
-                new ShardRequest.Execute(
-                    shardId,
-                    call,
-                    settings,
-                    findStartTimes(call.statement()),
-                    buckets,
-                    getRequestVersion(buckets),
-                    participation,
-                    statement.queryId,
-                    retryState.getHoldBudgetMillis(),
-                    client.getCommitCounter(shardId),
-                    readScope))
+    return sendExecute(owner, shardId, buckets, call)
         .thenCompose(
             reply ->
                 switch (reply) {
@@ -158,6 +140,37 @@ final class Dispatcher {
                       prepareRetry(shardId, buckets, writes, reply)
                           .thenApply(_ -> Optional.empty());
                 });
+  }
+
+  /** Sends a call of a {@link GroupAttempt}, which interprets the reply itself. */
+  CompletableFuture<ShardReply> sendOnce(int shardId, BucketSet buckets, ShardCall call) {
+    readScope = ReadScope.ALL_COMMITS;
+    return sendExecute(
+        needsTransaction(shardId, call) ? transaction : null, shardId, buckets, call);
+  }
+
+  private CompletableFuture<ShardReply> sendExecute(
+      @Nullable Transaction owner, int shardId, BucketSet buckets, ShardCall call) {
+    lastCall = call;
+    boolean writes = call.statement().access() != Access.READ;
+    return sendRequest(
+        owner,
+        shardId,
+        call.statement(),
+        writes,
+        participation ->
+            new ShardRequest.Execute(
+                shardId,
+                call,
+                settings,
+                findStartTimes(call.statement()),
+                buckets,
+                getRequestVersion(buckets),
+                participation,
+                statement.queryId,
+                retryState.getHoldBudgetMillis(),
+                client.getCommitCounter(shardId),
+                readScope));
   }
 
   ShardRequest.ReadPage createPageRequest(ShardGroup group, PageCall call, int rowCount) {

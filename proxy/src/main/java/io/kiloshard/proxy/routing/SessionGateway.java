@@ -14,6 +14,7 @@ import io.kiloshard.proxy.transaction.Transaction;
 import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.proxy.transport.ShardClient;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -110,6 +111,11 @@ public final class SessionGateway extends RoutingGateway {
   /** Fails with 53300 if the proxy is too busy to start another transaction. */
   public void admitTransaction() {
     client.getLoadShedder().admitTransaction();
+  }
+
+  @Override
+  public Optional<SessionGateway> findAutocommitSession() {
+    return transaction == null ? Optional.of(this) : Optional.empty();
   }
 
   public boolean isInTransaction() {

@@ -8,6 +8,7 @@ import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.proxy.transport.Futures;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -66,6 +67,11 @@ public interface ShardGateway extends ScatterGateway {
    * @param body must make its calls through the gateway that it is given
    */
   CompletableFuture<Result> runAtomically(Function<ShardGateway, CompletableFuture<Result>> body);
+
+  /** Returns the session if this is its own gateway and no transaction is open. */
+  default Optional<SessionGateway> findAutocommitSession() {
+    return Optional.empty();
+  }
 
   /** Returns a gateway for autocommit statements outside this session's transaction. */
   ShardGateway withoutTransaction();

@@ -26,6 +26,13 @@ public final class StatementStatistics {
     requestCount++;
   }
 
+  /** Adds the work of a transaction that the statement has shared with others. */
+  void addCounters(StatementStatistics shared) {
+    shardIds.or(shared.shardIds);
+    rowCount += shared.rowCount;
+    requestCount += shared.requestCount;
+  }
+
   /** Excludes the work so far, such as that of planning. */
   public void resetCounters() {
     shardIds.clear();

@@ -16,9 +16,12 @@ import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.pgwire.value.DataRows;
 import io.kiloshard.proxy.ddl.CatalogReloader;
+import io.kiloshard.proxy.engine.Operator;
+import io.kiloshard.proxy.engine.PlannedQuery;
 import io.kiloshard.proxy.engine.PreparedQuery;
 import io.kiloshard.proxy.engine.QueryEngine;
 import io.kiloshard.proxy.engine.copy.CopyEngine;
+import io.kiloshard.proxy.routing.RoutedStatement;
 import io.kiloshard.sql.command.Command;
 import io.kiloshard.sql.rewrite.ParameterCasts;
 import java.util.ArrayList;
@@ -26,6 +29,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -131,6 +135,14 @@ public final class ClientStatement {
                 ? executePlan(plan, session, parameters)
                 : refreshPlan(session)
                     .thenCompose(newPlan -> executePlan(newPlan, session, parameters)));
+  }
+
+  /** See {@link Operator#routeStatement}. */
+  CompletableFuture<Optional<RoutedStatement>> routeStatement(
+      Session session, Parameters parameters) {
+    return plan instanceof PlannedQuery query && isPlanCurrent(session)
+        ? query.root().routeStatement(session, parameters)
+        : Operator.NOT_ROUTED;
   }
 
   /** As in PostgreSQL, a query fixes its transaction's snapshot even if it reads no table. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.Parameters;
@@ -13,6 +14,7 @@ import io.kiloshard.proxy.engine.QueryContext;
 import io.kiloshard.proxy.engine.merge.Results;
 import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.sql.command.Command;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +45,7 @@ public final class Portal {
   private RowBatch bufferedRows = RowBatch.EMPTY;
   private String commandTag = "";
   private Result.@Nullable Continuation continuation;
+  private @Nullable Result groupResult;
 
   Portal(Session session, ClientStatement statement, Parameters parameters, boolean isHoldable) {
     this.session = session;
@@ -78,6 +81,41 @@ public final class Portal {
   }
 
   /**
+   * Admits the statement to the session's transaction, and tests whether it may wait for the
+   * following ones, to run with them in {@link Session#executeGroup}.
+   */
+  public CompletableFuture<Optional<DeferredStatement>> tryDefer(long rowLimit) {
+    StatementText text = statement.getText();
+    if (state != State.NEW
+        || text.runsInProxy()
+        || text.isDdl()
+        || rowLimit != QueryContext.ALL_ROWS && statement.returnsRows()) {
+      return completedFuture(Optional.empty());
+    }
+    session.getTransaction().admitStatement(text, false);
+    if (session.getGateway().hasSingleSnapshot()) {
+      return completedFuture(Optional.empty());
+    }
+    Catalog catalog = session.getGateway().getPlanningCatalog();
+    // An execution by itself reports the error in its turn.
+    return Futures.callSafely(() -> statement.routeStatement(session, parameters))
+        .handle(
+            (routed, failure) ->
+                failure != null
+                    ? Optional.empty()
+                    : routed.map(calls -> new DeferredStatement(this, calls, catalog)));
+  }
+
+  /** Supplies the result that {@link #execute} returns instead of running the statement. */
+  void setGroupResult(Result result) {
+    groupResult = result;
+  }
+
+  public boolean hasGroupResult() {
+    return groupResult != null;
+  }
+
+  /**
    * PostgreSQL lets a statement such as VACUUM start a pipeline, and commits it at once. Such a
    * statement refuses a transaction block before it has any effect.
    */
@@ -102,7 +140,10 @@ public final class Portal {
     if (state == State.NEW) {
       state = State.LOADING;
       session.setFetchSize(statement.returnsRows() ? rowLimit : QueryContext.ALL_ROWS);
-      return reader.awaitBatch(statement.execute(session, parameters));
+      Result ready = groupResult;
+      groupResult = null;
+      return reader.awaitBatch(
+          ready != null ? completedFuture(ready) : statement.execute(session, parameters));
     }
     if (state != State.READY || statement.pinDescription().fields() == null) {
       throw new SqlException(

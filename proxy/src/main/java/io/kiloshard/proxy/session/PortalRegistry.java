@@ -42,6 +42,13 @@ public final class PortalRegistry {
     return portal == null ? DONE : portal.close();
   }
 
+  /** Lets a deferred statement's portal stay open when the next Bind replaces it. */
+  public void detachUnnamedPortal(Portal deferred) {
+    if (deferred.equals(unnamedPortal)) {
+      unnamedPortal = null;
+    }
+  }
+
   Set<String> getPortalNames() {
     return namedPortals.keySet();
   }

@@ -11,6 +11,7 @@ import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.core.shard.StartTimes;
 import io.kiloshard.proxy.engine.QueryContext;
 import io.kiloshard.proxy.routing.SessionGateway;
+import io.kiloshard.proxy.routing.StatementGroup;
 import io.kiloshard.proxy.session.setting.SettingPolicy;
 import io.kiloshard.proxy.session.setting.SettingResolver;
 import io.kiloshard.proxy.session.setting.SettingValues;
@@ -106,6 +107,46 @@ public final class Session implements QueryContext {
     return portal;
   }
 
+  /**
+   * Tries to run {@code deferred} concurrently. Returns how many of the first portals now have
+   * their results. The others have had no effect.
+   *
+   * @param isBeforeCommit whether nothing but the commit follows the statements
+   */
+  @SuppressWarnings("ReferenceEquality") // A plan is valid for one instance of the catalog.
+  public CompletableFuture<Integer> executeGroup(
+      List<DeferredStatement> deferred, boolean isBeforeCommit) {
+    // A cursor would be fetched under the group's lock timeout, and can fail the commit.
+    if (!portals.getPortalNames().isEmpty()) {
+      return CompletableFuture.completedFuture(0);
+    }
+    // The statement timeout starts again if the group fails, so the group gets a part of it.
+    long statementMillis = getSettingValues().getStatementTimeoutMillis();
+    long timeoutMillis =
+        Math.min(
+            StatementGroup.TIMEOUT_MILLIS,
+            statementMillis > 0 ? statementMillis / 4 : Long.MAX_VALUE);
+    return runStatement(
+            () ->
+                deferred.stream().allMatch(entry -> entry.catalog() == gateway.getPlanningCatalog())
+                    ? new StatementGroup(
+                            gateway, deferred.stream().map(DeferredStatement::routed).toList())
+                        .execute(isBeforeCommit, timeoutMillis)
+                    : CompletableFuture.completedFuture(StatementGroup.Outcome.NONE))
+        .thenApply(
+            outcome -> {
+              if (outcome.isCommitted()) {
+                transaction.recordCommittedWrites();
+                cancellation = null;
+              }
+              checkNotCancelled();
+              for (int index = 0; index < outcome.results().size(); index++) {
+                deferred.get(index).portal().setGroupResult(outcome.results().get(index));
+              }
+              return outcome.results().size();
+            });
+  }
+
   /** Starts the work for one protocol message, which an earlier cancellation must not affect. */
   public void clearCancellation() {
     cancellation = null;
@@ -119,6 +160,9 @@ public final class Session implements QueryContext {
 
   /** Fails the running statement, and the later ones of its message, with {@code reason}. */
   public void cancelStatement(SqlException reason) {
+    if (transaction.hasCommittedWrites()) {
+      return;
+    }
     cancellation = reason;
     gateway.cancelStatement(reason);
     advisoryLocks.cancelAcquisition(reason);

@@ -43,6 +43,17 @@ public final class StatementRegistry {
     return statement;
   }
 
+  /** Returns an action that undoes all later changes of the unnamed statement. */
+  public Runnable saveUnnamedStatement() {
+    ClientStatement saved = statements.get("");
+    return () -> {
+      removeStatement("");
+      if (saved != null) {
+        addStatement("", saved);
+      }
+    };
+  }
+
   public void removeStatement(String name) {
     ClientStatement statement = statements.remove(name);
     if (statement != null) {

@@ -47,6 +47,9 @@ public final class TransactionBlock {
   private boolean hasRunQuery;
   private boolean isAdmitted;
 
+  /** Whether the writes have committed in a shared transaction, ahead of their replies. */
+  private boolean hasCommittedWrites;
+
   /** Zero until the transaction starts or an autocommit statement asks for it. */
   private long startMicros;
 
@@ -64,6 +67,14 @@ public final class TransactionBlock {
 
   public boolean isOpen() {
     return state != State.AUTOCOMMIT;
+  }
+
+  void recordCommittedWrites() {
+    hasCommittedWrites = true;
+  }
+
+  boolean hasCommittedWrites() {
+    return hasCommittedWrites;
   }
 
   boolean hasRunQuery() {
@@ -291,6 +302,7 @@ public final class TransactionBlock {
     isDeferrable = settings.getCurrentValues().isDeferrableByDefault();
     hasRunQuery = false;
     isAdmitted = false;
+    hasCommittedWrites = false;
     startMicros = 0;
   }
 
@@ -340,7 +352,7 @@ public final class TransactionBlock {
     }
   }
 
-  private boolean isExplicit() {
+  public boolean isExplicit() {
     return state == State.EXPLICIT || state == State.FAILED;
   }
 

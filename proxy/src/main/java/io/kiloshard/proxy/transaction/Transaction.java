@@ -78,6 +78,11 @@ public final class Transaction {
     return id;
   }
 
+  /** Whether a new transaction could replace this one. */
+  public boolean isUnused() {
+    return participants.isEmpty() && savepoints.isEmpty();
+  }
+
   public boolean hasSnapshot() {
     return hasSingleSnapshot() && findPinnedShard().isPresent();
   }

@@ -78,6 +78,11 @@ public final class ReferenceWritePlan {
     return homeSql;
   }
 
+  /** Tests whether a repeated execution can leave a gap in a serial or identity column. */
+  public boolean mayUseSequence() {
+    return isInsert && table.columns().stream().anyMatch(Column::isIdentity);
+  }
+
   public int getColumnCount() {
     return shippedNames.size();
   }

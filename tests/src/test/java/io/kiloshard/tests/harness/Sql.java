@@ -52,6 +52,23 @@ public final class Sql {
     }
   }
 
+  /**
+   * Sends the statements of {@code script} before one Sync. Returns for each its rows, or else the
+   * number of affected rows.
+   */
+  public static List<Object> executePipeline(Connection connection, String script)
+      throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      var results = new ArrayList<Object>();
+      for (boolean hasRows = statement.execute(script);
+          hasRows || statement.getUpdateCount() >= 0;
+          hasRows = statement.getMoreResults()) {
+        results.add(hasRows ? readRows(statement.getResultSet()) : statement.getUpdateCount());
+      }
+      return results;
+    }
+  }
+
   static List<List<String>> readRows(ResultSet result) throws SQLException {
     int columnCount = result.getMetaData().getColumnCount();
     List<List<String>> rows = new ArrayList<>();
