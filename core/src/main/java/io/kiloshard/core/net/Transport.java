@@ -1,5 +1,9 @@
 package io.kiloshard.core.net;
 
+import io.netty.channel.epoll.EpollServerDomainSocketChannel;
+import org.jspecify.annotations.Nullable;
+import java.nio.charset.StandardCharsets;
+import java.util.UUID;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.PooledByteBufAllocator;
@@ -69,6 +73,25 @@ public final class Transport {
 
   public static SocketAddress createUnixAddress(String path) {
     return EPOLL ? new DomainSocketAddress(path) : UnixDomainSocketAddress.of(path);
+  }
+
+  /**
+   * Returns the abstract socket of the server that is known as {@code host} and {@code port}, or
+   * null without epoll. Only processes in the server's network namespace can reach it.
+   */
+  public static @Nullable SocketAddress createLocalAddress(String host, int port) {
+    // A name has at most 107 bytes.
+    return EPOLL
+        ? new DomainSocketAddress("\0kiloshard-rpc-" + UUID.nameUUIDFromBytes((host + ":" + port).getBytes(StandardCharsets.UTF_8)))
+        : null;
+  }
+
+  /** Creates a bootstrap for addresses from {@link #createLocalAddress}. */
+  public static ServerBootstrap createLocalServerBootstrap(EventLoopGroup group) {
+    return new ServerBootstrap()
+        .group(group)
+        .channel(EpollServerDomainSocketChannel.class)
+        .childOption(ChannelOption.ALLOCATOR, PooledByteBufAllocator.DEFAULT);
   }
 
   public static ServerBootstrap createServerBootstrap(EventLoopGroup group) {

@@ -1,5 +1,7 @@
 package io.kiloshard.core.rpc;
 
+import io.kiloshard.core.routing.Address;
+import java.net.SocketAddress;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.net.Transport;
@@ -52,17 +54,18 @@ public final class RpcConnection {
   /** Connects and authenticates, from any thread. Fails with an unsent {@link RpcException}. */
   public static CompletableFuture<RpcConnection> connect(
       EventLoop loop, InetSocketAddress address, RpcSecurity security) {
-    return connect(loop, address, 0, security);
+    return connect(loop, address, null, 0, security);
   }
 
-  /** Connects to one event loop of an agent. */
+  /** Connects to one event loop of an agent, through its Unix socket if this host has one. */
   public static CompletableFuture<RpcConnection> connect(
       EventLoop loop, LoopAddress address, RpcSecurity security) {
-    return connect(loop, address.agent().toSocketAddress(), address.loopIndex(), security);
+    Address agent = address.agent();
+return connect(loop, agent.toSocketAddress(), Transport.createLocalAddress(agent.host(), agent.port()), address.loopIndex(), security);
   }
 
   private static CompletableFuture<RpcConnection> connect(
-      EventLoop loop, InetSocketAddress address, int peerLoopIndex, RpcSecurity security) {
+      EventLoop loop, InetSocketAddress address, @Nullable SocketAddress localAddress, int peerLoopIndex, RpcSecurity security) {
     var connected = new CompletableFuture<RpcConnection>();
     String peerName = address.getHostString() + ":" + address.getPort();
     var initializer =
@@ -84,7 +87,7 @@ public final class RpcConnection {
                 .addLast(new RpcConnection(socket, peerName, security, connected).channel);
           }
         };
-    Transport.createTcpBootstrap(loop)
+    Runnable connectByTcp = () -> Transport.createTcpBootstrap(loop)
         .handler(initializer)
         .connect(address)
         .addListener(
@@ -94,6 +97,15 @@ public final class RpcConnection {
                     createUnreachableError(peerName, result.cause().getMessage()));
               }
             });
+    if (localAddress == null) {
+      connectByTcp.run();
+    } else {
+      Transport.createUnixBootstrap(loop).disableResolver().handler(initializer).connect(localAddress).addListener(result -> {
+        if (!result.isSuccess()) {
+          connectByTcp.run();
+        }
+      });
+    }
     return connected;
   }
 

@@ -1,5 +1,7 @@
 package io.kiloshard.core.rpc;
 
+import io.netty.channel.ChannelHandler;
+import java.net.SocketAddress;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.net.Transport;
@@ -21,8 +23,12 @@ import java.util.function.Function;
 public final class RpcServer implements AutoCloseable {
   private final ChannelGroup channels;
   private final InetSocketAddress address;
+private final EventLoopGroup group;
+private final ChannelHandler initializer;
 
-  private RpcServer(ChannelGroup channels, InetSocketAddress address) {
+  private RpcServer(ChannelGroup channels, InetSocketAddress address, EventLoopGroup group, ChannelHandler initializer) {
+this.group = group;
+this.initializer = initializer;
     this.channels = channels;
     this.address = address;
   }
@@ -95,7 +101,18 @@ public final class RpcServer implements AutoCloseable {
         Transport.bindServer(
             Transport.createServerBootstrap(group).childHandler(initializer), address);
     channels.add(serverChannel);
-    return new RpcServer(channels, (InetSocketAddress) serverChannel.localAddress());
+    return new RpcServer(channels, (InetSocketAddress) serverChannel.localAddress(), group, initializer);
+  }
+
+  /**
+   * Also listens on a Unix socket, which the clients on this host prefer if they address the server
+   * as {@code host}. See journal/local-sockets.md.
+   */
+  public void listenLocally(String host) {
+    SocketAddress localAddress = Transport.createLocalAddress(host, address.getPort());
+    if (localAddress != null) {
+      channels.add(Transport.createLocalServerBootstrap(group).childHandler(initializer).bind(localAddress).syncUninterruptibly().channel());
+    }
   }
 
   public InetSocketAddress getAddress() {
