@@ -35,16 +35,12 @@ public final class CpuSampler {
     return Files.isReadable(HOST_STATISTICS);
   }
 
-  /** Returns the higher of the two utilizations since the previous call, from 0 to 1. */
-  double sampleUtilization() {
+  /** Returns the calling thread's utilization since the previous call, from 0 to 1. */
+  double sampleThreadUtilization() {
     ThreadTimes threadTime = ThreadTimes.sampleThread();
     // The wait counts too: a thread that is often preempted is saturated at low CPU use.
     double utilization =
-        Math.max(
-            sampleHostUtilization(),
-            threadTime.computeRunShare(lastThreadTime)
-                + threadTime.computeWaitShare(lastThreadTime));
-
+        threadTime.computeRunShare(lastThreadTime) + threadTime.computeWaitShare(lastThreadTime);
     lastThreadTime = threadTime;
     return utilization;
   }

@@ -34,7 +34,8 @@ import picocli.CommandLine.Option;
     name = "up",
     description = "Start every node on this host, creating the cluster if necessary.")
 final class UpCommand implements Callable<Integer> {
-  private static final int CORES_PER_AGENT = 6;
+  private static final int CORES_PER_AGENT = 24;
+  private static final int CORES_PER_AGENT_EVENT_LOOP = 4;
   private static final int CORES_PER_PROXY_EVENT_LOOP = 4;
   private static final Duration STANDBY_TIMEOUT = Duration.ofMinutes(1);
   private static final List<String> TOPOLOGY_OPTIONS =
@@ -153,12 +154,18 @@ final class UpCommand implements Callable<Integer> {
     }
     NodeProbe.checkPortsFree(topology.getNodes());
     int eventLoopCount = Math.clamp(coreCount / CORES_PER_PROXY_EVENT_LOOP / proxyCount, 1, 16);
+    int agentLoopCount = Math.clamp(coreCount / CORES_PER_AGENT_EVENT_LOOP / agents, 1, 16);
     Path directory = options.dataDirectory.toAbsolutePath().normalize();
     ClusterConfig config =
         topology
             .createConfig(directory)
             .withLocale(DatabaseLocale.DEFAULT)
-            .withSettings(Map.of(Setting.PROXY_EVENT_LOOPS, Integer.toString(eventLoopCount)))
+            .withSettings(
+                Map.of(
+                    Setting.PROXY_EVENT_LOOPS,
+                    Integer.toString(eventLoopCount),
+                    Setting.AGENT_EVENT_LOOPS,
+                    Integer.toString(agentLoopCount)))
             .withOverrides(settings, postgresParameters);
     if (config.nodes().stream()
         .anyMatch(node -> Files.exists(config.getNodeDirectory(node.name())))) {

@@ -1,9 +1,5 @@
 package io.kiloshard.core.net;
 
-import io.netty.channel.epoll.EpollServerDomainSocketChannel;
-import org.jspecify.annotations.Nullable;
-import java.nio.charset.StandardCharsets;
-import java.util.UUID;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.PooledByteBufAllocator;
@@ -16,6 +12,7 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollDomainSocketChannel;
 import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerDomainSocketChannel;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
@@ -28,9 +25,12 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.net.UnixDomainSocketAddress;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.StreamSupport;
+import org.jspecify.annotations.Nullable;
 
 /** Selects the Netty transport: epoll where its native library loads, otherwise NIO. */
 public final class Transport {
@@ -82,7 +82,9 @@ public final class Transport {
   public static @Nullable SocketAddress createLocalAddress(String host, int port) {
     // A name has at most 107 bytes.
     return EPOLL
-        ? new DomainSocketAddress("\0kiloshard-rpc-" + UUID.nameUUIDFromBytes((host + ":" + port).getBytes(StandardCharsets.UTF_8)))
+        ? new DomainSocketAddress(
+            "\0kiloshard-rpc-"
+                + UUID.nameUUIDFromBytes((host + ":" + port).getBytes(StandardCharsets.UTF_8)))
         : null;
   }
 

@@ -1,10 +1,9 @@
 package io.kiloshard.core.rpc;
 
-import io.kiloshard.core.routing.Address;
-import java.net.SocketAddress;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.net.Transport;
+import io.kiloshard.core.routing.Address;
 import io.kiloshard.core.routing.LoopAddress;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -12,6 +11,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -61,11 +61,20 @@ public final class RpcConnection {
   public static CompletableFuture<RpcConnection> connect(
       EventLoop loop, LoopAddress address, RpcSecurity security) {
     Address agent = address.agent();
-return connect(loop, agent.toSocketAddress(), Transport.createLocalAddress(agent.host(), agent.port()), address.loopIndex(), security);
+    return connect(
+        loop,
+        agent.toSocketAddress(),
+        Transport.createLocalAddress(agent.host(), agent.port()),
+        address.loopIndex(),
+        security);
   }
 
   private static CompletableFuture<RpcConnection> connect(
-      EventLoop loop, InetSocketAddress address, @Nullable SocketAddress localAddress, int peerLoopIndex, RpcSecurity security) {
+      EventLoop loop,
+      InetSocketAddress address,
+      @Nullable SocketAddress localAddress,
+      int peerLoopIndex,
+      RpcSecurity security) {
     var connected = new CompletableFuture<RpcConnection>();
     String peerName = address.getHostString() + ":" + address.getPort();
     var initializer =
@@ -87,24 +96,31 @@ return connect(loop, agent.toSocketAddress(), Transport.createLocalAddress(agent
                 .addLast(new RpcConnection(socket, peerName, security, connected).channel);
           }
         };
-    Runnable connectByTcp = () -> Transport.createTcpBootstrap(loop)
-        .handler(initializer)
-        .connect(address)
-        .addListener(
-            result -> {
-              if (!result.isSuccess()) {
-                connected.completeExceptionally(
-                    createUnreachableError(peerName, result.cause().getMessage()));
-              }
-            });
+    Runnable connectByTcp =
+        () ->
+            Transport.createTcpBootstrap(loop)
+                .handler(initializer)
+                .connect(address)
+                .addListener(
+                    result -> {
+                      if (!result.isSuccess()) {
+                        connected.completeExceptionally(
+                            createUnreachableError(peerName, result.cause().getMessage()));
+                      }
+                    });
     if (localAddress == null) {
       connectByTcp.run();
     } else {
-      Transport.createUnixBootstrap(loop).disableResolver().handler(initializer).connect(localAddress).addListener(result -> {
-        if (!result.isSuccess()) {
-          connectByTcp.run();
-        }
-      });
+      Transport.createUnixBootstrap(loop)
+          .disableResolver()
+          .handler(initializer)
+          .connect(localAddress)
+          .addListener(
+              result -> {
+                if (!result.isSuccess()) {
+                  connectByTcp.run();
+                }
+              });
     }
     return connected;
   }

@@ -1,11 +1,10 @@
 package io.kiloshard.core.rpc;
 
-import io.netty.channel.ChannelHandler;
-import java.net.SocketAddress;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.net.Transport;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -14,6 +13,7 @@ import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -23,12 +23,16 @@ import java.util.function.Function;
 public final class RpcServer implements AutoCloseable {
   private final ChannelGroup channels;
   private final InetSocketAddress address;
-private final EventLoopGroup group;
-private final ChannelHandler initializer;
+  private final EventLoopGroup group;
+  private final ChannelHandler initializer;
 
-  private RpcServer(ChannelGroup channels, InetSocketAddress address, EventLoopGroup group, ChannelHandler initializer) {
-this.group = group;
-this.initializer = initializer;
+  private RpcServer(
+      ChannelGroup channels,
+      InetSocketAddress address,
+      EventLoopGroup group,
+      ChannelHandler initializer) {
+    this.group = group;
+    this.initializer = initializer;
     this.channels = channels;
     this.address = address;
   }
@@ -101,7 +105,8 @@ this.initializer = initializer;
         Transport.bindServer(
             Transport.createServerBootstrap(group).childHandler(initializer), address);
     channels.add(serverChannel);
-    return new RpcServer(channels, (InetSocketAddress) serverChannel.localAddress(), group, initializer);
+    return new RpcServer(
+        channels, (InetSocketAddress) serverChannel.localAddress(), group, initializer);
   }
 
   /**
@@ -111,7 +116,12 @@ this.initializer = initializer;
   public void listenLocally(String host) {
     SocketAddress localAddress = Transport.createLocalAddress(host, address.getPort());
     if (localAddress != null) {
-      channels.add(Transport.createLocalServerBootstrap(group).childHandler(initializer).bind(localAddress).syncUninterruptibly().channel());
+      channels.add(
+          Transport.createLocalServerBootstrap(group)
+              .childHandler(initializer)
+              .bind(localAddress)
+              .syncUninterruptibly()
+              .channel());
     }
   }
 
