@@ -1,0 +1,48 @@
+# Reports beside order traffic
+
+## Problem
+
+A GROUP BY over all orders runs on every shard at once, with parallel workers. With more shards than cores it took most of the CPU, and
+its first 50 ms blocked a batch. Many such statements could also take every backend that transactions need.
+
+## Recognizing a report
+
+| Option | Verdict |
+|---|---|
+| By the plan: a scatter with an aggregate and no equality | Wrong both ways: `count(*)` of a small table, and a scan under any condition |
+| By elapsed time, as for leaving a batch | A trap. A stall of the host marks a key lookup, which is then slow because it is marked |
+| **By the backend's CPU time**, 25 ms | Chosen. Reading another process's CPU clock is one system call. A statement starts as a report if half of its recent executions were |
+
+The first version counted executions when they started. A burst of 24 equal reports then looked like 23 fast statements, and bypassed the limit.
+
+## Limiting it
+
+| Option | Verdict |
+|---|---|
+| Fewer backends | Needed, but not enough: one report is one backend on each shard. It applies only outside transactions, because reports that hold a backend on one shard and wait on another would deadlock |
+| CPU affinity | Reversible without privileges, but slows a report on an idle host, and the order traffic on its CPUs |
+| A cgroup | Needs delegation, which a local cluster lacks |
+| **`SCHED_IDLE`** | Chosen. A waking backend preempts it at once. Leaving it needs a privilege, so the pool closes a backend that cannot |
+
+A transaction returns to normal priority at its first write, since others could wait for its locks. Parallel workers are children of the
+server, so a known report runs without them.
+
+## Measurements
+
+16 shards on 8 CPUs, 1 million orders, 3,000 operations a second beside one continuous report, alternating runs of 10 s. The host was overloaded by other work, so
+compare the rows only with each other.
+
+| | `get_order` median, ms | p99, ms | Reports completed |
+|---|---|---|---|
+| Before | 1.9, 5.0, 4.7 | 26, 31, 30 | 174, 115, 97 |
+| After | 1.3, 1.1, 1.7 | 18, 13, 24 | 119, 83, 70 |
+| No report, in later runs | 2.4, 1.6, 0.9 | 13, 9, 8 | |
+
+The median returns to that without a report, at the cost of 30% of the reports. The p99 does not: beside the runs without a report, it was 37 and 17 ms with one.
+The likely cause, not confirmed, is a preempted report that holds a buffer lock. Disk bandwidth is not limited.
+
+## Finding scatters
+
+A proxy samples statements that reach over two shards, in proportion to duration times shard count, so that parsing one for `status` costs
+nothing measurable. It suggests an index from the statement's equalities and sort order. An index that exists on the shards decides
+between several equalities, as it has no statistics.
