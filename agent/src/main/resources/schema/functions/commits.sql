@@ -1,25 +1,42 @@
 -- Commit marks, commit decisions and agent epochs.
 
--- Precedes every commit. All names are qualified, because a SET clause would slow each call.
+-- The rare cases of take_mark. Returns whether the transaction can advance a sequence.
+CREATE OR REPLACE FUNCTION kiloshard.prepare_mark() RETURNS boolean
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM kiloshard.wait_for_restore_point();
+  IF current_setting('transaction_read_only') = 'off' THEN
+    RETURN true;
+  END IF;
+  -- PostgreSQL flushes a commit only if its transaction has written WAL.
+  PERFORM pg_logical_emit_message(true, 'kiloshard.commit', '');
+  RETURN false;
+END
+$$;
+
+-- Precedes every commit. It is one expression, which the planner inlines, because PL/pgSQL sets up
+-- each of its expressions again in every transaction. See journal/commit-cpu.md.
+DO $$
+BEGIN
+  EXECUTE format($function$
+    CREATE OR REPLACE FUNCTION kiloshard.take_mark() RETURNS bigint
+    RETURN CASE WHEN coalesce(pg_sequence_last_value('kiloshard.commit_pause'), 0) = 0
+                     AND current_setting('transaction_read_only') = 'off'
+                  OR kiloshard.prepare_mark()
+                THEN greatest(%s) ELSE 0 END
+    $function$, (SELECT string_agg('nextval(''kiloshard.commit_marks'')', ', ') FROM generate_series(1, 33)));
+END
+$$;
+
+REVOKE EXECUTE ON FUNCTION kiloshard.prepare_mark, kiloshard.take_mark FROM PUBLIC;
+
+-- Takes a mark on a client's backend. All names are qualified, because a SET clause would slow each call.
 CREATE OR REPLACE FUNCTION kiloshard.mark_commit() RETURNS bigint LANGUAGE plpgsql SECURITY DEFINER AS $$
-DECLARE
-  mark bigint := 0;
 BEGIN
   IF NOT kiloshard.is_internal_call() THEN
     PERFORM kiloshard.check_internal_call();
   END IF;
-  IF pg_catalog.pg_sequence_last_value('kiloshard.commit_pause') OPERATOR(pg_catalog.<>) 0 THEN
-    PERFORM kiloshard.wait_for_restore_point();
-  END IF;
-  IF pg_catalog.current_setting('transaction_read_only')::boolean THEN
-    -- nextval would fail. PostgreSQL flushes a commit only if its transaction has written WAL.
-    PERFORM pg_catalog.pg_logical_emit_message(true, 'kiloshard.commit', '');
-  ELSE
-    FOR call_count IN 1..33 LOOP
-      mark := pg_catalog.nextval('kiloshard.commit_marks');
-    END LOOP;
-  END IF;
-  RETURN mark;
+  RETURN kiloshard.take_mark();
 END
 $$;
 
@@ -29,20 +46,16 @@ LANGUAGE sql STABLE SECURITY DEFINER
 RETURN (SELECT epoch = candidate AND server_started_at = pg_postmaster_start_time()
           FROM kiloshard.epochs ORDER BY epoch DESC LIMIT 1);
 
--- Makes a mark, which also checks the caller, and records that the transaction has committed. Before
--- COMMIT PREPARED it runs in an asynchronous transaction of its own, which that command then flushes.
+-- As mark_commit, in the transaction of a decision shard.
 CREATE OR REPLACE FUNCTION kiloshard.record_decision(
-  transaction_id uuid, shard_ids integer[], commit_counters bigint[], is_asynchronous boolean)
-RETURNS bigint LANGUAGE plpgsql SECURITY DEFINER AS $$
-DECLARE
-  mark bigint := kiloshard.mark_commit();
-  setting text;
+  transaction_id uuid, shard_ids integer[], commit_counters bigint[], OUT new_mark bigint)
+LANGUAGE plpgsql SECURITY DEFINER AS $$
 BEGIN
-  IF is_asynchronous THEN
-    setting := pg_catalog.set_config('synchronous_commit', 'off', true);
+  IF NOT kiloshard.is_internal_call() THEN
+    PERFORM kiloshard.check_internal_call();
   END IF;
-  INSERT INTO kiloshard.decisions VALUES (transaction_id, mark, shard_ids, commit_counters);
-  RETURN mark;
+  INSERT INTO kiloshard.decisions VALUES (transaction_id, kiloshard.take_mark(), shard_ids, commit_counters)
+  RETURNING mark INTO new_mark;
 END
 $$;
 

@@ -34,8 +34,13 @@ public final class CommitCounter {
   private static final long OFFSET_MASK = (1L << EPOCH_SHIFT) - 1;
   private static final ShardStatement RECORD_DECISION =
       Command.createStatement(
-          InternalCall.createSql(
-              "record_decision($1, $2, $3, $4), pg_catalog.pg_current_xact_id()"));
+          InternalCall.createSql("record_decision($1, $2, $3), pg_catalog.pg_current_xact_id()"));
+  private static final ShardStatement INSERT_DECISION_ASYNCHRONOUSLY =
+      Command.createStatement(
+          """
+          INSERT INTO kiloshard.decisions VALUES ($1, kiloshard.take_mark(), $2, $3)
+          RETURNING mark, pg_catalog.set_config('synchronous_commit', 'off', true)
+          """);
   private static final ShardStatement MARK_IF_WRITTEN =
       Command.createStatement(
           """
@@ -83,10 +88,22 @@ public final class CommitCounter {
    * Creates a mark command that also inserts the decision row of transaction {@code id}.
    *
    * @param partnerCounters the commit counters of the shards whose parts this one depends on
-   * @param isAsynchronous whether the enclosing transaction commits without a flush
    */
   public static Command createDecisionCommand(
-      TransactionId id, Map<Integer, Long> partnerCounters, boolean isAsynchronous) {
+      TransactionId id, Map<Integer, Long> partnerCounters) {
+    return new Command(RECORD_DECISION, encodeDecision(id, partnerCounters));
+  }
+
+  /**
+   * The same for a superuser's transaction that precedes COMMIT PREPARED, and leaves the flush to
+   * it.
+   */
+  public static Command createPreparedDecisionCommand(
+      TransactionId id, Map<Integer, Long> partnerCounters) {
+    return new Command(INSERT_DECISION_ASYNCHRONOUSLY, encodeDecision(id, partnerCounters));
+  }
+
+  private static Parameters encodeDecision(TransactionId id, Map<Integer, Long> partnerCounters) {
     var shardIds = new StringJoiner(",", "{", "}");
     var counters = new StringJoiner(",", "{", "}");
     partnerCounters.forEach(
@@ -94,10 +111,7 @@ public final class CommitCounter {
           shardIds.add(shardId.toString());
           counters.add(counter.toString());
         });
-    return new Command(
-        RECORD_DECISION,
-        Parameters.ofText(
-            id.toString(), shardIds.toString(), counters.toString(), isAsynchronous ? "t" : "f"));
+    return Parameters.ofText(id.toString(), shardIds.toString(), counters.toString());
   }
 
   /** Returns the counter after the transaction of {@code markCommand} has durably committed. */

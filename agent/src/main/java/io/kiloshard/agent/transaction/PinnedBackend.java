@@ -4,7 +4,6 @@ import io.kiloshard.agent.admission.PendingRequest;
 import io.kiloshard.agent.admission.PendingStatement;
 import io.kiloshard.agent.admission.ShardResources;
 import io.kiloshard.agent.backend.Backend;
-import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.backend.BackendPool.Purpose;
 import io.kiloshard.agent.backend.Command;
 import io.kiloshard.agent.backend.Outcome;
@@ -16,7 +15,6 @@ import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.InternalCall;
 import io.kiloshard.core.shard.Isolation;
 import io.kiloshard.core.shard.Parameters;
-import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardReply.Completed;
@@ -79,11 +77,6 @@ final class PinnedBackend {
 
   boolean isWaitingForPool() {
     return acquiring && shard.pool().isExhausted(purpose);
-  }
-
-  /** Returns the settings that select this backend again, if the transaction has begun. */
-  SessionSettings getSettings() {
-    return lease == null ? BackendPool.SUPERUSER_SETTINGS : lease.backend().getSettings();
   }
 
   /** Runs a statement, after BEGIN if it is the first and needs a transaction block. */

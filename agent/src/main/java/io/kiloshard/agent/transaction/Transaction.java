@@ -28,7 +28,6 @@ import io.kiloshard.core.shard.OldTransactions;
 import io.kiloshard.core.shard.PartState;
 import io.kiloshard.core.shard.PreparedName;
 import io.kiloshard.core.shard.QueryIds;
-import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardReply.CommitHint;
@@ -98,7 +97,7 @@ public final class Transaction {
   private @Nullable PendingStatement lastStatement;
   private @Nullable SqlException abortError;
   private @Nullable PreparedName preparedName;
-  private SessionSettings finishSettings = BackendPool.SUPERUSER_SETTINGS;
+
   private BucketGate.@Nullable Ticket ticket;
   private long preparedNanos;
   private int statementCount;
@@ -292,8 +291,7 @@ public final class Transaction {
 
   /** Commits the first part of a cross-shard transaction, together with its decision row. */
   void commitDecision(PendingRequest request, End end) {
-    Command decision =
-        CommitCounter.createDecisionCommand(id, end.partnerCounters(), /* isAsynchronous= */ false);
+    Command decision = CommitCounter.createDecisionCommand(id, end.partnerCounters());
     Supplier<CompletableFuture<ShardReply>> commit =
         () ->
             escrow.commitsInGroup()
@@ -318,7 +316,7 @@ public final class Transaction {
     Runnable prepare =
         () -> {
           state = State.COMMITTING;
-          finishSettings = backend.getSettings();
+
           shard.restartOnFailure(
               preparedSlots
                   .acquireSlot()
@@ -493,8 +491,7 @@ public final class Transaction {
       partnerCounters.put(
           shardId, shard.runtime().getAgent().getPartnerCounters().getCounter(shardId));
     }
-    Command decision =
-        CommitCounter.createDecisionCommand(id, partnerCounters, /* isAsynchronous= */ true);
+    Command decision = CommitCounter.createPreparedDecisionCommand(id, partnerCounters);
     return runReserved(
             List.of(new Command(BEGIN_READ_WRITE), decision, new Command(COMMIT), commit))
         .thenApply(
@@ -504,13 +501,8 @@ public final class Transaction {
                     shard.commitCounter().recordPreparedCommit(decision, name)));
   }
 
-  /** The session's own backend is still warm, but its role may have changed in the transaction. */
   private CompletableFuture<Void> runReserved(List<Command> commands) {
-    return shard
-        .pool()
-        .runReserved(finishSettings, commands)
-        .exceptionallyCompose(
-            _ -> shard.pool().runReserved(BackendPool.SUPERUSER_SETTINGS, commands));
+    return shard.pool().runReserved(BackendPool.SUPERUSER_SETTINGS, commands);
   }
 
   /** Fails all requests with {@code error} and rolls back, unless the commit has begun. */
