@@ -48,13 +48,13 @@ RETURN (SELECT epoch = candidate AND server_started_at = pg_postmaster_start_tim
 
 -- As mark_commit, in the transaction of a decision shard.
 CREATE OR REPLACE FUNCTION kiloshard.record_decision(
-  transaction_id uuid, shard_ids integer[], commit_counters bigint[], OUT new_mark bigint)
+  transaction_ids uuid[], shard_ids integer[], commit_counters bigint[], OUT new_mark bigint)
 LANGUAGE plpgsql SECURITY DEFINER AS $$
 BEGIN
   IF NOT kiloshard.is_internal_call() THEN
     PERFORM kiloshard.check_internal_call();
   END IF;
-  INSERT INTO kiloshard.decisions VALUES (transaction_id, kiloshard.take_mark(), shard_ids, commit_counters)
+  INSERT INTO kiloshard.decisions VALUES (transaction_ids, kiloshard.take_mark(), shard_ids, commit_counters)
   RETURNING mark INTO new_mark;
 END
 $$;

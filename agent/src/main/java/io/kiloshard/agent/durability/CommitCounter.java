@@ -12,6 +12,8 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.StringJoiner;
@@ -91,7 +93,7 @@ public final class CommitCounter {
    */
   public static Command createDecisionCommand(
       TransactionId id, Map<Integer, Long> partnerCounters) {
-    return new Command(RECORD_DECISION, encodeDecision(id, partnerCounters));
+    return new Command(RECORD_DECISION, encodeDecision(List.of(id), partnerCounters));
   }
 
   /**
@@ -99,19 +101,22 @@ public final class CommitCounter {
    * it.
    */
   public static Command createPreparedDecisionCommand(
-      TransactionId id, Map<Integer, Long> partnerCounters) {
-    return new Command(INSERT_DECISION_ASYNCHRONOUSLY, encodeDecision(id, partnerCounters));
+      List<TransactionId> ids, Map<Integer, Long> partnerCounters) {
+    return new Command(INSERT_DECISION_ASYNCHRONOUSLY, encodeDecision(ids, partnerCounters));
   }
 
-  private static Parameters encodeDecision(TransactionId id, Map<Integer, Long> partnerCounters) {
-    var shardIds = new StringJoiner(",", "{", "}");
-    var counters = new StringJoiner(",", "{", "}");
-    partnerCounters.forEach(
-        (shardId, counter) -> {
-          shardIds.add(shardId.toString());
-          counters.add(counter.toString());
-        });
-    return Parameters.ofText(id.toString(), shardIds.toString(), counters.toString());
+  private static Parameters encodeDecision(
+      List<TransactionId> ids, Map<Integer, Long> partnerCounters) {
+    return Parameters.ofText(
+        formatArray(ids),
+        formatArray(partnerCounters.keySet()),
+        formatArray(partnerCounters.values()));
+  }
+
+  private static String formatArray(Collection<?> elements) {
+    var text = new StringJoiner(",", "{", "}");
+    elements.forEach(element -> text.add(element.toString()));
+    return text.toString();
   }
 
   /** Returns the counter after the transaction of {@code markCommand} has durably committed. */
@@ -129,9 +134,9 @@ public final class CommitCounter {
     return value;
   }
 
-  /** Returns the counter after {@code markCommand} and COMMIT PREPARED of {@code name}. */
-  public long recordPreparedCommit(Command markCommand, PreparedName name) {
-    recentCommits.addPreparedCommit(name);
+  /** Returns the counter after {@code markCommand} and COMMIT PREPARED of {@code names}. */
+  public long recordPreparedCommits(Command markCommand, List<PreparedName> names) {
+    names.forEach(recentCommits::addPreparedCommit);
     return recordPrepare(markCommand);
   }
 

@@ -22,12 +22,12 @@ public final class Fence {
 
   private record Waiter(BooleanSupplier condition, CompletableFuture<Void> future) {}
 
-  final PreparedName name;
   final WriteSet writes;
   final TableSet remoteTables;
 
   private final IsolationHost host;
   private final LongSupplier clock;
+  private final PreparedName name;
 
   private final List<Waiter> waiters = new ArrayList<>();
 
@@ -69,6 +69,14 @@ public final class Fence {
   /** Must be called before the proxy or another shard learns that the part is prepared. */
   public void markPrepared() {
     isPrepared = true;
+  }
+
+  public PreparedName getName() {
+    return name;
+  }
+
+  public boolean hasWaiters() {
+    return !waiters.isEmpty();
   }
 
   public long getPartTimestamp() {

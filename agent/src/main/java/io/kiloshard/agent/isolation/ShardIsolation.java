@@ -126,12 +126,19 @@ public final class ShardIsolation {
   }
 
   /**
-   * Completes when PREPARE may be sent to PostgreSQL. The part takes its timestamp at once, because
-   * a one-round commit has no later step that a cut could hold.
+   * Completes when PREPARE may be sent to PostgreSQL. A one-round commit is acknowledged after that
+   * step, so each of its parts takes a timestamp and waits for its turn, as a decision does.
    */
   public CompletableFuture<Fence> beginPrepare(End request, WriteSet writes) {
+    PreparedName name = request.getPreparedName();
     return awaitCommitStart(writes.getUnion().tables())
-        .thenApply(_ -> addFence(request.getPreparedName(), writes, request.remoteTables(), clock));
+        .thenCompose(
+            _ -> {
+              Fence fence = addFence(name, writes, request.remoteTables(), clock);
+              return name.isOneRound()
+                  ? cuts.awaitTurn(writes, fence.remoteTables, clock).thenApply(_ -> fence)
+                  : completedFuture(fence);
+            });
   }
 
   /** Installs the fence of a part that an earlier epoch prepared. */
@@ -152,8 +159,8 @@ public final class ShardIsolation {
       // From now on every statement waits for all parts, so the commit's own duration is harmless.
       history.beginCommit(fence.writes.getUnion(), fence.remoteTables).finish();
       fence.recordDecision(timestamp);
-      if (fence.name.isOneRound()) {
-        rememberCommit(fence.name.transactionId(), timestamp);
+      if (fence.getName().isOneRound()) {
+        rememberCommit(fence.getName().transactionId(), timestamp);
       }
     }
     return cuts.isHoldingCommits()
@@ -196,7 +203,7 @@ public final class ShardIsolation {
       BooleanSupplier isOpen,
       Supplier<CompletableFuture<Boolean>> decisionReader) {
     for (Fence fence : fences) {
-      if (fence.name.isOneRound() && fence.name.transactionId().equals(id)) {
+      if (fence.getName().isOneRound() && fence.getName().transactionId().equals(id)) {
         return completedFuture(fence.describePart());
       }
     }

@@ -33,7 +33,7 @@ final class AgentRecoveryCluster implements RecoveryCluster {
       """
       WITH deleted AS (
         DELETE FROM kiloshard.decisions
-         WHERE mark <= ? AND transaction_id <> ALL (?::text[]::uuid[]) AND (? OR shard_ids <@ ?)
+         WHERE mark <= ? AND NOT transaction_ids && ?::text[]::uuid[] AND (? OR shard_ids <@ ?)
         RETURNING shard_ids, commit_counters)
       INSERT INTO kiloshard.partner_commits AS stored
       SELECT shard_id, max(counter)

@@ -17,18 +17,18 @@ import java.util.stream.Collectors;
  * its transaction are prepared, so finding the rows <em>before</em> the prepared transactions
  * cannot miss a part. A row that one round finds is deleted by the next.
  */
-final class DecisionCollector {
+public final class DecisionCollector {
   /** Also how long a proxy that lost the reply to its COMMIT can still find the row. */
   static final Duration INTERVAL = Duration.ofSeconds(30);
 
   private final RecoveryCluster cluster;
   private final Map<Integer, Horizon> horizonsByShard = new HashMap<>();
 
-  DecisionCollector(RecoveryCluster cluster) {
+  public DecisionCollector(RecoveryCluster cluster) {
     this.cluster = cluster;
   }
 
-  void runRound(Collection<Integer> localShardIds) throws SQLException {
+  public void runRound(Collection<Integer> localShardIds) throws SQLException {
     horizonsByShard.keySet().retainAll(localShardIds);
     if (!horizonsByShard.isEmpty()) {
       deleteCandidates();

@@ -14,7 +14,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Finishes the prepared transactions of one shard that their proxy has not finished in time. */
-final class OrphanResolver {
+public final class OrphanResolver {
   static final Duration INTERVAL = Duration.ofMillis(250);
 
   /** Resolving early is safe, but rolls back a transaction whose proxy is merely slow. */
@@ -33,7 +33,8 @@ final class OrphanResolver {
   /** Those of an earlier agent epoch, whose proxies have lost their connection or their shard. */
   private final Set<PreparedName> inheritedNames;
 
-  OrphanResolver(TransactionControl transactions, RecoveryCluster cluster, Executor executor) {
+  public OrphanResolver(
+      TransactionControl transactions, RecoveryCluster cluster, Executor executor) {
     this.transactions = transactions;
     this.cluster = cluster;
     this.executor = executor;
@@ -44,7 +45,7 @@ final class OrphanResolver {
   }
 
   /** Starts one task per orphan, so that an unreachable decision shard delays only its own. */
-  void resolveOrphans() {
+  public void resolveOrphans() {
     if (!transactions.hasLongTransaction()) {
       return;
     }

@@ -11,7 +11,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The shards as commit recovery sees them. Every method blocks, and may throw. */
-interface RecoveryCluster {
+public interface RecoveryCluster {
   /** Covers the decision rows up to {@code mark}. A restart can reuse marks, so it has an epoch. */
   record Horizon(long epoch, long mark) {}
 

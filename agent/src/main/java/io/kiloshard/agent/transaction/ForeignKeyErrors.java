@@ -30,7 +30,7 @@ final class ForeignKeyErrors {
     return reply instanceof Failed failed ? translateFailure(failed, shard, transaction) : reply;
   }
 
-  private static ShardReply translateFailure(
+  static Failed translateFailure(
       Failed reply, ShardResources shard, BucketGate.@Nullable Ticket transaction) {
     SqlException error = reply.error();
     if (error.hasSqlState(SqlState.UNIQUE_VIOLATION)

@@ -3,8 +3,6 @@ package io.kiloshard.agent.transaction;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Makes PREPARE wait while {@code max_prepared_transactions} parts are prepared. A prepared part
@@ -15,12 +13,12 @@ final class PreparedSlots {
   /** The parts may be waiting for each other, or for a lost shard. PostgreSQL then refuses. */
   private static final long TIMEOUT_MILLIS = 2000;
 
-  private final ScheduledExecutorService loop;
+  private final PartTable.Host host;
   private final Queue<CompletableFuture<Void>> waiters = new ArrayDeque<>();
   private int freeCount;
 
-  PreparedSlots(ScheduledExecutorService loop, int slotCount) {
-    this.loop = loop;
+  PreparedSlots(PartTable.Host host, int slotCount) {
+    this.host = host;
     freeCount = slotCount;
   }
 
@@ -32,7 +30,7 @@ final class PreparedSlots {
     }
     var waiter = new CompletableFuture<Void>();
     waiters.add(waiter);
-    loop.schedule(
+    host.scheduleTask(
         () -> {
           if (!waiter.isDone()) {
             // All waiters have the same timeout, so this one is the oldest.
@@ -41,8 +39,7 @@ final class PreparedSlots {
             waiter.complete(null);
           }
         },
-        TIMEOUT_MILLIS,
-        TimeUnit.MILLISECONDS);
+        TIMEOUT_MILLIS);
     return waiter;
   }
 

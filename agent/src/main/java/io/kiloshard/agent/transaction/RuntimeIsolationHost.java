@@ -42,8 +42,9 @@ public final class RuntimeIsolationHost implements IsolationHost {
               Decision decision =
                   shard.awaitOnLoop(
                       () ->
-                          transactions.answerInquiry(
-                              inquiry.transactionId(), inquiry.minTimestamp()));
+                          transactions
+                              .getParts()
+                              .answerInquiry(inquiry.transactionId(), inquiry.minTimestamp()));
               shard.confirmPrimary();
               return new Answer(decision, shard.getService(CommitCounter.class).getValue());
             });
@@ -93,7 +94,7 @@ public final class RuntimeIsolationHost implements IsolationHost {
   @Override
   public void finishPrepared(PreparedName name, Decision decision) {
     if (runtime.isOpen()) {
-      runtime.getService(TransactionTable.class).applyDecision(name, decision);
+      runtime.getService(TransactionTable.class).getParts().applyDecision(name, decision);
     }
   }
 

@@ -7,25 +7,19 @@ import io.kiloshard.agent.admission.PendingStatement;
 import io.kiloshard.agent.admission.RowQueues;
 import io.kiloshard.agent.admission.RowQueues.Turn;
 import io.kiloshard.agent.admission.ShardResources;
-import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.backend.Command;
 import io.kiloshard.agent.cache.ReplyFence;
 import io.kiloshard.agent.durability.CommitCounter;
 import io.kiloshard.agent.escrow.EscrowPart;
 import io.kiloshard.agent.escrow.ShardEscrow;
-import io.kiloshard.agent.isolation.CommitHistory;
-import io.kiloshard.agent.isolation.Fence;
 import io.kiloshard.agent.isolation.Footprint;
-import io.kiloshard.agent.isolation.WriteSet;
 import io.kiloshard.agent.ownership.BucketGate;
 import io.kiloshard.agent.runtime.TransactionControl;
 import io.kiloshard.core.error.SqlException;
-import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.error.StaleCatalogException;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.Isolation;
 import io.kiloshard.core.shard.OldTransactions;
-import io.kiloshard.core.shard.PartState;
 import io.kiloshard.core.shard.PreparedName;
 import io.kiloshard.core.shard.QueryIds;
 import io.kiloshard.core.shard.ShardCall;
@@ -38,94 +32,68 @@ import io.kiloshard.core.shard.ShardReply.Reason;
 import io.kiloshard.core.shard.ShardRequest.End;
 import io.kiloshard.core.shard.ShardRequest.Fetch;
 import io.kiloshard.core.shard.ShardRequest.Participation;
+import io.kiloshard.core.shard.ShardRequest.Step;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.ShardStatement.Access;
 import io.kiloshard.core.shard.TableSet;
 import io.kiloshard.core.shard.TransactionId;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One shard's part of a transaction, from its first statement until it is neither open nor
- * prepared. Its requests run one at a time in arrival order. Confined to the event loop.
+ * One shard's part of a transaction on PostgreSQL, from its first statement until it is neither
+ * open nor prepared. Confined to the event loop.
  */
-public final class Transaction {
+public final class Transaction extends TransactionPart {
   private static final ShardStatement COMMIT = Command.createStatement("COMMIT");
 
-  private static final ShardStatement BEGIN_READ_WRITE =
-      Command.createStatement("BEGIN READ WRITE");
-
-  private enum State {
-    OPEN,
-    COMMITTING,
-    PREPARED,
-    ENDED
-  }
-
-  private record QueuedRequest(PendingRequest request, Runnable action) {}
-
-  final TransactionId id;
   final Object origin;
   final long startNanos = System.nanoTime();
 
   private final ShardResources shard;
-  private final PreparedSlots preparedSlots;
+  private final PreparedFinisher finisher;
   private final PinnedBackend backend;
   private final EscrowPart escrow;
-  private final Consumer<Transaction> endListener;
-  private final Queue<QueuedRequest> queue = new ArrayDeque<>(2);
+
   private final IsolationCheck isolationCheck;
-  private final WriteSet writes = new WriteSet();
-  private @Nullable Fence fence;
+
   private long sessionId;
   private boolean isAutocommit;
-  private State state = State.OPEN;
-  private @Nullable PendingRequest currentRequest;
+
   private @Nullable PendingStatement lastStatement;
-  private @Nullable SqlException abortError;
-  private @Nullable PreparedName preparedName;
 
   private BucketGate.@Nullable Ticket ticket;
-  private long preparedNanos;
+
   private int statementCount;
   private boolean changesCatalog;
   private boolean changesSchema;
   private boolean isConnectedCopy;
   private boolean needsVisibleCommit;
+  private boolean isContended;
 
   Transaction(
       ShardResources shard,
-      PreparedSlots preparedSlots,
+      PartTable<Transaction> table,
+      PreparedFinisher finisher,
       ShardEscrow shardEscrow,
       TransactionId id,
-      Object origin,
-      Consumer<Transaction> endListener) {
+      Object origin) {
+    super(table, id);
     this.shard = shard;
-    this.preparedSlots = preparedSlots;
-    this.id = id;
+    this.finisher = finisher;
     this.origin = origin;
-    this.endListener = endListener;
+
     backend = new PinnedBackend(shard);
     escrow = new EscrowPart(shardEscrow, id, new EscrowBackend(backend));
     isolationCheck = new IsolationCheck(shard.isolation());
-  }
-
-  public static SqlException createUnknownError() {
-    return new SqlException(
-        SqlState.SERIALIZATION_FAILURE, "the shard has rolled the transaction back");
   }
 
   /** Makes cutovers wait for this transaction. A statement that runs alone has its own ticket. */
@@ -141,9 +109,7 @@ public final class Transaction {
     changesCatalog = true;
     changesSchema = true;
     registerAtGate(false, BucketSet.ALL);
-    var _ = preparedSlots.acquireSlot();
-    fence = shard.isolation().inheritFence(name, writes);
-    markPrepared(name);
+    inheritPart(name);
   }
 
   /**
@@ -151,14 +117,6 @@ public final class Transaction {
    */
   void requireVisibleCommit() {
     needsVisibleCommit = true;
-  }
-
-  /** Runs {@code action} after the earlier requests have finished. It must finish the request. */
-  void enqueueRequest(PendingRequest request, Runnable action) {
-    queue.add(new QueuedRequest(request, action));
-    if (currentRequest == null) {
-      runNextRequest();
-    }
   }
 
   void executeStatement(PendingStatement statement, Participation participation) {
@@ -232,7 +190,6 @@ public final class Transaction {
               stale && statement.getAccess() != Access.MAINTENANCE
                   ? new NotExecuted(Reason.STALE_CATALOG)
                   : reply;
-          state = State.COMMITTING;
           if (statement.needsCommit() && validReply instanceof Completed result) {
             endWithReply(
                 statement,
@@ -248,7 +205,7 @@ public final class Transaction {
                                     commit.commitCounter())
                                 : commitReply));
           } else {
-            endWithReply(statement, backend.rollback().thenApply(_ -> validReply));
+            endWithRollback(statement, translateErrors(validReply));
           }
         });
   }
@@ -272,253 +229,116 @@ public final class Transaction {
         });
   }
 
-  void commit(PendingRequest request) {
-    enqueueCommitRequest(
-        request,
-        /* allowsGroup= */ true,
-        () -> {
-          state = State.COMMITTING;
-          endWithReply(request, commitLocally());
-        });
+  @Override
+  public void abort(SqlException error) {
+    isConnectedCopy = false;
+    super.abort(error);
   }
 
-  void applyReservations(PendingRequest request) {
-    enqueueCommitRequest(
-        request,
-        /* allowsGroup= */ false,
-        () -> request.completeWithReply(Completed.ofCommand("", 0)));
-  }
-
-  /** Commits the first part of a cross-shard transaction, together with its decision row. */
-  void commitDecision(PendingRequest request, End end) {
-    Command decision = CommitCounter.createDecisionCommand(id, end.partnerCounters());
-    Supplier<CompletableFuture<ShardReply>> commit =
-        () ->
-            escrow.commitsInGroup()
-                ? escrow.commitInGroup(decision)
-                : runCommit(() -> backend.commit(decision, new Command(COMMIT)));
-    enqueueCommitRequest(
-        request,
-        /* allowsGroup= */ true,
-        () ->
-            runAfterConstraintChecks(
-                request,
-                () -> {
-                  state = State.COMMITTING;
-                  endWithReply(
-                      request,
-                      markPending(end)
-                          .thenCompose(_ -> shard.isolation().commitDecision(end, writes, commit)));
-                }));
-  }
-
-  void prepareCommit(PendingRequest request, End end) {
-    Runnable prepare =
-        () -> {
-          state = State.COMMITTING;
-
-          shard.restartOnFailure(
-              preparedSlots
-                  .acquireSlot()
-                  .thenCompose(_ -> shard.isolation().beginPrepare(end, writes))
-                  .thenCompose(newFence -> sendPrepare(end, newFence))
-                  .thenAccept(
-                      reply ->
-                          request.completeWithReply(
-                              ForeignKeyErrors.translateReply(reply, shard, ticket))));
-        };
-    enqueueCommitRequest(
-        request,
-        /* allowsGroup= */ false,
-        end.getPreparedName().isOneRound()
-            ? () -> runAfterConstraintChecks(request, prepare)
-            : prepare);
-  }
-
-  /** Returns the reply to RESOLVE if this is a prepared part of a one-round commit. */
-  @Nullable ShardReply describeOneRoundPart() {
-    return state == State.PREPARED
-            && fence != null
-            && preparedName != null
-            && preparedName.isOneRound()
-        ? PartState.PREPARED.createReply(shard.commitCounter().getValue(), fence.getPartTimestamp())
-        : null;
-  }
-
-  private CompletableFuture<ShardReply> sendPrepare(End end, Fence newFence) {
-    fence = newFence;
-    PreparedName name = end.getPreparedName();
-    return backend
-        .commit(
-            CommitCounter.createMarkCommand(),
-            Command.ofUnprepared("PREPARE TRANSACTION '" + name + "'"))
-        .thenCompose(
-            reply -> {
-              if (!(reply instanceof Completed completed)) {
-                markEnded(/* isCommitted= */ false);
-                return CompletableFuture.completedFuture(reply);
-              }
-              markPrepared(name);
-              return markPending(end)
-                  .thenApply(
-                      _ -> {
-                        newFence.markPrepared();
-                        return completed
-                            .withTimestamp(newFence.getPartTimestamp())
-                            .withHints(
-                                needsVisibleCommit
-                                    ? Set.of(CommitHint.NEEDS_VISIBLE_COMMIT)
-                                    : Set.of());
-                      });
-            });
-  }
-
-  void commitPrepared(PendingRequest request, long timestamp) {
-    finishPrepared(
-        request,
-        "COMMIT PREPARED",
-        (command, name) ->
-            shard
-                .isolation()
-                .awaitPreparedCommit(Objects.requireNonNull(fence), timestamp)
-                .thenCompose(_ -> runCommit(() -> sendCommitPrepared(command, name))));
-  }
-
-  void rollbackPrepared(PendingRequest request) {
-    String tag = "ROLLBACK PREPARED";
-    finishPrepared(
-        request,
-        tag,
-        (command, _) ->
-            runReserved(List.of(command))
-                .thenApply(_ -> Completed.ofCommand(tag, shard.commitCounter().getValue())));
-  }
-
-  private void finishPrepared(
-      PendingRequest request,
-      String tag,
-      BiFunction<Command, PreparedName, CompletableFuture<ShardReply>> sender) {
-    enqueueRequest(
-        request,
-        () -> {
-          PreparedName name = preparedName;
-          if (state != State.PREPARED || name == null) {
-            request.completeWithReply(Completed.ofCommand(tag, shard.commitCounter().getValue()));
-          } else {
-            endWithReply(
-                request, sender.apply(Command.ofUnprepared(tag + " '" + name + "'"), name));
-          }
-        });
-  }
-
-  private CompletableFuture<ShardReply> commitLocally() {
-    CommitHistory.Commit commit = shard.isolation().beginLocalCommit(writes.getUnion());
-    return shard
-        .isolation()
-        .awaitCommitStart(writes.getUnion().tables())
-        .thenCompose(
-            _ ->
-                escrow.commitsInGroup()
-                    ? escrow.commitInGroup(null)
-                    : runCommit(
-                        () ->
-                            backend.commit(CommitCounter.createMarkCommand(), new Command(COMMIT))))
-        .whenComplete((_, _) -> commit.finish());
-  }
-
-  /**
-   * Other shards wait for a decision shard's COMMIT or PREPARE, which therefore must not wait for a
-   * lock itself.
-   */
-  private void runAfterConstraintChecks(PendingRequest request, Runnable commit) {
-    if (!changesCatalog
-        && !shard
-            .deferrableTables()
-            .find(shard.runtime().getCatalog())
-            .intersects(writes.getUnion().tables())) {
-      commit.run();
-      return;
+  @Override
+  protected CompletableFuture<@Nullable SqlException> acquireCommitLocks(
+      PendingRequest request, End end) {
+    if (!escrow.isUsed()) {
+      return checkConstraints(request, end);
     }
-    runAfterCheck(request, backend.checkConstraints(request), commit);
+    boolean allowsGroup = end.step() == Step.COMMIT || end.step() == Step.COMMIT_WITH_DECISION;
+    return escrow
+        .prepareCommit(request, allowsGroup)
+        .thenCompose(
+            error ->
+                error == null && request.abortError == null
+                    ? checkConstraints(request, end)
+                    : CompletableFuture.completedFuture(error));
   }
 
-  /** Runs {@code commit} once it cannot wait for an escrow row any more. */
-  private void enqueueCommitRequest(PendingRequest request, boolean allowsGroup, Runnable commit) {
-    enqueueOpenRequest(
-        request,
-        () -> {
-          if (escrow.isUsed()) {
-            runAfterCheck(request, escrow.prepareCommit(request, allowsGroup), commit);
-          } else {
-            commit.run();
-          }
-        });
+  /** Runs the deferred checks early on a decision shard, since they can wait for locks. */
+  private CompletableFuture<@Nullable SqlException> checkConstraints(
+      PendingRequest request, End end) {
+    boolean isDecisionShard =
+        end.step() == Step.COMMIT_WITH_DECISION
+            || (end.step() == Step.PREPARE && end.getPreparedName().isOneRound());
+    return isDecisionShard
+            && (changesCatalog
+                || shard
+                    .deferrableTables()
+                    .find(shard.runtime().getCatalog())
+                    .intersects(writes.getUnion().tables()))
+        ? backend
+            .checkConstraints(request)
+            .thenApply(
+                error ->
+                    error == null
+                        ? null
+                        : ForeignKeyErrors.translateFailure(new Failed(error), shard, ticket)
+                            .error())
+        : CompletableFuture.completedFuture(null);
   }
 
-  /** Rolls back instead if {@code check} has an error, or the transaction is aborted meanwhile. */
-  private void runAfterCheck(
-      PendingRequest request, CompletableFuture<@Nullable SqlException> check, Runnable commit) {
-    shard.restartOnFailure(
-        check.thenAccept(
-            checkError -> {
-              SqlException error = checkError != null ? checkError : abortError;
-              if (error == null) {
-                commit.run();
-              } else {
-                state = State.COMMITTING;
-                endWithReply(request, backend.rollback().thenApply(_ -> new Failed(error)));
-              }
-            }));
-  }
-
-  private CompletableFuture<Void> markPending(End end) {
+  @Override
+  protected CompletableFuture<Void> markPending(End end) {
     return shard
         .writes()
         .markPending(id, table -> end.remoteTables().intersects(TableSet.of(List.of(table))));
   }
 
-  private void recordWrites(PendingStatement statement) {
-    switch (statement.getAccess()) {
-      case WRITE, BATCHED_WRITE -> writes.addRows(statement.getWrittenFootprint());
-      case DDL -> writes.addLockedRows(Footprint.ALL);
-      case READ, TRANSACTION_CONTROL, MAINTENANCE, MEMBERSHIP -> {}
+  @Override
+  protected CompletableFuture<ShardReply> sendCommit(@Nullable End decision) {
+    Command record =
+        decision == null
+            ? null
+            : CommitCounter.createDecisionCommand(id, decision.partnerCounters());
+    if (escrow.commitsInGroup()) {
+      return escrow.commitInGroup(record).thenApply(this::translateErrors);
     }
+    Command mark = record == null ? CommitCounter.createMarkCommand() : record;
+    return runCommit(() -> backend.commit(mark, new Command(COMMIT)))
+        .thenApply(this::translateErrors);
   }
 
-  private CompletableFuture<ShardReply> sendCommitPrepared(Command commit, PreparedName name) {
-    var partnerCounters = new HashMap<Integer, Long>();
-    for (int shardId : name.decisionShardIds()) {
-      partnerCounters.put(
-          shardId, shard.runtime().getAgent().getPartnerCounters().getCounter(shardId));
-    }
-    Command decision = CommitCounter.createPreparedDecisionCommand(id, partnerCounters);
-    return runReserved(
-            List.of(new Command(BEGIN_READ_WRITE), decision, new Command(COMMIT), commit))
+  @Override
+  protected CompletableFuture<ShardReply> sendPrepare(PreparedName name) {
+    return backend
+        .commit(
+            CommitCounter.createMarkCommand(),
+            Command.ofUnprepared("PREPARE TRANSACTION '" + name + "'"))
         .thenApply(
-            _ ->
-                Completed.ofCommand(
-                    commit.getCommandTag(),
-                    shard.commitCounter().recordPreparedCommit(decision, name)));
+            reply ->
+                needsVisibleCommit && reply instanceof Completed completed
+                    ? completed.withHints(Set.of(CommitHint.NEEDS_VISIBLE_COMMIT))
+                    : translateErrors(reply));
   }
 
-  private CompletableFuture<Void> runReserved(List<Command> commands) {
-    return shard.pool().runReserved(BackendPool.SUPERUSER_SETTINGS, commands);
+  @Override
+  protected CompletableFuture<ShardReply> sendCommitPrepared(PreparedName name, boolean isAwaited) {
+    return runCommit(
+        () -> finisher.commitPart(name, isAwaited || isContended || needsVisibleCommit));
   }
 
-  /** Fails all requests with {@code error} and rolls back, unless the commit has begun. */
-  void abort(SqlException error) {
-    isConnectedCopy = false;
-    if (state != State.OPEN || abortError != null) {
-      return;
-    }
-    abortError = error;
-    PendingRequest interrupted = currentRequest;
-    PendingRequest rollback = shard.requests().createRequest(_ -> {});
-    enqueueRequest(
-        rollback,
-        () -> endWithReply(rollback, backend.rollback().thenApply(_ -> new Failed(error))));
-    if (interrupted != null) {
-      interrupted.abort(error);
+  @Override
+  protected CompletableFuture<ShardReply> sendRollbackPrepared(PreparedName name) {
+    return finisher.rollbackPart(name);
+  }
+
+  @Override
+  protected CompletableFuture<Void> sendRollback() {
+    return backend.rollback();
+  }
+
+  @Override
+  protected Runnable observeLastStep(PendingRequest request) {
+    ReplyFence.Commit commit =
+        request instanceof PendingStatement alone && alone.ticket != null
+            ? shard.writes().beginCommit(alone.ticket.getWrittenBuckets())
+            : shard.writes().beginCommit(id);
+    return commit::finish;
+  }
+
+  @Override
+  protected void releaseResources(boolean isCommitted) {
+    escrow.releaseReservations(isCommitted);
+    shard.writes().endTransaction(id, isCommitted);
+    if (ticket != null) {
+      ticket.release();
     }
   }
 
@@ -533,6 +353,7 @@ public final class Transaction {
         && blockerIds.isEmpty()) {
       return Optional.empty();
     }
+    PendingRequest currentRequest = getCurrentRequest();
     long statementMillis =
         currentRequest == null
             ? 0
@@ -543,7 +364,7 @@ public final class Transaction {
             id,
             sessionId,
             isAutocommit,
-            state != State.OPEN,
+            !isOpen(),
             backend.isWaitingForPool(),
             statementMillis,
             headId,
@@ -568,40 +389,15 @@ public final class Transaction {
   }
 
   private RowQueues.@Nullable Waiter findRowWaiter() {
-    return currentRequest instanceof PendingStatement statement ? statement.rowWaiter : null;
+    return getCurrentRequest() instanceof PendingStatement statement ? statement.rowWaiter : null;
   }
 
   Optional<TransactionControl.PreparedTransaction> describePrepared(long nowNanos) {
-    return Optional.ofNullable(preparedName)
+    return Optional.ofNullable(getPreparedName())
         .map(
             name ->
                 new TransactionControl.PreparedTransaction(
-                    name, Duration.ofNanos(nowNanos - preparedNanos), isConnectedCopy));
-  }
-
-  private void enqueueOpenRequest(PendingRequest request, Runnable action) {
-    enqueueRequest(
-        request,
-        () -> {
-          if (state == State.OPEN && abortError == null) {
-            action.run();
-          } else {
-            request.completeWithError(abortError != null ? abortError : createUnknownError());
-          }
-        });
-  }
-
-  private void runNextRequest() {
-    currentRequest = null;
-    while (!queue.isEmpty() && shard.runtime().isOpen()) {
-      QueuedRequest next = queue.remove();
-      if (!next.request().isFinished()) {
-        currentRequest = next.request();
-        currentRequest.finishListener = this::runNextRequest;
-        next.action().run();
-        return;
-      }
-    }
+                    name, Duration.ofNanos(nowNanos - getPreparedNanos()), isConnectedCopy));
   }
 
   private void runStatement(PendingStatement statement) {
@@ -622,8 +418,7 @@ public final class Transaction {
         command,
         (reply, stale) -> {
           if (!stale) {
-            statement.completeWithReply(
-                addHints(statement, ForeignKeyErrors.translateReply(reply, shard, ticket)));
+            statement.completeWithReply(addHints(statement, translateErrors(reply)));
           } else if (statementCount == 1) {
             statementCount = 0;
             escrow.reset();
@@ -644,6 +439,7 @@ public final class Transaction {
     if (!statement.mayWrite() || !(reply instanceof Completed completed)) {
       return reply;
     }
+    isContended |= statement.hasWaitedForRow();
     if (escrow.hasReservations()) {
       return completed.withHints(Set.of(CommitHint.HAS_RESERVATIONS));
     }
@@ -674,41 +470,15 @@ public final class Transaction {
         : commit.get();
   }
 
-  private void endWithReply(PendingRequest request, CompletableFuture<ShardReply> lastStep) {
-    ReplyFence.Commit commit =
-        request instanceof PendingStatement alone && alone.ticket != null
-            ? shard.writes().beginCommit(alone.ticket.getWrittenBuckets())
-            : shard.writes().beginCommit(id);
-    shard.restartOnFailure(
-        lastStep.thenAccept(
-            reply -> {
-              markEnded(
-                  reply instanceof Completed completed
-                      && completed.commandTag().startsWith("COMMIT"));
-              request.completeWithReply(ForeignKeyErrors.translateReply(reply, shard, ticket));
-              commit.finish();
-            }));
+  private ShardReply translateErrors(ShardReply reply) {
+    return ForeignKeyErrors.translateReply(reply, shard, ticket);
   }
 
-  private void markPrepared(PreparedName name) {
-    state = State.PREPARED;
-    preparedName = name;
-    preparedNanos = System.nanoTime();
-  }
-
-  private void markEnded(boolean isCommitted) {
-    if (state != State.ENDED) {
-      state = State.ENDED;
-      escrow.releaseReservations(isCommitted);
-      shard.writes().endTransaction(id, isCommitted);
-      endListener.accept(this);
-      if (ticket != null) {
-        ticket.release();
-      }
-      if (fence != null) {
-        shard.isolation().removeFence(fence);
-        preparedSlots.releaseSlot();
-      }
+  private void recordWrites(PendingStatement statement) {
+    switch (statement.getAccess()) {
+      case WRITE, BATCHED_WRITE -> writes.addRows(statement.getWrittenFootprint());
+      case DDL -> writes.addLockedRows(Footprint.ALL);
+      case READ, TRANSACTION_CONTROL, MAINTENANCE, MEMBERSHIP -> {}
     }
   }
 }

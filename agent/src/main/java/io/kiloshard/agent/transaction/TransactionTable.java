@@ -3,35 +3,26 @@ package io.kiloshard.agent.transaction;
 import io.kiloshard.agent.admission.PendingRequest;
 import io.kiloshard.agent.admission.PendingStatement;
 import io.kiloshard.agent.admission.ShardResources;
-import io.kiloshard.agent.backend.BackendPool;
-import io.kiloshard.agent.backend.Command;
 import io.kiloshard.agent.escrow.ShardEscrow;
-import io.kiloshard.agent.isolation.Decision;
 import io.kiloshard.agent.runtime.TransactionControl;
 import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.Isolation;
 import io.kiloshard.core.shard.OldTransactions;
-import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.PartState;
 import io.kiloshard.core.shard.PreparedName;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardReply.Completed;
 import io.kiloshard.core.shard.ShardReply.Failed;
-import io.kiloshard.core.shard.ShardReply.NotExecuted;
-import io.kiloshard.core.shard.ShardReply.Reason;
 import io.kiloshard.core.shard.ShardRequest.ClosePortal;
 import io.kiloshard.core.shard.ShardRequest.End;
 import io.kiloshard.core.shard.ShardRequest.Fetch;
 import io.kiloshard.core.shard.ShardRequest.Participation;
 import io.kiloshard.core.shard.ShardRequest.Step;
-import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.TableSet;
 import io.kiloshard.core.shard.TransactionId;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
@@ -45,17 +36,13 @@ import java.util.function.Function;
  */
 public final class TransactionTable implements TransactionControl {
 
-  private static final ShardStatement SELECT_DECISION =
-      Command.createStatement("SELECT FROM kiloshard.decisions WHERE transaction_id = $1 LIMIT 1");
   private static final long LONG_TRANSACTION_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-  private static final String COMMIT_TAG = "COMMIT";
-  private static final String ROLLBACK_TAG = "ROLLBACK";
 
   private final ShardResources shard;
   private final ShardEscrow escrow;
   private final Consumer<PendingStatement> autocommitRunner;
-  private final PreparedSlots preparedSlots;
-  private final Map<TransactionId, Transaction> transactions = new HashMap<>();
+  private final PreparedFinisher finisher;
+  private final PartTable<Transaction> parts;
 
   /** Lets the periodic recovery tasks skip the event loop, which would pay for waking them. */
   private volatile boolean hasLongTransaction;
@@ -66,23 +53,27 @@ public final class TransactionTable implements TransactionControl {
     this.shard = shard;
     this.escrow = escrow;
     this.autocommitRunner = autocommitRunner;
-    preparedSlots =
-        new PreparedSlots(
-            shard.runtime().getEventLoop(),
+    finisher = new PreparedFinisher(shard);
+    parts =
+        new PartTable<>(
+            shard.runtime().getShardId(),
+            new RuntimePartHost(shard),
+            shard.isolation(),
+            shard.requests(),
             shard.runtime().getAgent().getConfig().getInt(Setting.SHARD_MAX_CONNECTIONS));
   }
 
   public boolean isEmpty() {
-    return transactions.isEmpty();
+    return parts.listParts().isEmpty();
   }
 
   public boolean contains(TransactionId id) {
-    return transactions.containsKey(id);
+    return parts.findPart(id) != null;
   }
 
   public void findLongTransactions(long nowNanos) {
     hasLongTransaction =
-        transactions.values().stream()
+        parts.listParts().stream()
             .anyMatch(transaction -> nowNanos - transaction.startNanos > LONG_TRANSACTION_NANOS);
   }
 
@@ -92,7 +83,7 @@ public final class TransactionTable implements TransactionControl {
   }
 
   public void executeStatement(PendingStatement statement, Participation participation) {
-    Transaction transaction = transactions.get(participation.id());
+    Transaction transaction = parts.findPart(participation.id());
     if (transaction != null) {
       transaction.executeStatement(statement, participation);
     } else if (participation.mayBegin()) {
@@ -120,7 +111,7 @@ public final class TransactionTable implements TransactionControl {
   }
 
   public void fetchRows(PendingRequest request, Fetch fetch) {
-    Transaction transaction = transactions.get(fetch.transactionId());
+    Transaction transaction = parts.findPart(fetch.transactionId());
     if (transaction == null) {
       request.completeWithError(Transaction.createUnknownError());
     } else {
@@ -129,7 +120,7 @@ public final class TransactionTable implements TransactionControl {
   }
 
   public void closePortal(PendingRequest request, ClosePortal close) {
-    Transaction transaction = transactions.get(close.transactionId());
+    Transaction transaction = parts.findPart(close.transactionId());
     if (transaction == null) {
       request.completeWithReply(Completed.ofCommand("", 0));
     } else {
@@ -139,71 +130,15 @@ public final class TransactionTable implements TransactionControl {
 
   public void endTransaction(PendingRequest request, End end) {
     end.partnerCounters().forEach(shard.runtime().getAgent().getPartnerCounters()::addCounter);
-    Transaction transaction = transactions.get(end.transactionId());
-    if (transaction == null) {
-      replyAfterEnd(request, end);
-      return;
-    }
-    switch (end.step()) {
-      case APPLY_RESERVATIONS -> transaction.applyReservations(request);
-      case COMMIT -> transaction.commit(request);
-      case COMMIT_WITH_DECISION -> transaction.commitDecision(request, end);
-      case PREPARE -> transaction.prepareCommit(request, end);
-      case COMMIT_PREPARED -> transaction.commitPrepared(request, end.timestamp());
-      case ROLLBACK_PREPARED -> transaction.rollbackPrepared(request);
-      case ROLLBACK, RESOLVE -> abortAndReply(transaction, request, end);
-    }
+    parts.runStep(request, end);
   }
 
-  CompletableFuture<Decision> answerInquiry(TransactionId id, long minTimestamp) {
-    return shard
-        .isolation()
-        .answerInquiry(id, minTimestamp, () -> contains(id), () -> readDecision(id));
-  }
-
-  /** Finishes a prepared part with the answer to an inquiry. */
-  void applyDecision(PreparedName name, Decision decision) {
-    Step step =
-        decision.outcome() == Decision.Outcome.COMMITTED
-            ? Step.COMMIT_PREPARED
-            : Step.ROLLBACK_PREPARED;
-    endTransaction(
-        shard.requests().createRequest(_ -> {}),
-        new End(
-            shard.runtime().getShardId(),
-            step,
-            name.transactionId(),
-            name.decisionShardIds(),
-            decision.timestamp(),
-            TableSet.ALL,
-            Map.of()));
-  }
-
-  private CompletableFuture<Boolean> readDecision(TransactionId id) {
-    var query = new Command(SELECT_DECISION, Parameters.ofText(id.toString()));
-    return shard
-        .pool()
-        .runReserved(BackendPool.SUPERUSER_SETTINGS, query)
-        .thenApply(_ -> query.getRows().rowCount() > 0);
-  }
-
-  private void abortAndReply(Transaction transaction, PendingRequest request, End end) {
-    transaction.abort(Transaction.createUnknownError());
-    transaction.enqueueRequest(
-        request,
-        () -> {
-          ShardReply prepared =
-              end.step() == Step.RESOLVE ? transaction.describeOneRoundPart() : null;
-          if (prepared == null) {
-            replyAfterEnd(request, end);
-          } else {
-            request.completeWithReply(prepared);
-          }
-        });
+  PartTable<Transaction> getParts() {
+    return parts;
   }
 
   public void abortTransactions(Object origin, SqlException error) {
-    for (Transaction transaction : List.copyOf(transactions.values())) {
+    for (Transaction transaction : List.copyOf(parts.listParts())) {
       if (transaction.origin.equals(origin)) {
         transaction.abort(error);
       }
@@ -249,7 +184,7 @@ public final class TransactionTable implements TransactionControl {
         .getEventLoop()
         .execute(
             () -> {
-              Transaction transaction = transactions.get(id);
+              Transaction transaction = parts.findPart(id);
               if (transaction != null) {
                 transaction.abort(error);
               }
@@ -260,7 +195,7 @@ public final class TransactionTable implements TransactionControl {
     return shard
         .runtime()
         .callOnLoop(
-            () -> transactions.values().stream().map(describer).flatMap(Optional::stream).toList());
+            () -> parts.listParts().stream().map(describer).flatMap(Optional::stream).toList());
   }
 
   /** Blocks for a step that needs no decision shards. */
@@ -283,31 +218,6 @@ public final class TransactionTable implements TransactionControl {
   }
 
   private Transaction createTransaction(TransactionId id, Object origin) {
-    var transaction =
-        new Transaction(
-            shard, preparedSlots, escrow, id, origin, ended -> transactions.remove(ended.id));
-    transactions.put(id, transaction);
-    return transaction;
-  }
-
-  private void replyAfterEnd(PendingRequest request, End end) {
-    switch (end.step()) {
-      case APPLY_RESERVATIONS, COMMIT, COMMIT_WITH_DECISION, PREPARE ->
-          request.completeWithError(Transaction.createUnknownError());
-      case COMMIT_PREPARED -> request.completeWithReply(Completed.ofCommand(COMMIT_TAG, 0));
-      case ROLLBACK, ROLLBACK_PREPARED ->
-          request.completeWithReply(Completed.ofCommand(ROLLBACK_TAG, 0));
-      case RESOLVE ->
-          readDecision(end.transactionId())
-              .whenComplete(
-                  (isCommitted, failure) ->
-                      request.completeWithReply(
-                          failure != null
-                              ? new NotExecuted(Reason.UNAVAILABLE)
-                              : (isCommitted ? PartState.COMMITTED : PartState.ABSENT)
-                                  .createReply(
-                                      shard.commitCounter().getValue(),
-                                      shard.isolation().findTimestamp(end.transactionId()))));
-    }
+    return parts.addPart(new Transaction(shard, parts, finisher, escrow, id, origin));
   }
 }

@@ -14,7 +14,6 @@ import io.kiloshard.proxy.transaction.CutCoordinator;
 import io.kiloshard.proxy.transaction.CutRequest;
 import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.proxy.transport.ShardTransport;
-import io.kiloshard.tests.isolation.SimulatedAgent.Disk;
 import io.kiloshard.tests.isolation.SimulatedAgent.Rows;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -32,8 +31,9 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
- * Runs the production commit coordinator, cut coordinator and shard isolation in virtual time.
- * Proxies and agents pause and crash, and every read is checked against promise P7.
+ * Runs the production code of commits, their recovery, fences and cuts in virtual time. Proxies and
+ * agents pause and crash. Every outcome is checked against promise P3, and every read against P2
+ * and P7.
  */
 final class IsolationSimulation {
   /** A protocol rule that the simulated environment breaks, to show that the checks notice. */
@@ -43,7 +43,11 @@ final class IsolationSimulation {
     NO_VALIDATION,
     NO_HOLD_OF_PREPARED_COMMITS,
     NO_HOLD_OF_LOCAL_COMMITS,
-    INQUIRY_RAISES_NO_CLOCK
+    INQUIRY_RAISES_NO_CLOCK,
+    RESOLVE_LEAVES_TRANSACTION_OPEN,
+    COLLECTOR_IGNORES_UNREACHABLE_SHARDS,
+    NO_DECISION_ROW_OF_ONE_ROUND,
+    LOST_REPLY_COUNTS_AS_REFUSAL
   }
 
   enum ReadKind {
@@ -53,7 +57,7 @@ final class IsolationSimulation {
     TRANSACTION_CUT
   }
 
-  private static final List<Integer> SHARD_IDS = List.of(0, 1, 2, 3);
+  static final List<Integer> SHARD_IDS = List.of(0, 1, 2, 3);
   private static final int PROXY_COUNT = 3;
 
   private record Write(List<Integer> shardIds, long startNanos) {}
@@ -67,30 +71,54 @@ final class IsolationSimulation {
   private final List<SimulatedAgent> agents = new ArrayList<>();
   private final List<SimulatedProxy> proxies = new ArrayList<>();
   private final Map<TransactionId, Write> writes = new TreeMap<>();
+
+  /** When a transaction was first acknowledged or visible on some shard. */
   private final Map<TransactionId, Long> visibleNanos = new HashMap<>();
+
+  private final Set<TransactionId> rolledBackIds = new HashSet<>();
   private final Map<SimulatedAgent, List<CompletableFuture<?>>> pendingCalls = new HashMap<>();
+
+  private int faultsPerMille;
 
   IsolationSimulation(long seed, Defect defect) {
     this.defect = defect;
     network = new SimulatedNetwork(seed);
     random = network.random;
     for (int shardId : SHARD_IDS) {
-      agents.add(new SimulatedAgent(this, shardId, new Disk(new HashSet<>(), new TreeMap<>())));
+      agents.add(new SimulatedAgent(this, shardId, new SimulatedDisk()));
     }
     for (int index = 0; index < PROXY_COUNT; index++) {
       proxies.add(new SimulatedProxy(SHARD_IDS.size() + index));
     }
   }
 
+  /** Runs many reads beside commits, with few faults. */
   IsolationSimulation runSchedule() {
-    for (int step = 0; step < 300; step++) {
-      runStep();
+    return runSteps(this::runStep, 2);
+  }
+
+  /** Runs commits with many faults, while recovery and the collector race with live proxies. */
+  IsolationSimulation runCommitSchedule() {
+    return runSteps(this::runCommitStep, 80);
+  }
+
+  private IsolationSimulation runSteps(Runnable step, int faultRate) {
+    faultsPerMille = faultRate;
+    for (int index = 0; index < 300; index++) {
+      step.run();
       network.runFor(random.nextInt(3));
     }
-    network.runFor(30_000);
-    if (agents.stream().anyMatch(agent -> !agent.disk.prepared().isEmpty())) {
-      violations.add("a prepared transaction remains");
+    faultsPerMille = 0;
+    for (int round = 0; round < 5; round++) {
+      network.runFor(6000);
+      for (SimulatedAgent agent : agents) {
+        agent.abortOpenParts();
+        agent.recovery.resolveOrphans();
+        agent.recovery.collectDecisions();
+      }
     }
+    checkOutcomes();
+
     int earlierCount = readCounts.getOrDefault(ReadKind.TRANSACTION_CUT, 0);
     proxies.getFirst().startRead(ReadKind.TRANSACTION_CUT, SHARD_IDS);
     network.runFor(1000);
@@ -100,8 +128,16 @@ final class IsolationSimulation {
     return this;
   }
 
-  void recordVisible(Disk disk, TransactionId id) {
-    disk.visible().add(id);
+  static SqlException createConnectionError() {
+    return new SqlException(SqlState.OUTCOME_UNKNOWN, "connection lost");
+  }
+
+  boolean drawFault() {
+    return random.nextInt(1000) < faultsPerMille;
+  }
+
+  void recordVisible(SimulatedDisk disk, TransactionId id) {
+    disk.visible.add(id);
     visibleNanos.putIfAbsent(id, network.getNanos());
   }
 
@@ -111,9 +147,7 @@ final class IsolationSimulation {
     var reply = new CompletableFuture<T>();
     SimulatedAgent agent = agents.get(shardId);
     pendingCalls.computeIfAbsent(agent, _ -> new ArrayList<>()).add(reply);
-    network.sendMessage(
-        source,
-        shardId,
+    Runnable handler =
         () -> {
           if (!agent.hasCrashed) {
             call.apply(agent)
@@ -124,24 +158,58 @@ final class IsolationSimulation {
                       }
                     });
           }
-        });
+        };
+    if (!drawFault()) {
+      network.sendMessage(source, shardId, handler);
+      return reply;
+    }
+    // The request of a broken connection is lost, or arrives after those of the next connection.
+    network.scheduleTask(
+        source, random.nextInt(3), () -> reply.completeExceptionally(createConnectionError()));
+    if (random.nextInt(3) > 0) {
+      network.scheduleTask(shardId, random.nextBoolean() ? 0 : random.nextInt(30), handler);
+    }
     return reply;
   }
 
   private void runStep() {
-    int proxyIndex = random.nextInt(PROXY_COUNT);
-    SimulatedProxy proxy = proxies.get(proxyIndex);
+    SimulatedProxy proxy = proxies.get(random.nextInt(PROXY_COUNT));
     int draw = random.nextInt(200);
     if (draw < 100) {
       proxy.startCommit(drawShards());
     } else if (draw < 196) {
       proxy.startRead(ReadKind.values()[random.nextInt(ReadKind.values().length)], drawShards());
-    } else if (draw < 198) {
+    } else {
+      injectFault();
+    }
+  }
+
+  private void runCommitStep() {
+    SimulatedAgent agent = agents.get(random.nextInt(agents.size()));
+    switch (random.nextInt(12)) {
+      case 0, 1, 2 -> proxies.get(random.nextInt(PROXY_COUNT)).startCommit(drawShards());
+      case 3 ->
+          proxies
+              .get(random.nextInt(PROXY_COUNT))
+              .startRead(ReadKind.values()[random.nextInt(ReadKind.values().length)], drawShards());
+      case 4 -> injectFault();
+      case 5, 6 -> agent.recovery.resolveOrphans();
+      default -> agent.scheduleTask(agent.recovery::collectDecisions, 0);
+    }
+  }
+
+  private void injectFault() {
+    int draw = random.nextInt(5);
+    if (draw < 2) {
       network.pauseNode(
           random.nextInt(SHARD_IDS.size() + PROXY_COUNT), random.nextInt(4) == 0 ? 1500 : 40);
-    } else if (draw < 199) {
+    } else if (draw == 2) {
+      int proxyIndex = random.nextInt(PROXY_COUNT);
+      SimulatedProxy proxy = proxies.get(proxyIndex);
       proxy.hasCrashed = true;
       proxies.set(proxyIndex, new SimulatedProxy(proxy.node));
+    } else if (draw == 3) {
+      agents.get(random.nextInt(agents.size())).abortOpenParts();
     } else {
       restartAgent(random.nextInt(SHARD_IDS.size()));
     }
@@ -151,15 +219,34 @@ final class IsolationSimulation {
     SimulatedAgent agent = agents.get(shardId);
     agent.hasCrashed = true;
     agents.set(shardId, new SimulatedAgent(this, shardId, agent.disk));
-    var error = new SqlException(SqlState.OUTCOME_UNKNOWN, "connection lost");
+    SqlException error = createConnectionError();
     List.copyOf(pendingCalls.getOrDefault(agent, List.of()))
         .forEach(call -> call.completeExceptionally(error));
+    agents.get(shardId).recovery.resolveOrphans();
   }
 
   private List<Integer> drawShards() {
     var shuffled = new ArrayList<>(SHARD_IDS);
     Collections.shuffle(shuffled, random);
     return shuffled.subList(0, random.nextInt(shuffled.size()) + 1);
+  }
+
+  private void checkOutcomes() {
+    writes.forEach(
+        (id, write) -> {
+          long count = agents.stream().filter(agent -> agent.disk.visible.contains(id)).count();
+          if (visibleNanos.containsKey(id)
+              && (count != write.shardIds().size() || rolledBackIds.contains(id))) {
+            violations.add(id + " committed on " + count + " of " + write.shardIds());
+          }
+        });
+    for (SimulatedAgent agent : agents) {
+      if (!agent.disk.prepared.isEmpty()
+          || !agent.disk.decisions.isEmpty()
+          || !agent.parts.listParts().isEmpty()) {
+        violations.add("a part or a decision row remains on shard " + agent.shardId);
+      }
+    }
   }
 
   private void checkRead(ReadKind kind, long startNanos, Map<Integer, Rows> rowsByShard) {
@@ -204,14 +291,21 @@ final class IsolationSimulation {
       writes.put(id, new Write(shardIds, getNanos()));
       var tablesByShard = new LinkedHashMap<Integer, TableSet>();
       for (int shardId : shardIds) {
-        agents.get(shardId).open.add(id);
+        agents.get(shardId).openPart(id, shardIds.size() == 1);
         tablesByShard.put(shardId, SimulatedAgent.TABLE);
       }
       var plan =
           new CommitPlan(tablesByShard, random.nextBoolean() ? shardIds : shardIds.subList(0, 1));
       new CommitCoordinator(this, id, plan)
           .commit()
-          .thenRun(() -> visibleNanos.putIfAbsent(id, getNanos()));
+          .whenComplete(
+              (_, failure) -> {
+                if (failure == null) {
+                  visibleNanos.putIfAbsent(id, getNanos());
+                } else if (!SqlException.from(failure).hasSqlState(SqlState.OUTCOME_UNKNOWN)) {
+                  rolledBackIds.add(id);
+                }
+              });
     }
 
     void startRead(ReadKind kind, List<Integer> shardIds) {
@@ -263,7 +357,11 @@ final class IsolationSimulation {
       return hasCrashed
           ? new CompletableFuture<>()
           : callAgent(node, request.shardId(), agent -> agent.handleRequest(request))
-              .exceptionally(failure -> new ShardReply.Failed(SqlException.from(failure)));
+              .exceptionally(
+                  failure ->
+                      defect == Defect.LOST_REPLY_COUNTS_AS_REFUSAL
+                          ? new ShardReply.NotExecuted(ShardReply.Reason.UNAVAILABLE)
+                          : new ShardReply.Failed(SqlException.from(failure)));
     }
 
     @Override

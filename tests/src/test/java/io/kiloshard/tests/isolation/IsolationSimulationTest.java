@@ -29,7 +29,7 @@ class IsolationSimulationTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = "NONE", mode = EnumSource.Mode.EXCLUDE)
+  @EnumSource(from = "NO_FENCES", to = "INQUIRY_RAISES_NO_CLOCK")
   void detectsWrongReadWhenRuleIsBroken(Defect defect) {
     var violations =
         IntStream.range(0, SEED_COUNT)

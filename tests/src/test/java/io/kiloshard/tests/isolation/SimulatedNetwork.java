@@ -7,6 +7,7 @@ import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /** Seeded virtual time, with ordered links and nodes that can pause. */
 final class SimulatedNetwork {
@@ -54,7 +55,13 @@ final class SimulatedNetwork {
 
   void runFor(long millis) {
     long endNanos = nanos + TimeUnit.MILLISECONDS.toNanos(millis);
-    while (!events.isEmpty() && events.element().nanos() <= endNanos) {
+    runUntil(() -> events.isEmpty() || events.element().nanos() > endNanos);
+    nanos = Math.max(nanos, endNanos);
+  }
+
+  /** An event may call this to block. */
+  void runUntil(BooleanSupplier condition) {
+    while (!condition.getAsBoolean()) {
       Event event = events.remove();
       nanos = event.nanos();
       long resumeNanos = resumeNanosByNode.getOrDefault(event.node(), 0L);
@@ -64,7 +71,6 @@ final class SimulatedNetwork {
         event.task().run();
       }
     }
-    nanos = endNanos;
   }
 
   /** Mostly a fraction of a millisecond, with a tail of up to 20 ms. */

@@ -1,32 +1,34 @@
-package io.kiloshard.agent.recovery;
+package io.kiloshard.tests.isolation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kiloshard.agent.recovery.CommitSimulation.Defect;
+import io.kiloshard.tests.isolation.IsolationSimulation.Defect;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class CommitSimulationTest {
-  private static final int SEED_COUNT = 3000;
+  private static final int SEED_COUNT = Integer.getInteger("simulation.seeds", 3000);
 
   @Test
   void endsEveryTransactionWithAllPartsOrNone() {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
-      assertThat(new CommitSimulation(seed, Defect.NONE).findViolations())
+      assertThat(new IsolationSimulation(seed, Defect.NONE).runCommitSchedule().violations)
           .as("seed %d", seed)
           .isEmpty();
     }
   }
 
   @ParameterizedTest
-  @EnumSource(names = "NONE", mode = EnumSource.Mode.EXCLUDE)
+  @EnumSource(from = "RESOLVE_LEAVES_TRANSACTION_OPEN")
   void detectsPartialCommitWhenRuleIsBroken(Defect defect) {
     var violations =
         IntStream.range(0, SEED_COUNT)
             .boxed()
-            .flatMap(seed -> new CommitSimulation(seed, defect).findViolations().stream());
+            .flatMap(
+                seed ->
+                    new IsolationSimulation(seed, defect).runCommitSchedule().violations.stream());
     assertThat(violations.anyMatch(violation -> violation.contains("committed on"))).isTrue();
   }
 }

@@ -1,0 +1,169 @@
+package io.kiloshard.tests.isolation;
+
+import io.kiloshard.agent.recovery.DecisionCollector;
+import io.kiloshard.agent.recovery.OrphanResolver;
+import io.kiloshard.agent.recovery.RecoveryCluster;
+import io.kiloshard.agent.runtime.TransactionControl;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.shard.OldTransactions;
+import io.kiloshard.core.shard.PartState;
+import io.kiloshard.core.shard.PreparedName;
+import io.kiloshard.core.shard.ShardReply.Completed;
+import io.kiloshard.core.shard.ShardRequest.End;
+import io.kiloshard.core.shard.ShardRequest.Step;
+import io.kiloshard.core.shard.TransactionId;
+import io.kiloshard.tests.isolation.IsolationSimulation.Defect;
+import io.kiloshard.tests.isolation.SimulatedDisk.DecisionRow;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * Runs the production orphan resolver and decision collector of one agent. Their blocking calls run
+ * the other events of the simulation. A part of any age counts as an orphan.
+ */
+final class SimulatedRecovery implements RecoveryCluster, TransactionControl {
+  private final IsolationSimulation simulation;
+  private final SimulatedAgent agent;
+  private final OrphanResolver resolver;
+  private final DecisionCollector collector = new DecisionCollector(this);
+  private boolean isCollecting;
+
+  SimulatedRecovery(SimulatedAgent agent) {
+    this.agent = agent;
+    simulation = agent.simulation;
+    resolver = new OrphanResolver(this, this, task -> agent.scheduleTask(task, 0));
+  }
+
+  void resolveOrphans() {
+    resolver.resolveOrphans();
+  }
+
+  void collectDecisions() {
+    if (isCollecting) {
+      return;
+    }
+    isCollecting = true;
+    try {
+      collector.runRound(List.of(agent.shardId));
+    } catch (SqlException | SQLException expected) {
+      // The next round repeats the work.
+    }
+    isCollecting = false;
+  }
+
+  @Override
+  public PartState resolvePart(int shardId, TransactionId id) {
+    if (simulation.defect == Defect.RESOLVE_LEAVES_TRANSACTION_OPEN
+        && callAgent(
+            shardId, target -> CompletableFuture.completedFuture(target.hasUnpreparedPart(id)))) {
+      return PartState.ABSENT;
+    }
+    return PartState.fromReply(runStep(shardId, Step.RESOLVE, id));
+  }
+
+  @Override
+  public Map<Integer, List<PreparedName>> listPreparedByShard() {
+    Map<Integer, List<PreparedName>> namesByShard = new TreeMap<>();
+    for (int shardId : IsolationSimulation.SHARD_IDS) {
+      if (!simulation.drawFault()) {
+        namesByShard.put(
+            shardId,
+            callAgent(
+                shardId, target -> CompletableFuture.completedFuture(target.listPreparedNames())));
+      }
+    }
+    return namesByShard;
+  }
+
+  @Override
+  public Set<Integer> listPossibleParticipants(int localShardId) {
+    return simulation.defect == Defect.COLLECTOR_IGNORES_UNREACHABLE_SHARDS
+        ? Set.of()
+        : Set.copyOf(IsolationSimulation.SHARD_IDS);
+  }
+
+  @Override
+  public Optional<Horizon> findHorizon(int localShardId) {
+    return agent.disk.decisions.stream()
+        .map(DecisionRow::mark)
+        .max(Long::compare)
+        .map(mark -> new Horizon(0, mark));
+  }
+
+  @Override
+  public void deleteDecisions(
+      int localShardId, Horizon horizon, Set<TransactionId> preparedIds, Set<Integer> partnerIds) {
+    Runnable delete =
+        () ->
+            agent.disk.decisions.removeIf(
+                row ->
+                    row.mark() <= horizon.mark()
+                        && !preparedIds.contains(row.id())
+                        && (partnerIds == null || partnerIds.containsAll(row.partnerIds())));
+    callAgent(localShardId, _ -> agent.runOnDatabase(delete));
+  }
+
+  @Override
+  public List<PreparedTransaction> listPrepared() {
+    return agent.listPreparedNames().stream()
+        .map(name -> new PreparedTransaction(name, Duration.ofHours(1), false))
+        .toList();
+  }
+
+  @Override
+  public void finishPrepared(PreparedName name, boolean commit) {
+    runStep(
+        agent.shardId,
+        commit ? Step.COMMIT_PREPARED : Step.ROLLBACK_PREPARED,
+        name.transactionId());
+  }
+
+  @Override
+  public boolean hasLongTransaction() {
+    return true;
+  }
+
+  @Override
+  public PartState resolveTransaction(TransactionId id) {
+    return resolvePart(agent.shardId, id);
+  }
+
+  @Override
+  public List<BackendUse> listBackends() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public List<OldTransactions.Entry> listWithoutBackend() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void abortTransaction(TransactionId id, SqlException error) {
+    throw new UnsupportedOperationException();
+  }
+
+  private Completed runStep(int shardId, Step step, TransactionId id) {
+    return (Completed)
+        callAgent(shardId, target -> target.handleRequest(new End(shardId, step, id, shardId)));
+  }
+
+  private <T> T callAgent(int shardId, Function<SimulatedAgent, CompletableFuture<T>> call) {
+    if (agent.hasCrashed) {
+      throw IsolationSimulation.createConnectionError();
+    }
+    CompletableFuture<T> reply = simulation.callAgent(agent.shardId, shardId, call);
+    simulation.network.runUntil(reply::isDone);
+    if (reply.isCompletedExceptionally()) {
+      throw IsolationSimulation.createConnectionError();
+    }
+    return reply.join();
+  }
+}
