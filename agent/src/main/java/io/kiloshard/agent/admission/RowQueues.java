@@ -265,9 +265,10 @@ public final class RowQueues {
       return head != null && head.statement.running && nowNanos - turnStartNanos > STALL_NANOS;
     }
 
-    /** A wait for a row has no timeout. A wait for a backend or a fence keeps its own. */
+    /** A wait for a row has no timeout. A head's wait for a fence keeps its own. */
     void extendTimeouts(long nowNanos) {
-      if (hasAdvanced || (head != null && head.statement.running)) {
+      if (hasAdvanced
+          || (head != null && (head.statement.running || head.statement.awaitedPurpose != null))) {
         waiters.forEach(waiter -> waiter.statement.waitStartNanos = nowNanos);
       }
       hasAdvanced = false;

@@ -180,6 +180,11 @@ public final class BackendPool {
     return quotas[purpose.ordinal()].isExhausted();
   }
 
+  /** Whether a transaction has released its backend since {@code nanos}. */
+  public boolean hasEndedTransactionSince(long nanos) {
+    return lastTransactionEndNanos - nanos > 0;
+  }
+
   public int getOpenCount() {
     return openBackends.size();
   }

@@ -401,6 +401,14 @@ public final class ShardExecutor {
         && shard.pool().isExhausted(BackendPool.Purpose.REPORT);
   }
 
+  /** Like a wait for a row, a transaction's wait for a backend lasts while others get theirs. */
+  private boolean isInAdvancingQueue(PendingStatement statement, long deadlineNanos) {
+    return statement.awaitedPurpose != null
+        && statement.request.transaction() != null
+        && statement.mayWrite()
+        && shard.pool().hasEndedTransactionSince(deadlineNanos);
+  }
+
   private void removeExpired() {
     long nowNanos = System.nanoTime();
     long deadlineNanos = nowNanos - TimeUnit.MILLISECONDS.toNanos(QUEUE_TIMEOUT_MILLIS);
@@ -412,7 +420,8 @@ public final class ShardExecutor {
                     && !statement.running
                     && statement.waitStartNanos - deadlineNanos < 0
                     && !isCopyAwaitingNewBackend(statement, nowNanos)
-                    && !isQueuedReport(statement))
+                    && !isQueuedReport(statement)
+                    && !isInAdvancingQueue(statement, deadlineNanos))
         .forEach(
             request ->
                 request.abort(

@@ -91,7 +91,9 @@ final class PinnedBackend {
     }
     Participation participation = statement.request.transaction();
     purpose = selectPurpose(statement, participation);
-    if (shard.pool().isOverloaded(purpose, statement.receivedNanos)) {
+    // The transactions that fill the pool may all be waiting for one row on another shard.
+    boolean isWritingTransaction = participation != null && statement.mayWrite();
+    if (!isWritingTransaction && shard.pool().isOverloaded(purpose, statement.receivedNanos)) {
       return createFailure(
           shard.createOverloadError("has too many transactions waiting for a backend"));
     }

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *     any table
  * @param writtenTables the user tables whose rows it can change or lock, through foreign key
  *     actions too, or null for any table
- * @param rowTarget null unless the statement waits for one row that a unique key names
+ * @param rowTarget null unless the statement waits for the locks on known rows of one table
  */
 public record Effects(
     @Nullable List<TableName> readTables,

@@ -4,9 +4,10 @@ import io.kiloshard.core.catalog.TableName;
 import java.util.List;
 
 /**
- * The only row that a statement can lock exclusively, named by the values of a unique index.
+ * The only row that a statement can lock exclusively, named by the values of a unique index. With
+ * {@link #NO_INDEX}, it stands for the rows of a condition.
  *
- * @param keyValues one for each column of the index
+ * @param keyValues one for each column of the index, or the condition and its parameters
  * @param increments empty unless the statement does nothing but assign each of these terms to its
  *     escrow column, if all {@code guards} hold
  */
@@ -16,6 +17,8 @@ public record RowTarget(
     List<KeyOperand> keyValues,
     List<Term> increments,
     List<Guard> guards) {
+  public static final String NO_INDEX = "";
+
   /** The value of an escrow column, plus or minus {@code amount}. */
   public record Term(String column, boolean subtracts, Operand amount) {}
 

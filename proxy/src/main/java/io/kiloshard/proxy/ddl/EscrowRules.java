@@ -74,8 +74,10 @@ final class EscrowRules {
     if (table.kind() == Table.Kind.REFERENCE
         || table.hasTrait(Table.Trait.PARTITIONED)
         || table.hasTrait(Table.Trait.PARTITION)
-        || table.hasTrait(Table.Trait.TRIGGERS)) {
-      throw createError(name, "in a reference or partitioned table, or with a trigger");
+        || table.hasTrait(Table.Trait.TRIGGERS)
+        || !table.globalIndexes().isEmpty()) {
+      throw createError(
+          name, "in a reference or partitioned table, or with a trigger or a global index");
     }
     if (table.escrowColumns().stream().anyMatch(column -> column.name().equals(table.shardKey()))) {
       throw createError(String.valueOf(table.shardKey()), "as a shard key");
@@ -120,6 +122,12 @@ final class EscrowRules {
                                 .anyMatch(index -> names.contains(index.name())))
         ? effects.withFlags(Effects.Flag.LOCKS_ESCROW_TABLES)
         : effects;
+  }
+
+  static void checkGlobalIndex(Table table) {
+    if (!table.escrowColumns().isEmpty()) {
+      throw createError(table.escrowColumns().getFirst().name(), "with a global index");
+    }
   }
 
   private static boolean isExactKey(Column column) {

@@ -28,6 +28,7 @@ final class GlobalIndexRules {
    */
   static GlobalIndex defineIndex(
       Table table, Index index, List<String> includedColumns, long number) {
+    EscrowRules.checkGlobalIndex(table);
     List<String> primaryKey = table.findPrimaryKey().map(Index::getColumnNames).orElse(List.of());
     // An entry's key decides its row's bucket, so that one agent at a time writes it.
     boolean needsShardKey = table.routingId() == null || !primaryKey.contains(table.routingId());

@@ -27,7 +27,6 @@ public record Increments(Analysis analysis, Table table, int[] parameterTypes) {
   public RowTarget extendTarget(RowTarget target) {
     Index key = table.findPrimaryKey().orElse(null);
     if (key == null
-        || !table.globalIndexes().isEmpty()
         || !key.name().equals(target.indexName())
         || !(analysis.root().getStatement() instanceof Modification update)
         || update.where() == null

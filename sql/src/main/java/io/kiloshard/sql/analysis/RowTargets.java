@@ -1,22 +1,26 @@
 package io.kiloshard.sql.analysis;
 
+import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.catalog.Index;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.shard.RowTarget;
 import io.kiloshard.sql.syntax.Expression;
 import io.kiloshard.sql.syntax.FromItem;
+import io.kiloshard.sql.syntax.Insert;
 import io.kiloshard.sql.syntax.LockingClause;
 import io.kiloshard.sql.syntax.Modification;
 import io.kiloshard.sql.syntax.Query;
 import io.kiloshard.sql.syntax.QueryBody;
+import io.kiloshard.sql.syntax.Statement;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Recognizes the statements that wait for an exclusive lock on one row, named by a unique key. */
+/** Recognizes the statements that wait for an exclusive lock on rows of one table. */
 public final class RowTargets {
   private RowTargets() {}
 
@@ -24,11 +28,34 @@ public final class RowTargets {
   public static @Nullable RowTarget findTarget(Analysis analysis, int[] parameterTypes) {
     List<Source> sources = analysis.root().getSubtreeSources();
     Table table = sources.size() == 1 ? sources.getFirst().getTable() : null;
-    Expression condition = table == null ? null : findLockingCondition(analysis);
-    if (table == null || condition == null || !analysis.features().isEmpty()) {
+    if (table == null || !analysis.features().isEmpty()) {
       return null;
     }
-    Map<String, RowTarget.KeyOperand> valuesByColumn = findEqualities(table, condition);
+    Statement statement = analysis.root().getStatement();
+    Expression condition;
+    if (statement instanceof Modification modification) {
+      condition = modification.where();
+    } else if (statement instanceof Query query
+        && query.body() instanceof QueryBody.Select select
+        && waitsForExclusiveLock(analysis, query, select)) {
+      condition = select.where();
+    } else {
+      return statement instanceof Insert insert ? findUpsertTarget(table, insert) : null;
+    }
+    RowTarget keyed =
+        condition == null ? null : findKeyTarget(table, findEqualities(table, condition));
+    if (keyed != null) {
+      return new Increments(analysis, table, parameterTypes).extendTarget(keyed);
+    }
+    return analysis.root().hasTrait(Block.Trait.NONDETERMINISTIC)
+            || !analysis.root().getNestedBlocks().isEmpty()
+            || (statement instanceof Query query && query.hasRowLimit())
+        ? null
+        : createConditionTarget(analysis.sql(), table, condition);
+  }
+
+  private static @Nullable RowTarget findKeyTarget(
+      Table table, Map<String, RowTarget.KeyOperand> valuesByColumn) {
     return table.indexes().stream()
         .filter(
             index -> index.unique() && valuesByColumn.keySet().containsAll(index.getColumnNames()))
@@ -41,8 +68,49 @@ public final class RowTargets {
                     index.getColumnNames().stream().map(valuesByColumn::get).toList(),
                     List.of(),
                     List.of()))
-        .map(new Increments(analysis, table, parameterTypes)::extendTarget)
         .orElse(null);
+  }
+
+  /** Statements with the same condition and parameters wait for the same rows. */
+  private static RowTarget createConditionTarget(
+      String sql, Table table, @Nullable Expression condition) {
+    String text = condition == null ? "" : condition.span().getText(sql);
+    var values = new ArrayList<RowTarget.KeyOperand>();
+    values.add(new RowTarget.KeyOperand(TypeOids.TEXT, new RowTarget.Constant(text)));
+    if (condition != null) {
+      addParameters(condition, values);
+    }
+    return new RowTarget(table.name(), RowTarget.NO_INDEX, values, List.of(), List.of());
+  }
+
+  private static void addParameters(Expression expression, List<RowTarget.KeyOperand> values) {
+    if (expression instanceof Expression.Parameter parameter) {
+      values.add(
+          new RowTarget.KeyOperand(
+              TypeOids.UNSPECIFIED, new RowTarget.Parameter(parameter.number() - 1)));
+    }
+    expression.getChildren().forEach(child -> addParameters(child, values));
+  }
+
+  private static @Nullable RowTarget findUpsertTarget(Table table, Insert insert) {
+    if (insert.getAssignments().isEmpty()
+        || insert.source() == null
+        || !(insert.source().body() instanceof QueryBody.Values values)
+        || values.rows().size() != 1
+        // With two unique keys, the row that conflicts need not be the one that the first names.
+        || table.indexes().stream().filter(Index::unique).count() != 1) {
+      return null;
+    }
+    List<String> names =
+        insert.columns().isEmpty()
+            ? table.columns().stream().map(Column::name).toList()
+            : insert.columns();
+    List<Expression> cells = values.rows().getFirst().cells();
+    var valuesByColumn = new HashMap<String, RowTarget.KeyOperand>();
+    for (int index = 0; index < Math.min(names.size(), cells.size()); index++) {
+      addKeyValue(table, names.get(index), cells.get(index), valuesByColumn);
+    }
+    return findKeyTarget(table, valuesByColumn);
   }
 
   /** Returns the literal or parameter under casts that preserve a value of the column's type. */
@@ -60,24 +128,18 @@ public final class RowTargets {
     };
   }
 
-  private static @Nullable Expression findLockingCondition(Analysis analysis) {
-    if (analysis.root().getStatement() instanceof Modification modification) {
-      return modification.where();
-    }
-    if (analysis.root().getStatement() instanceof Query query
-        && query.locking() != null
-        && query.body() instanceof QueryBody.Select select
-        && analysis.root().getSources().equals(analysis.root().getSubtreeSources())
-        && select.from().getFirst() instanceof FromItem.TableReference from) {
-      LockingClause clause =
-          LockingClause.findClause(query.locking().getText(analysis.sql()), from.getVisibleName());
-      return clause != null
-              && clause.strength().isExclusive()
-              && clause.waitPolicy() == LockingClause.WaitPolicy.WAIT
-          ? select.where()
-          : null;
-    }
-    return null;
+  private static boolean waitsForExclusiveLock(
+      Analysis analysis, Query query, QueryBody.Select select) {
+    LockingClause clause =
+        query.locking() != null
+                && !select.from().isEmpty()
+                && select.from().getFirst() instanceof FromItem.TableReference from
+            ? LockingClause.findClause(
+                query.locking().getText(analysis.sql()), from.getVisibleName())
+            : null;
+    return clause != null
+        && clause.strength().isExclusive()
+        && clause.waitPolicy() == LockingClause.WaitPolicy.WAIT;
   }
 
   private static Map<String, RowTarget.KeyOperand> findEqualities(
@@ -85,23 +147,25 @@ public final class RowTargets {
     var valuesByColumn = new HashMap<String, RowTarget.KeyOperand>();
     for (Expression conjunct : Comparison.flattenOperands(condition, Expression.Operator.AND)) {
       Comparison comparison = Comparison.matchExpression(conjunct);
-      if (comparison == null || comparison.direction() != 0) {
-        continue;
-      }
-      for (int index = 0; index < comparison.columns().size(); index++) {
-        Expression value = comparison.values().get(index);
-        table
-            .findColumn(comparison.columns().get(index).names().getLast())
-            .ifPresent(
-                column -> {
-                  RowTarget.Operand operand = extractOperand(value, column.typeOid());
-                  if (operand != null) {
-                    valuesByColumn.put(
-                        column.name(), new RowTarget.KeyOperand(column.typeOid(), operand));
-                  }
-                });
+      if (comparison != null && comparison.direction() == 0) {
+        for (int index = 0; index < comparison.columns().size(); index++) {
+          String name = comparison.columns().get(index).names().getLast();
+          addKeyValue(table, name, comparison.values().get(index), valuesByColumn);
+        }
       }
     }
     return valuesByColumn;
+  }
+
+  private static void addKeyValue(
+      Table table,
+      String name,
+      Expression value,
+      Map<String, RowTarget.KeyOperand> valuesByColumn) {
+    Column column = table.findColumn(name).orElse(null);
+    RowTarget.Operand operand = column == null ? null : extractOperand(value, column.typeOid());
+    if (column != null && operand != null) {
+      valuesByColumn.put(name, new RowTarget.KeyOperand(column.typeOid(), operand));
+    }
   }
 }

@@ -304,6 +304,12 @@ class EscrowTest {
     assertSqlState("0A000", autocommit, "ALTER TABLE escrow_stock " + action);
   }
 
+  @Test
+  void globalIndexIsRefused() {
+    assertSqlState(
+        "0A000", autocommit, "CREATE INDEX ON escrow_stock (note, n) WITH (global = true)");
+  }
+
   private static Void buyCarts(Connection connection, Random random) throws SQLException {
     for (int cart = 0; cart < 20; cart++) {
       for (int id : List.of(2 + random.nextInt(7), 1, 2 + random.nextInt(7))) {

@@ -18,6 +18,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 
 class HotRowTest {
@@ -73,6 +75,24 @@ class HotRowTest {
     }
     assertThat(Sql.queryLong(holder, "SELECT sum(value) FROM hot_rows"))
         .isEqualTo(WAITER_COUNT + 3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE hot_rows SET value = value + 1 WHERE id = 1 AND line < 2",
+        "SELECT FROM hot_rows WHERE (id, line) = (1, 1) FOR NO KEY UPDATE"
+      })
+  void otherFormsOfWaitersQueueToo(String sql) throws Exception {
+    List<Future<?>> waiters = List.of(submitSql(sql), submitSql("BEGIN", sql, "COMMIT"));
+
+    waitUntil("a statement is queued", () -> hasWaiterOlderThan(0));
+
+    assertThat(countLockWaits()).isOne();
+    Sql.executeSql(holder, "COMMIT");
+    for (Future<?> waiter : waiters) {
+      waiter.get();
+    }
   }
 
   @Test
