@@ -8,17 +8,32 @@ import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.WriteScope;
 import io.kiloshard.protocol.wire.Values;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Set;
 
 /** Converts a {@link ShardStatement} with its declared effects. */
-final class StatementCodec {
+public final class StatementCodec {
   private static final EnumMapping<ShardStatement.Access, Values.ShardStatement.Access> ACCESSES =
       new EnumMapping<>(ShardStatement.Access.class, Values.ShardStatement.Access.class);
   private static final EnumMapping<Effects.Flag, Values.Effects.Flag> FLAGS =
       new EnumMapping<>(Effects.Flag.class, Values.Effects.Flag.class);
 
   private StatementCodec() {}
+
+  /** For control messages, whose JSON cannot represent a statement's effects. */
+  public static byte[] serializeStatement(ShardStatement statement) {
+    return encodeStatement(statement).toByteArray();
+  }
+
+  public static ShardStatement parseStatement(byte[] serialized) {
+    try {
+      return decodeStatement(Values.ShardStatement.parseFrom(serialized));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
 
   static Values.ShardStatement encodeStatement(ShardStatement statement) {
     var builder =

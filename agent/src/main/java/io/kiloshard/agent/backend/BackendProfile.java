@@ -1,9 +1,13 @@
 package io.kiloshard.agent.backend;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonValue;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.protocol.StatementCodec;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -11,6 +15,26 @@ import java.util.concurrent.CompletableFuture;
 /** The role, settings and recent statements of a backend, which another shard can prepare for. */
 public record BackendProfile(
     String user, Map<String, String> settings, List<ShardStatement> statements) {
+  @JsonCreator
+  static BackendProfile parseProfile(
+      @JsonProperty("user") String user,
+      @JsonProperty("settings") Map<String, String> settings,
+      @JsonProperty("statements") List<byte[]> statements) {
+    return new BackendProfile(
+        user, settings, statements.stream().map(StatementCodec::parseStatement).toList());
+  }
+
+  @JsonValue
+  Map<String, Object> serializeProfile() {
+    return Map.of(
+        "user",
+        user,
+        "settings",
+        settings,
+        "statements",
+        statements.stream().map(StatementCodec::serializeStatement).toList());
+  }
+
   /**
    * Prepares and plans each statement without running it, which loads the backend's catalog caches.
    * Errors are ignored, because a client's statement will report them.

@@ -124,6 +124,11 @@ public final class ChangePublisher {
     return !localCache.isEmpty() || !subscriptions.isEmpty();
   }
 
+  /** The event loop of a standby has none, and need not renew its empty list of leases. */
+  boolean hasShards() {
+    return !shards.isEmpty();
+  }
+
   boolean hasExport(MoveAttempt move) {
     return shards.stream().anyMatch(shard -> shard.hasExport(move));
   }

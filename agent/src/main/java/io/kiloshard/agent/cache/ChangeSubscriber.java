@@ -43,6 +43,9 @@ final class ChangeSubscriber {
 
     Set<LoopAddress> listAllAgents();
 
+    /** Attributes one page or change of a listing to the bucket that places the listing here. */
+    default void recordLoad(long partitionHash) {}
+
     CompletableFuture<PublisherConnection> connect(LoopAddress agent);
   }
 
@@ -304,6 +307,7 @@ final class ChangeSubscriber {
                   var buckets,
                   long partitionHash,
                   var row) -> {
+            network.recordLoad(partitionHash);
             cache.recordWrite(buckets, partitionHash, isOrdered(shardId, buckets) ? row : null);
             if (cache.evictUnreadListings(partitionHash)) {
               uncachedHashes.add(partitionHash);

@@ -2,10 +2,12 @@ package io.kiloshard.agent.cache;
 
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.routing.LoopAddress;
 import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.core.rpc.RpcConnection;
 import io.kiloshard.core.rpc.RpcSecurity;
+import io.kiloshard.core.shard.PageCall;
 import io.kiloshard.core.shard.RowFormat;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardRequest;
@@ -48,6 +50,7 @@ public final class SharedPageService {
   private final EventLoop loop;
   private final PageService pages;
   private final ChangeSubscriber subscriber;
+  private final ChangeSubscriber.Network network;
   private final Map<Long, SharedPageRead> readsByQueryId = new HashMap<>();
   private final Map<Integer, Lapse> lapsesByShard = new HashMap<>();
   private List<SharedPageRead> waitingReads = new ArrayList<>();
@@ -63,6 +66,7 @@ public final class SharedPageService {
       MeterRegistry registry,
       ChangeSubscriber.Network network) {
     this.loop = loop;
+    this.network = network;
     pages = new PageService(loop, maxCacheBytes, registry, "kiloshard.shared.page");
     subscriber = new ChangeSubscriber(loop, pages.getCache(), network, this::retryWaitingReads);
     FunctionCounter.builder(
@@ -91,6 +95,11 @@ public final class SharedPageService {
                 .collect(Collectors.toSet());
           }
 
+          @Override
+          public void recordLoad(long partitionHash) {
+            agent.getCacheRequestCounts().incrementAndGet(Buckets.hashInteger(partitionHash));
+          }
+
           private List<LoopAddress> listOwners(ShardInfo shard) {
             return LoopAddress.listOwners(shard, agent.getEventLoops().size());
           }
@@ -111,6 +120,10 @@ public final class SharedPageService {
         new SharedPageRead(
             subscriber, origin, request, ++lastQueryId, loop.ticker().nanoTime(), replySink);
     readsByQueryId.put(lastQueryId, read);
+    PageCall.Lookup lookup = request.call().lookup();
+    if (lookup != null && request.call().indexLookup() == null) {
+      network.recordLoad(lookup.partitionHash());
+    }
     startOrEnqueueRead(read);
   }
 

@@ -136,7 +136,8 @@ final class Subscription {
   private void sendBatchIfDue() {
     if (pendingPoll != null
         && (unsentDelivery != null
-            || leaseExpiryNanos - loop.ticker().nanoTime() < RENEWAL_MARGIN_NANOS)) {
+            || publisher.hasShards()
+                && leaseExpiryNanos - loop.ticker().nanoTime() < RENEWAL_MARGIN_NANOS)) {
       sendBatch(pendingPoll);
     }
   }

@@ -50,7 +50,7 @@ final class Export {
   private final MovePeers peers;
   private final CopyScheduler scheduler;
   private final MoveAttempt attempt;
-  private final Catalog catalog;
+  private Catalog catalog;
   private final SnapshotCopier copier;
   private volatile Phase phase = Phase.STARTING;
   private volatile @Nullable Wait currentWait;
@@ -118,6 +118,8 @@ final class Export {
     setInterruptible(true);
     beginWait("other moves or client statements use the source's capacity");
     scheduler.waitForAdmission(runtime);
+    // The schema may have changed during that wait.
+    catalog = runtime.getCatalog();
     beginWait("the target first deletes its old rows of these buckets");
     while (!peers.beginImport(attempt, catalog.version())) {
       Thread.sleep(50);

@@ -68,8 +68,9 @@ public final class ShardMetrics {
   public LoadReport.ShardLoad getLoad() {
     Map<Integer, Long> counts = new HashMap<>();
     for (int bucket = 0; bucket < Buckets.COUNT; bucket++) {
-      if (countsByBucket[bucket] > 0) {
-        counts.put(bucket, countsByBucket[bucket]);
+      long count = countsByBucket[bucket] + runtime.getAgent().getCacheRequestCounts().get(bucket);
+      if (count > 0) {
+        counts.put(bucket, count);
       }
     }
     return new LoadReport.ShardLoad(

@@ -3,6 +3,7 @@ package io.kiloshard.agent.runtime;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.routing.LoopAddress;
 import io.kiloshard.core.routing.RoutingTable;
 import io.kiloshard.core.rpc.ControlClient;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
 
 /** What the shards of one agent process share. Thread-safe. */
@@ -33,6 +35,7 @@ public final class AgentContext {
   private final ControlClient controlClient;
   private final MetadataStore metadataStore;
   private final MeterRegistry meterRegistry;
+  private final AtomicLongArray cacheRequestCounts = new AtomicLongArray(Buckets.COUNT);
   private final ControlMethods controlMethods = new ControlMethods();
   private final PartnerCounters partnerCounters = new PartnerCounters();
   private final List<ActivationHook> activationHooks = new CopyOnWriteArrayList<>();
@@ -75,6 +78,13 @@ public final class AgentContext {
 
   public ControlMethods getControlMethods() {
     return controlMethods;
+  }
+
+  /**
+   * Counts the shared cache's pages and changes, by the bucket whose owner caches their listing.
+   */
+  public AtomicLongArray getCacheRequestCounts() {
+    return cacheRequestCounts;
   }
 
   public PartnerCounters getPartnerCounters() {

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** Runs one {@link ShardReplicator} for each replicated shard while this controller leads. */
 public final class ReplicationManager {
   private static final Duration ROUND_INTERVAL = Duration.ofMillis(100);
+  private static final Duration PROMOTION_ROUND_INTERVAL = Duration.ofMillis(10);
 
   private final ClusterConfig config;
   private final MetadataStore store;
@@ -130,9 +131,13 @@ public final class ReplicationManager {
       }
     }
 
-    private synchronized void runRound() {
+    private synchronized void runRound() throws InterruptedException {
       replicas.updateRoutingTable(Objects.requireNonNull(routingTable));
       replicator.runRound();
+      while (replicator.isPromoting()) {
+        Thread.sleep(PROMOTION_ROUND_INTERVAL);
+        replicator.runRound();
+      }
     }
   }
 }

@@ -23,6 +23,8 @@ final class ShardReplicator {
   /** A primary whose WAL still reaches a standby may only have a bad link to this controller. */
   private static final int STREAMING_TIMEOUT_FACTOR = 3;
 
+  private static final long PROMOTION_MILLIS = 2000;
+
   /** A promotable standby as it was when this controller elected it. */
   private record Election(long term, NodeStatus standby) {}
 
@@ -69,6 +71,13 @@ final class ShardReplicator {
               replicas, current, timeoutMillis, findFenceStartMillis(state, primary));
     }
     standbys.runRound(primary, statuses);
+  }
+
+  /** Whether this controller has elected a primary whose fence it has yet to lift. */
+  boolean isPromoting() {
+    return election != null
+        && replicas.getMonotonicMillis() - election.standby().probeMillis() < PROMOTION_MILLIS
+        && (standbys == null || standbys.isFenced());
   }
 
   /**

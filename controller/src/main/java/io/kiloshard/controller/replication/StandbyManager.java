@@ -47,6 +47,7 @@ final class StandbyManager {
   private final Set<String> rewoundNames = new HashSet<>();
   private long replayedLsn;
   private boolean hasReleasedWal;
+  private boolean isFenced;
 
   /** When a standby first reported {@code lsn}, and the primary's position at that time. */
   private record Progress(long lsn, long primaryLsn, long sinceMillis) {}
@@ -74,9 +75,15 @@ final class StandbyManager {
     this.fenceStartMillis = fenceStartMillis;
   }
 
+  boolean isFenced() {
+    return isFenced;
+  }
+
   void runRound(NodeStatus primary, Map<String, NodeStatus> statuses) {
-    if (primary.requiredStandbys().contains(Replication.FENCE_STANDBY)
-        && replicas.getMonotonicMillis() - fenceStartMillis < FENCE_MILLIS) {
+    isFenced =
+        primary.requiredStandbys().contains(Replication.FENCE_STANDBY)
+            && replicas.getMonotonicMillis() - fenceStartMillis < FENCE_MILLIS;
+    if (isFenced) {
       return;
     }
     updatePromotable(primary, statuses);

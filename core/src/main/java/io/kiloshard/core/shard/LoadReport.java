@@ -9,7 +9,8 @@ public record LoadReport(Map<Integer, ShardLoad> loadByShard) {
   /**
    * Counters of received statements. A restart may reset them.
    *
-   * @param countsByBucket counts only the statements confined to one bucket
+   * @param countsByBucket the statements confined to one bucket, and the pages and changes of the
+   *     listings that its owner caches
    */
   public record ShardLoad(
       long statementCount, Map<Integer, Long> countsByBucket, ShardCapacity capacity) {

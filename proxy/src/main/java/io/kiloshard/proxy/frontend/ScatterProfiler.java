@@ -37,7 +37,9 @@ final class ScatterProfiler {
     if (!isScattered(statistics)) {
       return;
     }
-    double shardSeconds = durationNanos / 1e9 * statistics.getShardCount();
+    // A cached page covers every shard with one request.
+    double shardSeconds =
+        durationNanos / 1e9 * Math.min(statistics.getShardCount(), statistics.getRequestCount());
     if (ThreadLocalRandom.current().nextDouble(SAMPLE_SHARD_SECONDS) < shardSeconds) {
       var sample =
           new ScatteredStatement(

@@ -10,7 +10,7 @@ public final class RetryState {
   /** Leaves time within the promised 2 s for a cutover that is past its commit point. */
   private static final long HOLD_BUDGET_MILLIS = 1200;
 
-  private static final long MAX_BACKOFF_MILLIS = 100;
+  private static final long MAX_BACKOFF_MILLIS = 60;
 
   private final long startNanos = System.nanoTime();
   private long backoffMillis;
