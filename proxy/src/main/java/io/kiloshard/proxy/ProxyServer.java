@@ -17,6 +17,7 @@ import io.kiloshard.proxy.ddl.DdlEngine;
 import io.kiloshard.proxy.ddl.IndexService;
 import io.kiloshard.proxy.ddl.MembershipService;
 import io.kiloshard.proxy.engine.QueryEngine;
+import io.kiloshard.proxy.engine.unique.UniqueKeyOperators;
 import io.kiloshard.proxy.frontend.SqlListener;
 import io.kiloshard.proxy.routing.OwnerSession;
 import io.kiloshard.proxy.session.SessionServices;
@@ -89,7 +90,7 @@ public final class ProxyServer implements AutoCloseable {
 
   private static Map<EventLoop, SessionServices> createServices(
       ClusterConfig config, EventLoopGroup group, ClusterView view, RpcSecurity security) {
-    var queryEngine = new QueryEngine(config);
+    var queryEngine = new QueryEngine(config, new UniqueKeyOperators());
     var ddlEngine = new DdlEngine();
     var settingResolver = new SettingResolver(config);
     var services = new HashMap<EventLoop, SessionServices>();

@@ -1,8 +1,10 @@
 package io.kiloshard.core.shard;
 
 import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,15 +47,33 @@ public record Parameters(short[] formats, byte[] @Nullable [] values, short[] re
 
   /** Returns a copy with one more parameter at the end. */
   public Parameters appendValue(short format, byte @Nullable [] value) {
+    return appendValues(new short[] {format}, new byte[][] {value});
+  }
+
+  /**
+   * As {@link #appendValue}, for one value for each of {@code addedFormats}. Further values are
+   * ignored.
+   */
+  public Parameters appendValues(short[] addedFormats, byte[][] addedValues) {
     int count = values.length;
-    short[] newFormats = new short[count + 1];
+    short[] newFormats = new short[count + addedFormats.length];
     for (int index = 0; index < count; index++) {
       newFormats[index] = getFormat(index);
     }
-    newFormats[count] = format;
-    byte[][] newValues = Arrays.copyOf(values, count + 1);
-    newValues[count] = value;
+    System.arraycopy(addedFormats, 0, newFormats, count, addedFormats.length);
+    byte[][] newValues = Arrays.copyOf(values, newFormats.length);
+    System.arraycopy(addedValues, 0, newValues, count, addedFormats.length);
     return new Parameters(newFormats, newValues, resultFormats);
+  }
+
+  /** Returns a copy with {@code texts} as further parameters. */
+  public Parameters appendTexts(List<String> texts) {
+    return appendValues(new short[texts.size()], ofText(texts.toArray(String[]::new)).values);
+  }
+
+  /** Returns a copy with one more last parameter, a binary 64-bit integer. */
+  public Parameters appendBigint(long value) {
+    return appendValue(BINARY_FORMAT, ByteBuffer.allocate(Long.BYTES).putLong(value).array());
   }
 
   /** Keeps the formats of the first {@code visibleCount} columns, and makes the others binary. */

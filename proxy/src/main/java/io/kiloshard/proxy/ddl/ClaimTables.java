@@ -6,11 +6,12 @@ import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.proxy.engine.unique.ClaimStore;
+import io.kiloshard.proxy.engine.unique.Revocations;
 import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.sql.ddl.DdlStatement;
 import io.kiloshard.sql.ddl.ObjectKind;
 import io.kiloshard.sql.ddl.Placement;
-import java.util.List;
+import java.util.ArrayList;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -27,18 +28,18 @@ record ClaimTables(CatalogAccess access) {
   CompletableFuture<Void> rebuildTables(
       Set<TableName> names,
       Function<DdlStatement.SchemaChange, CompletableFuture<Result>> applyChange) {
-    List<TableName> missingNames =
-        names.stream().filter(name -> getCatalog().findTable(name).isEmpty()).toList();
-    return Futures.runSequentially(
-            missingNames,
+    var changes = new ArrayList<DdlStatement.SchemaChange>();
+    if (!names.isEmpty() && getCatalog().findTable(Revocations.TABLE_NAME).isEmpty()) {
+      changes.add(
+          createChange(Revocations.CREATE_TABLE, Revocations.TABLE_NAME, Revocations.SHARD_KEY));
+    }
+    names.stream()
+        .filter(name -> getCatalog().findTable(name).isEmpty())
+        .forEach(
             name ->
-                applyChange.apply(
-                    new DdlStatement.SchemaChange(
-                        ClaimStore.formatCreateTable(name),
-                        ObjectKind.TABLE,
-                        name.toSql(),
-                        Placement.ofShardKey(ClaimStore.SHARD_KEY),
-                        Set.of())))
+                changes.add(
+                    createChange(ClaimStore.formatCreateTable(name), name, ClaimStore.SHARD_KEY)));
+    return Futures.runSequentially(changes, applyChange::apply)
         .thenCompose(_ -> refillTables(key -> names.contains(key.claims())));
   }
 
@@ -50,6 +51,12 @@ record ClaimTables(CatalogAccess access) {
             Futures.runSequentially(
                 table.globalUniqueKeys().stream().filter(filter).toList(),
                 key -> refillTable(table, key)));
+  }
+
+  private static DdlStatement.SchemaChange createChange(
+      String sql, TableName name, String shardKey) {
+    return new DdlStatement.SchemaChange(
+        sql, ObjectKind.TABLE, name.toSql(), Placement.ofShardKey(shardKey), Set.of());
   }
 
   private CompletableFuture<?> refillTable(Table table, GlobalUniqueKey key) {

@@ -44,8 +44,6 @@ record BindValueOperator(BindValueNode.Value value, Operator input) implements O
   }
 
   private static Parameters appendTime(Parameters parameters, long unixMicros) {
-    return parameters.appendValue(
-        Parameters.BINARY_FORMAT,
-        ByteBuffer.allocate(Long.BYTES).putLong(unixMicros - POSTGRES_EPOCH_MICROS).array());
+    return parameters.appendBigint(unixMicros - POSTGRES_EPOCH_MICROS);
   }
 }

@@ -4,35 +4,39 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
+import io.kiloshard.proxy.engine.bucket.BucketResolver;
 import io.kiloshard.proxy.engine.merge.Results;
 import io.kiloshard.proxy.engine.merge.RowRange;
-import io.kiloshard.sql.plan.LimitClause;
+import io.kiloshard.sql.plan.LookupJoinNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Runs a {@link LookupJoinNode}. */
-record LookupJoinOperator(
-    CompiledBinding driver, ScatterOperator driverRows, WithOperator join, LimitClause range)
+record LookupJoinOperator(CompiledBinding driver, WithOperator join, LookupJoinNode node)
     implements Operator {
   private static final int PREFIX_GROWTH_FACTOR = 8;
 
   @Override
   public CompletableFuture<Result> execute(QueryContext context, Parameters parameters) {
     TextFormatCheck.checkColumns(driver.node().columns(), context.getSettings());
-    RowRange page = driverRows.resolveRange(range, parameters);
+    RowRange page =
+        new BucketResolver(node.parameterTypes(), parameters).resolveRange(node.range());
     return fillPage(context, parameters, page.limit(), getFirstPrefixLength(page));
   }
 
   @Override
   public Explanation explain(ExplainContext context, Parameters parameters) {
-    RowRange page = driverRows.resolveRange(range, parameters);
+    RowRange page =
+        new BucketResolver(node.parameterTypes(), parameters).resolveRange(node.range());
     var inputs =
         new ArrayList<>(
             List.of(
                 driver.explainWithInput(
-                    driverRows.explainRange(context, parameters, 0, getFirstPrefixLength(page)))));
+                    driver
+                        .input()
+                        .explain(context, parameters.appendBigint(getFirstPrefixLength(page))))));
     inputs.addAll(join.explainInputs(context, driver.bindUnknownRows(parameters)));
     return new Explanation(
         "Lookup Join (" + ScatterOperator.formatRange(page) + ")", List.of(), inputs);
@@ -54,7 +58,8 @@ record LookupJoinOperator(
                 results
                     .materializeRows(
                         driver,
-                        (step, arguments) -> driverRows.readRange(step, arguments, 0, prefixLength))
+                        (step, arguments) ->
+                            driver.input().execute(step, arguments.appendBigint(prefixLength)))
                     .thenCompose(
                         rowCount -> {
                           hasMoreRows.set(rowCount == prefixLength);

@@ -1,9 +1,6 @@
 package io.kiloshard.proxy.engine;
 
 import io.kiloshard.core.catalog.Catalog;
-import io.kiloshard.proxy.engine.unique.ClaimKeysOperator;
-import io.kiloshard.proxy.engine.unique.ClaimStore;
-import io.kiloshard.proxy.engine.unique.IndexLookupOperator;
 import io.kiloshard.sql.plan.AlternativesNode;
 import io.kiloshard.sql.plan.AtomicNode;
 import io.kiloshard.sql.plan.BindLiteralsNode;
@@ -13,10 +10,8 @@ import io.kiloshard.sql.plan.CheckTimeTextNode;
 import io.kiloshard.sql.plan.CheckViewsNode;
 import io.kiloshard.sql.plan.ChooseKeysetNode;
 import io.kiloshard.sql.plan.ChooseRouteNode;
-import io.kiloshard.sql.plan.ClaimKeysNode;
 import io.kiloshard.sql.plan.DeferWritesNode;
 import io.kiloshard.sql.plan.ExplainNode;
-import io.kiloshard.sql.plan.IndexLookupNode;
 import io.kiloshard.sql.plan.InsertSelectNode;
 import io.kiloshard.sql.plan.InsertValuesNode;
 import io.kiloshard.sql.plan.LimitClause;
@@ -36,6 +31,7 @@ import io.kiloshard.sql.plan.RowSourceNode;
 import io.kiloshard.sql.plan.SelectParametersNode;
 import io.kiloshard.sql.plan.SumShardsNode;
 import io.kiloshard.sql.plan.TranslateErrorNode;
+import io.kiloshard.sql.plan.UniqueKeyNode;
 import io.kiloshard.sql.plan.WithNode;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -107,10 +103,7 @@ final class PlanCompiler {
               memory);
       case LookupJoinNode node ->
           new LookupJoinOperator(
-              compileBinding(node.driver()),
-              compileRowSource(node.driver().input()),
-              (WithOperator) compileNode(node.join()),
-              node.range());
+              compileBinding(node.driver()), (WithOperator) compileNode(node.join()), node);
       case AlternativesNode node -> new AlternativesOperator(compileNodes(node.plans()));
       case MergeNode node -> new MergeOperator(compileNodes(node.actions()));
       case DeferWritesNode node ->
@@ -140,15 +133,8 @@ final class PlanCompiler {
       case InsertSelectNode node ->
           new InsertSelectOperator(engine, node.chunks(), compileNode(node.input()));
       case ModifyReferenceNode node -> new ModifyReferenceOperator(node, maxBytes);
-
-      case IndexLookupNode node ->
-          new IndexLookupOperator(
-              node,
-              new ClaimStore(catalog, node.table(), node.key()),
-              compileNode(node.routed()),
-              compileNode(node.plain()));
-      case ClaimKeysNode node ->
-          new ClaimKeysOperator(engine, node, catalog, compileNode(node.input()));
+      case UniqueKeyNode node ->
+          engine.getUniqueKeyCompiler().compileNode(node, engine, catalog, this::compileNode);
       case ExplainNode node ->
           new ExplainOperator(engine, compileNode(node.input()), node.analyzes());
     };

@@ -20,15 +20,20 @@ import org.jspecify.annotations.Nullable;
 public final class QueryEngine {
 
   private final PlanCache cache;
+  private final UniqueKeyCompiler uniqueKeyCompiler;
   private final int maxIntermediateBytes;
   private final IntermediateMemory memory;
   private final ViewPrivileges viewPrivileges = new ViewPrivileges();
 
-  public QueryEngine(ClusterConfig config) {
-    this(config.getInt(Setting.PLAN_CACHE_SIZE), config.getInt(Setting.INTERMEDIATE_RESULT_BYTES));
+  public QueryEngine(ClusterConfig config, UniqueKeyCompiler uniqueKeyCompiler) {
+    this(
+        config.getInt(Setting.PLAN_CACHE_SIZE),
+        config.getInt(Setting.INTERMEDIATE_RESULT_BYTES),
+        uniqueKeyCompiler);
   }
 
-  QueryEngine(int cacheSize, int maxIntermediateBytes) {
+  QueryEngine(int cacheSize, int maxIntermediateBytes, UniqueKeyCompiler uniqueKeyCompiler) {
+    this.uniqueKeyCompiler = uniqueKeyCompiler;
     cache = new PlanCache(cacheSize);
     this.maxIntermediateBytes = maxIntermediateBytes;
     memory = new IntermediateMemory(maxIntermediateBytes, Runtime.getRuntime().maxMemory());
@@ -111,6 +116,10 @@ public final class QueryEngine {
   <T> CompletableFuture<T> runPlanner(QueryContext context, Function<PlanningSession, T> task) {
     var session = new PlanningSession(this, cache, context);
     return PlanningTasks.runOffLoop(context, () -> task.apply(session));
+  }
+
+  UniqueKeyCompiler getUniqueKeyCompiler() {
+    return uniqueKeyCompiler;
   }
 
   IntermediateMemory getMemory() {

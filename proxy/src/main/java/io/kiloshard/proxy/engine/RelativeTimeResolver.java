@@ -15,7 +15,6 @@ import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.StartTimes;
 import io.kiloshard.proxy.routing.ShardGateway;
 import io.kiloshard.sql.rewrite.RelativeWords;
-import io.kiloshard.sql.syntax.Lexer;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -69,8 +68,8 @@ SELECT (SELECT string_agg(coalesce(kiloshard.has_invalid_time(probe, $2)::int::t
               return resolvedValues.computeIfAbsent(
                   sql,
                   _ ->
-                      resolveLiterals(new RelativeWords(sql, Lexer.tokenize(sql)), new int[0])
-                          .thenApply(resolved -> Lexer.tokenize(resolved).get(1).value()));
+                      resolveLiterals(RelativeWords.findWords(sql), new int[0])
+                          .thenApply(RelativeWords::readFirstLiteral));
             });
   }
 

@@ -61,9 +61,7 @@ final class ScatterOperator implements Operator {
   }
 
   RowRange resolveRange(LimitClause clause, Parameters parameters) {
-    BucketResolver resolver = createResolver(parameters);
-    return new RowRange(
-        resolver.resolveOffset(clause), resolver.resolveLimit(clause), clause.withTies());
+    return createResolver(parameters).resolveRange(clause);
   }
 
   static String formatRange(RowRange rows) {
@@ -81,6 +79,18 @@ final class ScatterOperator implements Operator {
         query.selectArguments(parameters),
         offset,
         limit);
+  }
+
+  /** As {@link #execute}, over only the rows of {@code buckets}. */
+  CompletableFuture<Result> readBuckets(
+      QueryContext context, Parameters parameters, BucketSet buckets) {
+    RowRange rows = resolveRange(range, parameters);
+    return merger.execute(
+        context.getGateway(),
+        buckets,
+        query.selectArguments(parameters),
+        rows.offset(),
+        rows.limit());
   }
 
   /** Returns all rows of each owner of {@code buckets}, for {@link #mergeResults}. */

@@ -8,6 +8,7 @@ import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.testing.TestCatalog;
+import io.kiloshard.proxy.engine.unique.UniqueKeyOperators;
 import io.kiloshard.sql.analysis.Analysis;
 import io.kiloshard.sql.analysis.Block;
 import io.kiloshard.sql.plan.DeferredPlan;
@@ -31,7 +32,8 @@ import org.jspecify.annotations.Nullable;
  * Plans and explains statements over {@link TestCatalog} without a shard. Every value is a bigint.
  */
 final class OfflinePlanner implements PlanningContext, ExplainContext {
-  private final PlanCompiler compiler = new PlanCompiler(new QueryEngine(1, 1 << 20), getCatalog());
+  private final PlanCompiler compiler =
+      new PlanCompiler(new QueryEngine(1, 1 << 20, new UniqueKeyOperators()), getCatalog());
 
   List<String> explainStatement(String sql) {
     Plan plan = new StatementPlanner(this).planStatement(sql, new int[0]);

@@ -96,6 +96,14 @@ public final class Block {
         : null;
   }
 
+  /** Returns the condition of a SELECT, UPDATE or DELETE. */
+  public @Nullable Expression getWhere() {
+    QueryBody.Select select = getSelect();
+    return select != null
+        ? select.where()
+        : statement instanceof Modification modification ? modification.where() : null;
+  }
+
   public boolean hasTrait(Trait trait) {
     return traits.contains(trait);
   }

@@ -91,8 +91,20 @@ public final class Source {
 
   /** Returns the predicate that keeps this table's rows in the buckets of a bitmap parameter. */
   public String formatBucketFilter(int parameterNumber) {
-    int keyIndex = requireNonNull(table).columns().indexOf(table.getShardKeyColumn());
-    return table.formatBucketFilter(getQualifier(), columns.get(keyIndex).name, parameterNumber);
+    return requireNonNull(table)
+        .formatBucketFilter(getQualifier(), getShardKey().name, parameterNumber);
+  }
+
+  public SourceColumn getShardKey() {
+    return columns.get(requireNonNull(table).columns().indexOf(table.getShardKeyColumn()));
+  }
+
+  /** Tests for a user table without TABLESAMPLE and column aliases. */
+  public boolean isPlainTable() {
+    return table != null
+        && item instanceof FromItem.TableReference reference
+        && !reference.isSampled()
+        && (reference.alias() == null || reference.alias().columnNames().isEmpty());
   }
 
   public boolean isDistributed() {

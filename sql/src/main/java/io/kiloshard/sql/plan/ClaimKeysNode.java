@@ -21,7 +21,7 @@ public record ClaimKeysNode(
     int[] parameterTypes,
     int visibleColumnCount,
     PlanNode input)
-    implements PlanNode {
+    implements UniqueKeyNode {
   public boolean isDelete() {
     return statement instanceof Modification modification && modification.mayDelete();
   }

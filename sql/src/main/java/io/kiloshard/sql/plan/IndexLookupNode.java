@@ -2,9 +2,6 @@ package io.kiloshard.sql.plan;
 
 import io.kiloshard.core.catalog.GlobalUniqueKey;
 import io.kiloshard.core.catalog.Table;
-import io.kiloshard.sql.analysis.KeyKind;
-import io.kiloshard.sql.analysis.KeyValue;
-import java.util.List;
 
 /**
  * Selects a row by a global unique key. It reads the key's claim, and then runs {@code routed} with
@@ -16,11 +13,10 @@ import java.util.List;
 public record IndexLookupNode(
     Table table,
     GlobalUniqueKey key,
-    List<KeyKind> kinds,
-    List<KeyValue> values,
+    KeyValues values,
     int[] parameterTypes,
     boolean isQuery,
     boolean isAggregated,
     PlanNode routed,
     PlanNode plain)
-    implements PlanNode {}
+    implements UniqueKeyNode {}

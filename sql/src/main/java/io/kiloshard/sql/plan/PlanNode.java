@@ -7,8 +7,7 @@ package io.kiloshard.sql.plan;
 public sealed interface PlanNode
     permits LockReferenceRowsNode,
         LockReferenceTablesNode,
-        ClaimKeysNode,
-        IndexLookupNode,
+        UniqueKeyNode,
         AlternativesNode,
         AtomicNode,
         BindLiteralsNode,
@@ -19,7 +18,9 @@ public sealed interface PlanNode
         ChooseRouteNode,
         DeferWritesNode,
         ExplainNode,
+        
         MergeNode,
+        
         TranslateErrorNode,
         InsertSelectNode,
         InsertValuesNode,

@@ -1,9 +1,16 @@
 package io.kiloshard.sql.plan;
 
+import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.core.shard.WriteScope;
 import io.kiloshard.sql.analysis.BucketConstraint;
+import io.kiloshard.sql.analysis.EffectAnalyzer;
+import io.kiloshard.sql.syntax.Lexer;
+import io.kiloshard.sql.syntax.Token;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +25,38 @@ public record ShardQuery(
     BucketConstraint buckets,
     int[] parameterTypes,
     @Nullable BitSet usedParameters) {
+
+  /**
+   * Creates the query of one step, with the parameters that it uses and its effects.
+   *
+   * @param filteredSql null for a step that runs on one shard
+   */
+  public static ShardQuery createQuery(
+      String sql,
+      @Nullable String filteredSql,
+      int[] parameterTypes,
+      BucketConstraint buckets,
+      ShardStatement.Access access,
+      @Nullable WriteScope writeScope,
+      EffectAnalyzer effects) {
+    List<Token> tokens = Lexer.tokenize(sql);
+    BitSet usedParameters = Lexer.findParameters(tokens);
+    // A shard cannot infer the type of a parameter that the step does not use.
+    int[] types = new int[parameterTypes.length];
+    Arrays.setAll(
+        types, index -> usedParameters.get(index) ? parameterTypes[index] : TypeOids.TEXT);
+    return new ShardQuery(
+        new ShardStatement(
+            sql,
+            filteredSql,
+            types,
+            access,
+            writeScope,
+            effects.findEffects(tokens, access == ShardStatement.Access.READ)),
+        buckets,
+        parameterTypes,
+        usedParameters);
+  }
 
   /**
    * Returns the leading {@code parameters} that the statement declares, with NULL for unused ones.

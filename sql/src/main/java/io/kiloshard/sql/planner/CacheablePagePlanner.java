@@ -24,7 +24,6 @@ import io.kiloshard.sql.plan.Invalidation;
 import io.kiloshard.sql.plan.RenumberedSql;
 import io.kiloshard.sql.plan.SqlTemplate;
 import io.kiloshard.sql.syntax.Expression;
-import io.kiloshard.sql.syntax.FromItem;
 import io.kiloshard.sql.syntax.Lexer;
 import io.kiloshard.sql.syntax.Query;
 import io.kiloshard.sql.syntax.QueryBody;
@@ -69,12 +68,7 @@ final class CacheablePagePlanner {
       return null;
     }
     Source source = block.getSources().getFirst();
-    boolean isPlainTable =
-        source.isDistributed()
-            && source.getItem() instanceof FromItem.TableReference reference
-            && !reference.isSampled()
-            && (reference.alias() == null || reference.alias().columnNames().isEmpty());
-    return isPlainTable
+    return source.isDistributed() && source.isPlainTable()
         ? new CacheablePagePlanner(analysis, requireNonNull(source.getTable()), parameterTypes)
             .planSelect(select.where())
         : null;

@@ -2,6 +2,7 @@ package io.kiloshard.sql.planner;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
@@ -21,15 +22,19 @@ import io.kiloshard.sql.plan.AtomicNode;
 import io.kiloshard.sql.plan.CacheablePage;
 import io.kiloshard.sql.plan.Invalidation;
 import io.kiloshard.sql.plan.LimitClause;
+import io.kiloshard.sql.plan.LimitNode;
 import io.kiloshard.sql.plan.PlanNode;
+import io.kiloshard.sql.plan.PlanningContext;
 import io.kiloshard.sql.plan.ResultColumn;
 import io.kiloshard.sql.planner.TableFetcher.Selectivity;
+import io.kiloshard.sql.rewrite.WhereClauses;
 import io.kiloshard.sql.syntax.Query;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Plans a SELECT, UPDATE or DELETE that needs more than one bucket. */
@@ -40,21 +45,22 @@ final class DistributedPlanner {
   private final Analysis analysis;
   private final Block root;
   private final Description description;
+  private final PlanningContext context;
   private final ColumnDescriber describer;
 
-  private DistributedPlanner(
-      Analysis analysis, Description description, ColumnDescriber describer) {
+  private DistributedPlanner(Analysis analysis, Description description, PlanningContext context) {
     this.analysis = analysis;
+    this.context = context;
     this.root = analysis.root();
     this.description = description;
     var described = new HashMap<ShardStatement, List<ResultColumn>>();
-    this.describer = query -> described.computeIfAbsent(query, _ -> describeStep(describer, query));
+    this.describer = query -> described.computeIfAbsent(query, _ -> describeStep(query));
   }
 
   /** The shard's {@code description} of the statement also proves that it is valid. */
   static PlanNode planStatement(
-      Analysis analysis, Description description, ColumnDescriber describer) {
-    var planner = new DistributedPlanner(analysis, description, describer);
+      Analysis analysis, Description description, PlanningContext context) {
+    var planner = new DistributedPlanner(analysis, description, context);
     planner.checkSupported();
     List<DistributedPlan> plans =
         analysis.root().getStatement() instanceof Query
@@ -117,14 +123,14 @@ final class DistributedPlanner {
           .forEach(block -> planner.recordLocks(block, new Anchor(List.of(target))));
     }
     planner.checkLocks();
-    return builder.buildPlan(step, false);
+    return builder.buildPlan(step, null);
   }
 
   /** Returns equivalent plans, the most promising first. */
   private List<DistributedPlan> planAlternatives() {
     var plans = new ArrayList<DistributedPlan>();
     QueryPlanner broadcasting = createPlanner(true);
-    plans.add(finishQuery(broadcasting, broadcasting.planQuery(root), false));
+    plans.add(finishQuery(broadcasting, broadcasting.planQuery(root), null));
     if (!broadcasting.getFetcher().hasFetchedTables()) {
       return plans;
     }
@@ -137,9 +143,15 @@ final class DistributedPlanner {
     addAlternative(
         plans,
         prefersGathering ? 0 : 1,
-        () -> finishQuery(gathering, gathering.planQuery(root), false));
+        () -> finishQuery(gathering, gathering.planQuery(root), null));
     addAlternative(plans, 0, this::planPrefixLookup);
     return plans;
+  }
+
+  private static List<List<Object>> listStatements(DistributedPlan plan) {
+    return plan.intermediates().stream()
+        .map(rows -> List.of(rows.role(), (Object) rows.step().statement()))
+        .toList();
   }
 
   private static boolean isSelective(Source source) {
@@ -153,7 +165,7 @@ final class DistributedPlanner {
       DistributedPlan plan = alternative.get();
       if (plan != null
           && plans.stream()
-              .noneMatch(other -> other.intermediates().equals(plan.intermediates()))) {
+              .noneMatch(other -> listStatements(other).equals(listStatements(plan)))) {
         plans.add(index, plan);
       }
     } catch (SqlException error) {
@@ -168,38 +180,27 @@ final class DistributedPlanner {
    * result, so the other tables are needed only for the keys in it.
    */
   private @Nullable DistributedPlan planPrefixLookup() {
-    var query = (Query) root.getStatement();
-    LimitClause range = LimitClause.extractRange(query, description.parameterTypes());
+    int[] types = description.parameterTypes();
+    LimitClause range = LimitClause.extractRange((Query) root.getStatement(), types);
+    PageDriver driver = PageDriver.findDriver(analysis);
     if (range == null
-        || query.limit() == null
-        || query.withTies()
-        || analysis.hasFeature(Feature.WRITES_HOME)
-        || root.hasTrait(Trait.AGGREGATED)
-        || root.hasTrait(Trait.UNKNOWN_OUTPUTS)
-        || root.hasWindows()
-        || !root.getDistinctTerms().isEmpty()) {
+        || driver == null
+        || !driver.determinesOrder()
+        || root.hasTrait(Trait.UNKNOWN_OUTPUTS)) {
       return null;
     }
-    Source driver =
-        root.getSources().stream()
-            .filter(
-                source -> source.isDistributed() && !source.isNullable() && determinesOrder(source))
-            .max(Comparator.comparing(TableFetcher::estimateSelectivity))
-            .orElse(null);
     QueryPlanner planner = createPlanner(false);
-    return driver != null && planner.getFetcher().fetchPrefix(root, driver, range)
-        ? finishQuery(planner, planner.planOnOneShard(root), true)
-        : null;
+    planner.getFetcher().fetchPrefix(driver.source());
+    return finishQuery(
+        planner,
+        planner.planOnOneShard(root),
+        new DistributedPlan.Prefix(
+            driver.planPrefix(context, TableFetcher.listColumns(driver.source()), types), range));
   }
 
-  /** Only plain columns qualify, because a set-returning expression would multiply the rows. */
-  private boolean determinesOrder(Source source) {
-    return root.getSortTerms().stream()
-        .allMatch(term -> term.column() != null && term.column().getSource() == source);
-  }
-
-  private DistributedPlan finishQuery(QueryPlanner planner, Step step, boolean readsPrefix) {
-    DistributedPlan plan = planner.getBuilder().buildPlan(step, readsPrefix);
+  private DistributedPlan finishQuery(
+      QueryPlanner planner, Step step, DistributedPlan.@Nullable Prefix prefix) {
+    DistributedPlan plan = planner.getBuilder().buildPlan(step, prefix);
     planner.checkLocks();
     checkDomainsUnused(plan);
     List<Integer> actualTypes =
@@ -247,9 +248,9 @@ final class DistributedPlanner {
   }
 
   /** The client's statement is valid, so a step that a shard rejects is a limit of the planner. */
-  private static List<ResultColumn> describeStep(ColumnDescriber describer, ShardStatement query) {
+  private List<ResultColumn> describeStep(ShardStatement query) {
     try {
-      return describer.describeColumns(query);
+      return context.describeColumns(query);
     } catch (SqlException error) {
       if (!error.getSqlState().startsWith("42")
           || error.hasSqlState(SqlState.INSUFFICIENT_PRIVILEGE)) {

@@ -70,7 +70,8 @@ record NodePlanner(StatementPlanner planner) {
             : matchGuardedWrite(statement);
     return () ->
         checkTimeText(
-            UniqueKeyPlanner.addLookup(planner, analysis, planning.get()),
+            UniqueKeyPlanner.addLookup(
+                planner, analysis, planning.get()),
             timeGuard.getParameterCasts());
   }
 
@@ -144,8 +145,7 @@ record NodePlanner(StatementPlanner planner) {
             new EffectAnalyzer(analysis).findSingleKey(),
             invalidation,
             analysis.readsNoState()),
-        context ->
-            DistributedPlanner.planStatement(analysis, description, context::describeColumns),
+        context -> DistributedPlanner.planStatement(analysis, description, context),
         isQuery && routing.access() != Access.READ);
   }
 

@@ -2,10 +2,8 @@ package io.kiloshard.sql.planner;
 
 import static java.util.Objects.requireNonNull;
 
-import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
-import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.ShardStatement.Access;
 import io.kiloshard.core.shard.SortKey;
 import io.kiloshard.core.shard.WriteScope;
@@ -16,12 +14,10 @@ import io.kiloshard.sql.analysis.ObjectIdentifiers;
 import io.kiloshard.sql.plan.Binding;
 import io.kiloshard.sql.plan.LimitClause;
 import io.kiloshard.sql.plan.ResultColumn;
+import io.kiloshard.sql.plan.ShardQuery;
 import io.kiloshard.sql.syntax.Lexer;
 import io.kiloshard.sql.syntax.SortItem;
-import io.kiloshard.sql.syntax.Token;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -57,10 +53,9 @@ final class PlanBuilder {
 
   Step createStep(
       String sql, @Nullable String filteredSql, BucketConstraint buckets, Access access) {
-    List<Token> tokens = Lexer.tokenize(sql);
     boolean writesHome =
         mayWriteHome
-            && tokens.stream()
+            && Lexer.tokenize(sql).stream()
                 .anyMatch(
                     token -> token.isIdentifier() && Functions.isHomeWriterName(token.value()));
     if (writesHome && filteredSql != null) {
@@ -68,21 +63,15 @@ final class PlanBuilder {
           "sequence, advisory lock and transaction ID functions are not supported in a clause that several shards evaluate",
           "Call the function in the select list, in the SET list of a table with a primary key, or in a separate statement.");
     }
-    BitSet usedParameters = Lexer.findParameters(tokens);
-    // A shard cannot infer the type of a parameter that the step does not use.
-    int[] types = new int[parameterTypes.length];
-    Arrays.setAll(
-        types, index -> usedParameters.get(index) ? parameterTypes[index] : TypeOids.TEXT);
     return new Step(
-        new ShardStatement(
+        ShardQuery.createQuery(
             sql,
             filteredSql,
-            types,
+            parameterTypes,
+            writesHome ? BucketConstraint.HOME : buckets,
             writesHome ? Access.WRITE : access,
             writeScope,
-            effects.findEffects(tokens, access == Access.READ)),
-        usedParameters,
-        writesHome ? BucketConstraint.HOME : buckets,
+            effects),
         null);
   }
 
@@ -186,7 +175,7 @@ final class PlanBuilder {
     setCombiner("SELECT DISTINCT * FROM " + intermediates.getLast().formatRelation());
   }
 
-  DistributedPlan buildPlan(Step lastStep, boolean readsPrefix) {
-    return new DistributedPlan(List.copyOf(intermediates), lastStep, parameterTypes, readsPrefix);
+  DistributedPlan buildPlan(Step lastStep, DistributedPlan.@Nullable Prefix prefix) {
+    return new DistributedPlan(List.copyOf(intermediates), lastStep, parameterTypes, prefix);
   }
 }

@@ -28,14 +28,17 @@ record PlanLowering(int[] parameterTypes) {
     }
     List<Binding> bindings = plan.intermediates().stream().map(this::createBinding).toList();
     PlanNode body = createNode(plan.lastStep(), null);
-    if (!plan.readsPrefix()) {
+    DistributedPlan.Prefix prefix = plan.prefix();
+    if (prefix == null) {
       return new WithNode(bindings, body);
     }
     Intermediate driver = plan.intermediates().getFirst();
     return new LookupJoinNode(
-        createUnlimitedBinding(driver),
+        new Binding(
+            driver.role(), prefix.rows(), driver.columns(), driver.firstParameterIndex(), null),
         new WithNode(bindings.subList(1, bindings.size()), body),
-        requireNonNull(driver.step().merge()).range());
+        prefix.page(),
+        parameterTypes);
   }
 
   private Binding createBinding(Intermediate rows) {
@@ -81,6 +84,8 @@ record PlanLowering(int[] parameterTypes) {
   }
 
   private ShardQuery createQuery(Step step) {
-    return new ShardQuery(step.statement(), step.buckets(), parameterTypes, step.usedParameters());
+    ShardQuery query = step.query();
+    return new ShardQuery(
+        query.statement(), query.buckets(), parameterTypes, query.usedParameters());
   }
 }

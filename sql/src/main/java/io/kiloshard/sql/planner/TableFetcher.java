@@ -12,7 +12,6 @@ import io.kiloshard.sql.analysis.KeyValue;
 import io.kiloshard.sql.analysis.Source;
 import io.kiloshard.sql.analysis.SourceColumn;
 import io.kiloshard.sql.plan.Binding;
-import io.kiloshard.sql.plan.LimitClause;
 import io.kiloshard.sql.plan.ResultColumn;
 import io.kiloshard.sql.syntax.Expression;
 import io.kiloshard.sql.syntax.Expression.Operator;
@@ -87,28 +86,30 @@ final class TableFetcher {
   }
 
   /**
-   * Reads {@code table} in the order of its block. Returns false if the proxy cannot merge that.
+   * Adds a step with the columns of {@code table}, for the caller to replace by its leading rows.
    */
-  boolean fetchPrefix(Block block, Source table, LimitClause range) {
-    Step scatter =
-        planner.createScatter(
-            new Anchor(List.of(table)),
-            writer ->
-                formatFetch(
-                    table,
-                    block.getSortTerms().stream()
-                        .map(term -> writer.renderTerm(block, term))
-                        .toList(),
-                    writer.filterParameter()));
-    Step merged =
-        planner
-            .getBuilder()
-            .mergeRows(scatter, ((Query) block.getStatement()).orderBy(), range, "", null);
-    if (merged != null) {
-      visitedTables.add(table);
-      fetchedTables.put(table, planner.getBuilder().addIntermediate(Binding.Role.PREFIX, merged));
-    }
-    return merged != null;
+  void fetchPrefix(Source table) {
+    planner.getAnalysis().checkRowTypeUnused(table);
+    visitedTables.add(table);
+    fetchedTables.put(
+        table, planner.getBuilder().addIntermediate(Binding.Role.PREFIX, createScatter(table)));
+  }
+
+  /**
+   * Returns the select list of the step that reads {@code table}. A row needs at least one column.
+   */
+  static List<String> listColumns(Source table) {
+    List<SourceColumn> columns = table.getReferencedColumns();
+    return columns.isEmpty() ? List.of("1") : columns.stream().map(SourceColumn::getSql).toList();
+  }
+
+  private Step createScatter(Source table) {
+    return planner
+        .getBuilder()
+        .concatenateRows(
+            planner.createScatter(
+                new Anchor(List.of(table)),
+                writer -> formatFetch(table, writer.filterParameter())));
   }
 
   /** Returns the table's buckets, narrowed to the keys of the partners that are already read. */
@@ -145,12 +146,8 @@ final class TableFetcher {
     PlanBuilder builder = planner.getBuilder();
     Step step =
         table.isHome()
-            ? builder.createStep(
-                formatFetch(table, List.of(), 0), null, BucketConstraint.HOME, Access.READ)
-            : builder.concatenateRows(
-                planner.createScatter(
-                    new Anchor(List.of(table)),
-                    writer -> formatFetch(table, List.of(), writer.filterParameter())));
+            ? builder.createStep(formatFetch(table, 0), null, BucketConstraint.HOME, Access.READ)
+            : createScatter(table);
     fetchedTables.put(table, builder.addIntermediate(Binding.Role.LOOKUP, step));
     if (table.ignoresDuplicates()) {
       builder.setDistinctCombiner();
@@ -186,14 +183,9 @@ final class TableFetcher {
     return rows == null ? null : new FetchedColumn(rows, columns.indexOf(column));
   }
 
-  private String formatFetch(Source table, List<String> sortExpressions, int filterParameter) {
+  private String formatFetch(Source table, int filterParameter) {
     String sql = planner.getSql();
-    var items = new StringJoiner(", ");
-    table.getReferencedColumns().forEach(column -> items.add(column.getSql()));
-    if (items.length() == 0) {
-      items.add("1");
-    }
-    sortExpressions.forEach(items::add);
+
     var where = new StringJoiner(" AND ", " WHERE ", "").setEmptyValue("");
     table.formatFilters(sql).forEach(where::add);
     for (Source.Lookup lookup : table.getLookups()) {
@@ -211,7 +203,7 @@ final class TableFetcher {
       where.add(table.formatBucketFilter(filterParameter));
     }
     return (table.ignoresDuplicates() ? "SELECT DISTINCT " : "SELECT ")
-        + items
+        + String.join(", ", listColumns(table))
         + " FROM "
         + table.getItem().span().getText(sql)
         + where;

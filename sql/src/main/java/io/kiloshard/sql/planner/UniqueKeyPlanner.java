@@ -6,7 +6,6 @@ import static java.util.stream.Collectors.joining;
 import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.catalog.GlobalUniqueKey;
 import io.kiloshard.core.catalog.Table;
-import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.shard.Description;
 import io.kiloshard.sql.analysis.Analysis;
@@ -19,16 +18,14 @@ import io.kiloshard.sql.analysis.SourceColumn;
 import io.kiloshard.sql.plan.ClaimKeysNode;
 import io.kiloshard.sql.plan.IndexLookupNode;
 import io.kiloshard.sql.plan.KeySql;
+import io.kiloshard.sql.plan.KeyValues;
 import io.kiloshard.sql.plan.Plan;
 import io.kiloshard.sql.rewrite.InsertDefaults;
 import io.kiloshard.sql.rewrite.WhereClauses;
 import io.kiloshard.sql.syntax.Expression;
 import io.kiloshard.sql.syntax.Insert;
 import io.kiloshard.sql.syntax.Modification;
-import io.kiloshard.sql.syntax.Span;
-import io.kiloshard.sql.syntax.Splicer;
 import io.kiloshard.sql.syntax.Statement;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -76,8 +73,7 @@ final class UniqueKeyPlanner {
     Description description =
         planner.getContext().describeStatement(parsed.getSql(), parsed.getDeclaredTypes());
     Plan write = planner.planUnclaimedWrite(sql, description.parameterTypes());
-    return new Plan(
-        description,
+    var general =
         new ClaimKeysNode(
             table,
             keys,
@@ -85,7 +81,9 @@ final class UniqueKeyPlanner {
             sql,
             description.parameterTypes(),
             description.fields() == null ? 0 : description.fields().size(),
-            write.root()));
+            write.root());
+    return new Plan(
+        description, ClaimFirstPlanner.planInsert(planner, parsed.getAnalysis(), general));
   }
 
   /** Returns {@code plain} unless a global unique key can route the statement. */
@@ -99,21 +97,14 @@ final class UniqueKeyPlanner {
     int[] clientTypes = plain.description().parameterTypes();
     int[] types = Arrays.copyOf(clientTypes, clientTypes.length + 1);
     types[clientTypes.length] = table.getShardKeyColumn().typeOid();
-    String keySql =
-        match
-            .source()
-            .getColumns()
-            .get(table.columns().indexOf(table.getShardKeyColumn()))
-            .getSql();
-    var splicer = new Splicer(analysis.sql());
-    WhereClauses.addCondition(splicer, root, keySql + " = $" + types.length);
+    String keySql = match.source().getShardKey().getSql();
     Plan routed =
-        planner.planStatement(splicer.renderSpan(new Span(0, analysis.sql().length())), types);
+        planner.planStatement(
+            WhereClauses.restrictStatement(analysis, keySql + " = $" + types.length), types);
     return plain.withRoot(
         new IndexLookupNode(
             table,
             match.key(),
-            match.kinds(),
             match.values(),
             clientTypes,
             root.getSelect() != null,
@@ -123,8 +114,7 @@ final class UniqueKeyPlanner {
   }
 
   /** A table of the outermost block, and the value that its conditions give each part of a key. */
-  private record Match(
-      Source source, GlobalUniqueKey key, List<KeyKind> kinds, List<KeyValue> values) {}
+  private record Match(Source source, GlobalUniqueKey key, KeyValues values) {}
 
   /** Returns null unless a global unique key restricts a table that nothing else routes. */
   private static @Nullable Match findMatch(Analysis analysis) {
@@ -148,38 +138,13 @@ final class UniqueKeyPlanner {
   }
 
   private static @Nullable Match matchKey(Source source, GlobalUniqueKey key) {
-    var kinds = new ArrayList<KeyKind>();
-    var values = new ArrayList<KeyValue>();
-    for (GlobalUniqueKey.Part part : key.parts()) {
-      KeyKind kind = findKind(part, requireNonNull(source.getTable()));
-      KeyValue value = kind == null ? null : findValue(source, part, kind);
-      if (kind == null || value == null) {
-        return null;
-      }
-      kinds.add(kind);
-      values.add(value);
-    }
-    return key.predicate() == null ? new Match(source, key, kinds, values) : null;
+    KeyValues values =
+        KeyMatcher.matchKey(
+            requireNonNull(source.getTable()), key, (name, kind) -> findValue(source, name, kind));
+    return values == null ? null : new Match(source, key, values);
   }
 
-  /** The index must compare the column as the operator = does. */
-  private static @Nullable KeyKind findKind(GlobalUniqueKey.Part part, Table table) {
-    Column column = part.column() == null ? null : table.findColumn(part.column()).orElseThrow();
-    if (column == null
-        || column.collation() != null
-        || part.operandType().name().equals("bpchar")) {
-      return null;
-    }
-    return switch (column.typeOid()) {
-      case TypeOids.INT2, TypeOids.INT4, TypeOids.INT8 -> KeyKind.INTEGER;
-      case TypeOids.TEXT, TypeOids.VARCHAR -> KeyKind.TEXT;
-      case TypeOids.UUID -> KeyKind.UUID;
-      default -> null;
-    };
-  }
-
-  private static @Nullable KeyValue findValue(
-      Source source, GlobalUniqueKey.Part part, KeyKind kind) {
+  private static @Nullable KeyValue findValue(Source source, String columnName, KeyKind kind) {
     for (Expression filter : source.getFilters()) {
       if (filter instanceof Expression.Operation equality
           && equality.operator() == Expression.Operator.EQUAL
@@ -189,7 +154,7 @@ final class UniqueKeyPlanner {
           SourceColumn column = source.getBlock().findColumn(operands.getFirst());
           Column definition = column == null ? null : column.findDefinition();
           KeyValue value = KeyValue.extractValue(operands.getLast(), kind);
-          if (value != null && definition != null && definition.name().equals(part.column())) {
+          if (value != null && definition != null && definition.name().equals(columnName)) {
             return value;
           }
         }

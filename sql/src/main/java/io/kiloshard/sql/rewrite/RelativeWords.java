@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.TypeOids;
+import io.kiloshard.sql.syntax.Lexer;
 import io.kiloshard.sql.syntax.Span;
 import io.kiloshard.sql.syntax.Splicer;
 import io.kiloshard.sql.syntax.Token;
@@ -71,5 +72,14 @@ public final class RelativeWords {
   /** Tests whether a value of the type can contain a date or time. */
   public static boolean mayHoldTime(int typeOid) {
     return TypeOids.isUserDefined(typeOid) || TypeOids.holdsTime(typeOid);
+  }
+
+  public static RelativeWords findWords(String sql) {
+    return new RelativeWords(sql, Lexer.tokenize(sql));
+  }
+
+  /** Returns the value of the string that follows the first keyword of {@code sql}. */
+  public static String readFirstLiteral(String sql) {
+    return Lexer.tokenize(sql).get(1).value();
   }
 }

@@ -1,14 +1,23 @@
 package io.kiloshard.sql.rewrite;
 
+import io.kiloshard.sql.analysis.Analysis;
 import io.kiloshard.sql.analysis.Block;
 import io.kiloshard.sql.syntax.Expression;
 import io.kiloshard.sql.syntax.Modification;
 import io.kiloshard.sql.syntax.QueryBody;
+import io.kiloshard.sql.syntax.Span;
 import io.kiloshard.sql.syntax.Splicer;
 
 /** Extends the WHERE clause of a SELECT, UPDATE or DELETE. */
 public final class WhereClauses {
   private WhereClauses() {}
+
+  /** Returns the statement with {@code condition} added to its outermost block. */
+  public static String restrictStatement(Analysis analysis, String condition) {
+    var splicer = new Splicer(analysis.sql());
+    addCondition(splicer, analysis.root(), condition);
+    return splicer.renderSpan(new Span(0, analysis.sql().length()));
+  }
 
   /** Adds {@code condition} to the clause of {@code block}, which need not have one. */
   public static void addCondition(Splicer splicer, Block block, String condition) {
@@ -22,8 +31,7 @@ public final class WhereClauses {
   /** As {@link #addCondition}, for a caller that has already expanded {@code TABLE name}. */
   public static void extendClause(Splicer splicer, Block block, String condition) {
     QueryBody.Select select = block.getSelect();
-    Expression where =
-        select != null ? select.where() : ((Modification) block.getStatement()).where();
+    Expression where = block.getWhere();
     if (where == null) {
       splicer.insertText(
           select != null ? select.whereEnd() : ((Modification) block.getStatement()).whereEnd(),

@@ -53,13 +53,106 @@ class GlobalUniqueKeyTest {
       var outcome =
           CompletableFuture.supplyAsync(
               () -> trySql(second, "INSERT INTO " + table + " VALUES (2, 7)"));
-      Polling.waitUntil(
-          "the second insert waits",
-          () ->
-              cluster.queryShards("SELECT count(*) FROM pg_locks WHERE NOT granted").stream()
-                  .anyMatch(row -> !row.contains("0")));
+      Polling.waitUntil("the second insert waits", cluster::hasLockWaiter);
       Sql.executeSql(first, ending);
       assertThat(outcome.get()).isEqualTo(expected);
+    }
+  }
+
+  /** The delayed INSERT has committed its claim, and waits for a row with its other unique key. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "taken_over | 23505   | INSERT INTO %s VALUES (2, 7)",
+        "assigned   | 23505   | INSERT INTO %1$s VALUES (2, 6); UPDATE %1$s SET code = 7",
+        "handed_on  | 23505   | INSERT INTO %1$s VALUES (1, 6); UPDATE %1$s SET code = 7; DELETE FROM %1$s; INSERT INTO %1$s VALUES (2, 7)",
+        "given_back | success | INSERT INTO %1$s VALUES (2, 7); DELETE FROM %1$s"
+      })
+  void delayedInsertCannotUseClaimThatAnotherWriterTook(
+      String table, String expected, String writes) throws Exception {
+    try (Connection blocker = cluster.openConnection();
+        Connection delayed = cluster.openConnection();
+        Connection rival = cluster.openConnection(1)) {
+      CompletableFuture<String> outcome = startDelayedInsert(table, blocker, delayed);
+      Sql.executeSql(rival, writes.formatted(table));
+      Sql.executeSql(blocker, "ROLLBACK");
+      assertThat(outcome.get()).isEqualTo(expected);
+      assertThat(Sql.queryRows(rival, "SELECT owner FROM " + table))
+          .containsExactly(List.of(expected.equals("success") ? "1" : "2"))
+          .isEqualTo(Sql.queryRows(rival, "SELECT owner FROM " + table + " WHERE code = 7"));
+    }
+  }
+
+  @Test
+  void snapshotWithClaimButWithoutItsRowCannotReuseKey() throws Exception {
+    try (Connection blocker = cluster.openConnection();
+        Connection delayed = cluster.openConnection();
+        Connection rival = cluster.openConnection(1)) {
+      CompletableFuture<String> outcome = startDelayedInsert("late", blocker, delayed);
+      Sql.executeSql(rival, "BEGIN ISOLATION LEVEL REPEATABLE READ", "TABLE late");
+      Sql.executeSql(blocker, "ROLLBACK");
+      assertThat(outcome.get()).isEqualTo("success");
+      assertThat(trySql(rival, "INSERT INTO late VALUES (2, 7)")).isEqualTo("40001");
+      Sql.executeSql(
+          rival,
+          "ROLLBACK",
+          "BEGIN ISOLATION LEVEL REPEATABLE READ",
+          "UPDATE late SET code = 8",
+          "INSERT INTO late VALUES (2, 7)",
+          "COMMIT");
+      assertThat(Sql.queryLong(rival, "SELECT count(DISTINCT code) FROM late")).isEqualTo(2);
+    }
+  }
+
+  private static CompletableFuture<String> startDelayedInsert(
+      String table, Connection blocker, Connection delayed) throws SQLException {
+    Sql.executeSql(
+        blocker,
+        formatCreateTable(table),
+        "ALTER TABLE " + table + " ADD UNIQUE (amount, owner)",
+        "BEGIN",
+        "INSERT INTO " + table + " VALUES (1, 99, 5)");
+    var outcome =
+        CompletableFuture.supplyAsync(
+            () -> trySql(delayed, "INSERT INTO " + table + " VALUES (1, 7, 5)"));
+    Polling.waitUntil("the insert waits", cluster::hasLockWaiter);
+    return outcome;
+  }
+
+  @Test
+  void concurrentInsertsOfOneKeyHaveOneWinner() throws Exception {
+    int keyCount = 150;
+    try (Connection connection = cluster.openConnection();
+        var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      Sql.executeSql(connection, formatCreateTable("raced"));
+      var clients = new ArrayList<Future<Integer>>();
+      for (int index = 0; index < 6; index++) {
+        int clientIndex = index;
+        clients.add(
+            executor.submit(
+                () -> {
+                  int insertedCount = 0;
+                  try (Connection client = cluster.openConnection(clientIndex % 2)) {
+                    for (int code = 0; code < keyCount; code++) {
+                      insertedCount +=
+                          Sql.executeUpdate(
+                              client,
+                              "INSERT INTO raced VALUES (?, ?) ON CONFLICT DO NOTHING",
+                              clientIndex / 2,
+                              code);
+                    }
+                  }
+                  return insertedCount;
+                }));
+      }
+      int totalCount = 0;
+      for (Future<Integer> client : clients) {
+        totalCount += client.get();
+      }
+      assertThat(totalCount).isEqualTo(keyCount);
+      assertThat(Sql.queryLong(connection, "SELECT count(DISTINCT code) FROM raced"))
+          .isEqualTo(keyCount);
     }
   }
 

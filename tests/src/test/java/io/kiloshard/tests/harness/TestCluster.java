@@ -124,6 +124,11 @@ public final class TestCluster implements AutoCloseable {
     return rows;
   }
 
+  /** Tests whether a backend of some shard waits for a lock. */
+  public boolean hasLockWaiter() throws SQLException {
+    return !queryShards("SELECT FROM pg_locks WHERE NOT granted").isEmpty();
+  }
+
   /** Runs a {@code kiloshard} command with this cluster's --data-dir. */
   public CommandResult tryCommand(String... arguments) {
     List<String> allArguments = new ArrayList<>(List.of(arguments));

@@ -8,7 +8,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class QueryScriptTest {
   @ParameterizedTest
-  @ValueSource(strings = {"merge", "dependent-writes", "implied-conditions"})
+  @ValueSource(strings = {"merge", "dependent-writes", "implied-conditions", "page-joins"})
   void matchesOnePostgresql(String name) throws SQLException, IOException {
     StatementScripts.assertSameOutcomes(getClass(), name);
   }

@@ -13,6 +13,7 @@ import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.pgwire.value.ArrayValues;
 import io.kiloshard.pgwire.value.ShardKeys;
 import io.kiloshard.pgwire.value.ValueDecoder;
+import io.kiloshard.proxy.engine.merge.RowRange;
 import io.kiloshard.sql.analysis.BucketConstraint;
 import io.kiloshard.sql.analysis.BucketConstraint.Home;
 import io.kiloshard.sql.analysis.BucketConstraint.Intersection;
@@ -61,12 +62,11 @@ public record BucketResolver(int[] parameterTypes, Parameters parameters) {
     return buckets.isEmpty() ? BucketSet.of(Buckets.HOME_BUCKET) : buckets;
   }
 
-  public long resolveOffset(LimitClause range) {
-    return resolveCount(range.offset(), 0, "OFFSET", "2201X");
-  }
-
-  public long resolveLimit(LimitClause range) {
-    return resolveCount(range.limit(), Long.MAX_VALUE, "LIMIT", "2201W");
+  public RowRange resolveRange(LimitClause range) {
+    return new RowRange(
+        resolveCount(range.offset(), 0, "OFFSET", "2201X"),
+        resolveCount(range.limit(), Long.MAX_VALUE, "LIMIT", "2201W"),
+        range.withTies());
   }
 
   private long resolveCount(

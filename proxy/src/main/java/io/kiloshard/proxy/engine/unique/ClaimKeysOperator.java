@@ -14,6 +14,7 @@ import io.kiloshard.proxy.engine.QueryContext;
 import io.kiloshard.proxy.engine.QueryEngine;
 import io.kiloshard.proxy.engine.SubstatementContext;
 import io.kiloshard.sql.plan.ClaimKeysNode;
+import io.kiloshard.sql.plan.InsertText;
 import io.kiloshard.sql.syntax.Insert;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -21,7 +22,7 @@ import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link ClaimKeysNode}. */
-public final class ClaimKeysOperator implements Operator {
+final class ClaimKeysOperator implements Operator {
   private final QueryEngine engine;
   private final ClaimKeysNode node;
   private final List<ClaimStore> stores;
@@ -30,8 +31,7 @@ public final class ClaimKeysOperator implements Operator {
   /** Set by the first execution of an INSERT. */
   private volatile @Nullable UniqueInsert insert;
 
-  public ClaimKeysOperator(
-      QueryEngine engine, ClaimKeysNode node, Catalog catalog, Operator write) {
+  ClaimKeysOperator(QueryEngine engine, ClaimKeysNode node, Catalog catalog, Operator write) {
     this.engine = engine;
     this.node = node;
     this.write = write;
@@ -92,7 +92,7 @@ public final class ClaimKeysOperator implements Operator {
         : UniqueInsert.prepareInsert(
                 engine,
                 context,
-                new InsertText(engine, node.sql(), statement, node.table(), node.parameterTypes()),
+                new InsertText(node.sql(), statement, node.table(), node.parameterTypes()),
                 stores)
             .thenApply(
                 prepared -> {

@@ -20,15 +20,14 @@ import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.ShardStatement.Access;
 import io.kiloshard.core.shard.WriteScope;
+import io.kiloshard.pgwire.value.ShardKeys;
 import io.kiloshard.proxy.engine.bucket.RowRouter;
 import io.kiloshard.proxy.engine.bucket.RowsByBucket;
 import io.kiloshard.proxy.engine.merge.Results;
 import io.kiloshard.proxy.routing.ShardGateway;
 import io.kiloshard.proxy.routing.ShardResult;
 import io.kiloshard.sql.plan.KeySql;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -42,10 +41,9 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads and writes the claims of one global unique key, inside the client's transaction. The lock
- * on a claim serializes the writers of its key. A claim proves nothing about its row, so a writer
- * that finds one looks for the row, and takes the claim over if there is none. See
- * journal/global-unique-keys.md. Immutable.
+ * Reads and writes the claims of one global unique key. The lock on a claim serializes the writers
+ * of its key. A claim proves nothing about its row, so a writer that finds one looks for the row,
+ * and takes the claim over if there is none. See journal/global-unique-keys.md. Immutable.
  */
 public final class ClaimStore {
   public static final String SHARD_KEY = "digest";
@@ -53,6 +51,8 @@ public final class ClaimStore {
   private static final String INPUT =
       "pg_catalog.json_to_recordset($1) k(digest pg_catalog.uuid, shard_key pg_catalog.text, key_values pg_catalog.text)";
 
+  final ShardStatement insertPendingClaim;
+  final ShardStatement deletePendingClaim;
   private final KeySql sql;
   private final Table table;
   private final RowRouter router;
@@ -62,6 +62,7 @@ public final class ClaimStore {
   private final ShardStatement readClaim;
   private final ShardStatement lockRows;
   private final ShardStatement findRows;
+  private final ShardStatement findCommittedRow;
 
   public ClaimStore(Catalog catalog, Table table, GlobalUniqueKey key) {
     this.table = table;
@@ -75,8 +76,8 @@ public final class ClaimStore {
             claims,
             """
             INSERT INTO %s AS c SELECT digest, shard_key FROM %s ORDER BY digest
-            ON CONFLICT (digest) DO UPDATE SET shard_key = c.shard_key
-            RETURNING digest, shard_key, xmax = 0"""
+            ON CONFLICT (digest) DO UPDATE SET token = CASE WHEN c.token > 0 THEN -c.token END
+            RETURNING digest, shard_key, xmax = 0, token"""
                 .formatted(name, INPUT));
     updateClaims =
         createStatement(
@@ -112,12 +113,31 @@ public final class ClaimStore {
                     KeySql.formatShardKey(table, "t"),
                     sql.isPlain() ? "KEY SHARE" : "SHARE"));
     findRows = createStatement(Access.READ, table, search + " OFFSET 0)");
+    findCommittedRow =
+        createStatement(
+            Access.READ,
+            table.name(),
+            "%s AND %s = k.shard_key AND t.xmax::pg_catalog.text <> $2 OFFSET 0)"
+                .formatted(search, KeySql.formatShardKey(table, "t")),
+            2);
+    insertPendingClaim =
+        createStatement(
+            Access.BATCHED_WRITE,
+            claims.name(),
+            "INSERT INTO " + name + " VALUES ($1, $2, $3) ON CONFLICT DO NOTHING",
+            3);
+    deletePendingClaim =
+        createStatement(
+            Access.BATCHED_WRITE,
+            claims.name(),
+            "DELETE FROM " + name + " WHERE digest = $1 AND shard_key = $2 AND token = $3",
+            3);
   }
 
   public static String formatCreateTable(TableName name) {
     return "CREATE TABLE "
         + name.toSql()
-        + " (digest pg_catalog.uuid PRIMARY KEY, shard_key pg_catalog.text)";
+        + " (digest pg_catalog.uuid PRIMARY KEY, shard_key pg_catalog.text, token pg_catalog.int8)";
   }
 
   KeySql getSql() {
@@ -168,7 +188,8 @@ public final class ClaimStore {
         return completedFuture(Optional.of(claim));
       }
     }
-    return acquireClaims(gateway, claims, /* areWritten= */ true)
+    return new ClaimAcquisition(this, gateway, /* areWritten= */ true)
+        .acquireClaims(claims)
         .thenApply(
             holders ->
                 claims.stream().filter(claim -> holders.containsKey(claim.digest())).findFirst());
@@ -179,51 +200,41 @@ public final class ClaimStore {
    * existing row that has one of them, and locks those rows.
    */
   CompletableFuture<Map<UUID, String>> reserveKeys(ShardGateway gateway, List<Claim> claims) {
-    return acquireClaims(gateway, claims, /* areWritten= */ false);
+    return new ClaimAcquisition(this, gateway, /* areWritten= */ false).acquireClaims(claims);
   }
 
-  private CompletableFuture<Map<UUID, String>> acquireClaims(
-      ShardGateway gateway, List<Claim> claims, boolean areWritten) {
-    Map<UUID, Claim> claimsByDigest =
-        claims.stream().collect(Collectors.toMap(Claim::digest, claim -> claim));
-    var holders = new HashMap<UUID, String>();
-    var takeovers = new HashMap<UUID, Claim>();
-    var suspects = new ArrayList<Claim>();
-    return scatterClaims(gateway, lockClaims, claims, ClaimStore::getClaimBucket)
-        .thenCompose(
-            rows -> {
-              for (byte[][] row : rows) {
-                Claim claim = requireNonNull(claimsByDigest.get(decodeDigest(row)));
-                String holder = Claim.decodeText(row[1]);
-                boolean isNew = row[2][0] == 't';
-                boolean isOwn = Objects.equals(holder, claim.shardKey());
-                if (!isOwn && claim.shardKey() != null) {
-                  takeovers.put(claim.digest(), claim);
-                }
-                // The local index has already compared a written row with those of its shard key.
-                if (holder != null && !isNew && !(isOwn && areWritten)) {
-                  suspects.add(claim.withShardKey(holder));
-                }
-              }
-              return scatterClaims(gateway, lockRows, suspects, this::getRowBucket);
-            })
-        .thenCompose(
-            rows -> {
-              Set<UUID> found =
-                  rows.stream().map(ClaimStore::decodeDigest).collect(Collectors.toSet());
-              for (Claim suspect : suspects) {
-                if (found.contains(suspect.digest())) {
-                  holders.put(suspect.digest(), requireNonNull(suspect.shardKey()));
-                  takeovers.remove(suspect.digest());
-                }
-              }
-              return scatterClaims(
-                  gateway,
-                  updateClaims,
-                  List.copyOf(takeovers.values()),
-                  ClaimStore::getClaimBucket);
-            })
-        .thenApply(_ -> holders);
+  /**
+   * Locks or creates the claims. Each row has the digest, the shard key, whether the claim is new
+   * and, if its row may still be on its way, the negated token.
+   */
+  CompletableFuture<List<byte[][]>> lockClaims(ShardGateway gateway, List<Claim> claims) {
+    return scatterClaims(gateway, lockClaims, claims, ClaimStore::getClaimBucket);
+  }
+
+  CompletableFuture<?> updateClaims(ShardGateway gateway, List<Claim> claims) {
+    return scatterClaims(gateway, updateClaims, claims, ClaimStore::getClaimBucket);
+  }
+
+  /**
+   * Locks the rows that have the keys and shard keys of {@code claims}, and returns their digests.
+   */
+  CompletableFuture<Set<UUID>> lockRows(ShardGateway gateway, List<Claim> claims) {
+    return scatterClaims(gateway, lockRows, claims, this::getRowBucket)
+        .thenApply(rows -> rows.stream().map(ClaimStore::decodeDigest).collect(Collectors.toSet()));
+  }
+
+  /**
+   * Tests whether {@code claim} has a committed row that the shard's transaction {@code xid} has
+   * not changed.
+   */
+  CompletableFuture<Boolean> hasCommittedRow(ShardGateway gateway, Claim claim, String xid) {
+    return gateway
+        .withoutTransaction()
+        .execute(
+            getRowBucket(claim),
+            new ShardCall(
+                findCommittedRow, createArguments(List.of(claim)).appendTexts(List.of(xid))))
+        .thenApply(result -> result.rows().rowCount() > 0);
   }
 
   /** Removes the claims of rows that the transaction has deleted, unless they are locked. */
@@ -240,17 +251,14 @@ public final class ClaimStore {
         claims.stream().allMatch(claim -> claim.shardKey() != null)
             ? scatterClaims(gateway, findRows, claims, this::getRowBucket)
             : gateway
-                .scatterCall(BucketSet.ALL, _ -> createCall(findRows, claims))
+                .scatterCall(BucketSet.ALL, _ -> new ShardCall(findRows, createArguments(claims)))
                 .thenCompose(ClaimStore::collectRows);
     return rows.thenApply(found -> !found.isEmpty());
   }
 
   /** Returns the claim's shard key and the version of its row, or an empty list. */
   CompletableFuture<List<@Nullable String>> readClaim(ShardGateway gateway, UUID digest) {
-    return gateway
-        .execute(
-            Buckets.hashUuid(digest),
-            new ShardCall(readClaim, Parameters.ofText(digest.toString())))
+    return executeOnClaim(gateway, readClaim, digest)
         .thenApply(
             result ->
                 result.rows().decodeRows().stream()
@@ -259,26 +267,43 @@ public final class ClaimStore {
                     .toList());
   }
 
+  /**
+   * Runs {@code statement} on one claim. Its parameters are the digest and {@code otherArguments}.
+   */
+  static CompletableFuture<Result> executeOnClaim(
+      ShardGateway gateway, ShardStatement statement, UUID digest, String... otherArguments) {
+    Parameters arguments =
+        Parameters.ofText(digest.toString()).appendTexts(List.of(otherArguments));
+    long keyHash = ShardKeys.getHash(TypeOids.UUID, TypeOids.UUID, false, arguments.values()[0]);
+    return gateway.execute(
+        Buckets.hashUuid(digest), new ShardCall(statement, arguments).withRouting(keyHash, false));
+  }
+
+  /** Sends to each shard its share of {@code records}, as a JSON array. */
+  static <T> CompletableFuture<List<ShardResult>> scatterRecords(
+      ShardGateway gateway, ShardStatement statement, List<T> records, ToIntFunction<T> bucketOf) {
+    var rows = new RowsByBucket(records.stream().mapToInt(bucketOf).toArray());
+    return gateway.scatterCall(
+        rows.getBuckets(),
+        share ->
+            new ShardCall(
+                statement,
+                createArguments(
+                    Arrays.stream(rows.findRows(share)).mapToObj(records::get).toList())));
+  }
+
   private static CompletableFuture<List<byte[][]>> scatterClaims(
       ShardGateway gateway,
       ShardStatement statement,
       List<Claim> claims,
       ToIntFunction<Claim> bucketOf) {
-    if (claims.isEmpty()) {
-      return completedFuture(List.of());
-    }
-    var rows = new RowsByBucket(claims.stream().mapToInt(bucketOf).toArray());
-    return gateway
-        .scatterCall(
-            rows.getBuckets(),
-            share ->
-                createCall(
-                    statement, Arrays.stream(rows.findRows(share)).mapToObj(claims::get).toList()))
-        .thenCompose(ClaimStore::collectRows);
+    return claims.isEmpty()
+        ? completedFuture(List.of())
+        : scatterRecords(gateway, statement, claims, bucketOf).thenCompose(ClaimStore::collectRows);
   }
 
-  private static ShardCall createCall(ShardStatement statement, List<Claim> claims) {
-    return new ShardCall(statement, Parameters.ofText(new String(Json.encode(claims), UTF_8)));
+  private static Parameters createArguments(List<?> records) {
+    return Parameters.ofText(new String(Json.encode(records), UTF_8));
   }
 
   /** No statement returns more than one short row for each claim. */
@@ -291,7 +316,7 @@ public final class ClaimStore {
     return Results.concatenate(replies.stream().map(ShardResult::result).toList());
   }
 
-  private static UUID decodeDigest(byte[][] row) {
+  static UUID decodeDigest(byte[][] row) {
     return UUID.fromString(new String(row[0], UTF_8));
   }
 
@@ -299,15 +324,19 @@ public final class ClaimStore {
     return Buckets.hashUuid(claim.digest());
   }
 
-  private int getRowBucket(Claim claim) {
+  int getRowBucket(Claim claim) {
     return router.findBucket(
         TypeOids.UNKNOWN, false, requireNonNull(claim.shardKey()).getBytes(UTF_8));
   }
 
+  static ShardStatement createStatement(
+      Access access, TableName target, String text, int parameterCount) {
+    List<TableName> names = List.of(target);
+    return new ShardStatement(text, null, new int[parameterCount], access, WriteScope.EMPTY)
+        .withEffects(new Effects(names, access == Access.READ ? List.of() : names, Set.of()));
+  }
+
   private static ShardStatement createStatement(Access access, Table target, String text) {
-    List<TableName> names = List.of(target.name());
-    boolean isRead = access == Access.READ;
-    return new ShardStatement(text, null, new int[1], access, WriteScope.EMPTY)
-        .withEffects(new Effects(names, isRead ? List.of() : names, Set.of()));
+    return createStatement(access, target.name(), text, 1);
   }
 }

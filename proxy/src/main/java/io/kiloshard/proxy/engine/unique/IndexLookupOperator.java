@@ -1,33 +1,25 @@
 package io.kiloshard.proxy.engine.unique;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
-import io.kiloshard.pgwire.value.ShardKeys;
-import io.kiloshard.pgwire.value.ValueDecoder;
 import io.kiloshard.proxy.engine.ExplainContext;
 import io.kiloshard.proxy.engine.Explanation;
 import io.kiloshard.proxy.engine.Operator;
 import io.kiloshard.proxy.engine.QueryContext;
 import io.kiloshard.proxy.engine.merge.Results;
-import io.kiloshard.sql.analysis.KeyKind;
-import io.kiloshard.sql.analysis.KeyValue;
 import io.kiloshard.sql.plan.IndexLookupNode;
 import io.kiloshard.sql.plan.KeySql;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Runs an {@link IndexLookupNode}. */
-public record IndexLookupOperator(
-    IndexLookupNode node, ClaimStore store, Operator routed, Operator plain) implements Operator {
+record IndexLookupOperator(IndexLookupNode node, ClaimStore store, Operator routed, Operator plain)
+    implements Operator {
 
   @Override
   public CompletableFuture<Result> execute(QueryContext context, Parameters parameters) {
@@ -93,46 +85,7 @@ public record IndexLookupOperator(
   }
 
   private @Nullable UUID computeDigest(Parameters parameters) {
-    var texts = new ArrayList<String>();
-    for (int index = 0; index < node.values().size(); index++) {
-      KeyKind kind = node.kinds().get(index);
-      String text =
-          switch (node.values().get(index)) {
-            case KeyValue.Constant(String literal) ->
-                literal == null
-                    ? null
-                    : decodeValue(kind, TypeOids.UNKNOWN, false, literal.getBytes(UTF_8));
-            case KeyValue.Parameter(int position) ->
-                decodeValue(
-                    kind,
-                    node.parameterTypes()[position],
-                    parameters.getFormat(position) == Parameters.BINARY_FORMAT,
-                    parameters.values()[position]);
-          };
-      if (text == null) {
-        return null;
-      }
-      texts.add(text);
-    }
-    return KeySql.computeDigest(texts);
-  }
-
-  /** Returns the text that PostgreSQL prints for the value, or null if that is not certain. */
-  private static @Nullable String decodeValue(
-      KeyKind kind, int typeOid, boolean isBinary, byte @Nullable [] value) {
-    if (value == null
-        || ShardKeys.getBucket(kind.getTypeOid(), typeOid, isBinary, value) == ShardKeys.UNKNOWN) {
-      return null;
-    }
-    return switch (kind) {
-      case TEXT -> new String(value, UTF_8);
-      case INTEGER, ID ->
-          Long.toString(ValueDecoder.decodeLong(typeOid, isBinary, value).orElseThrow());
-      case UUID -> {
-        ByteBuffer bytes =
-            ByteBuffer.wrap(requireNonNull(ValueDecoder.decodeUuid(typeOid, isBinary, value)));
-        yield new UUID(bytes.getLong(), bytes.getLong()).toString();
-      }
-    };
+    List<String> texts = KeyTexts.decodeValues(node.values(), node.parameterTypes(), parameters);
+    return texts == null ? null : KeySql.computeDigest(texts);
   }
 }

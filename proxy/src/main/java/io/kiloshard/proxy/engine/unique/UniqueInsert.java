@@ -16,6 +16,7 @@ import io.kiloshard.proxy.engine.Operator;
 import io.kiloshard.proxy.engine.QueryContext;
 import io.kiloshard.proxy.engine.QueryEngine;
 import io.kiloshard.proxy.transport.Futures;
+import io.kiloshard.sql.plan.InsertText;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -40,8 +41,9 @@ import java.util.stream.Stream;
  * @param arbiters the keys whose conflicts ON CONFLICT handles
  * @param maySkipRows whether something else than those keys can keep a row from being inserted
  */
-public record UniqueInsert(
+record UniqueInsert(
     InsertText text,
+    InsertVariants variants,
     KeyPredictor predictor,
     List<ClaimStore> stores,
     List<ClaimStore> arbiters,
@@ -62,10 +64,20 @@ public record UniqueInsert(
                   names.isEmpty()
                       || names.get().size() > 1
                       || text.getTable().hasTrait(Table.Trait.TRIGGERS);
-              return KeyPredictor.preparePredictor(engine, context, text, stores)
+              return KeyPredictor.preparePredictor(
+                      engine,
+                      context,
+                      text,
+                      stores.stream().map(store -> store.getSql().key()).toList())
                   .thenApply(
                       predictor ->
-                          new UniqueInsert(text, predictor, stores, arbiters, maySkipRows));
+                          new UniqueInsert(
+                              text,
+                              new InsertVariants(engine, text),
+                              predictor,
+                              stores,
+                              arbiters,
+                              maySkipRows));
             });
   }
 
@@ -261,14 +273,20 @@ public record UniqueInsert(
           .toList();
     }
 
-    private CompletableFuture<?> writeRows(RowRange range) {
+    private CompletableFuture<String> executeRows(RowRange range) {
       Map<Integer, String> diversions = findDiversions(range);
-      CompletableFuture<InsertText.BoundWrite> statement =
-          diversions.isEmpty() && range.end() - range.start() == plan.text.getRowCount()
-              ? completedFuture(new InsertText.BoundWrite(whole, parameters))
-              : plan.text.planRows(context, parameters, range.start(), range.end(), diversions);
-      return statement
-          .thenCompose(bound -> write.executeWrite(bound.query(), bound.parameters()))
+      if (diversions.isEmpty() && range.end() - range.start() == plan.text.getRowCount()) {
+        return write.executeWrite(whole, parameters);
+      }
+      InsertText.RenderedRows rows =
+          plan.text.renderRows(parameters, range.start(), range.end(), diversions);
+      return plan.variants
+          .planRows(context, rows)
+          .thenCompose(operator -> write.executeWrite(operator, rows.parameters()));
+    }
+
+    private CompletableFuture<?> writeRows(RowRange range) {
+      return executeRows(range)
           .handle(
               (commandTag, failure) -> {
                 if (failure != null) {

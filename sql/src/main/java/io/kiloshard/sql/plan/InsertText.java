@@ -1,22 +1,17 @@
-package io.kiloshard.proxy.engine.unique;
+package io.kiloshard.sql.plan;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.joining;
 
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.Column;
+import io.kiloshard.core.catalog.GlobalUniqueKey;
 import io.kiloshard.core.catalog.Routine;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.shard.Parameters;
-import io.kiloshard.proxy.engine.Operator;
-import io.kiloshard.proxy.engine.QueryContext;
-import io.kiloshard.proxy.engine.QueryEngine;
 import io.kiloshard.sql.analysis.Functions;
-import io.kiloshard.sql.plan.RenumberedSql;
-import io.kiloshard.sql.plan.SqlTemplate;
 import io.kiloshard.sql.rewrite.InsertDefaults;
 import io.kiloshard.sql.syntax.Expression;
 import io.kiloshard.sql.syntax.Insert;
@@ -27,16 +22,17 @@ import io.kiloshard.sql.syntax.Splicer;
 import io.kiloshard.sql.syntax.TokenCursor;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
+import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
-/** The text of an INSERT ... VALUES, from which parts and variants are planned. Thread-safe. */
-final class InsertText {
-  private final QueryEngine engine;
+/** The text of an INSERT ... VALUES, from which parts and variants are rendered. Immutable. */
+public final class InsertText {
+
   private final String sql;
   private final Insert insert;
   private final Table table;
@@ -44,17 +40,19 @@ final class InsertText {
   private final List<ValuesRow> rows;
   private final String suffix;
 
-  /** Repeated upserts of one row differ only in their parameters. */
-  private volatile @Nullable PlannedText lastPlan;
+  /** A statement for some of the rows, with its arguments. */
+  public record RenderedRows(String sql, int[] parameterTypes, Parameters parameters) {}
 
-  private record PlannedText(String sql, Operator query) {}
-
-  /** A planned statement with its arguments. */
-  record BoundWrite(Operator query, Parameters parameters) {}
+  /**
+   * The query for each row's shard key and {@link KeySql#formatKeyColumns}.
+   *
+   * @param unknownRows for each key, the rows whose values are unknown until they are written
+   */
+  public record KeyQuery(RenumberedSql sql, List<BitSet> unknownRows) {}
 
   /** {@code sql} is the text of {@code insert}, followed by more entries of RETURNING. */
-  InsertText(QueryEngine engine, String sql, Insert insert, Table table, int[] parameterTypes) {
-    this.engine = engine;
+  public InsertText(String sql, Insert insert, Table table, int[] parameterTypes) {
+
     this.sql = sql;
     this.insert = insert;
     this.table = table;
@@ -63,30 +61,30 @@ final class InsertText {
     suffix = sql.substring(insert.sourceSpan().end());
   }
 
-  Table getTable() {
+  public Table getTable() {
     return table;
   }
 
-  int getRowCount() {
+  public int getRowCount() {
     return rows.size();
   }
 
-  int[] getParameterTypes() {
+  public int[] getParameterTypes() {
     return parameterTypes;
   }
 
-  Insert.@Nullable OnConflict getOnConflict() {
+  public Insert.@Nullable OnConflict getOnConflict() {
     return insert.onConflict();
   }
 
-  String getWithClause() {
+  private String getWithClause() {
     return sql.substring(
         insert.span().start(),
         insert.with().isEmpty() ? insert.span().start() : insert.with().getLast().bodySpan().end());
   }
 
   /** Returns an INSERT of no rows with the same conflict target, or null if there is none. */
-  @Nullable String formatArbiterProbe() {
+  public @Nullable String formatArbiterProbe() {
     var cursor = new TokenCursor(requireNonNull(insert.onConflict()).span().getText(sql));
     cursor.expectTokens("on", "conflict");
     if (cursor.isAt("do")) {
@@ -102,7 +100,7 @@ final class InsertText {
   }
 
   /** Returns SQL for the value that a row stores, or null if it cannot be evaluated beforehand. */
-  @Nullable String formatStoredValue(int rowIndex, Column column, Catalog catalog) {
+  private @Nullable String formatStoredValue(int rowIndex, Column column, Catalog catalog) {
     String cell = findCell(rowIndex, column);
     if (cell == null) {
       cell =
@@ -115,7 +113,8 @@ final class InsertText {
                 .anyMatch(
                     token ->
                         token.isIdentifier()
-                            && (token.value().matches("select|table")
+                            && (token.is("select")
+                                || token.is("table")
                                 || Functions.isVolatileName(token.value())
                                 || catalog
                                     .findRoutine(token.value())
@@ -125,22 +124,20 @@ final class InsertText {
         : formatCast(cell, column);
   }
 
-  /** Tests whether ON CONFLICT reads a column that {@link #planRows} replaces in a diverted row. */
-  boolean readsExcludedKeys() {
+  /**
+   * Tests whether ON CONFLICT reads a column that {@link #renderRows} replaces in a diverted row.
+   */
+  public boolean readsExcludedKeys() {
     return !findExcludedKeys().isEmpty();
   }
 
   /**
-   * Plans the rows from {@code start} to before {@code end}. A row with an entry in {@code
+   * Renders the rows from {@code start} to before {@code end}. A row with an entry in {@code
    * divertedKeys} takes that shard key, so that it meets the row with which it conflicts. If {@link
    * #readsExcludedKeys}, such a row must be the only one.
    */
-  CompletableFuture<BoundWrite> planRows(
-      QueryContext context,
-      Parameters clientParameters,
-      int start,
-      int end,
-      Map<Integer, String> divertedKeys) {
+  public RenderedRows renderRows(
+      Parameters clientParameters, int start, int end, Map<Integer, String> divertedKeys) {
     var splicer = new Splicer(sql);
     var templates = new ArrayList<SqlTemplate>();
     var arguments = new ArrayList<String>();
@@ -172,36 +169,53 @@ final class InsertText {
         SqlTemplate.renderList(new SqlTemplate(prefix), templates, new SqlTemplate(clauses));
     int[] types = Arrays.copyOf(parameterTypes, parameterTypes.length + arguments.size());
     Arrays.fill(types, parameterTypes.length, types.length, table.getShardKeyColumn().typeOid());
-    Parameters parameters = text.selectParameters(appendTexts(clientParameters, arguments));
-    return planText(context, text.sql(), text.selectTypes(types))
-        .thenApply(query -> new BoundWrite(query, parameters));
+    Parameters parameters = text.selectParameters(clientParameters.appendTexts(arguments));
+    return new RenderedRows(text.sql(), text.selectTypes(types), parameters);
   }
 
-  private static Parameters appendTexts(Parameters parameters, List<String> texts) {
-    int oldCount = parameters.values().length;
-    short[] formats = new short[oldCount + texts.size()];
-    byte[][] values = Arrays.copyOf(parameters.values(), formats.length);
-    for (int index = 0; index < formats.length; index++) {
-      if (index < oldCount) {
-        formats[index] = parameters.getFormat(index);
-      } else {
-        values[index] = texts.get(index - oldCount).getBytes(UTF_8);
+  public KeyQuery formatKeyQuery(List<GlobalUniqueKey> keys, Catalog catalog) {
+    List<Column> columns =
+        table.columns().stream()
+            .filter(
+                column ->
+                    column.name().equals(table.shardKey())
+                        || keys.stream().anyMatch(key -> key.columns().contains(column.name())))
+            .toList();
+    List<BitSet> unknownRows = keys.stream().map(_ -> new BitSet()).toList();
+    var values = new StringJoiner(", ");
+    for (int rowIndex = 0; rowIndex < rows.size(); rowIndex++) {
+      var cells = new StringJoiner(", ", "(", ")");
+      for (Column column : columns) {
+        String value = formatStoredValue(rowIndex, column, catalog);
+        // Unlike a cast of NULL, a field of a NULL row passes the constraints of a domain.
+        cells.add(
+            value != null
+                ? value
+                : "(NULL::%s).%s"
+                    .formatted(table.name().toSql(), SqlText.quoteIdentifier(column.name())));
+        for (int keyIndex = 0; keyIndex < keys.size(); keyIndex++) {
+          GlobalUniqueKey key = keys.get(keyIndex);
+          if (key.isAssignedImplicitly()
+              || value == null && key.columns().contains(column.name())) {
+            unknownRows.get(keyIndex).set(rowIndex);
+          }
+        }
       }
+      values.add(cells.toString());
     }
-    return new Parameters(formats, values, parameters.resultFormats());
-  }
-
-  private CompletableFuture<Operator> planText(QueryContext context, String text, int[] types) {
-    PlannedText planned = lastPlan;
-    return planned != null && planned.sql().equals(text) && rows.size() == 1
-        ? completedFuture(planned.query())
-        : engine
-            .planUnclaimedWrite(context, text, types)
-            .thenApply(
-                query -> {
-                  lastPlan = rows.size() == 1 ? new PlannedText(text, query) : null;
-                  return query;
-                });
+    RenumberedSql query =
+        new SqlTemplate(
+                "%s SELECT %s, %s FROM (VALUES %s) t %s"
+                    .formatted(
+                        getWithClause(),
+                        KeySql.formatShardKey(table, "t"),
+                        keys.stream()
+                            .map(key -> new KeySql(table, key).formatKeyColumns("t"))
+                            .collect(joining(", ")),
+                        values,
+                        SqlText.formatColumnList(columns.stream().map(Column::name))))
+            .renderSql();
+    return new KeyQuery(query, unknownRows);
   }
 
   /** Makes ON CONFLICT read the shard key and routing ID that the client has proposed. */

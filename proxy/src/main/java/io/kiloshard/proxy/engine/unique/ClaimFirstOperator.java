@@ -1,0 +1,138 @@
+package io.kiloshard.proxy.engine.unique;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.core.shard.Result;
+import io.kiloshard.core.shard.RowBatch;
+import io.kiloshard.pgwire.value.RowBatchBuilder;
+import io.kiloshard.proxy.engine.ExplainContext;
+import io.kiloshard.proxy.engine.Explanation;
+import io.kiloshard.proxy.engine.Operator;
+import io.kiloshard.proxy.engine.QueryContext;
+import io.kiloshard.proxy.engine.merge.Results;
+import io.kiloshard.proxy.routing.ShardGateway;
+import io.kiloshard.proxy.transport.Futures;
+import io.kiloshard.sql.plan.ClaimFirstNode;
+import io.kiloshard.sql.plan.KeySql;
+import io.kiloshard.sql.plan.KeyValues;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Runs a {@link ClaimFirstNode}. */
+record ClaimFirstOperator(ClaimFirstNode node, Operator insert, ClaimKeysOperator general)
+    implements Operator {
+  @Override
+  public CompletableFuture<Result> execute(QueryContext context, Parameters parameters) {
+    int[] types = node.general().parameterTypes();
+    List<String> shardKey =
+        context.isInTransactionBlock() || context.getGateway().hasSingleSnapshot()
+            ? null
+            : KeyTexts.decodeValues(node.shardKey(), types, parameters);
+    if (shardKey == null) {
+      return general.execute(context, parameters);
+    }
+    long token = Revocations.createToken();
+    Parameters arguments = parameters.appendBigint(token).appendTexts(shardKey);
+    var claims = new ArrayList<PendingClaim>();
+    for (KeyValues key : node.keyValues()) {
+      List<String> texts = KeyTexts.decodeValues(key, types, parameters);
+      if (texts == null) {
+        return general.execute(context, parameters);
+      }
+      arguments = arguments.appendTexts(texts);
+      claims.add(
+          new PendingClaim(
+              general.getStores().get(claims.size()),
+              KeySql.computeDigest(texts),
+              shardKey.getFirst(),
+              token));
+    }
+    return insertRow(
+            context,
+            arguments.withBinaryColumns(general.getVisibleCount(), general.getVisibleCount() + 1),
+            claims)
+        .thenCompose(
+            result ->
+                result
+                    .map(CompletableFuture::completedFuture)
+                    .orElseGet(() -> general.execute(context, parameters)));
+  }
+
+  @Override
+  public Explanation explain(ExplainContext context, Parameters parameters) {
+    return Explanation.ofParent("Claim First", general.explain(context, parameters));
+  }
+
+  /** Returns nothing if the row was not inserted, and {@code general} must decide the outcome. */
+  private CompletableFuture<Optional<Result>> insertRow(
+      QueryContext context, Parameters arguments, List<PendingClaim> claims) {
+    ShardGateway gateway = context.getGateway();
+    return Futures.mapConcurrently(claims, claim -> claim.tryInsert(gateway))
+        .exceptionallyCompose(
+            failure -> failedFuture(convertClaimError(SqlException.from(failure))))
+        .thenCompose(
+            outcomes ->
+                outcomes.contains(false)
+                    ? deleteClaims(gateway, outcomes.contains(true) ? claims : List.of())
+                    : insert
+                        .execute(context, arguments)
+                        .thenCompose(result -> Results.collectRows(result, Integer.MAX_VALUE))
+                        .handle(
+                            (result, failure) ->
+                                failure != null
+                                    ? handleFailure(gateway, claims, SqlException.from(failure))
+                                    : acceptResult(gateway, claims, result))
+                        .thenCompose(outcome -> outcome));
+  }
+
+  private CompletableFuture<Optional<Result>> acceptResult(
+      ShardGateway gateway, List<PendingClaim> claims, Result result) {
+    int visibleCount = general.getVisibleCount();
+    return result.getAffectedRowCount() == 0
+        ? deleteClaims(gateway, claims)
+        : completedFuture(
+            Optional.of(
+                new Result(
+                    visibleCount == 0
+                        ? RowBatch.EMPTY
+                        : RowBatchBuilder.keepColumns(result.rows(), visibleCount),
+                    result.commandTag(),
+                    null)));
+  }
+
+  /** The claims of a row whose outcome is unknown must stay. */
+  private static CompletableFuture<Optional<Result>> handleFailure(
+      ShardGateway gateway, List<PendingClaim> claims, SqlException error) {
+    return deleteClaims(gateway, isOutcomeUnknown(error) ? List.of() : claims)
+        .thenCompose(
+            nothing ->
+                error.hasSqlState(ClaimFirstNode.INVALID_TOKEN)
+                    ? completedFuture(nothing)
+                    : failedFuture(error));
+  }
+
+  /** A claim without a row is harmless, so a failure to delete one is ignored. */
+  private static CompletableFuture<Optional<Result>> deleteClaims(
+      ShardGateway gateway, List<PendingClaim> claims) {
+    return Futures.mapConcurrently(claims, claim -> claim.deleteClaim(gateway))
+        .handle((_, _) -> Optional.empty());
+  }
+
+  /** Whatever became of the claim, the row was not sent. */
+  private static SqlException convertClaimError(SqlException error) {
+    return isOutcomeUnknown(error)
+        ? new SqlException(SqlState.UNAVAILABLE, "the shard of a global unique key is unavailable")
+            .withHint("The statement was not applied. Retry it later.")
+        : error;
+  }
+
+  private static boolean isOutcomeUnknown(SqlException error) {
+    return error.getSqlState().startsWith("08") || error.hasSqlState(SqlState.INTERNAL_ERROR);
+  }
+}

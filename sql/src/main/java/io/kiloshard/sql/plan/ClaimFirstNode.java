@@ -1,0 +1,19 @@
+package io.kiloshard.sql.plan;
+
+import java.util.List;
+
+/**
+ * Inserts one row without a cross-shard transaction. Its claims are committed first, so that they
+ * and the row can share commits with other clients. See journal/global-unique-keys.md.
+ *
+ * @param keyValues one entry for each key of {@code general}
+ * @param insert returns one more column. Its added parameters are the claims' token, the shard key
+ *     and the texts of {@code keyValues}. It fails with {@link #INVALID_TOKEN} if the row has other
+ *     values, or if another writer has revoked the token
+ * @param general the plan for a transaction block, and for a key that already has a claim
+ */
+public record ClaimFirstNode(
+    KeyValues shardKey, List<KeyValues> keyValues, PlanNode insert, ClaimKeysNode general)
+    implements UniqueKeyNode {
+  public static final String INVALID_TOKEN = "KS001";
+}

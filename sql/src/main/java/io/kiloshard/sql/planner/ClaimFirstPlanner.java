@@ -1,0 +1,94 @@
+package io.kiloshard.sql.planner;
+
+import static io.kiloshard.core.catalog.SqlText.quoteIdentifier;
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
+
+import io.kiloshard.core.catalog.GlobalUniqueKey;
+import io.kiloshard.core.catalog.Table;
+import io.kiloshard.core.catalog.TypeOids;
+import io.kiloshard.sql.analysis.Analysis;
+import io.kiloshard.sql.analysis.KeyKind;
+import io.kiloshard.sql.analysis.KeyValue;
+import io.kiloshard.sql.plan.ClaimFirstNode;
+import io.kiloshard.sql.plan.ClaimKeysNode;
+import io.kiloshard.sql.plan.KeyValues;
+import io.kiloshard.sql.plan.PlanNode;
+import io.kiloshard.sql.rewrite.InsertDefaults;
+import io.kiloshard.sql.syntax.Expression;
+import io.kiloshard.sql.syntax.Insert;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Plans a {@link ClaimFirstNode}. */
+final class ClaimFirstPlanner {
+  private ClaimFirstPlanner() {}
+
+  /**
+   * Returns {@code general} unless the statement inserts one row whose keys are literals or
+   * parameters.
+   */
+  static PlanNode planInsert(StatementPlanner planner, Analysis analysis, ClaimKeysNode general) {
+    Table table = general.table();
+    if (!(general.statement() instanceof Insert insert)
+        || !insert.getAssignments().isEmpty()
+        // An INSERT that skips its row runs again, and so would its triggers.
+        || insert.onConflict() != null && table.hasTrait(Table.Trait.TRIGGERS)
+        || analysis.root().getSubtreeSources().size() > 1
+        || requireNonNull(InsertDefaults.findValuesRows(insert)).size() > 1
+        || general.keys().stream().anyMatch(GlobalUniqueKey::isAssignedImplicitly)) {
+      return general;
+    }
+    KeyMatcher.ValueFinder finder = (name, kind) -> findCell(insert, name, kind);
+    List<String> shardKeyName = List.of(table.getShardKeyColumn().name());
+    KeyValues shardKey = KeyMatcher.matchColumns(table, shardKeyName, finder);
+    List<KeyValues> keyValues =
+        general.keys().stream()
+            .map(key -> KeyMatcher.matchKey(table, key, finder))
+            .filter(Objects::nonNull)
+            .toList();
+    if (shardKey == null || keyValues.size() < general.keys().size()) {
+      return general;
+    }
+    List<String> columnNames =
+        Stream.concat(
+                shardKeyName.stream(),
+                general.keys().stream().flatMap(key -> KeyMatcher.listColumnNames(key).stream()))
+            .toList();
+    int tokenNumber = general.parameterTypes().length + 1;
+    int[] types = Arrays.copyOf(general.parameterTypes(), tokenNumber + columnNames.size());
+    Arrays.fill(types, tokenNumber, types.length, TypeOids.TEXT);
+    types[tokenNumber - 1] = TypeOids.INT8;
+    String qualifier = analysis.root().getSources().getFirst().getQualifier();
+    String sql =
+        "%s%skiloshard.check_claim($%d, %s)"
+            .formatted(
+                analysis.sql().substring(0, insert.span().end()),
+                insert.returning().isEmpty() ? " RETURNING " : ", ",
+                tokenNumber,
+                IntStream.range(0, columnNames.size())
+                    .mapToObj(
+                        index ->
+                            "%s.%s::pg_catalog.text = $%d"
+                                .formatted(
+                                    qualifier,
+                                    quoteIdentifier(columnNames.get(index)),
+                                    tokenNumber + 1 + index))
+                    .collect(joining(" AND ")));
+    return new ClaimFirstNode(
+        shardKey, keyValues, planner.planUnclaimedWrite(sql, types).root(), general);
+  }
+
+  private static @Nullable KeyValue findCell(Insert insert, String columnName, KeyKind kind) {
+    int index = insert.columns().indexOf(columnName);
+    List<Expression> cells =
+        requireNonNull(InsertDefaults.findValuesRows(insert)).getFirst().cells();
+    return index < 0 || index >= cells.size()
+        ? null
+        : KeyValue.extractValue(cells.get(index), kind);
+  }
+}
