@@ -59,7 +59,7 @@ public final class TestCatalog {
                         column,
                         TypeOids.INT8,
                         "bigint",
-                        false,
+                        column.equals(names.getFirst()),
                         null,
                         null,
                         column.equals(routingId)

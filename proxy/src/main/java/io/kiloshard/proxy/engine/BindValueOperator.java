@@ -6,7 +6,6 @@ import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.proxy.routing.RoutedStatement;
 import io.kiloshard.sql.plan.BindValueNode;
-import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 

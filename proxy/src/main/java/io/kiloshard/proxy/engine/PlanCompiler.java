@@ -16,6 +16,7 @@ import io.kiloshard.sql.plan.InsertSelectNode;
 import io.kiloshard.sql.plan.InsertValuesNode;
 import io.kiloshard.sql.plan.LimitClause;
 import io.kiloshard.sql.plan.LimitNode;
+import io.kiloshard.sql.plan.LocateRowsNode;
 import io.kiloshard.sql.plan.LockReferenceRowsNode;
 import io.kiloshard.sql.plan.LockReferenceTablesNode;
 import io.kiloshard.sql.plan.LockRowsNode;
@@ -25,6 +26,7 @@ import io.kiloshard.sql.plan.ModifyNode;
 import io.kiloshard.sql.plan.ModifyReferenceNode;
 import io.kiloshard.sql.plan.Plan;
 import io.kiloshard.sql.plan.PlanNode;
+import io.kiloshard.sql.plan.PrunePageNode;
 import io.kiloshard.sql.plan.ResolveTimesNode;
 import io.kiloshard.sql.plan.RouteNode;
 import io.kiloshard.sql.plan.RowSourceNode;
@@ -110,6 +112,22 @@ final class PlanCompiler {
           new DeferWritesOperator(compileNode(node.input()), compileNodes(node.writes()), maxBytes);
       case TranslateErrorNode node ->
           new TranslateErrorOperator(node.translator(), compileNode(node.input()), maxBytes);
+      case LocateRowsNode node ->
+          new LocateRowsOperator(
+              compileBinding(node.candidates()),
+              compileRowSource(node.candidates().input()),
+              node.isQuery(),
+              new DeferredOperator(engine, node.oneRow()),
+              new DeferredOperator(engine, node.severalRows()),
+              compileNode(node.allShards()),
+              maxBytes);
+      case PrunePageNode node ->
+          new PrunePageOperator(
+              node,
+              compileNode(node.driver()),
+              compileRowSource(node.bounded()),
+              compileRowSource(node.unbounded()),
+              maxBytes);
       case AtomicNode node -> new AtomicOperator(compileNode(node.input()));
       case SelectParametersNode node ->
           new MapParametersOperator(node.sql()::selectParameters, compileNode(node.input()));

@@ -77,6 +77,7 @@ final class ReadValidator {
   private TableSet tables = TableSet.EMPTY;
   private TableSet earlierTables = TableSet.EMPTY;
   private int roundCount;
+  private boolean isSuperseded;
   private boolean hasValidatedWrite;
   private boolean hasWritten;
   private int savepointIndex = NO_SAVEPOINT;
@@ -112,8 +113,7 @@ final class ReadValidator {
 
   /** Records a page that the agents validate by themselves, or returns false if they cannot. */
   boolean admitPage(@Nullable Object key, ShardStatement statement) {
-    boolean isFirstStep =
-        earlierTables.isEmpty() && (roundCount == 0 || key != null && key.equals(lastKey));
+    boolean isFirstStep = earlierTables.isEmpty() && (roundCount == 0 || replacesLastRound(key));
     if (plan == null && isFirstStep) {
       addRound(key, statement);
       return true;
@@ -125,6 +125,25 @@ final class ReadValidator {
   boolean acceptsReply(Round round, long quietNanos) {
     boolean isOnlyCall = roundCount == 1 && round.shardIds.size() <= 1 && !round.isRedirected;
     return isOnlyCall || ReadScope.precedesStart(quietNanos, getElapsedNanos());
+  }
+
+  boolean isUnused() {
+    return plan == null && roundCount == 0 && !hasWritten;
+  }
+
+  /** Lets the next round replace the rows of all earlier ones. */
+  void supersedeRounds() {
+    earlierTables = TableSet.EMPTY;
+    isSuperseded = true;
+  }
+
+  /** An implicit transaction needs none, since a failure rolls it back. */
+  void createSavepoint(@Nullable Transaction transaction) {
+    if (savepointIndex == NO_SAVEPOINT
+        && transaction != null
+        && transaction.equals(session.getTransaction())) {
+      savepointIndex = transaction.createSavepoint();
+    }
   }
 
   boolean hasPlan() {
@@ -196,8 +215,8 @@ final class ReadValidator {
     if (current != null && !coversRound(current, writes)) {
       return CompletableFuture.failedFuture(new ReadConflictException());
     }
-    if (writes && round.transaction != null && round.transaction.equals(session.getTransaction())) {
-      savepointIndex = round.transaction.createSavepoint();
+    if (writes) {
+      createSavepoint(round.transaction);
     }
     TableSet scopeTables = tables;
     TableSet scopeEarlierTables = earlierTables;
@@ -210,11 +229,16 @@ final class ReadValidator {
   private void addRound(@Nullable Object key, ShardStatement statement) {
     if (roundCount++ == 0) {
       firstStatement = statement;
-    } else if (key == null || !key.equals(lastKey)) {
+    } else if (!replacesLastRound(key)) {
       earlierTables = tables;
     }
+    isSuperseded = false;
     lastKey = key;
     tables = tables.union(statement.effects().getAccessedTables());
+  }
+
+  private boolean replacesLastRound(@Nullable Object key) {
+    return isSuperseded || key != null && key.equals(lastKey);
   }
 
   private void startCut(Round round, ShardStatement statement) {

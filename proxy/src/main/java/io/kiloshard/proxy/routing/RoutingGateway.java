@@ -238,6 +238,21 @@ abstract class RoutingGateway implements ShardGateway {
   }
 
   @Override
+  public boolean canSpeculate() {
+    return getSession().getStatement().reads.isUnused();
+  }
+
+  @Override
+  public void supersedeReads() {
+    getSession().getStatement().reads.supersedeRounds();
+  }
+
+  @Override
+  public void makeWritesUndoable() {
+    getSession().getStatement().reads.createSavepoint(getTransaction());
+  }
+
+  @Override
   public ShardGateway withoutTransaction() {
     return new ScopedGateway(getSession(), null, getSettings());
   }

@@ -73,6 +73,21 @@ public interface ShardGateway extends ScatterGateway {
     return Optional.empty();
   }
 
+  /**
+   * Whether the statement may begin with a read that only narrows its real work. It must not have
+   * called a shard yet, and must not be repeating its reads under a cut.
+   */
+  boolean canSpeculate();
+
+  /**
+   * Declares that the statement's next call reads again all that it uses of the earlier calls'
+   * rows, so that the two need not agree on one shard.
+   */
+  void supersedeReads();
+
+  /** Lets a {@link ReadConflictException} undo the writes that the statement makes from now on. */
+  void makeWritesUndoable();
+
   /** Returns a gateway for autocommit statements outside this session's transaction. */
   ShardGateway withoutTransaction();
 

@@ -18,9 +18,9 @@ public sealed interface PlanNode
         ChooseRouteNode,
         DeferWritesNode,
         ExplainNode,
-        
+        LocateRowsNode,
         MergeNode,
-        
+        PrunePageNode,
         TranslateErrorNode,
         InsertSelectNode,
         InsertValuesNode,

@@ -25,6 +25,7 @@ import io.kiloshard.sql.plan.LimitClause;
 import io.kiloshard.sql.plan.LimitNode;
 import io.kiloshard.sql.plan.PlanNode;
 import io.kiloshard.sql.plan.PlanningContext;
+import io.kiloshard.sql.plan.PrunePageNode;
 import io.kiloshard.sql.plan.ResultColumn;
 import io.kiloshard.sql.planner.TableFetcher.Selectivity;
 import io.kiloshard.sql.rewrite.WhereClauses;
@@ -59,6 +60,51 @@ final class DistributedPlanner {
 
   /** The shard's {@code description} of the statement also proves that it is valid. */
   static PlanNode planStatement(
+      Analysis analysis, Description description, PlanningContext context) {
+    PlanNode root = planSteps(analysis, description, context);
+    return root instanceof LimitNode page ? prunePage(analysis, description, context, page) : root;
+  }
+
+  /** Pruning pays only if a shard does more for a row of the page than read it. */
+  private static PlanNode prunePage(
+      Analysis analysis, Description description, PlanningContext context, LimitNode page) {
+    Block root = analysis.root();
+    PageDriver candidate = PageDriver.findDriver(analysis);
+    PageDriver driver = candidate == null ? null : candidate.keepComparableKeys();
+    if (driver == null
+        || driver.sortColumns().isEmpty()
+        || root.getSubtreeSources().stream().filter(Source::isDistributed).count() == 1
+            && !root.hasTrait(Trait.AGGREGATED)
+        || TableFetcher.estimateSelectivity(driver.source()) != Selectivity.EQUALITY) {
+      return page;
+    }
+    Table table = requireNonNull(driver.source().getTable());
+    int[] clientTypes = description.parameterTypes();
+    int[] types =
+        IntStream.concat(
+                IntStream.of(clientTypes),
+                IntStream.range(0, driver.sortColumns().size()).map(driver::getSortType))
+            .toArray();
+    Analysis bounded =
+        new StatementPlanner(context)
+            .parseText(
+                WhereClauses.restrictStatement(analysis, driver.formatBound(clientTypes.length)),
+                types)
+            .getAnalysis();
+    List<String> columns =
+        Stream.concat(
+                driver.sortColumns().stream().map(SourceColumn::getSql),
+                Stream.of(driver.source().getShardKey().getSql()))
+            .toList();
+    return new PrunePageNode(
+        table,
+        driver.planPrefix(context, columns, clientTypes),
+        driver.sortColumns().size(),
+        (LimitNode) planSteps(bounded, new Description(types, description.fields()), context),
+        page);
+  }
+
+  private static PlanNode planSteps(
       Analysis analysis, Description description, PlanningContext context) {
     var planner = new DistributedPlanner(analysis, description, context);
     planner.checkSupported();
@@ -134,11 +180,16 @@ final class DistributedPlanner {
     if (!broadcasting.getFetcher().hasFetchedTables()) {
       return plans;
     }
+    // Gathering narrows a fetched table to its partner's keys, which an implied equality has done.
     boolean prefersGathering =
-        root.getSubtreeSources().stream()
-            .filter(
-                source -> source.isDistributed() && !broadcasting.getFetcher().isFetched(source))
-            .anyMatch(DistributedPlanner::isSelective);
+        !root.getSubtreeSources().stream()
+                .filter(broadcasting.getFetcher()::isFetched)
+                .allMatch(Source::hasImpliedEquality)
+            && root.getSubtreeSources().stream()
+                .filter(
+                    source ->
+                        source.isDistributed() && !broadcasting.getFetcher().isFetched(source))
+                .anyMatch(DistributedPlanner::isSelective);
     QueryPlanner gathering = createPlanner(false);
     addAlternative(
         plans,

@@ -71,7 +71,7 @@ record NodePlanner(StatementPlanner planner) {
     return () ->
         checkTimeText(
             UniqueKeyPlanner.addLookup(
-                planner, analysis, planning.get()),
+                planner, analysis, LocatePlanner.addLocation(planner, statement, planning.get())),
             timeGuard.getParameterCasts());
   }
 

@@ -59,7 +59,10 @@ class GlobalUniqueKeyTest {
     }
   }
 
-  /** The delayed INSERT has committed its claim, and waits for a row with its other unique key. */
+  /**
+   * The delayed INSERT has committed its claim, and waits at an index that precedes that of the
+   * key.
+   */
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -109,8 +112,10 @@ class GlobalUniqueKeyTest {
       String table, Connection blocker, Connection delayed) throws SQLException {
     Sql.executeSql(
         blocker,
-        formatCreateTable(table),
-        "ALTER TABLE " + table + " ADD UNIQUE (amount, owner)",
+        "CREATE TABLE "
+            + table
+            + " (owner int, code int, amount int, UNIQUE (amount, owner)) WITH (shard_key = 'owner')",
+        "ALTER TABLE " + table + " ADD UNIQUE (code)",
         "BEGIN",
         "INSERT INTO " + table + " VALUES (1, 99, 5)");
     var outcome =

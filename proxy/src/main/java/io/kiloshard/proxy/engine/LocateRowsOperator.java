@@ -1,0 +1,117 @@
+package io.kiloshard.proxy.engine;
+
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import io.kiloshard.core.error.ReadConflictException;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.core.shard.Result;
+import io.kiloshard.core.shard.RowBatch;
+import io.kiloshard.proxy.engine.merge.Results;
+import io.kiloshard.proxy.routing.ShardGateway;
+import java.util.concurrent.CompletableFuture;
+
+/** Runs a {@link LocateRowsNode}. */
+record LocateRowsOperator(
+    CompiledBinding candidates,
+    ScatterOperator candidateRows,
+    boolean isQuery,
+    DeferredOperator oneRow,
+    DeferredOperator severalRows,
+    Operator allShards,
+    int maxBytes)
+    implements Operator {
+  /** More rows than this lie on most shards anyway. */
+  private static final int MAX_CANDIDATE_COUNT = 64;
+
+  @Override
+  public CompletableFuture<Result> execute(QueryContext context, Parameters parameters) {
+    ShardGateway gateway = context.getGateway();
+    if (context.isSubstatement()
+        || !gateway.canSpeculate()
+        || isQuery && context.getFetchSize() != QueryContext.ALL_ROWS) {
+      return allShards.execute(context, parameters);
+    }
+    return candidateRows
+        .readRange(
+            context,
+            parameters.withResultFormats(candidates.getResultFormats()),
+            0,
+            MAX_CANDIDATE_COUNT + 1)
+        .thenCompose(result -> Results.collectRows(result, maxBytes))
+        .thenCompose(
+            result -> {
+              gateway.supersedeReads();
+              RowBatch rows = result.rows();
+              if (rows.rowCount() > MAX_CANDIDATE_COUNT) {
+                return allShards.execute(context, parameters);
+              }
+              return rows.rowCount() > 1
+                  ? executeOnRows(context, parameters, rows)
+                  : executeOnRow(context, parameters, rows);
+            });
+  }
+
+  @Override
+  public Explanation explain(ExplainContext context, Parameters parameters) {
+    return Explanation.ofParent(
+        "Locate Rows",
+        candidates.explainWithInput(
+            candidateRows.explainRange(context, parameters, 0, MAX_CANDIDATE_COUNT + 1)),
+        severalRows.getOperator(context).explain(context, candidates.bindUnknownRows(parameters)));
+  }
+
+  /** Without a candidate the keys are NULL, and the statement only checks its privileges. */
+  private CompletableFuture<Result> executeOnRow(
+      QueryContext context, Parameters parameters, RowBatch rows) {
+    short[] formats = candidates.getResultFormats();
+    byte[][] key = rows.rowCount() == 0 ? new byte[formats.length][] : rows.decodeRows().getFirst();
+    Parameters arguments = parameters.appendValues(formats, key);
+    return oneRow
+        .loadOperator(context)
+        .thenCompose(operator -> operator.execute(context, arguments))
+        .thenApply(
+            result ->
+                result.continuation() != null ? result : requireRowCount(result, rows.rowCount()));
+  }
+
+  private CompletableFuture<Result> executeOnRows(
+      QueryContext context, Parameters parameters, RowBatch rows) {
+    var arrays = new ColumnArrays(candidates.node().columns());
+    arrays.appendRows(rows);
+    Parameters arguments = candidates.bindRows(parameters, arrays);
+    return severalRows
+        .loadOperator(context)
+        .thenCompose(
+            operator -> {
+              context.getGateway().makeWritesUndoable();
+              return SubstatementContext.runAtomically(
+                  context,
+                  transaction ->
+                      operator
+                          .execute(transaction, arguments)
+                          .thenCompose(this::collectRows)
+                          .thenApply(result -> requireRowCount(result, rows.rowCount())));
+            });
+  }
+
+  /** The last attempt at a statement runs on all shards, and streams a result of any size. */
+  private CompletableFuture<Result> collectRows(Result result) {
+    return Results.collectRows(result, maxBytes)
+        .exceptionallyCompose(
+            failure ->
+                failedFuture(
+                    SqlException.from(failure).hasSqlState(SqlState.PROGRAM_LIMIT_EXCEEDED)
+                        ? new ReadConflictException()
+                        : failure));
+  }
+
+  /** A missing candidate may have a new key, under which PostgreSQL would still find it. */
+  private Result requireRowCount(Result result, int expectedCount) {
+    if ((isQuery ? result.rows().rowCount() : result.getAffectedRowCount()) < expectedCount) {
+      throw new ReadConflictException();
+    }
+    return result;
+  }
+}

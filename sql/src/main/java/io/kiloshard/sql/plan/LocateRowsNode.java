@@ -1,0 +1,19 @@
+package io.kiloshard.sql.plan;
+
+/**
+ * Runs a write or a locking query that has no routing key only on the shards with matching rows. As
+ * in PostgreSQL, one snapshot selects the rows, and the condition is tested again under their
+ * locks. See journal/plan-tree.md.
+ *
+ * @param candidates lists the shard key and a unique key of each matching row
+ * @param oneRow the statement for one candidate, whose values are additional parameters
+ * @param severalRows the statement for the candidates in the parameters of {@code candidates}
+ * @param allShards the unrestricted statement, for a condition that many rows satisfy
+ */
+public record LocateRowsNode(
+    Binding candidates,
+    boolean isQuery,
+    DeferredPlan oneRow,
+    DeferredPlan severalRows,
+    PlanNode allShards)
+    implements PlanNode {}
