@@ -65,15 +65,14 @@ final class RowTargetCodec {
 
   private static Values.RowTarget.Operand encodeOperand(RowTarget.Operand operand) {
     var builder = Values.RowTarget.Operand.newBuilder();
-    return switch (operand) {
-      case RowTarget.Constant(String text) -> builder.setConstant(text).build();
-      case RowTarget.Parameter(int index) -> builder.setParameterIndex(index).build();
-    };
+    return operand.constant() != null
+        ? builder.setConstant(operand.constant()).build()
+        : builder.setParameterIndex(operand.parameterIndex()).build();
   }
 
   private static RowTarget.Operand decodeOperand(Values.RowTarget.Operand operand) {
     return operand.hasConstant()
-        ? new RowTarget.Constant(operand.getConstant())
-        : new RowTarget.Parameter(operand.getParameterIndex());
+        ? RowTarget.Operand.ofConstant(operand.getConstant())
+        : RowTarget.Operand.ofParameter(operand.getParameterIndex());
   }
 }

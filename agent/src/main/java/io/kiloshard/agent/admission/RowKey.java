@@ -74,17 +74,16 @@ public record RowKey(TableName table, String indexName, List<String> values) {
   }
 
   private static @Nullable Value findValue(ShardCall call, RowTarget.Operand operand) {
-    return switch (operand) {
-      case RowTarget.Constant(String text) -> new Value(TypeOids.TEXT, false, text.getBytes(UTF_8));
-      case RowTarget.Parameter(int index) -> {
-        byte[] bytes = call.parameters().values()[index];
-        yield bytes == null
-            ? null
-            : new Value(
-                call.statement().parameterTypes()[index],
-                call.parameters().getFormat(index) == Parameters.BINARY_FORMAT,
-                bytes);
-      }
-    };
+    if (operand.constant() != null) {
+      return new Value(TypeOids.TEXT, false, operand.constant().getBytes(UTF_8));
+    }
+    int index = operand.parameterIndex();
+    byte[] bytes = call.parameters().values()[index];
+    return bytes == null
+        ? null
+        : new Value(
+            call.statement().parameterTypes()[index],
+            call.parameters().getFormat(index) == Parameters.BINARY_FORMAT,
+            bytes);
   }
 }

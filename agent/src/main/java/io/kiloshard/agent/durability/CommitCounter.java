@@ -87,13 +87,13 @@ public final class CommitCounter {
   }
 
   /**
-   * Creates a mark command that also inserts the decision row of transaction {@code id}.
+   * Creates a mark command that also inserts the decision row of the transactions {@code ids}.
    *
    * @param partnerCounters the commit counters of the shards whose parts this one depends on
    */
   public static Command createDecisionCommand(
-      TransactionId id, Map<Integer, Long> partnerCounters) {
-    return new Command(RECORD_DECISION, encodeDecision(List.of(id), partnerCounters));
+      List<TransactionId> ids, Map<Integer, Long> partnerCounters) {
+    return new Command(RECORD_DECISION, encodeDecision(ids, partnerCounters));
   }
 
   /**

@@ -17,6 +17,7 @@ import io.kiloshard.core.shard.SavepointCommand;
 import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardReply;
+import io.kiloshard.core.shard.ShardRequest.End;
 import io.kiloshard.core.shard.ShardRequest.Execute;
 import io.kiloshard.core.shard.ShardStatement.Access;
 import io.kiloshard.core.shard.TransactionId;
@@ -149,7 +150,7 @@ public final class EscrowPart {
   }
 
   /** Commits the reservations and any {@code decision}, after {@link #prepareCommit}. */
-  public CompletableFuture<ShardReply> commitInGroup(@Nullable Command decision) {
+  public CompletableFuture<ShardReply> commitInGroup(@Nullable End decision) {
     if (decision == null && !hasReservations()) {
       return completedFuture(ShardReply.Completed.ofCommand("COMMIT", 0));
     }

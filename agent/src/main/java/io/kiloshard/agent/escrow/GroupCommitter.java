@@ -10,10 +10,13 @@ import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.core.shard.ShardReply;
+import io.kiloshard.core.shard.ShardRequest.End;
 import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.core.shard.TransactionId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
@@ -42,14 +45,14 @@ final class GroupCommitter {
   /**
    * One transaction.
    *
-   * @param decision the command that inserts its decision row, if it has other parts
+   * @param decision the request that needs a decision row, if it has other parts
    * @param commitListener releases {@code reservations} as committed
    * @param runsAlone whether it was in a group that failed
    */
   private record Member(
       SessionSettings role,
       List<Reservation> reservations,
-      @Nullable Command decision,
+      @Nullable End decision,
       Runnable commitListener,
       CompletableFuture<ShardReply> reply,
       boolean runsAlone) {}
@@ -68,7 +71,7 @@ final class GroupCommitter {
   CompletableFuture<ShardReply> commitMember(
       SessionSettings role,
       List<Reservation> reservations,
-      @Nullable Command decision,
+      @Nullable End decision,
       Runnable commitListener) {
     var reply = new CompletableFuture<ShardReply>();
     queue.add(new Member(role, reservations, decision, commitListener, reply, false));
@@ -117,21 +120,28 @@ final class GroupCommitter {
     Group(List<Member> members) {
       this.members = members;
       var sequences = new TreeMap<EscrowRow, List<Increment>>(EscrowRow.LOCK_ORDER);
-      var decisions = new ArrayList<Command>();
+      var decidedIds = new ArrayList<TransactionId>();
+      var partnerCounters = new HashMap<Integer, Long>();
       for (Member member : members) {
         for (Reservation own : member.reservations) {
           sequences.computeIfAbsent(own.row, _ -> new ArrayList<>()).addAll(own.listUnapplied());
         }
         if (member.decision != null) {
-          decisions.add(member.decision);
+          decidedIds.add(member.decision.transactionId());
+          member
+              .decision
+              .partnerCounters()
+              .forEach((shardId, counter) -> partnerCounters.merge(shardId, counter, Math::max));
         }
       }
       sequences.forEach(
           (row, sequence) -> updates.put(row, row.table.createUpdate(row.key, sequence)));
-      mark = CommitCounter.createMarkCommand();
+      mark =
+          decidedIds.isEmpty()
+              ? CommitCounter.createMarkCommand()
+              : CommitCounter.createDecisionCommand(decidedIds, partnerCounters);
       commands.add(new Command(BEGIN));
       commands.addAll(updates.values());
-      commands.addAll(decisions);
       commands.add(mark);
       commands.add(new Command(COMMIT));
     }

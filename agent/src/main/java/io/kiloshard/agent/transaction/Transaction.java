@@ -283,14 +283,13 @@ public final class Transaction extends TransactionPart {
 
   @Override
   protected CompletableFuture<ShardReply> sendCommit(@Nullable End decision) {
-    Command record =
-        decision == null
-            ? null
-            : CommitCounter.createDecisionCommand(id, decision.partnerCounters());
     if (escrow.commitsInGroup()) {
-      return escrow.commitInGroup(record).thenApply(this::translateErrors);
+      return escrow.commitInGroup(decision).thenApply(this::translateErrors);
     }
-    Command mark = record == null ? CommitCounter.createMarkCommand() : record;
+    Command mark =
+        decision == null
+            ? CommitCounter.createMarkCommand()
+            : CommitCounter.createDecisionCommand(List.of(id), decision.partnerCounters());
     return runCommit(() -> backend.commit(mark, new Command(COMMIT)))
         .thenApply(this::translateErrors);
   }

@@ -81,6 +81,11 @@ public record Effects(
     return new Effects(readTables, writtenTables, flags, target);
   }
 
+  /** Whether the statement depends only on one row, which a unique key names. */
+  public boolean hasKeyedTarget() {
+    return rowTarget != null && !rowTarget.indexName().equals(RowTarget.NO_INDEX);
+  }
+
   /** Whether an agent may answer the statement with a reservation. */
   public boolean hasIncrements() {
     return rowTarget != null && !rowTarget.increments().isEmpty();

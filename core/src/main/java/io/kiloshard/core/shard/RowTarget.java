@@ -1,7 +1,10 @@
 package io.kiloshard.core.shard;
 
 import io.kiloshard.core.catalog.TableName;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The only row that a statement can lock exclusively, named by the values of a unique index. With
@@ -28,12 +31,35 @@ public record RowTarget(
   /** The value that a key column of the type {@code columnTypeOid} must equal. */
   public record KeyOperand(int columnTypeOid, Operand value) {}
 
-  /** A value that the agent knows without evaluating an expression. */
-  public sealed interface Operand {}
+  /**
+   * A value that the agent knows without evaluating an expression: a literal in text format or, if
+   * that is null, the statement's parameter at the zero-based {@code parameterIndex}.
+   */
+  public record Operand(@Nullable String constant, int parameterIndex) {
+    public static Operand ofConstant(String text) {
+      return new Operand(text, -1);
+    }
 
-  /** A literal in text format. */
-  public record Constant(String text) implements Operand {}
+    public static Operand ofParameter(int index) {
+      return new Operand(null, index);
+    }
+  }
 
-  /** The statement's parameter at the zero-based {@code index}. */
-  public record Parameter(int index) implements Operand {}
+  /**
+   * Returns the target, which must have no increments, for a statement whose parameters are those
+   * at {@code sourceIndexes}. Returns null if that lacks a key value.
+   */
+  public @Nullable RowTarget renumberParameters(int[] sourceIndexes) {
+    List<Integer> sources = Arrays.stream(sourceIndexes).boxed().toList();
+    var renumbered = new ArrayList<KeyOperand>();
+    for (KeyOperand key : keyValues) {
+      int index = sources.indexOf(key.value().parameterIndex());
+      if (key.value().constant() == null && index < 0) {
+        return null;
+      }
+      renumbered.add(
+          new KeyOperand(key.columnTypeOid(), new Operand(key.value().constant(), index)));
+    }
+    return new RowTarget(table, indexName, renumbered, List.of(), List.of());
+  }
 }

@@ -224,11 +224,7 @@ final class InsertValuesOperator implements Operator {
     if (whole == null) {
       RenumberedSql text = plan.renderInsert(plan.rows());
       Access access = node.table().canShareCommit() ? Access.BATCHED_WRITE : Access.WRITE;
-      whole =
-          new WholeInsert(
-              text,
-              invalidation.createStatement(
-                  access, text.sql(), text.selectTypes(arguments.types())));
+      whole = new WholeInsert(text, invalidation.createStatement(access, text, arguments.types()));
       wholeInsert = whole;
     }
     return invalidation
@@ -262,8 +258,7 @@ final class InsertValuesOperator implements Operator {
                   plan.renderInsert(
                       Arrays.stream(rows.findRows(share)).mapToObj(plan.rows()::get).toList());
               return invalidation.createCall(
-                  invalidation.createStatement(
-                      Access.WRITE, text.sql(), text.selectTypes(arguments.types())),
+                  invalidation.createStatement(Access.WRITE, text, arguments.types()),
                   text.selectParameters(arguments.parameters()));
             })
         .thenCompose(

@@ -41,7 +41,7 @@ record RouteOperator(RouteNode node, int maxBytes) implements Operator {
         new RoutedCall(
             bucket == BucketResolver.NO_BUCKET ? RoutedCall.ANY_SHARD : bucket,
             createCall(context, parameters),
-            statement.effects().rowTarget() != null);
+            statement.effects().hasKeyedTarget());
     return CompletableFuture.completedFuture(
         RoutedStatement.createIfGroupable(List.of(call), context.getGateway().getCatalog()));
   }

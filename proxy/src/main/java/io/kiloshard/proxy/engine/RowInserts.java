@@ -33,8 +33,7 @@ final class RowInserts {
     for (ValuesPlan.Row row : node.values().rows()) {
       RenumberedSql text = node.values().renderInsert(List.of(row));
       ShardStatement statement =
-          node.invalidation()
-              .createStatement(Access.BATCHED_WRITE, text.sql(), text.selectTypes(types));
+          node.invalidation().createStatement(Access.BATCHED_WRITE, text, types);
       inserts.add(
           new RowInsert(text, distinctStatements.computeIfAbsent(statement, _ -> statement)));
     }

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * conditions that are only bounds on escrow columns.
  */
 public record Increments(Analysis analysis, Table table, int[] parameterTypes) {
-  private static final RowTarget.Operand ZERO = new RowTarget.Constant("0");
+  private static final RowTarget.Operand ZERO = RowTarget.Operand.ofConstant("0");
 
   /** Returns {@code target} with the statement's increments, if it has that form. */
   public RowTarget extendTarget(RowTarget target) {

@@ -76,7 +76,7 @@ public final class RowTargets {
       String sql, Table table, @Nullable Expression condition) {
     String text = condition == null ? "" : condition.span().getText(sql);
     var values = new ArrayList<RowTarget.KeyOperand>();
-    values.add(new RowTarget.KeyOperand(TypeOids.TEXT, new RowTarget.Constant(text)));
+    values.add(new RowTarget.KeyOperand(TypeOids.TEXT, RowTarget.Operand.ofConstant(text)));
     if (condition != null) {
       addParameters(condition, values);
     }
@@ -87,7 +87,7 @@ public final class RowTargets {
     if (expression instanceof Expression.Parameter parameter) {
       values.add(
           new RowTarget.KeyOperand(
-              TypeOids.UNSPECIFIED, new RowTarget.Parameter(parameter.number() - 1)));
+              TypeOids.UNSPECIFIED, RowTarget.Operand.ofParameter(parameter.number() - 1)));
     }
     expression.getChildren().forEach(child -> addParameters(child, values));
   }
@@ -122,8 +122,9 @@ public final class RowTargets {
           default -> KeyKind.TEXT;
         };
     return switch (KeyValue.extractValue(expression, kind)) {
-      case KeyValue.Parameter(int index) -> new RowTarget.Parameter(index);
-      case KeyValue.Constant(String text) -> text == null ? null : new RowTarget.Constant(text);
+      case KeyValue.Parameter(int index) -> RowTarget.Operand.ofParameter(index);
+      case KeyValue.Constant(String text) ->
+          text == null ? null : RowTarget.Operand.ofConstant(text);
       case null -> null;
     };
   }

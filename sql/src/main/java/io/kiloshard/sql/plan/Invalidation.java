@@ -134,6 +134,14 @@ public record Invalidation(
     return new ShardStatement(sql + returningSuffix, null, parameterTypes, access, scope, effects);
   }
 
+  /** The same for {@code text}, which has some of the parameters with {@code sourceTypes}. */
+  public ShardStatement createStatement(
+      ShardStatement.Access access, RenumberedSql text, int[] sourceTypes) {
+    RowTarget row = effects.rowTarget();
+    return withRowTarget(row == null ? null : row.renumberParameters(text.sourceIndexes()))
+        .createStatement(access, text.sql(), text.selectTypes(sourceTypes));
+  }
+
   /** Creates a call of a statement from {@link #createStatement}. */
   public ShardCall createCall(ShardStatement statement, Parameters parameters) {
     return new ShardCall(

@@ -8,6 +8,7 @@ import io.kiloshard.core.shard.Description;
 import io.kiloshard.sql.analysis.Analysis;
 import io.kiloshard.sql.analysis.EffectAnalyzer;
 import io.kiloshard.sql.analysis.Functions;
+import io.kiloshard.sql.analysis.RowTargets;
 import io.kiloshard.sql.analysis.Source;
 import io.kiloshard.sql.plan.InsertChunks;
 import io.kiloshard.sql.plan.InsertSelectNode;
@@ -113,7 +114,8 @@ final class InsertPlanner {
         table,
         values,
         types,
-        Invalidation.planInvalidation(analysis, statement.description()),
+        Invalidation.planInvalidation(analysis, statement.description())
+            .withRowTarget(RowTargets.findTarget(analysis, types)),
         cellQueries,
         touchesOnlyOwnKey,
         context -> planValues(new StatementPlanner(context), statement, table, true));

@@ -81,6 +81,7 @@ class HotRowTest {
   @ValueSource(
       strings = {
         "UPDATE hot_rows SET value = value + 1 WHERE id = 1 AND line < 2",
+        "INSERT INTO hot_rows (value, line, id) VALUES (7, 1, 1) ON CONFLICT (id, line) DO UPDATE SET value = 0",
         "SELECT FROM hot_rows WHERE (id, line) = (1, 1) FOR NO KEY UPDATE"
       })
   void otherFormsOfWaitersQueueToo(String sql) throws Exception {
