@@ -84,6 +84,10 @@ final class ChangeSubscriber {
         (hash, tableSlot) -> pollers.forEach(poller -> poller.watchPartition(hash, tableSlot)));
   }
 
+  int countPublishers() {
+    return pollers.size();
+  }
+
   long getBatchCount() {
     return batchCount;
   }
@@ -175,7 +179,7 @@ final class ChangeSubscriber {
         .thenApply(
             _ ->
                 unconfirmedIndexWatchCount == 0
-                    || pollers.stream().noneMatch(poller -> poller.hidesLags(watchHash)));
+                    || pollers.stream().noneMatch(poller -> poller.hasUnconfirmedWatch(watchHash)));
   }
 
   private IndexWatch startIndexWatch(long watchHash, int tableSlot) {
@@ -234,7 +238,7 @@ final class ChangeSubscriber {
       return confirmationsByWatchHash.computeIfAbsent(watchHash, _ -> new CompletableFuture<>());
     }
 
-    boolean hidesLags(long watchHash) {
+    boolean hasUnconfirmedWatch(long watchHash) {
       return !grantedLeases.isEmpty() && confirmationsByWatchHash.containsKey(watchHash);
     }
 

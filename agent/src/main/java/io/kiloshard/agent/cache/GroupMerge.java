@@ -75,7 +75,7 @@ final class GroupMerge {
 
   /** Replaces the rows of some shards. The result ends no later than the rows that are kept. */
   CompletableFuture<SortedRows> refreshShards(
-      SortedRows rows, BitSet staleIndexes, boolean keepsLastRow) {
+      SortedRows rows, BitSet staleIndexes, boolean retainsLastRow) {
     if (staleIndexes.cardinality() < limits.length) {
       BucketSet staleBuckets = BucketSet.EMPTY;
       for (int index = staleIndexes.nextSetBit(0);
@@ -89,7 +89,7 @@ final class GroupMerge {
             knownCount > 0 ? knownCount : rows.getRowCount() * 5 / 4 / limits.length;
         limits[index] = (int) FetchSizes.roundLimit(expectedCount + REFRESH_MARGIN_ROWS);
       }
-      known = rows.withoutBuckets(staleBuckets, keepsLastRow);
+      known = rows.withoutBuckets(staleBuckets, retainsLastRow);
     }
     return readAndMerge(staleIndexes);
   }

@@ -170,7 +170,7 @@ final class IndexRead {
     int mergedCount = request.rowCount() + 1;
     return queries
         .createMerge(reader, /* hasBucketColumn= */ false, mergedCount, mergedCount)
-        .refreshShards(entries, staleIndexes, /* keepsLastRow= */ !entries.isComplete())
+        .refreshShards(entries, staleIndexes, /* retainsLastRow= */ !entries.isComplete())
         .thenCompose(
             rows ->
                 rows.coversRows(mergedCount)

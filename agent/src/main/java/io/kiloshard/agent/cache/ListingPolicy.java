@@ -5,18 +5,25 @@ package io.kiloshard.agent.cache;
  *
  * @param minRowCount the rows that a listing holds even if its pages need fewer
  * @param maxRowCount the rows that a listing may accumulate while inserts push its cursors deeper
+ * @param maxRefillCount the listings that may be read from all shards at once
  * @param isShared whether all pages of a listing come to this agent. It then runs one refresh at a
  *     time and leaves uncached pages to the proxies, because writes on all shards wait for it
  */
-public record ListingPolicy(int minRowCount, int maxRowCount, boolean isShared) {
+public record ListingPolicy(
+    int minRowCount, int maxRowCount, int maxRefillCount, boolean isShared) {
   /** A read of all shards fetches at most this many rows for a listing. */
   static final int MAX_READ_ROW_COUNT = 1024;
 
-  static final ListingPolicy LOCAL = new ListingPolicy(0, MAX_READ_ROW_COUNT, false);
+  static final ListingPolicy LOCAL =
+      new ListingPolicy(0, MAX_READ_ROW_COUNT, RefillLimiter.MAX_REFILLS_PER_SHARD, false);
 
   /** A page beyond the cached rows costs a message for each shard, so listings are deeper. */
-  static ListingPolicy createShared(int shardCount) {
+  static ListingPolicy createShared(int shardCount, int cacheCount) {
     int scale = Math.min(shardCount, 64);
-    return new ListingPolicy(4 * scale, MAX_READ_ROW_COUNT * scale, true);
+    return new ListingPolicy(
+        4 * scale,
+        MAX_READ_ROW_COUNT * scale,
+        Math.max(RefillLimiter.MAX_REFILLS_PER_SHARD / Math.max(cacheCount, 1), 4),
+        true);
   }
 }

@@ -32,6 +32,7 @@ public final class PageCache {
 
   final RowCaptures captures = new RowCaptures();
   final PendingWrites pendingWrites;
+  final RefillLimiter refills;
   final IndexLags indexLags = new IndexLags();
 
   private final long maxBytes;
@@ -50,6 +51,7 @@ public final class PageCache {
 
   PageCache(EventLoop loop, long maxBytes) {
     pendingWrites = new PendingWrites(loop);
+    refills = new RefillLimiter(loop);
     this.maxBytes = maxBytes;
   }
 
@@ -126,7 +128,7 @@ public final class PageCache {
         new Listing.Snapshot(
             removedBuckets.isEmpty()
                 ? snapshot.rows()
-                : snapshot.rows().withoutBuckets(removedBuckets, /* keepsLastRow= */ false),
+                : snapshot.rows().withoutBuckets(removedBuckets, /* retainsLastRow= */ false),
             versions));
     updateSize(listing);
     return listing;

@@ -55,6 +55,11 @@ final class PageRead {
   private long @Nullable [] arrivalVersions;
 
   private int refreshWaitCount;
+  private boolean hasRefillPermit;
+
+  /** Set at the request's timeout, after which nothing waits for its rows. */
+  boolean isAnswered;
+
   private @Nullable IndexRead indexRead;
 
   PageRead(PageCache cache, PageSource source, PagePlan plan, ReadPage request) {
@@ -99,7 +104,7 @@ final class PageRead {
 
   private CompletableFuture<RowBatch> readIndexedPartition(
       PageCall.IndexLookup indexLookup, PageCall.@Nullable Lookup lookup) {
-    if (lookup == null || !isWorthCaching(lookup)) {
+    if (lookup == null || !shouldUseCache(lookup)) {
       return readIndex(indexLookup);
     }
     return readAfterPendingWrites(lookup)
@@ -114,7 +119,7 @@ final class PageRead {
   }
 
   /** Only a listing with a projection survives writes without a query. */
-  private boolean isWorthCaching(PageCall.Lookup lookup) {
+  private boolean shouldUseCache(PageCall.Lookup lookup) {
     Listing.Key key = Listing.Key.of(request);
     return cache.isEnabled()
         && key.prefix().projection() != null
@@ -191,7 +196,7 @@ final class PageRead {
       recordRead(found);
       return slicePage(snapshot.rows(), start);
     }
-    if (found != null && found.refreshCount > 0 && policy.isShared()) {
+    if (found != null && found.refreshCount > 0 && (policy.isShared() || snapshot == null)) {
       // The pending writes of a new listing arrive with its first rows.
       return refreshWaitCount++ < MAX_REFRESH_WAIT_COUNT
           ? awaitRefresh(found)
@@ -213,6 +218,15 @@ final class PageRead {
       }
       return readFromShards();
     }
+    if (!hasRefillPermit && (found == null || found.refreshCount == 0 && needsAllShards(found))) {
+      // Another read may fill the listing meanwhile.
+      return cache.refills.runRefill(
+          policy.maxRefillCount(),
+          () -> {
+            hasRefillPermit = true;
+            return isAnswered ? queries.refusePage(DECLINED) : readAfterPendingWrites(lookup);
+          });
+    }
     Listing listing = found != null ? found : cache.createListing(lookup, Listing.Key.of(request));
     BitSet staleIndexes =
         queries.findIndexes(findStaleBuckets(listing, cache.readVersions(listing)));
@@ -221,6 +235,12 @@ final class PageRead {
             ? refreshShards(listing, snapshot.rows(), staleIndexes, start)
             : readAllShards(listing, end);
     return current.thenCompose(rows -> slicePage(rows, plan.countRowsBeforePage(rows, lookup)));
+  }
+
+  private boolean needsAllShards(Listing listing) {
+    return listing
+        .findStaleBuckets(cache.readVersions(listing))
+        .containsAll(request.group().getBuckets());
   }
 
   /** Queries the stale shards of a listing for a page at {@code start}. */
@@ -239,7 +259,7 @@ final class PageRead {
         reader ->
             queries
                 .createMerge(reader, /* hasBucketColumn= */ true, keptCount, keptCount)
-                .refreshShards(rows, staleIndexes, /* keepsLastRow= */ false));
+                .refreshShards(rows, staleIndexes, /* retainsLastRow= */ false));
   }
 
   /** Replaces all rows of a listing, for a page that ends at {@code end}. */

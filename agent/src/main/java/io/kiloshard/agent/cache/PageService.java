@@ -57,6 +57,7 @@ public final class PageService {
     }
     page.thenAccept(
         reply -> {
+          read.isAnswered = true;
           requestedShards.increment(request.group().getAssignments().size());
           shardQueries.increment(read.getQueryCount());
           replySink.accept(reply);

@@ -207,7 +207,7 @@ final class SharedPageRead implements PageSource {
 
   @Override
   public ListingPolicy getListingPolicy() {
-    return ListingPolicy.createShared(assignments.size());
+    return ListingPolicy.createShared(assignments.size(), subscriber.countPublishers());
   }
 
   /** Other agents pace these queries like any read. */

@@ -166,12 +166,12 @@ final class SortedRows {
   }
 
   /** Returns a copy with the first rows of the query over the remaining buckets. */
-  SortedRows withoutBuckets(BucketSet removed, boolean keepsLastRow) {
+  SortedRows withoutBuckets(BucketSet removed, boolean retainsLastRow) {
     byte[][] keptRows = new byte[rowCount][];
     short[] keptBuckets = new short[rowCount];
     int keptCount = 0;
     for (int index = offset; index < offset + rowCount; index++) {
-      if (!removed.contains(buckets[index]) || keepsLastRow && index == offset + rowCount - 1) {
+      if (!removed.contains(buckets[index]) || retainsLastRow && index == offset + rowCount - 1) {
         keptRows[keptCount] = rows[index];
         keptBuckets[keptCount++] = buckets[index];
       }

@@ -320,7 +320,10 @@ public record GlobalIndexSql(Table table, GlobalIndex index) {
 
   /** An entry that exceeds the limit of a B-tree would stay in the outbox forever. */
   private String formatEntryCondition(String row) {
-    String size = "pg_catalog.pg_column_size(ROW(%s))".formatted(formatColumns(row, listColumns()));
+    // The stored size depends on whether PostgreSQL has compressed a value.
+    String size =
+        "greatest(pg_catalog.pg_column_size(ROW(%1$s)), pg_catalog.octet_length(pg_catalog.record_send(ROW(%1$s))))"
+            .formatted(formatColumns(row, listColumns()));
     return "%1$s AND (%2$s <= %3$s OR kiloshard.reject_entry_size(%2$s, %3$s))"
         .formatted(formatIsIndexed(row), size, MAX_ENTRY_BYTES);
   }

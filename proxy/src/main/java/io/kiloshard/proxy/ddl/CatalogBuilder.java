@@ -144,7 +144,7 @@ final class CatalogBuilder {
         previous.table().globalIndexes().stream()
             .flatMap(
                 index ->
-                    GlobalIndexRules.followIndex(
+                    GlobalIndexRules.updateDefinition(
                         index, previous.relation(), relation, after, getConvertedColumns(relation))
                         .stream())
             .toList());

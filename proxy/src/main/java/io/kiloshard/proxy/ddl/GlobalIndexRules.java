@@ -76,7 +76,7 @@ final class GlobalIndexRules {
   }
 
   /** Returns the index after a schema change, or nothing if it or its entry table was dropped. */
-  static Optional<GlobalIndex> followIndex(
+  static Optional<GlobalIndex> updateDefinition(
       GlobalIndex index,
       Relation previous,
       Relation relation,
@@ -87,9 +87,9 @@ final class GlobalIndexRules {
     if (name.isEmpty() || !index.hasOutbox() && after.findRelation(index.entries()).isEmpty()) {
       return Optional.empty();
     }
-    List<String> columns = followColumns(index.columns(), previous, relation, convertedColumns);
+    List<String> columns = mapColumnNames(index.columns(), previous, relation, convertedColumns);
     List<String> includedColumns =
-        followColumns(index.includedColumns(), previous, relation, convertedColumns);
+        mapColumnNames(index.includedColumns(), previous, relation, convertedColumns);
     if (columns.size() < index.columns().size()
         || includedColumns.size() < index.includedColumns().size()
         || relation.indexes().stream()
@@ -118,7 +118,7 @@ final class GlobalIndexRules {
    * Returns the present names of the columns that have kept their type and values. A rewrite fires
    * no trigger.
    */
-  private static List<String> followColumns(
+  private static List<String> mapColumnNames(
       List<String> names, Relation previous, Relation relation, Set<String> convertedColumns) {
     return names.stream()
         .filter(name -> !convertedColumns.contains(name))

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *     columns and the row's bucket after the visible ones
  * @param prefixSql maps the client's parameters to those of {@code prefixQuery}
  * @param cursor the values of the keyset condition, one for each leading sort column
- * @param isCacheable false if a condition often depends on the time
+ * @param isCacheable false if a condition has a relative time
  * @param indexQuery null unless a global index has the partition in the order of the page
  */
 public record CacheablePage(

@@ -83,8 +83,25 @@ final class CacheablePagePlanner {
       return null;
     }
     List<Column> sortColumns = columns.subList(block.getOutputs().size(), columns.size());
-    for (Expression conjunct : Comparison.flattenOperands(where, Expression.Operator.AND)) {
-      if (!cursor.isEmpty() || !extractCursor(Comparison.matchExpression(conjunct), sortColumns)) {
+    List<Expression> conjuncts = Comparison.flattenOperands(where, Expression.Operator.AND);
+    // One end of a range usually lies beyond the first rows, so a range selects a listing of its
+    // own.
+    boolean hasRange =
+        conjuncts.stream()
+                .map(Comparison::matchExpression)
+                .filter(
+                    comparison ->
+                        comparison != null
+                            && comparison.direction() != 0
+                            && refersTo(comparison.columns().getFirst(), sortColumns.getFirst()))
+                .count()
+            > 1;
+    for (Expression conjunct : conjuncts) {
+      Comparison comparison = Comparison.matchExpression(conjunct);
+      if (comparison == null
+          || !cursor.isEmpty()
+          || hasRange && comparison.columns().size() == 1
+          || !extractCursor(comparison, sortColumns)) {
         filters.add(conjunct);
       }
     }
@@ -135,7 +152,8 @@ final class CacheablePagePlanner {
         cursor,
         includesCursor,
         findProjection(columns, partitionColumn),
-        filters.stream().noneMatch(filter -> filter.containsMatch(this::mayDependOnClock)),
+        filters.stream()
+            .noneMatch(filter -> filter.containsMatch(CacheablePagePlanner::mayDependOnClock)),
         new IndexQueryPlanner(sql, block, table, effects, parameterTypes)
             .planQuery(where, columns, partitionColumn));
   }
@@ -167,8 +185,8 @@ final class CacheablePagePlanner {
   }
 
   /** Accepts a condition that removes exactly the rows before some position in the sort order. */
-  private boolean extractCursor(@Nullable Comparison comparison, List<Column> sortColumns) {
-    if (comparison == null || comparison.columns().size() > sortColumns.size()) {
+  private boolean extractCursor(Comparison comparison, List<Column> sortColumns) {
+    if (comparison.columns().size() > sortColumns.size()) {
       return false;
     }
     List<SortItem> orderBy = ((Query) block.getStatement()).orderBy();
@@ -235,14 +253,9 @@ final class CacheablePagePlanner {
     };
   }
 
-  private boolean mayDependOnClock(Expression node) {
-    return switch (node) {
-      case Expression.Literal literal -> CacheablePage.mayDependOnClock(literal.value());
-      // Such a parameter often stands for now(), so its entries would never be used again.
-      case Expression.Parameter parameter ->
-          parameterTypes[parameter.number() - 1] == TypeOids.TIMESTAMPTZ;
-      default -> false;
-    };
+  private static boolean mayDependOnClock(Expression node) {
+    return node instanceof Expression.Literal literal
+        && CacheablePage.mayDependOnClock(literal.value());
   }
 
   private boolean refersTo(Expression reference, Column column) {

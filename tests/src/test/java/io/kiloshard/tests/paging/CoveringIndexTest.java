@@ -209,10 +209,13 @@ class CoveringIndexTest {
 
   @Test
   void refusesWhatTheIndexCannotFollow() throws SQLException {
-    Sql.assertSqlState(
-        "54000",
-        connection,
-        "UPDATE orders SET note = repeat('x', 2700) WHERE buyer = 1 AND id = 1");
+    // The trigger's sixth call may use a generic plan, which sees the compressed value.
+    for (int attempt = 0; attempt < 30; attempt++) {
+      Sql.assertSqlState(
+          "54000",
+          connection,
+          "UPDATE orders SET note = repeat('x', 2700) WHERE buyer = 1 AND id = 1");
+    }
     for (String sql :
         List.of(
             "ALTER TABLE orders ALTER note TYPE text USING 'rewritten'",

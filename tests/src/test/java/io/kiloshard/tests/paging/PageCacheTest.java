@@ -421,6 +421,24 @@ class PageCacheTest {
     }
   }
 
+  @Test
+  void cachesADateRangeOnceItRepeats() throws SQLException {
+    String page = PAGE.formatted("merchant = 1 AND at >= ? AND at < ?");
+    Object[] range = {
+      OffsetDateTime.parse("2025-12-31T23:45:00Z"), OffsetDateTime.parse("2025-12-31T23:50:00Z")
+    };
+    String explain = "EXPLAIN ANALYZE " + page;
+    Polling.waitUntil(
+        "the range is cached",
+        () -> Sql.queryRows(reader, explain, range).contains(List.of("Rows From Shards: 0")));
+
+    schema.executeOnBoth("INSERT INTO orders VALUES (1, -4000, 1, '2025-12-31T23:49:59.5Z')");
+
+    assertThat(Sql.queryRows(reader, page, range))
+        .isEqualTo(schema.assertSameRows(page, range))
+        .hasSize(20);
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {

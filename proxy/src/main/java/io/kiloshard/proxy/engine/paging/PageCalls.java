@@ -25,11 +25,15 @@ import org.jspecify.annotations.Nullable;
 final class PageCalls {
   private final PageQuery query;
   private final Set<Long> splitHashes;
+  private final TimestampAdmission admission;
   private final @Nullable CacheablePage cacheable;
 
   PageCalls(
       ShardStatement unsortedQuery, List<SortKey> sortKeys, @Nullable CacheablePage cacheable) {
     this.cacheable = cacheable;
+    admission =
+        new TimestampAdmission(
+            cacheable == null ? new int[0] : cacheable.prefixQuery().parameterTypes());
     CacheablePage.IndexQuery indexQuery = cacheable == null ? null : cacheable.indexQuery();
     splitHashes =
         indexQuery == null ? Set.of() : PartitionHashes.hashSplitValues(indexQuery.index());
@@ -130,7 +134,9 @@ final class PageCalls {
     }
     OptionalLong hash = hashPartition(page, values);
     Parameters prefixParameters = page.prefixSql().selectParameters(parameters);
-    return hash.isEmpty() || mayDependOnClock(page.prefixQuery().parameterTypes(), prefixParameters)
+    return hash.isEmpty()
+            || mayDependOnClock(page.prefixQuery().parameterTypes(), prefixParameters)
+            || !admission.admitArguments(prefixParameters)
         ? null
         : new PageCall.Lookup(
             prefixParameters,
