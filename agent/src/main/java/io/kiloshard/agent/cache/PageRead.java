@@ -319,7 +319,8 @@ final class PageRead {
     }
     return listing.lastRefresh.thenRun(
         () -> {
-          if (listing.isEvicted) {
+          // A local read has waited only for the first rows, and then looks the listing up again.
+          if (listing.isEvicted && policy.isShared()) {
             queries.refusal = EVICTED;
             throw new CancellationException();
           }

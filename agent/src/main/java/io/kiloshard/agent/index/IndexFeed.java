@@ -7,7 +7,6 @@ import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.agent.server.ShardExecutor;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.GlobalIndexSql;
-import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.config.AccessLevel;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
@@ -15,7 +14,6 @@ import io.kiloshard.core.move.ExactText;
 import io.kiloshard.core.routing.BucketOwner;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;
-import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardReply;
@@ -256,13 +254,10 @@ public final class IndexFeed {
               .thenCompose(_ -> backlog.announceEntries(outbox.table, partitionHashes))
               .thenCompose(_ -> sendEntries(outbox, changes));
         });
-    Parameters keys =
-        Parameters.ofText(
-            SqlText.formatArray(changes.stream().map(Outbox.Change::transactionId)),
-            SqlText.formatArray(changes.stream().map(Outbox.Change::recordId)));
+
     requireCompleted(
         executeLocally(
-            new ShardCall(outbox.delete, keys),
+            outbox.createDeleteCall(changes),
             BucketSet.of(changes.stream().mapToInt(Outbox.Change::rowBucket).toArray())));
   }
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.GlobalIndexSql;
+import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.Effects;
@@ -15,7 +16,6 @@ import io.kiloshard.core.shard.WriteScope;
 import io.kiloshard.pgwire.value.PartitionHashes;
 import java.util.List;
 import java.util.Set;
-import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,12 +24,13 @@ final class Outbox {
   /** The first limit whose records fit in one reply is used. */
   private static final List<Integer> RECORD_LIMITS = List.of(1024, 256, 64, 16);
 
-  private static final String FIRST_RECORD_ID = new UUID(0, 0).toString();
+  private static final String FIRST_LSN = "0/0";
 
   /** A row of {@link GlobalIndexSql#formatReadOutbox}. */
   record Change(
       String transactionId,
-      String recordId,
+      String lsn,
+      String shardKey,
       String oldestTransactionId,
       int rowBucket,
       long partitionHash,
@@ -41,7 +42,7 @@ final class Outbox {
 
   final TableName table;
   final boolean isReady;
-  final ShardStatement delete;
+  private final ShardStatement delete;
   final ShardStatement store;
   private final List<ShardStatement> reads;
   private final WriteScope.PartitionColumn partitionColumn;
@@ -71,7 +72,7 @@ final class Outbox {
                         List.of(outbox.getFirst(), table),
                         List.of()))
             .toList();
-    delete = createStatement(Access.BATCHED_WRITE, sql.formatDeleteRecords(), 2, outbox, outbox);
+    delete = createStatement(Access.BATCHED_WRITE, sql.formatDeleteRecords(), 3, outbox, outbox);
     // A change of the table's definition rejects the entries that were read before it.
     store =
         createStatement(
@@ -86,10 +87,19 @@ final class Outbox {
   ShardCall createReadCall(BucketSet buckets) {
     Parameters position =
         lastChange == null
-            ? Parameters.ofText(firstTransactionId, FIRST_RECORD_ID)
-            : Parameters.ofText(lastChange.transactionId(), lastChange.recordId());
+            ? Parameters.ofText(firstTransactionId, FIRST_LSN)
+            : Parameters.ofText(lastChange.transactionId(), lastChange.lsn());
     return new ShardCall(
         reads.get(limitIndex), position.appendValue(Parameters.BINARY_FORMAT, buckets.toBitmap()));
+  }
+
+  ShardCall createDeleteCall(List<Change> changes) {
+    return new ShardCall(
+        delete,
+        Parameters.ofText(
+            SqlText.formatArray(changes.stream().map(Change::transactionId)),
+            SqlText.formatArray(changes.stream().map(Change::lsn)),
+            SqlText.formatArray(changes.stream().map(Change::shardKey))));
   }
 
   /** Returns false if the limit is already the lowest. */
@@ -103,13 +113,14 @@ final class Outbox {
 
   Change decodeChange(byte[][] row) {
     List<String> values = Stream.of(row).map(value -> new String(value, UTF_8)).toList();
-    String entry = values.get(5);
+    String entry = values.get(6);
     return new Change(
         values.get(0),
         values.get(1),
         values.get(2),
-        Integer.parseInt(values.get(3)),
-        PartitionHashes.hashText(partitionColumn, values.get(4)),
+        values.get(3),
+        Integer.parseInt(values.get(4)),
+        PartitionHashes.hashText(partitionColumn, values.get(5)),
         entry.substring(0, entry.length() - 1));
   }
 

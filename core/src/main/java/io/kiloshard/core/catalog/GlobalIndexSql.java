@@ -5,7 +5,6 @@ import static java.util.stream.Collectors.joining;
 import io.kiloshard.core.config.ClusterConfig;
 import java.util.List;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -55,19 +54,17 @@ public record GlobalIndexSql(Table table, GlobalIndex index) {
                 .collect(joining(", ")));
   }
 
-  /** The transaction ID lets a reader skip the dead records of earlier transactions. */
+  /**
+   * The transaction ID lets a reader skip the dead records of earlier transactions. The WAL
+   * position is unique within one, and costs less than a random ID.
+   */
   public String formatCreateOutbox() {
-    String keyType =
-        switch (table.getShardKeyColumn().typeOid()) {
-          case TypeOids.INT2, TypeOids.INT4, TypeOids.INT8 -> "int8";
-          case TypeOids.UUID -> "uuid";
-          default -> "text";
-        };
+
     return """
-        CREATE TABLE %s (shard_key %s, %s, record_id uuid DEFAULT pg_catalog.gen_random_uuid(), is_backfill bool,
+        CREATE TABLE %s (shard_key %s, %s, is_backfill bool, lsn pg_lsn DEFAULT pg_catalog.pg_current_wal_insert_lsn(),
           transaction_id xid8 DEFAULT pg_catalog.pg_current_xact_id(),
-          PRIMARY KEY (transaction_id, record_id, shard_key)) WITH (vacuum_truncate = false)"""
-        .formatted(getOutbox(), keyType, formatDefinitions(index.columns()));
+          PRIMARY KEY (transaction_id, lsn, shard_key)) WITH (vacuum_truncate = false)"""
+        .formatted(getOutbox(), getOutboxKeyType(), formatDefinitions(index.columns()));
   }
 
   /** Returns what follows the creation of the tables. */
@@ -80,11 +77,8 @@ public record GlobalIndexSql(Table table, GlobalIndex index) {
         formatDisableStatistics(
             getOutbox(), Stream.concat(Stream.of(OUTBOX_SHARD_KEY), listKeyColumns().stream())),
         formatCreateFunction(),
-        // Moves and imports both write as replicas, but only a move brings its own outbox records.
-        """
-        CREATE TRIGGER %s_rows AFTER INSERT OR UPDATE OR DELETE ON %s FOR EACH ROW
-          WHEN (pg_catalog.current_setting('session_replication_role') <> 'replica' OR session_user = '%s') EXECUTE FUNCTION %s()"""
-            .formatted(name, target, ClusterConfig.IMPORT_USER_NAME, function),
+        "CREATE TRIGGER %s_rows AFTER INSERT OR UPDATE OR DELETE ON %s FOR EACH ROW EXECUTE FUNCTION %s()"
+            .formatted(name, target, function),
         "ALTER TABLE %s ENABLE ALWAYS TRIGGER %s_rows".formatted(target, name),
         "CREATE TRIGGER %s_truncate BEFORE TRUNCATE ON %s EXECUTE FUNCTION %s()"
             .formatted(name, target, function));
@@ -92,33 +86,34 @@ public record GlobalIndexSql(Table table, GlobalIndex index) {
 
   /** Creates or replaces the trigger function, which names the table's columns. */
   public String formatCreateFunction() {
-    String insert = "INSERT INTO " + getOutbox();
+    // Moves and imports both write as replicas, but only a move brings its own outbox records.
     // A TRUNCATE of the entries could precede an entry that is already on its way.
     String body =
         """
         BEGIN
-          IF TG_OP = 'INSERT' THEN
-            %1$s SELECT %2$s WHERE %3$s;
+          IF pg_catalog.current_setting('session_replication_role') = 'replica' AND session_user <> '%1$s' THEN
+            RETURN NULL;
+          ELSIF TG_OP = 'INSERT' THEN
+            %2$s
+          ELSIF TG_OP = 'DELETE' THEN
+            %3$s
           ELSIF TG_OP = 'TRUNCATE' THEN
             EXECUTE pg_catalog.concat(%4$s, TG_RELID::regclass, %5$s);
-          ELSIF TG_OP = 'DELETE' THEN
-            %1$s SELECT %6$s WHERE %7$s;
-          ELSIF ROW(%8$s)::record *<> ROW(%9$s)::record THEN
-            %1$s SELECT %2$s WHERE %3$s;
-            IF ROW(%10$s)::record *<> ROW(%11$s)::record THEN
-              %1$s SELECT %6$s WHERE %7$s;
+          ELSIF ROW(%6$s)::record *<> ROW(%7$s)::record THEN
+            %2$s
+            IF ROW(%8$s)::record *<> ROW(%9$s)::record THEN
+              %3$s
             END IF;
           END IF;
           RETURN NULL;
         END"""
             .formatted(
-                insert,
-                formatRecord("NEW"),
-                formatEntryCondition("NEW"),
-                SqlText.quoteLiteral(insert + " SELECT " + formatRecord("t") + " FROM "),
+                ClusterConfig.IMPORT_USER_NAME,
+                formatInsertRecord("NEW", formatEntryCondition("NEW")),
+                formatInsertRecord("OLD", formatIsIndexed("OLD")),
+                SqlText.quoteLiteral(
+                    "INSERT INTO %s SELECT %s FROM ".formatted(getOutbox(), formatRecord("t"))),
                 SqlText.quoteLiteral(" t WHERE " + formatIsIndexed("t")),
-                formatRecord("OLD"),
-                formatIsIndexed("OLD"),
                 formatColumns("OLD", listColumns()),
                 formatColumns("NEW", listColumns()),
                 formatColumns("OLD", index.columns()),
@@ -135,26 +130,24 @@ public record GlobalIndexSql(Table table, GlobalIndex index) {
   }
 
   /**
-   * Records every row {@code t} in the outbox, in index order, so that adjacent entries are stored
-   * together. The statement ends with a condition.
+   * Records each row {@code t} that passes {@code condition} in the outbox, in index order, so that
+   * adjacent entries are stored together.
    */
-  public String formatBackfill() {
-    return """
-        INSERT INTO %s SELECT %s, pg_catalog.concat('%016x', pg_catalog.lpad(pg_catalog.to_hex(pg_catalog.row_number() OVER (ORDER BY %s)), 16, '0'))::uuid, true
-          FROM %s t WHERE %s"""
+  public String formatBackfill(String condition) {
+    return "INSERT INTO %s SELECT %s, true FROM %s t WHERE %s AND %s ORDER BY %s"
         .formatted(
             getOutbox(),
             formatRecord("t"),
-            UUID.randomUUID().getMostSignificantBits(),
-            formatColumns("t", index.columns()),
             table.name().toSql(),
-            formatEntryCondition("t"));
+            condition,
+            formatEntryCondition("t"),
+            formatColumns("t", index.columns()));
   }
 
   /**
-   * Reads the records after the key ($1, $2) in the buckets of the bitmap $3. The columns are the
-   * record's key, the oldest running transaction, the row's bucket, the partition, and the entry as
-   * a row value without its last two fields.
+   * Reads the records from the position ($1, $2) on, in the buckets of the bitmap $3. The columns
+   * are the record's key, the oldest running transaction, the row's bucket, the partition, and the
+   * entry as a row value without its last two fields.
    */
   public String formatReadOutbox(Catalog catalog, int limit) {
     Table outbox = catalog.findTable(index.deriveOutboxName()).orElseThrow();
@@ -170,9 +163,9 @@ public record GlobalIndexSql(Table table, GlobalIndex index) {
     Stream<String> values =
         index.includedColumns().stream().map(name -> "t." + SqlText.quoteIdentifier(name));
     return """
-        SELECT o.transaction_id, o.record_id, pg_catalog.pg_snapshot_xmin(pg_catalog.pg_current_snapshot()), %1$s, o.key_0,
+        SELECT o.transaction_id, o.lsn, o.shard_key, pg_catalog.pg_snapshot_xmin(pg_catalog.pg_current_snapshot()), %1$s, o.key_0,
                ROW(%2$s, %1$s, t.%3$s IS NULL)::text
-          FROM (SELECT * FROM %4$s o WHERE (transaction_id, record_id) > ($1::xid8, $2::uuid) AND %5$s ORDER BY transaction_id, record_id LIMIT %6$s) o
+          FROM (SELECT * FROM %4$s o WHERE (transaction_id, lsn) >= ($1::xid8, $2::pg_lsn) AND %5$s ORDER BY transaction_id, lsn LIMIT %6$s) o
           LEFT JOIN LATERAL (SELECT * FROM %7$s t WHERE (%8$s) = (%9$s) LIMIT 1) t ON true
          ORDER BY 1, 2"""
         .formatted(
@@ -187,10 +180,10 @@ public record GlobalIndexSql(Table table, GlobalIndex index) {
             formatKeys("o."));
   }
 
-  /** Deletes the records whose keys are in the arrays $1 and $2. */
+  /** Deletes the records whose keys are in the arrays $1 to $3. */
   public String formatDeleteRecords() {
-    return "DELETE FROM %s WHERE (transaction_id, record_id) IN (SELECT * FROM unnest($1::text::xid8[], $2::text::uuid[]))"
-        .formatted(getOutbox());
+    return "DELETE FROM %s WHERE (transaction_id, lsn, shard_key) IN (SELECT * FROM unnest($1::text::xid8[], $2::text::pg_lsn[], $3::text::%s[]))"
+        .formatted(getOutbox(), getOutboxKeyType());
   }
 
   /** Stores the entries of the array $1, unless newer versions of them exist. */
@@ -289,6 +282,15 @@ public record GlobalIndexSql(Table table, GlobalIndex index) {
     return table.findColumn(name).orElseThrow();
   }
 
+  /** ALTER TABLE may widen the shard key's type. */
+  private String getOutboxKeyType() {
+    return switch (table.getShardKeyColumn().typeOid()) {
+      case TypeOids.INT2, TypeOids.INT4, TypeOids.INT8 -> "int8";
+      case TypeOids.UUID -> "uuid";
+      default -> "text";
+    };
+  }
+
   private String getOutbox() {
     return index.deriveOutboxName().toSql();
   }
@@ -301,6 +303,11 @@ public record GlobalIndexSql(Table table, GlobalIndex index) {
 
   private String formatKeys(String prefix) {
     return listKeyColumns().stream().map(name -> prefix + name).collect(joining(", "));
+  }
+
+  private String formatInsertRecord(String row, String condition) {
+    return "IF %s THEN INSERT INTO %s VALUES (%s); END IF;"
+        .formatted(condition, getOutbox(), formatRecord(row));
   }
 
   private String formatRecord(String row) {

@@ -67,12 +67,12 @@ final class GlobalIndexBackfill {
   /** Records every row in the outbox, one shard at a time. */
   static CompletableFuture<Void> fillOutbox(ShardGateway gateway, GlobalIndexSql sql) {
     Table table = sql.table();
-    String backfill = sql.formatBackfill();
+
     var call =
         new ShardCall(
             new ShardStatement(
-                backfill,
-                backfill + " AND " + table.formatBucketFilter("t", 1),
+                sql.formatBackfill("true"),
+                sql.formatBackfill(table.formatBucketFilter("t", 1)),
                 new int[0],
                 Access.WRITE,
                 new WriteScope(List.of(table.name()), List.of(), true, null)),

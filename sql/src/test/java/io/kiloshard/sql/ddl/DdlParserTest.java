@@ -69,7 +69,8 @@ class DdlParserTest {
         (DdlStatement.ConcurrentIndex)
             DdlParser.parseDdl(
                 "CREATE UNIQUE INDEX CONCURRENTLY ON t USING btree (a DESC, lower(b), (c + 1)) INCLUDE (d)");
-    assertThat(index.columns()).containsExactly("a");
+    // PostgreSQL puts included columns in a default name too.
+    assertThat(index.columns()).containsExactly("a", "d");
   }
 
   @ParameterizedTest

@@ -173,7 +173,7 @@ class GlobalIndexTest {
             "is_deleted",
             "owner_epoch",
             "version",
-            "record_id",
+            "lsn",
             "is_backfill",
             "transaction_id");
   }
