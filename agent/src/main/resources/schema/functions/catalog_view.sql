@@ -1,41 +1,54 @@
 -- The placement of the user's tables, from the stored catalog.
 
 -- options recreates the placement in CREATE TABLE ... WITH, in the form of pg_class.reloptions.
-CREATE OR REPLACE VIEW kiloshard.tables AS
+-- pg_dump forbids access to views, so this is a function.
+CREATE OR REPLACE FUNCTION kiloshard.list_tables()
+RETURNS TABLE (table_schema text, table_name text, placement text, shard_key text, parent text,
+               routing_id text, global_id_columns text[], global_unique_keys text[], options text[],
+               escrow_columns text[], global_indexes text[])
+LANGUAGE sql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 SELECT name ->> 'schema' AS table_schema, name ->> 'name' AS table_name, lower(kind) AS placement,
        shard_key, parent_name AS parent, routing_id,
        ARRAY(SELECT c.name FROM jsonb_to_recordset(columns) c(name text, generation text)
               WHERE shard_key IS NOT NULL AND starts_with(generation, 'IDENTITY')) AS global_id_columns,
-       ARRAY(SELECT k.name FROM jsonb_to_recordset(global_unique_keys) k(name text)) AS global_unique_keys,
+       ARRAY(SELECT k.name FROM jsonb_to_recordset(t.global_unique_keys) k(name text)) AS global_unique_keys,
        ARRAY(SELECT option
                FROM unnest(ARRAY['shard_key=' || shard_key, 'parent=' || parent_name,
                                  CASE WHEN kind = 'REFERENCE' THEN 'reference=true' END,
                                  CASE WHEN traits @> '"KEEPS_IDS"' THEN 'keep_ids=true' END]) option
               WHERE option IS NOT NULL AND (traits @> '"PARTITION"') IS NOT TRUE) AS options,
-       ARRAY(SELECT e.name FROM jsonb_to_recordset(escrow_columns) e(name text)) AS escrow_columns
+       ARRAY(SELECT e.name FROM jsonb_to_recordset(t.escrow_columns) e(name text)) AS escrow_columns,
+       ARRAY(SELECT i.name FROM jsonb_to_recordset(t.global_indexes) i(name text)) AS global_indexes
   FROM kiloshard.catalog,
        jsonb_to_recordset(document::jsonb -> 'tables')
          t(name jsonb, kind text, shard_key text, routing_id text, parent jsonb, columns jsonb,
-           global_unique_keys jsonb, traits jsonb, escrow_columns jsonb),
+           global_unique_keys jsonb, global_indexes jsonb, traits jsonb, escrow_columns jsonb),
        textcat(quote_ident(parent ->> 'schema') || '.', quote_ident(parent ->> 'name')) parent_name
  WHERE name ->> 'schema' <> 'kiloshard_claims' AND NOT starts_with(name ->> 'name', 'kiloshard_index_');
+$$;
+
+CREATE OR REPLACE VIEW kiloshard.tables AS SELECT * FROM kiloshard.list_tables();
 GRANT SELECT ON kiloshard.tables TO PUBLIC;
+
+CREATE OR REPLACE FUNCTION kiloshard.shows_placement() RETURNS boolean STABLE
+RETURN current_setting('kiloshard.show_placement', true) IS DISTINCT FROM 'off';
 
 -- Maps the OID of each placed table to its options.
 CREATE OR REPLACE FUNCTION kiloshard.map_table_options() RETURNS jsonb STABLE
 RETURN (SELECT jsonb_object_agg(c.oid, options::text)
-          FROM kiloshard.tables
+          FROM kiloshard.list_tables()
           JOIN pg_namespace n ON nspname = table_schema
           JOIN pg_class c ON relname = table_name AND relnamespace = n.oid
-         WHERE options <> '{}');
+         WHERE options <> '{}' AND kiloshard.shows_placement());
 
 -- The same for each escrow column, under the key 'OID.NUMBER'.
 CREATE OR REPLACE FUNCTION kiloshard.map_column_options() RETURNS jsonb STABLE
 RETURN (SELECT jsonb_object_agg(c.oid || '.' || attnum, '{escrow=true}'::text)
-          FROM kiloshard.tables
+          FROM kiloshard.list_tables()
           JOIN pg_namespace n ON nspname = table_schema
           JOIN pg_class c ON relname = table_name AND relnamespace = n.oid
-          JOIN pg_attribute ON attrelid = c.oid AND attname = ANY (escrow_columns));
+          JOIN pg_attribute ON attrelid = c.oid AND attname = ANY (escrow_columns)
+         WHERE kiloshard.shows_placement());
 
 -- Adds a column's entry of map_column_options to its options.
 CREATE OR REPLACE FUNCTION kiloshard.attoptions(stored text[], relation oid, number smallint, options_by_key jsonb)
@@ -53,7 +66,7 @@ BEGIN
      JOIN pg_attribute ON (attrelid, attnum) = (refobjid, refobjsubid)
      JOIN pg_class c ON c.oid = refobjid
      JOIN pg_namespace n ON n.oid = relnamespace
-     JOIN kiloshard.tables ON (table_schema, table_name) = (nspname::text, relname::text)
+     JOIN kiloshard.list_tables() ON (table_schema, table_name) = (nspname::text, relname::text)
     WHERE classid = 'pg_class'::regclass AND objid = sequence_name
       AND refclassid = 'pg_class'::regclass AND attname = ANY (global_id_columns);
   IF FOUND THEN
@@ -75,3 +88,47 @@ $$;
 CREATE OR REPLACE FUNCTION kiloshard.reloptions(stored text[], relation oid, options_by_oid jsonb)
 RETURNS text[] STABLE
 RETURN stored || (options_by_oid ->> relation::text)::text[];
+
+-- A table's comment, followed by its options. PlacementComment is the inverse.
+CREATE OR REPLACE FUNCTION kiloshard.describe_table(relation oid) RETURNS text STABLE
+RETURN nullif(concat_ws(E'\n', obj_description(relation, 'pg_class'), (
+  SELECT 'kiloshard: (' || string_agg(format('%s=''%s''', option_name, replace(option_value, '''', '''''')), ', ') || ')'
+    FROM pg_options_to_table((kiloshard.map_table_options() ->> relation::text)::text[]))), '');
+
+-- Adds the option global to an index's definition, before any WHERE clause.
+CREATE OR REPLACE FUNCTION kiloshard.add_global_option(definition text, index_oid oid, is_pretty boolean)
+RETURNS text STABLE STRICT
+RETURN coalesce((
+  SELECT CASE WHEN i.reloptions IS NULL THEN head || ' WITH (' ELSE left(head, -1) || ', ' END
+         || 'global=''true'')' || predicate
+    FROM pg_index
+    JOIN pg_class i ON i.oid = indexrelid
+    JOIN pg_namespace n ON n.oid = i.relnamespace
+    JOIN kiloshard.list_tables() ON table_schema = nspname AND i.relname = ANY (global_indexes),
+         coalesce(' WHERE ' || pg_get_expr(indpred, indrelid, is_pretty), '') predicate,
+         left(definition, length(definition) - length(predicate)) head
+   WHERE indexrelid = index_oid AND kiloshard.shows_placement()), definition);
+
+CREATE OR REPLACE FUNCTION kiloshard.pg_get_indexdef(index_oid oid) RETURNS text STABLE STRICT
+RETURN kiloshard.add_global_option(pg_catalog.pg_get_indexdef(index_oid), index_oid, false);
+
+CREATE OR REPLACE FUNCTION kiloshard.pg_get_indexdef(index_oid oid, column_number integer, is_pretty boolean)
+RETURNS text STABLE STRICT
+RETURN CASE WHEN column_number = 0
+            THEN kiloshard.add_global_option(pg_catalog.pg_get_indexdef(index_oid, 0, is_pretty), index_oid, is_pretty)
+            ELSE pg_catalog.pg_get_indexdef(index_oid, column_number, is_pretty) END;
+
+-- Shows the privileges on system objects as initial ones. pg_dump would otherwise export the
+-- shard's own REVOKE statements, which a restore has no permission to run.
+CREATE OR REPLACE FUNCTION kiloshard.pg_list_initial_privileges() RETURNS SETOF pg_init_privs
+LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+  WITH system_object(oid, class_oid, acl) AS (
+    SELECT oid, tableoid, proacl FROM pg_proc WHERE oid < 16384 AND proacl IS NOT NULL
+     UNION ALL
+    SELECT oid, tableoid, relacl FROM pg_class WHERE oid = 'pg_settings'::regclass
+     UNION ALL
+    SELECT oid, tableoid, nspacl FROM pg_namespace WHERE oid < 16384 AND nspname = 'public')
+  SELECT oid, class_oid, 0, 'i'::"char", acl FROM system_object
+   UNION ALL
+  SELECT * FROM pg_init_privs WHERE (objoid, classoid) NOT IN (SELECT oid, class_oid FROM system_object)
+$$;

@@ -1,5 +1,6 @@
 package io.kiloshard.core.catalog;
 
+import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;
 import java.util.HexFormat;
@@ -7,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,17 +81,22 @@ public record Table(
   }
 
   public Table withGlobalIndexes(List<GlobalIndex> newIndexes) {
+    return withDefinition(columns, indexes, newIndexes);
+  }
+
+  private Table withDefinition(
+      List<Column> newColumns, List<Index> newIndexes, List<GlobalIndex> newGlobalIndexes) {
     return new Table(
         name,
         kind,
         shardKey,
         routingId,
         parent,
-        columns,
-        indexes,
+        newColumns,
+        newIndexes,
         hasDeferrableConstraints,
         hasCascades,
-        newIndexes,
+        newGlobalIndexes,
         foreignKeys,
         globalUniqueKeys,
         traits,
@@ -133,6 +140,45 @@ public record Table(
     return listStoredColumnNames().stream()
         .map(SqlText::quoteIdentifier)
         .collect(Collectors.joining(", "));
+  }
+
+  /** Throws 0A000 for a reference table whose dump is being restored, which adds the key last. */
+  public Index requirePrimaryKey() {
+    return findPrimaryKey()
+        .orElseThrow(
+            () ->
+                SqlException.unsupported(
+                    "reference table " + name + " accepts only COPY until it has a primary key",
+                    "Add a primary key."));
+  }
+
+  /**
+   * Tests whether a statement that was planned for this definition has the same effect under {@code
+   * next}. That allows added columns without a default, unless {@code selectsAllColumns}, and any
+   * non-unique index that starts no new kind of cached page.
+   */
+  public boolean isCompatibleWith(Table next, boolean selectsAllColumns) {
+    int keptCount =
+        selectsAllColumns ? next.columns.size() : Math.min(columns.size(), next.columns.size());
+    return next.columns.subList(0, keptCount).equals(columns)
+        && next.columns.stream()
+            .skip(keptCount)
+            .allMatch(
+                column ->
+                    column.defaultExpression() == null
+                        && column.generation() == Column.Generation.NONE)
+        && indexes.stream().filter(Index::unique).allMatch(next.indexes::contains)
+        && listLeadingColumns().containsAll(next.listLeadingColumns())
+        && withDefinition(next.columns, next.indexes, globalIndexes).equals(next);
+  }
+
+  private List<String> listLeadingColumns() {
+    return Stream.concat(
+            Stream.ofNullable(shardKey),
+            indexes.stream()
+                .filter(index -> index.keys().size() > 1)
+                .map(index -> index.keys().getFirst().column()))
+        .toList();
   }
 
   public Optional<Index> findPrimaryKey() {

@@ -109,6 +109,12 @@ public record Effects(
         .anyMatch(tables -> tables == null ? hasFlag(Flag.PLANNED) : tables.contains(table));
   }
 
+  /** Tests whether {@code table} is among the tables that are known. */
+  boolean listsTable(TableName table) {
+    return Stream.of(readTables, writtenTables)
+        .anyMatch(tables -> tables != null && tables.contains(table));
+  }
+
   public Effects withFlags(Flag... addedFlags) {
     var allFlags = new HashSet<>(flags);
     allFlags.addAll(List.of(addedFlags));

@@ -7,7 +7,9 @@ import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.catalog.TypeOids;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -156,11 +158,42 @@ public record ShardStatement(
     return sql.hashCode();
   }
 
-  /** Tests whether the statement uses a table that differs between the catalogs. */
+  /** Tests whether the statement uses a table or function whose change can invalidate its plan. */
   public boolean usesChangedTable(Catalog before, Catalog after) {
-    return Stream.concat(before.tables().stream(), after.tables().stream())
-        .map(Table::name)
-        .filter(effects::dependsOnTable)
-        .anyMatch(name -> !before.findTable(name).equals(after.findTable(name)));
+    String text = sql.toLowerCase(Locale.ROOT);
+    boolean selectsAllColumns =
+        text.replace("(*)", "").contains("*") || text.contains("table") || text.contains("natural");
+    return before.routines().stream()
+            .anyMatch(
+                routine ->
+                    !after.routines().contains(routine) && containsName(text, routine.name()))
+        || Stream.concat(before.tables().stream(), after.tables().stream())
+            .map(Table::name)
+            // A plan does not depend on what a trigger or a partition adds to its unknown effects.
+            .filter(
+                name ->
+                    effects.listsTable(name)
+                        || effects.dependsOnTable(name) && containsName(text, name.name()))
+            .anyMatch(
+                name ->
+                    before
+                        .findTable(name)
+                        .flatMap(
+                            old ->
+                                after
+                                    .findTable(name)
+                                    .filter(next -> old.isCompatibleWith(next, selectsAllColumns)))
+                        .isEmpty());
+  }
+
+  /** Errs on the side of true. {@code text} is in lower case, and may have escaped identifiers. */
+  private static boolean containsName(String text, String name) {
+    return text.contains("u&\"")
+        || Pattern.compile(
+                "(?<!\\w)"
+                    + Pattern.quote(name.toLowerCase(Locale.ROOT).replace("\"", "\"\""))
+                    + "(?!\\w)")
+            .matcher(text)
+            .find();
   }
 }

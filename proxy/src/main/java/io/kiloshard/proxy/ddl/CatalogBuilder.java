@@ -61,7 +61,10 @@ final class CatalogBuilder {
             .withTimeTypeNames(after.timeTypeNames())
             .withTimeChecks(after.timeChecks());
     ClockRules.requireClientTime(after);
-    after.relations().forEach(relation -> PlacementRules.checkRelation(withTables, relation));
+    after
+        .relations()
+        .forEach(
+            relation -> PlacementRules.checkRelation(withTables, relation, mayLackKey(relation)));
     Catalog next = RoutineRules.addRoutines(withTables, after, change.sql());
     next.tables().forEach(table -> EscrowRules.checkTable(table, after.isRestoringDump()));
     next.views().forEach(view -> ViewExpander.checkSupported(view, next));
@@ -71,8 +74,20 @@ final class CatalogBuilder {
     }
     if (!next.views().isEmpty()) {
       rowChecks.add(OptionRules.createBarrierCheck());
+      rowChecks.add(OptionRules.createViewTriggerCheck());
     }
     return next;
+  }
+
+  private boolean mayLackKey(Relation relation) {
+    return before
+        .findRelation(relation.oid())
+        .flatMap(old -> catalog.findTable(old.name()))
+        .map(
+            old ->
+                old.kind() == Table.Kind.REFERENCE
+                    && (after.isRestoringDump() || old.findPrimaryKey().isEmpty()))
+        .orElse(after.isRestoringDump());
   }
 
   List<RowCheck> getRowChecks() {

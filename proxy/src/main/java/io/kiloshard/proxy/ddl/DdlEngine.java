@@ -68,6 +68,7 @@ public final class DdlEngine {
         requireAutocommit(context, "DROP INDEX CONCURRENTLY");
         yield executeStatement(context, drop);
       }
+      case DdlStatement.CommentWithPlacement comment -> applyPlacementComment(context, comment);
       case DdlStatement.Lock lock -> lockTables(context, lock);
       case DdlStatement.Maintenance maintenance -> runMaintenance(context, maintenance);
       case DdlStatement.GlobalIndex index -> createGlobalIndex(context, index);
@@ -83,6 +84,21 @@ public final class DdlEngine {
         yield new IndexBuilder(this, context, index).createIndex();
       }
     };
+  }
+
+  /** As in a dump, a child table can precede its parent. */
+  private CompletableFuture<Result> applyPlacementComment(
+      QueryContext context, DdlStatement.CommentWithPlacement statement) {
+    return changeCatalog(
+        context.getGateway(),
+        context.getSettings().withValues(Map.of("check_function_bodies", "off")),
+        (access, catalog) ->
+            new SchemaChanger(access, context, catalog)
+                .applyChange(statement.placement(), List.of(statement.placement().sql()))
+                .thenCompose(
+                    _ ->
+                        new SchemaChanger(access, context, access.gateway().getCatalog())
+                            .applyChange(statement.comment(), List.of(statement.comment().sql()))));
   }
 
   /** Removes the claims that have no row, which UPDATE and foreign key actions leave behind. */

@@ -19,6 +19,15 @@ final class OptionRules {
             "Remove the option. A view's reader also needs the privileges on its tables."));
   }
 
+  /** Nothing writes through a view, so its trigger would never fire. */
+  static RowCheck createViewTriggerCheck() {
+    return new RowCheck(
+        "SELECT EXISTS (SELECT FROM pg_catalog.pg_trigger JOIN pg_catalog.pg_class c ON c.oid = tgrelid WHERE relkind = 'v')",
+        "f",
+        SqlException.unsupported(
+            "a trigger on a view is not supported", "Write to the view's tables."));
+  }
+
   /** Each shared backend would cache its own values, so a session would get them out of order. */
   static RowCheck createSequenceCacheCheck() {
     return new RowCheck(

@@ -23,7 +23,8 @@ final class PlacementRules {
 
   private PlacementRules() {}
 
-  static void checkRelation(Catalog catalog, Relation relation) {
+  /** {@code mayLackKey} allows a reference table without a primary key, which a dump adds last. */
+  static void checkRelation(Catalog catalog, Relation relation, boolean mayLackKey) {
     Table table = catalog.findTable(relation.name()).orElseThrow();
     if (relation.unsupportedFeature() != null) {
       throw createError(table, relation.unsupportedFeature(), "Use a plain, permanent table.");
@@ -37,6 +38,7 @@ final class PlacementRules {
           "Declare the column STORED, or add a primary key that is not deferrable.");
     }
     if (table.kind() == Kind.REFERENCE
+        && !(mayLackKey && table.findPrimaryKey().isEmpty())
         && (!relation.hasImmediatePrimaryKey() || table.findPrimaryKey().isEmpty())) {
       throw createError(
           table,

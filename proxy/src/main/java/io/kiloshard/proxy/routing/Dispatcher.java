@@ -9,6 +9,7 @@ import io.kiloshard.core.routing.BucketOwner;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.core.shard.Description;
+import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.Isolation;
 import io.kiloshard.core.shard.PageCall;
 import io.kiloshard.core.shard.ReadScope;
@@ -43,6 +44,8 @@ import org.jspecify.annotations.Nullable;
  * the request, and that the caller should route it again now.
  */
 final class Dispatcher {
+  private static final int LONG_SQL_LENGTH = 4096;
+
   private final SessionGateway session;
   private final ShardClient client;
   private final StatementState statement;
@@ -52,6 +55,7 @@ final class Dispatcher {
   private final RetryState retryState = new RetryState();
   private @Nullable ReadScope readScope;
   private @Nullable ShardCall lastCall;
+  private @Nullable ShardStatement lastDescribed;
   private @Nullable Catalog compatibleCatalog;
 
   Dispatcher(
@@ -224,6 +228,7 @@ final class Dispatcher {
   }
 
   CompletableFuture<Optional<Description>> tryDescribe(int shardId, ShardStatement described) {
+    lastDescribed = described;
     // Parsing must see the transaction's own DDL, and would otherwise wait for its own table locks.
     Transaction owner =
         transaction != null
@@ -397,17 +402,25 @@ final class Dispatcher {
   private boolean tryAdoptCatalog() {
     Catalog planned = statement.catalogs.newest();
     Catalog newest = client.getView().getCatalog();
-    if (lastCall == null
+    ShardStatement sent = lastCall != null ? lastCall.statement() : lastDescribed;
+    if (sent == null
         || (statement.transactionWriteCount == 0
-            && lastCall.copyData() == null
-            && !statement.spansCatalogs)
+            && (lastCall == null || lastCall.copyData() == null)
+            && !statement.spansCatalogs
+            && !(statement.allowsNewerCatalogs && isSlowToPlan(sent)))
         || !planned.shardIds().equals(newest.shardIds())
-        || lastCall.statement().usesChangedTable(planned, newest)) {
+        || sent.usesChangedTable(planned, newest)) {
       return false;
     }
     statement.spansCatalogs = true;
     compatibleCatalog = newest;
     return true;
+  }
+
+  /** A schema statement is excluded, because it must start from the newest catalog. */
+  private static boolean isSlowToPlan(ShardStatement sent) {
+    return sent.effects().hasFlag(Effects.Flag.PLANNED)
+        || sent.access() == Access.READ && sent.sql().length() > LONG_SQL_LENGTH;
   }
 
   private boolean isCatalogStale(BucketSet buckets) {

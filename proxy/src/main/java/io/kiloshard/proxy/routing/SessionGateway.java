@@ -82,6 +82,15 @@ public final class SessionGateway extends RoutingGateway {
     return StatementRetry.runAttempts(this, attempt);
   }
 
+  /**
+   * Lets the current attempt outlast unrelated schema changes, which would starve a statement that
+   * is slow to plan. Only for a catalog that was the newest at some time after the client sent the
+   * statement.
+   */
+  public void allowNewerCatalogs() {
+    statement.allowsNewerCatalogs = true;
+  }
+
   /** Fixes the snapshot of a REPEATABLE READ transaction whose first query has used no shard. */
   public CompletableFuture<?> takeSnapshot() {
     return transaction == null ? CompletableFuture.allOf() : transaction.takeSnapshot();

@@ -27,6 +27,9 @@ final class StatementState {
   /** Set once a request has continued under a newer catalog, so the statement cannot run again. */
   boolean spansCatalogs;
 
+  /** See {@link SessionGateway#allowNewerCatalogs}. */
+  boolean allowsNewerCatalogs;
+
   final LoadShedder.WaitPermit waitPermit = new LoadShedder.WaitPermit();
 
   @Nullable SqlException cancellation;

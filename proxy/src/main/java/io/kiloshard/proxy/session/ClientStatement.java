@@ -124,7 +124,7 @@ public final class ClientStatement {
   }
 
   CompletableFuture<Result> execute(Session session, Parameters parameters) {
-    if (text.isDdl() && session.getTransaction().isReadOnly()) {
+    if (text.isDdl() && session.getTransaction().isReadOnly() && !text.isLock()) {
       throw new SqlException(
           SqlState.READ_ONLY_TRANSACTION,
           "cannot execute a schema statement in a read-only transaction");

@@ -22,6 +22,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -71,7 +72,7 @@ public final class Session implements QueryContext {
             services.shardClient(), new SessionSettings(user, Map.of()), client::sendNotice);
     SettingResolver resolver = services.settingResolver();
     return retryOnStaleCatalog(
-        () -> {
+        _ -> {
           gateway.startStatement();
           return resolver
               .loadDefaults(gateway, user)
@@ -88,7 +89,7 @@ public final class Session implements QueryContext {
                             });
                   });
         },
-        MAX_STALE_CATALOG_RETRIES);
+        0);
   }
 
   /** Plans one statement. A zero in {@code declaredTypes} leaves that type to be inferred. */
@@ -295,7 +296,7 @@ public final class Session implements QueryContext {
   <T> CompletableFuture<T> runStatement(Supplier<CompletableFuture<T>> attempt) {
     hasStartedCopy = false;
     return advisoryLocks.runIfLocksHeld(
-        () -> retryOnStaleCatalog(() -> startAttempt(attempt), MAX_STALE_CATALOG_RETRIES));
+        () -> retryOnStaleCatalog(retryIndex -> startAttempt(attempt, retryIndex), 0));
   }
 
   /** Throws if the running statement has been cancelled or the client has disconnected. */
@@ -305,13 +306,21 @@ public final class Session implements QueryContext {
     }
   }
 
-  private <T> CompletableFuture<T> startAttempt(Supplier<CompletableFuture<T>> attempt) {
+  private <T> CompletableFuture<T> startAttempt(
+      Supplier<CompletableFuture<T>> attempt, int retryIndex) {
     checkNotCancelled();
     if (hasStartedCopy) {
       throw new SqlException(SqlState.SERIALIZATION_FAILURE, "the schema changed during COPY");
     }
     gateway.setSettings(getSettings());
-    return gateway.runStatement(attempt);
+    // The first retry may follow a change that preceded the statement.
+    return gateway.runStatement(
+        retryIndex < 2
+            ? attempt
+            : () -> {
+              gateway.allowNewerCatalogs();
+              return attempt.get();
+            });
   }
 
   SessionServices getServices() {
@@ -335,8 +344,8 @@ public final class Session implements QueryContext {
   }
 
   private static <T> CompletableFuture<T> retryOnStaleCatalog(
-      Supplier<CompletableFuture<T>> attempt, int retryCount) {
-    return Futures.callSafely(attempt)
+      IntFunction<CompletableFuture<T>> attempt, int retryIndex) {
+    return Futures.callSafely(() -> attempt.apply(retryIndex))
         .exceptionallyCompose(
             failure -> {
               SqlException error = SqlException.from(failure);
@@ -344,9 +353,9 @@ public final class Session implements QueryContext {
                 throw error;
               }
               // A plain copy keeps an enclosing statement from repeating all the retries.
-              return retryCount == 0
+              return retryIndex == MAX_STALE_CATALOG_RETRIES
                   ? failedFuture(new SqlException(error.getFields()))
-                  : retryOnStaleCatalog(attempt, retryCount - 1);
+                  : retryOnStaleCatalog(attempt, retryIndex + 1);
             });
   }
 }

@@ -57,6 +57,10 @@ public record StatementText(
     return statements.getFirst();
   }
 
+  boolean isLock() {
+    return isDdl && Lexer.tokenize(sql).getFirst().is("lock");
+  }
+
   boolean runsInProxy() {
     return command != null || !sessionCalls.isEmpty();
   }

@@ -6,6 +6,7 @@ import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.shard.Effects;
 import io.kiloshard.sql.syntax.Insert;
 import io.kiloshard.sql.syntax.Lexer;
+import io.kiloshard.sql.syntax.QueryBody;
 import io.kiloshard.sql.syntax.Token;
 import io.kiloshard.sql.syntax.TokenKind;
 import java.util.ArrayList;
@@ -73,6 +74,10 @@ public final class EffectAnalyzer {
     }
     if (!Collections.disjoint(names, analysis.catalog().timeChecks().typeNames())) {
       flags.add(Effects.Flag.CASTS_WITH_TIME_CHECK);
+    }
+    if (!isReadOnly && analysis.writes().stream().anyMatch(EffectAnalyzer::drawsManyValues)) {
+      // A batch that times out is repeated, which would skip the values that it has drawn.
+      flags.addAll(List.of(Effects.Flag.CALLS_NEXTVAL, Effects.Flag.UNBATCHABLE));
     }
     if (names.contains("nextval") || names.contains("setval")) {
       flags.add(Effects.Flag.CALLS_NEXTVAL);
@@ -148,6 +153,21 @@ public final class EffectAnalyzer {
         .flatMap(expression -> Lexer.tokenize(expression).stream())
         .filter(Token::isIdentifier)
         .map(Token::value);
+  }
+
+  /** Tests for an INSERT ... SELECT whose table has a default from the home shard's sequence. */
+  private static boolean drawsManyValues(Block write) {
+    Table table = write.findWrittenTable();
+    return write.statement instanceof Insert insert
+        && insert.source() != null
+        && !(insert.source().body() instanceof QueryBody.Values)
+        && table != null
+        && !table.isDistributed()
+        && table.columns().stream()
+            .anyMatch(
+                column ->
+                    column.isIdentity()
+                        || Objects.toString(column.defaultExpression(), "").contains("nextval("));
   }
 
   private static boolean isInsertTarget(Source source) {

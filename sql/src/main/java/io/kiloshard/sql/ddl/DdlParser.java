@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -71,6 +72,9 @@ public final class DdlParser {
       case "ALTER" -> cursor.acceptTokens("table") ? parseAlterTable() : parseOtherObject(command);
       case "DO" -> DoBlockParser.parseBlock(cursor);
       case "DROP" -> parseDrop();
+      case "COMMENT" ->
+          Objects.requireNonNullElse(
+              PlacementComment.parseComment(cursor), new SchemaChange(sql, ObjectKind.OTHER));
       case "TRUNCATE" -> new DdlStatement.Truncate(sql);
       case "LOCK" -> parseLock(command + sql.substring(cursor.getPreviousEnd()));
       case "REINDEX" -> parseReindex();

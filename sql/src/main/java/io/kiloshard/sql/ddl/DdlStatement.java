@@ -55,6 +55,10 @@ public sealed interface DdlStatement {
   /** {@code DROP INDEX CONCURRENTLY}, where {@code drop} lacks that keyword. */
   record ConcurrentDrop(SchemaChange drop) implements DdlStatement {}
 
+  /** {@code COMMENT ON TABLE} with placement options, which {@code comment} lacks. */
+  record CommentWithPlacement(SchemaChange placement, SchemaChange comment)
+      implements DdlStatement {}
+
   /** Takes table locks on every shard. */
   record Lock(String sql, boolean isAccessExclusive) implements DdlStatement {}
 

@@ -37,7 +37,7 @@ public final class ReferenceWritePlan {
     Statement statement = analysis.root().getStatement();
     isInsert = statement instanceof Insert;
     List<String> storedNames = table.listStoredColumnNames();
-    keyNames = table.findPrimaryKey().orElseThrow().getColumnNames();
+    keyNames = table.requirePrimaryKey().getColumnNames();
     // A trigger runs on the home copy alone, and can set any column but the key.
     Stream<String> triggerNames =
         table.hasTrait(Table.Trait.TRIGGERS) && !statement.getAssignments().isEmpty()

@@ -88,6 +88,7 @@ final class ReferenceLockPlanner {
     Table table = source.getTable();
     Block subquery = source.getSubquery();
     if (table != null && table.kind() == Table.Kind.REFERENCE) {
+      table.requirePrimaryKey();
       lockedSources.add(new LockedSource(source, clause));
     } else if (subquery != null && subquery.getCommonTable() == null) {
       subquery.getSources().forEach(inner -> addSource(inner, clause));
@@ -148,7 +149,7 @@ final class ReferenceLockPlanner {
     Table table = locked.getTable();
     LockingClause clause = locked.clause;
     List<Column> key =
-        table.findPrimaryKey().orElseThrow().getColumnNames().stream()
+        table.requirePrimaryKey().getColumnNames().stream()
             .map(name -> table.findColumn(name).orElseThrow())
             .toList();
     List<String> columns =

@@ -25,6 +25,7 @@ import io.kiloshard.sql.rewrite.LiteralTemplate;
 import io.kiloshard.sql.rewrite.NowLiterals;
 import io.kiloshard.sql.rewrite.RedirectedFunctions;
 import io.kiloshard.sql.rewrite.RelativeWords;
+import io.kiloshard.sql.rewrite.SchemaExports;
 import io.kiloshard.sql.rewrite.SessionRelations;
 import io.kiloshard.sql.rewrite.StatisticsRelations;
 import io.kiloshard.sql.rewrite.TransactionTime;
@@ -190,6 +191,10 @@ public final class StatementPlanner {
       return null;
     }
     Analysis analysis = statement.getAnalysis();
+    String exportSql = SchemaExports.rewriteStatement(analysis, statement.getTokens());
+    if (exportSql != null) {
+      return () -> planRewritten(statement, exportSql);
+    }
     String filteredSql = InternalObjects.hideObjects(analysis, statement.getTokens());
     if (filteredSql != null) {
       return () -> planRewritten(statement, filteredSql);
@@ -219,6 +224,7 @@ public final class StatementPlanner {
   }
 
   private @Nullable Supplier<Plan> matchSystemFunctions(ParsedStatement statement) {
+
     String guardedSql =
         RedirectedFunctions.replaceSetvalCalls(statement.getSql(), statement.getTokens());
     if (guardedSql != null) {

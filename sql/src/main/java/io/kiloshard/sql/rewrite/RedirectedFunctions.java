@@ -49,6 +49,11 @@ public final class RedirectedFunctions {
     return replaceCalls(Set.of("setval"), sql, tokens, "");
   }
 
+  /** Returns the rewritten text, or null if no call can print an index. */
+  static @Nullable String replaceIndexDefinitionCalls(String sql, List<Token> tokens) {
+    return replaceCalls(Set.of("pg_get_indexdef"), sql, tokens, "");
+  }
+
   /** Returns the rewritten text, or null if no call can print a CHECK constraint. */
   static @Nullable String replaceDefinitionCalls(String sql, List<Token> tokens) {
     return replaceCalls(DEFINITION_NAMES, sql, tokens, "");

@@ -32,6 +32,8 @@ class DdlTest {
         first,
         "CREATE TABLE orders (id bigserial, buyer int, code int, PRIMARY KEY (buyer, id)) WITH (shard_key = 'buyer')",
         "INSERT INTO orders SELECT n, n, n FROM generate_series(1, 50) n",
+        "CREATE TABLE parts (k int, n int) PARTITION BY RANGE (n) WITH (shard_key = 'k')",
+        "CREATE TABLE other_parts PARTITION OF parts DEFAULT",
         "CREATE TABLE plain (id int PRIMARY KEY)",
         "INSERT INTO plain VALUES (1)",
         "CREATE TABLE countries (id int PRIMARY KEY) WITH (reference)",
@@ -174,6 +176,7 @@ class DdlTest {
             "BEGIN",
             "UPDATE orders SET code = code",
             "INSERT INTO countries VALUES (2)",
+            "INSERT INTO parts SELECT n, n FROM generate_series(1, 9000) n",
             "ROLLBACK");
       }
       changes.get();

@@ -122,3 +122,8 @@ SELECT l.total, count(*) FROM labels l JOIN labels m USING (name) WHERE l.code =
 REFUSED SELECT list_twice(amount) FROM sales ORDER BY amount LIMIT 3
 REFUSED INSERT INTO totals VALUES (88, list_twice(1))
 REFUSED SELECT name FROM labels WHERE code < draw_label()
+CREATE VIEW all_totals AS TABLE totals
+REFUSED CREATE TRIGGER instead INSTEAD OF INSERT ON all_totals FOR EACH ROW EXECUTE FUNCTION touch_row()
+-- Only some backends have loaded PL/pgSQL, which reserves its prefix.
+SET plpgsql.no_such_setting = on
+SELECT count(*) FROM totals

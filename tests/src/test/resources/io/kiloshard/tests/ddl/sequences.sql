@@ -46,3 +46,7 @@ REFUSED TRUNCATE orders RESTART IDENTITY
 REFUSED UPDATE orders SET id = DEFAULT
 ALTER TABLE orders ALTER id SET DEFAULT nextval('invoice_numbers')
 INSERT INTO orders (buyer) VALUES (1) RETURNING id
+-- A slow INSERT ... SELECT is not cancelled and repeated, which would skip values.
+CREATE TABLE slow_rows (id serial, note text)
+INSERT INTO slow_rows (note) SELECT md5(repeat('x', 5000) || n) FROM generate_series(1, 20000) n
+SELECT min(id), max(id) FROM slow_rows

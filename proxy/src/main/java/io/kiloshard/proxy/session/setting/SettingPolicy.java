@@ -32,6 +32,11 @@ public final class SettingPolicy {
   private static final Set<String> ISOLATION_LEVELS =
       Set.of("read uncommitted", "read committed", "repeatable read", "serializable");
 
+  /** Off gives dumps for a plain PostgreSQL, which does not know the placement options. */
+  private static final String SHOW_PLACEMENT = "kiloshard.show_placement";
+
+  private static final String INVALID_NAME = "42602";
+
   private SettingPolicy() {}
 
   /** Tests whether the proxy holds the parameter's value, so that no shard sees it. */
@@ -53,7 +58,18 @@ public final class SettingPolicy {
       }
       return fixedValue;
     }
-    if (name.startsWith("kiloshard.") || name.equals("seed")) {
+    if (name.equals(SHOW_PLACEMENT)) {
+      return SettingSyntax.formatBoolean(SettingSyntax.parseBoolean(name, value));
+    }
+    // A backend accepts any such name until it loads PL/pgSQL, and then fails every statement.
+    if (name.startsWith("plpgsql.")
+        && !name.matches(
+            "plpgsql\\.(print_strict_params|check_asserts|extra_(warnings|errors)|variable_conflict)")) {
+      throw new SqlException(INVALID_NAME, "invalid configuration parameter name \"" + name + '"');
+    }
+    if (name.startsWith("kiloshard.")
+        || name.equals("seed")
+        || name.equals("plpgsql.variable_conflict")) {
       throw new SqlException(
           SqlState.INSUFFICIENT_PRIVILEGE, "permission denied to set parameter \"" + name + '"');
     }

@@ -1,0 +1,49 @@
+package io.kiloshard.sql.rewrite;
+
+import io.kiloshard.sql.analysis.Analysis;
+import io.kiloshard.sql.analysis.Source;
+import io.kiloshard.sql.syntax.Span;
+import io.kiloshard.sql.syntax.Splicer;
+import io.kiloshard.sql.syntax.Token;
+import io.kiloshard.sql.syntax.TokenCursor;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Adjusts the catalog queries of the tools that export a schema, so that the export restores as it
+ * was. {@link InternalObjects} adds the options in {@code pg_class.reloptions}. See
+ * journal/schema-export.md.
+ */
+public final class SchemaExports {
+  /** Active Record exports no storage parameter to schema.rb, but the result of this query. */
+  private static final String[] ACTIVE_RECORD_COMMENT_QUERY =
+      "select pg_catalog . obj_description ( c . oid ,".split(" ", -1);
+
+  private SchemaExports() {}
+
+  /** Returns the rewritten text, or null if the statement needs no change. */
+  public static @Nullable String rewriteStatement(Analysis analysis, List<Token> tokens) {
+    String sql = analysis.sql();
+    var splicer = new Splicer(sql);
+    for (Source source : analysis.root().getSubtreeSources()) {
+      if (source.getSystemRelationName().equals("pg_init_privs")) {
+        ViewExpander.replaceRelation(
+            splicer, source, "SELECT * FROM kiloshard.pg_list_initial_privileges()");
+        return splicer.renderSpan(new Span(0, sql.length()));
+      }
+    }
+    var cursor = new TokenCursor(sql, tokens);
+    if (cursor.acceptTokens(ACTIVE_RECORD_COMMENT_QUERY)
+        && !cursor.isAtEnd()
+        && cursor.next().value().equals("pg_class")
+        && cursor.isAt(")", "from", "pg_catalog", ".", "pg_class", "c", "left", "join")) {
+      splicer.replaceSpan(
+          new Span(tokens.get(1).start(), cursor.next().end()),
+          "kiloshard.describe_table(c.oid) AS obj_description");
+      return splicer.renderSpan(new Span(0, sql.length()));
+    }
+    return analysis.catalog().tables().stream().allMatch(table -> table.globalIndexes().isEmpty())
+        ? null
+        : RedirectedFunctions.replaceIndexDefinitionCalls(sql, tokens);
+  }
+}

@@ -1,0 +1,154 @@
+package io.kiloshard.tests.ddl;
+
+import static io.kiloshard.tests.harness.Sql.assertSqlState;
+import static io.kiloshard.tests.harness.Sql.executeSql;
+import static io.kiloshard.tests.harness.Sql.queryLong;
+import static io.kiloshard.tests.harness.Sql.queryRows;
+import static io.kiloshard.tests.harness.Sql.queryString;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kiloshard.core.catalog.SqlText;
+import io.kiloshard.core.postgres.PostgresInstallation;
+import io.kiloshard.core.testing.TestPostgres;
+import io.kiloshard.tests.harness.TestCluster;
+import io.kiloshard.tests.harness.TransferLoad;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Properties;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** A schema with every kind of placement, and with triggers, through dumps and bucket moves. */
+class SchemaExportTest {
+  private static final String PLACEMENT_QUERY = "SELECT * FROM kiloshard.tables ORDER BY 1, 2";
+  private static final String CONTENT_QUERY =
+      """
+      SELECT o.*, i.revision, r.revision, (SELECT count(*) FROM order_log l WHERE l.buyer = o.buyer)
+        FROM orders o JOIN items i ON i.order_id = o.id JOIN regions r ON r.id = o.region ORDER BY o.id
+      """;
+
+  private static TestCluster cluster;
+  private static Connection connection;
+
+  @BeforeAll
+  static void createSchema() throws SQLException {
+    cluster = TestCluster.builder().withShards(2).withProxies(1).start();
+    connection = cluster.openConnection();
+    executeSql(
+        connection,
+        """
+        CREATE TABLE regions (id serial PRIMARY KEY, revision int DEFAULT 0) WITH (reference = true);
+        CREATE TABLE orders (id bigserial PRIMARY KEY, buyer int NOT NULL, merchant int NOT NULL,
+                             region int REFERENCES regions, code text UNIQUE) WITH (shard_key = 'buyer');
+        CREATE TABLE items (order_id bigint REFERENCES orders, revision int DEFAULT 0)
+          WITH (shard_key = 'order_id', parent = 'orders');
+        CREATE TABLE stock (id int PRIMARY KEY, quantity int NOT NULL) WITH (shard_key = 'id');
+        ALTER TABLE stock ALTER COLUMN quantity SET (escrow = true);
+        CREATE TABLE order_log (buyer int) WITH (shard_key = 'buyer');
+        CREATE INDEX by_merchant ON orders (merchant, id) WITH (global = true);
+        CREATE FUNCTION revise() RETURNS trigger LANGUAGE plpgsql
+          AS 'BEGIN NEW.revision := NEW.revision + 1; RETURN NEW; END';
+        CREATE FUNCTION log_order() RETURNS trigger LANGUAGE plpgsql
+          AS 'BEGIN INSERT INTO order_log VALUES (NEW.buyer); RETURN NULL; END';
+        CREATE TRIGGER revise BEFORE INSERT ON regions FOR EACH ROW EXECUTE FUNCTION revise();
+        CREATE TRIGGER revise BEFORE INSERT ON items FOR EACH ROW EXECUTE FUNCTION revise();
+        CREATE TRIGGER log_order AFTER INSERT ON orders FOR EACH ROW EXECUTE FUNCTION log_order();
+        INSERT INTO regions DEFAULT VALUES;
+        INSERT INTO orders (buyer, merchant, region, code) SELECT n, n % 3, 1, n FROM generate_series(1, 60) n;
+        INSERT INTO items SELECT id FROM orders
+        """);
+  }
+
+  @AfterAll
+  static void stopCluster() throws SQLException {
+    connection.close();
+    cluster.close();
+  }
+
+  @Test
+  void dumpUnderLoadRestoresPlacementAndOneState() throws Exception {
+    String dump;
+    try (var load = TransferLoad.start(cluster, new Properties())) {
+      load.waitForProgress();
+      dump = runProgram("pg_dump", "", "--clean");
+      assertThat(load.getErrors()).isEmpty();
+    }
+    List<List<String>> placement = queryRows(connection, PLACEMENT_QUERY);
+    List<List<String>> content = queryRows(connection, CONTENT_QUERY);
+
+    runProgram("psql", dump, "--no-psqlrc", "--set=ON_ERROR_STOP=1");
+
+    assertThat(queryRows(connection, PLACEMENT_QUERY)).isEqualTo(placement);
+    assertThat(queryRows(connection, CONTENT_QUERY)).isEqualTo(content);
+    assertThat(TransferLoad.checkState(connection)).isPositive();
+    assertSqlState(
+        "23505", connection, "INSERT INTO orders (buyer, merchant, code) VALUES (99, 0, '1')");
+  }
+
+  @Test
+  void dumpWithoutPlacementRestoresOnOnePostgresql() throws Exception {
+    String dump =
+        runProgram(
+            "pg_dump",
+            "",
+            "--inserts",
+            "--no-owner",
+            "--no-privileges",
+            "--dbname="
+                + cluster.getUrls().getFirst()
+                + "?options=-ckiloshard.show_placement%3Doff");
+    try (var postgres = TestPostgres.start();
+        Connection plain = postgres.openConnection()) {
+      executeSql(plain, dump.replaceAll("(?m)^\\\\.*", ""), "RESET search_path");
+      assertThat(queryRows(plain, CONTENT_QUERY)).isEqualTo(queryRows(connection, CONTENT_QUERY));
+    }
+  }
+
+  @Test
+  void activeRecordCarriesPlacementInTheTableComment() throws SQLException {
+    String comment =
+        queryString(
+            connection,
+            """
+            SELECT pg_catalog.obj_description(c.oid, 'pg_class') FROM pg_catalog.pg_class c
+              LEFT JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace WHERE c.relname = 'items'
+            """);
+    executeSql(
+        connection,
+        "CREATE TABLE loaded_items (order_id bigint)",
+        "COMMENT ON TABLE loaded_items IS " + SqlText.quoteLiteral("first\n" + comment));
+    assertThat(
+            queryRows(
+                connection,
+                "SELECT placement, parent, obj_description('loaded_items'::regclass) FROM kiloshard.tables WHERE table_name = 'loaded_items'"))
+        .containsExactly(List.of("child", "public.orders", "first"));
+  }
+
+  @Test
+  void triggersDoNotFireWhenAShardJoins() throws SQLException {
+    List<List<String>> content = queryRows(connection, CONTENT_QUERY);
+    assertThat(content).hasSize(60).allSatisfy(row -> assertThat(row).endsWith("1", "1", "1"));
+    cluster.runCommand("shard", "add");
+    assertThat(queryRows(connection, CONTENT_QUERY)).isEqualTo(content);
+
+    executeSql(
+        connection,
+        "INSERT INTO orders (buyer, merchant) SELECT n, 0 FROM generate_series(101, 160) n");
+    assertThat(queryLong(connection, "SELECT count(*) FROM order_log WHERE buyer > 100"))
+        .isEqualTo(60);
+  }
+
+  /** A later --dbname among the arguments replaces the cluster's URL. */
+  private static String runProgram(String name, String input, String... arguments)
+      throws IOException {
+    var command = new ArrayList<String>();
+    command.add(PostgresInstallation.findInstallation().getProgram(name).toString());
+    command.add("--dbname=" + cluster.getUrls().getFirst());
+    command.addAll(List.of(arguments));
+    return PostgresInstallation.runToCompletion(new ProcessBuilder(command), input);
+  }
+}
