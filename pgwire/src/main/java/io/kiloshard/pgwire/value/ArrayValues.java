@@ -1,5 +1,8 @@
 package io.kiloshard.pgwire.value;
 
+import java.nio.ByteBuffer;
+import java.util.StringJoiner;
+
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.kiloshard.core.catalog.TypeOids;
@@ -35,6 +38,27 @@ public final class ArrayValues {
    */
   public static @Nullable List<byte[]> decodeElements(boolean binary, byte[] value) {
     return binary ? decodeBinary(value) : decodeText(value);
+  }
+
+  /** Returns {@code array}, which {@link #decodeElements} accepts, with other elements. */
+  public static byte[] replaceElements(boolean binary, byte[] array, List<byte[]> elements) {
+    return binary ? encodeBinary(array, elements) : encodeText(elements);
+  }
+
+  private static byte[] encodeBinary(byte[] array, List<byte[]> elements) {
+    int byteCount = BINARY_HEADER_BYTES + elements.stream().mapToInt(element -> Integer.BYTES + element.length).sum();
+    // The header has the dimension count, flags and element type, then the length and lower bound.
+    var output = ByteBuffer.allocate(byteCount).put(array, 0, 3 * Integer.BYTES).putInt(elements.size()).putInt(1);
+    elements.forEach(element -> output.putInt(element.length).put(element));
+    return output.array();
+  }
+
+  private static byte[] encodeText(List<byte[]> elements) {
+    var text = new StringJoiner(",", "{", "}");
+    for (byte[] element : elements) {
+      text.add('"' + new String(element, ISO_8859_1).replace("\\", "\\\\").replace("\"", "\\\"") + '"');
+    }
+    return text.toString().getBytes(ISO_8859_1);
   }
 
   private static @Nullable List<byte[]> decodeBinary(byte[] value) {

@@ -1,5 +1,8 @@
 package io.kiloshard.proxy.engine;
 
+import java.util.function.Function;
+import io.kiloshard.proxy.engine.bucket.KeyPruner;
+
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
@@ -14,10 +17,12 @@ import java.util.concurrent.CompletableFuture;
 record ModifyOperator(ShardQuery query) implements Operator {
   @Override
   public CompletableFuture<Result> execute(QueryContext context, Parameters parameters) {
-    return scatterAtomically(
+    Parameters arguments = query.selectArguments(parameters);
+ KeyPruner pruner = KeyPruner.createPruner(query, parameters);
+return scatterAtomically(
         context,
         resolveBuckets(parameters),
-        new ShardCall(query.statement(), query.selectArguments(parameters)));
+        share -> new ShardCall(query.statement(), pruner.pruneKeys(arguments, share)));
   }
 
   @Override
@@ -30,13 +35,13 @@ record ModifyOperator(ShardQuery query) implements Operator {
   }
 
   static CompletableFuture<Result> scatterAtomically(
-      QueryContext context, BucketSet buckets, ShardCall call) {
+      QueryContext context, BucketSet buckets, Function<BucketSet, ShardCall> callFactory) {
     return context
         .getGateway()
         .runAtomically(
             gateway ->
                 gateway
-                    .scatterCall(buckets, _ -> call)
+                    .scatterCall(buckets, callFactory)
                     .thenApply(
                         replies ->
                             Results.concatenate(

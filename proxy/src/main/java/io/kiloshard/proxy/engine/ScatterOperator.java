@@ -1,5 +1,7 @@
 package io.kiloshard.proxy.engine;
 
+import io.kiloshard.proxy.engine.bucket.KeyPruner;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.kiloshard.core.routing.BucketSet;
@@ -76,10 +78,7 @@ final class ScatterOperator implements Operator {
     return merger.execute(
         context.getGateway(),
         resolveBuckets(parameters),
-        query.selectArguments(parameters),
-        offset,
-        limit);
-  }
+        query.selectArguments(parameters), () -> KeyPruner.createPruner(query, parameters), offset, limit); }
 
   /** As {@link #execute}, over only the rows of {@code buckets}. */
   CompletableFuture<Result> readBuckets(
@@ -114,7 +113,7 @@ final class ScatterOperator implements Operator {
             query.statement().appendSql(" " + scatter.locking()),
             query.selectArguments(parameters));
     return ModifyOperator.scatterAtomically(
-        context, resolveBuckets(parameters), call.withFetchSize(0));
+        context, resolveBuckets(parameters), _ -> call.withFetchSize(0));
   }
 
   Explanation explainRange(ExplainContext context, Parameters parameters, long offset, long limit) {

@@ -19,12 +19,18 @@ import org.jspecify.annotations.Nullable;
  * @param parameterTypes the types of all parameters of the plan, to which {@code buckets} refers
  * @param usedParameters the zero-based indexes of the parameters in its text, or null if it takes
  *     the plan's parameters unchanged
+ * @param singleUseParameters those that occur once, if the statement reads one table once
  */
 public record ShardQuery(
     ShardStatement statement,
     BucketConstraint buckets,
     int[] parameterTypes,
-    @Nullable BitSet usedParameters) {
+    @Nullable BitSet usedParameters, BitSet singleUseParameters) {
+
+ public ShardQuery(ShardStatement statement, BucketConstraint buckets, int[] parameterTypes, @Nullable BitSet usedParameters) {
+ this(statement, buckets, parameterTypes, usedParameters, new BitSet());
+ }
+
 
   /**
    * Creates the query of one step, with the parameters that it uses and its effects.

@@ -1,5 +1,7 @@
 package io.kiloshard.sql.planner;
 
+import java.util.BitSet;
+
 import static java.util.Objects.requireNonNull;
 
 import io.kiloshard.core.catalog.Table;
@@ -113,9 +115,10 @@ final class DistributedPlanner {
             ? planner.planAlternatives()
             : List.of(planner.planModification());
     CacheablePage page = CacheablePagePlanner.planPage(analysis, description.parameterTypes());
-    List<PlanNode> trees =
+    BitSet singleUseParameters = PlanLowering.findSingleUseParameters(analysis);
+List<PlanNode> trees =
         plans.stream()
-            .map(plan -> new PlanLowering(plan.parameterTypes()).createTree(plan, page))
+            .map(plan -> new PlanLowering(plan.parameterTypes(), singleUseParameters).createTree(plan, page))
             .toList();
     PlanNode root = trees.size() == 1 ? trees.getFirst() : new AlternativesNode(trees);
     return needsTransaction(plans.getFirst()) ? new AtomicNode(root) : root;

@@ -1,5 +1,11 @@
 package io.kiloshard.sql.planner;
 
+import io.kiloshard.sql.analysis.Analysis;
+import java.util.BitSet;
+import io.kiloshard.sql.syntax.Lexer;
+import io.kiloshard.sql.syntax.Token;
+import io.kiloshard.sql.syntax.TokenKind;
+
 import static java.util.Objects.requireNonNull;
 
 import io.kiloshard.sql.plan.Binding;
@@ -20,7 +26,23 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the steps of a distributed plan into a tree of nodes. */
-record PlanLowering(int[] parameterTypes) {
+record PlanLowering(int[] parameterTypes, BitSet singleUseParameters) {
+  /** Returns the value for {@link ShardQuery#singleUseParameters}. */
+  static BitSet findSingleUseParameters(Analysis analysis) {
+    var used = new BitSet();
+    var repeated = new BitSet();
+    if (analysis.root().getSubtreeSources().size() == 1) {
+      for (Token token : Lexer.tokenize(analysis.sql())) {
+        if (token.kind() == TokenKind.PARAMETER) {
+          int index = Integer.parseInt(token.value()) - 1;
+          (used.get(index) ? repeated : used).set(index);
+        }
+      }
+    }
+    used.andNot(repeated);
+    return used;
+  }
+
   /** The page {@code cacheable} applies only to a plan of one step. */
   PlanNode createTree(DistributedPlan plan, @Nullable CacheablePage cacheable) {
     if (plan.intermediates().isEmpty()) {
@@ -86,6 +108,6 @@ record PlanLowering(int[] parameterTypes) {
   private ShardQuery createQuery(Step step) {
     ShardQuery query = step.query();
     return new ShardQuery(
-        query.statement(), query.buckets(), parameterTypes, query.usedParameters());
+        query.statement(), query.buckets(), parameterTypes, query.usedParameters(), singleUseParameters);
   }
 }

@@ -147,7 +147,7 @@ public record BucketResolver(int[] parameterTypes, Parameters parameters) {
     return BucketSet.copyOf(buckets);
   }
 
-  private static int hashKey(KeyKind kind, int valueType, boolean isBinary, byte[] value) {
+  static int hashKey(KeyKind kind, int valueType, boolean isBinary, byte[] value) {
     return kind == KeyKind.ID
         ? ShardKeys.getIdBucket(valueType, isBinary, value)
         : ShardKeys.getBucket(kind.getTypeOid(), valueType, isBinary, value);

@@ -1,5 +1,8 @@
 package io.kiloshard.proxy.engine.paging;
 
+import io.kiloshard.proxy.engine.bucket.KeyPruner;
+import java.util.function.Supplier;
+
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.FetchSizes;
 import io.kiloshard.core.shard.PageCall;
@@ -66,10 +69,16 @@ public final class ScatterPlan {
   /** Returns the selected rows without the hidden columns. Neither count may be negative. */
   public CompletableFuture<Result> execute(
       ScatterGateway gateway, BucketSet buckets, Parameters parameters, long offset, long limit) {
+    return execute(gateway, buckets, parameters, () -> KeyPruner.NONE, offset, limit);
+  }
+
+  /** The same, with a pruner for the case that each shard gets a request of its own. */
+  public CompletableFuture<Result> execute(
+      ScatterGateway gateway, BucketSet buckets, Parameters parameters, Supplier<KeyPruner> pruner, long offset, long limit) {
     var range = new RowRange(limit == 0 ? 0 : offset, limit, withTies);
     Parameters arguments = parameters.withBinaryColumns(visibleColumnCount, columnCount);
     if (!canSearchPage(range)) {
-      return streamRows(gateway, buckets, arguments, range);
+      return streamRows(gateway, buckets, arguments, pruner.get(), range);
     }
     return new PageSearch(gateway.asOneRead(), statements, arguments, range, visibleColumnCount)
         .findPage(buckets)
@@ -77,14 +86,14 @@ public final class ScatterPlan {
             page ->
                 page.isPresent()
                     ? CompletableFuture.completedFuture(Result.ofRows(page.get()))
-                    : streamRows(gateway, buckets, arguments, range));
+                    : streamRows(gateway, buckets, arguments, pruner.get(), range));
   }
 
   /** Returns all rows of each shard, sorted and with their hidden columns. */
   public CompletableFuture<List<Result>> readShards(
       ScatterGateway gateway, BucketSet buckets, Parameters parameters) {
     return scatterQuery(
-        gateway, buckets, parameters.withBinaryColumns(visibleColumnCount, columnCount), NO_LIMIT);
+        gateway, buckets, parameters.withBinaryColumns(visibleColumnCount, columnCount), KeyPruner.NONE, NO_LIMIT);
   }
 
   /** Returns {@code range} of the results of {@link #readShards}. */
@@ -141,16 +150,14 @@ public final class ScatterPlan {
   }
 
   private CompletableFuture<Result> streamRows(
-      ScatterGateway gateway, BucketSet buckets, Parameters parameters, RowRange range) {
-    return scatterQuery(gateway, buckets, parameters, range.getEnd())
+      ScatterGateway gateway, BucketSet buckets, Parameters parameters, KeyPruner pruner, RowRange range) { return scatterQuery(gateway, buckets, parameters, pruner, range.getEnd())
         .thenCompose(results -> mergeResults(results, range));
   }
 
   private CompletableFuture<List<Result>> scatterQuery(
-      ScatterGateway gateway, BucketSet buckets, Parameters parameters, long rowCount) {
-    var call = new ShardCall(statements.getLimitedStatement(rowCount), parameters);
+      ScatterGateway gateway, BucketSet buckets, Parameters parameters, KeyPruner pruner, long rowCount) { ShardStatement statement = statements.getLimitedStatement(rowCount);
     return gateway
-        .scatterCall(buckets, _ -> call)
+        .scatterCall(buckets, share -> new ShardCall(statement, pruner.pruneKeys(parameters, share)))
         .thenApply(replies -> replies.stream().map(ShardResult::result).toList());
   }
 }

@@ -127,7 +127,7 @@ final class WindowMerge {
       windows.get(index).mergedCount = 0;
       heap.addBatch(index, windows.get(index).rows);
     }
-    var rows = new RowBatchBuilder();
+    var rows = new RowBatchBuilder(estimateOutputBytes());
     var shortWindows = new ArrayList<Window>();
     // When rows are clustered by shard, most windows look short until the first ones are refilled.
     double refillBudget = goal.rowCount() * REFILL_MARGIN;
@@ -153,6 +153,18 @@ final class WindowMerge {
     }
     output = rows.build();
     return shortWindows;
+  }
+
+  /** A buffer that grows by doubling would copy a page of wide rows twice more. */
+  private int estimateOutputBytes() {
+    long byteCount = 0;
+    long rowCount = 0;
+    for (Window window : windows) {
+      byteCount += window.rows.length();
+      rowCount += window.rows.rowCount();
+    }
+    long outputCount = Math.min(rowCount, goal.rowCount() - goal.skipCount());
+    return rowCount == 0 ? 0 : Math.toIntExact(byteCount * outputCount / rowCount);
   }
 
   /** A window's skipped rows sort before its first row, so a merged first row bounds them. */
