@@ -1,15 +1,14 @@
 package io.kiloshard.pgwire.value;
 
-import java.nio.ByteBuffer;
-import java.util.StringJoiner;
-
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.kiloshard.core.catalog.TypeOids;
 import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
 /** Splits a one-dimensional array value, as in {@code key = ANY($1)}, into its elements. */
@@ -46,9 +45,15 @@ public final class ArrayValues {
   }
 
   private static byte[] encodeBinary(byte[] array, List<byte[]> elements) {
-    int byteCount = BINARY_HEADER_BYTES + elements.stream().mapToInt(element -> Integer.BYTES + element.length).sum();
+    int byteCount =
+        BINARY_HEADER_BYTES
+            + elements.stream().mapToInt(element -> Integer.BYTES + element.length).sum();
     // The header has the dimension count, flags and element type, then the length and lower bound.
-    var output = ByteBuffer.allocate(byteCount).put(array, 0, 3 * Integer.BYTES).putInt(elements.size()).putInt(1);
+    var output =
+        ByteBuffer.allocate(byteCount)
+            .put(array, 0, 3 * Integer.BYTES)
+            .putInt(elements.size())
+            .putInt(1);
     elements.forEach(element -> output.putInt(element.length).put(element));
     return output.array();
   }
@@ -56,7 +61,8 @@ public final class ArrayValues {
   private static byte[] encodeText(List<byte[]> elements) {
     var text = new StringJoiner(",", "{", "}");
     for (byte[] element : elements) {
-      text.add('"' + new String(element, ISO_8859_1).replace("\\", "\\\\").replace("\"", "\\\"") + '"');
+      text.add(
+          '"' + new String(element, ISO_8859_1).replace("\\", "\\\\").replace("\"", "\\\"") + '"');
     }
     return text.toString().getBytes(ISO_8859_1);
   }

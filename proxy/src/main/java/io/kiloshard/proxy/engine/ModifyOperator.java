@@ -1,25 +1,24 @@
 package io.kiloshard.proxy.engine;
 
-import java.util.function.Function;
-import io.kiloshard.proxy.engine.bucket.KeyPruner;
-
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.proxy.engine.bucket.BucketResolver;
+import io.kiloshard.proxy.engine.bucket.KeyPruner;
 import io.kiloshard.proxy.engine.merge.Results;
 import io.kiloshard.proxy.routing.ShardResult;
 import io.kiloshard.sql.plan.ShardQuery;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** Runs a {@link ModifyNode}. */
 record ModifyOperator(ShardQuery query) implements Operator {
   @Override
   public CompletableFuture<Result> execute(QueryContext context, Parameters parameters) {
     Parameters arguments = query.selectArguments(parameters);
- KeyPruner pruner = KeyPruner.createPruner(query, parameters);
-return scatterAtomically(
+    KeyPruner pruner = KeyPruner.createPruner(query, parameters);
+    return scatterAtomically(
         context,
         resolveBuckets(parameters),
         share -> new ShardCall(query.statement(), pruner.pruneKeys(arguments, share)));

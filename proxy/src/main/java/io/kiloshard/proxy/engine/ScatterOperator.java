@@ -1,7 +1,5 @@
 package io.kiloshard.proxy.engine;
 
-import io.kiloshard.proxy.engine.bucket.KeyPruner;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.kiloshard.core.routing.BucketSet;
@@ -10,6 +8,7 @@ import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.SortKey;
 import io.kiloshard.proxy.engine.bucket.BucketResolver;
+import io.kiloshard.proxy.engine.bucket.KeyPruner;
 import io.kiloshard.proxy.engine.merge.RowRange;
 import io.kiloshard.proxy.engine.paging.ScatterPlan;
 import io.kiloshard.sql.plan.LimitClause;
@@ -78,7 +77,11 @@ final class ScatterOperator implements Operator {
     return merger.execute(
         context.getGateway(),
         resolveBuckets(parameters),
-        query.selectArguments(parameters), () -> KeyPruner.createPruner(query, parameters), offset, limit); }
+        query.selectArguments(parameters),
+        () -> KeyPruner.createPruner(query, parameters),
+        offset,
+        limit);
+  }
 
   /** As {@link #execute}, over only the rows of {@code buckets}. */
   CompletableFuture<Result> readBuckets(

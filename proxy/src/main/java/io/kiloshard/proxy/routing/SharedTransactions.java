@@ -24,8 +24,6 @@ import java.util.function.Predicate;
  * group that fails is rolled back and split. See journal/pipelines.md.
  */
 public final class SharedTransactions {
-  /** One group can run its statements while the other commits. */
-  private static final int MAX_RUNNING_COUNT = 2;
 
   private static final int MAX_CALL_COUNT = 1024;
 
@@ -84,6 +82,8 @@ public final class SharedTransactions {
     private final Key key;
     private final Runner<T, R> runner;
     private final GroupHints.Hint hint;
+
+    /** The members of the groups in progress. */
     private int runningCount;
 
     MemberQueue(Key key, Runner<T, R> runner, GroupHints.Hint hint) {
@@ -92,15 +92,17 @@ public final class SharedTransactions {
       this.hint = hint;
     }
 
+    /** A few clients run side by side. Many form one group at a time, which halves the commits. */
     void startGroups() {
-      while (!waiting.isEmpty() && (runningCount < MAX_RUNNING_COUNT || hasFullGroup())) {
+      while (!waiting.isEmpty()
+          && (waiting.size() >= runningCount * runningCount || hasFullGroup())) {
         var members = new ArrayList<Member<T, R>>();
         int callCount = 0;
         while (!waiting.isEmpty() && !isFull(members.size(), callCount)) {
           callCount += waiting.element().callCount();
           members.add(waiting.remove());
         }
-        runningCount++;
+        runningCount += members.size();
         new Group(members).start();
       }
       if (runningCount == 0) {
@@ -137,6 +139,7 @@ public final class SharedTransactions {
 
       @SuppressWarnings("ReferenceEquality") // A plan is valid for one instance of the catalog.
       void start() {
+        int startCount = members.size();
         var timer =
             client
                 .getEventLoop()
@@ -145,7 +148,7 @@ public final class SharedTransactions {
         released.thenRunAsync(
             () -> {
               timer.cancel(false);
-              runningCount--;
+              runningCount -= startCount;
               startGroups();
             },
             client.getEventLoop());

@@ -31,7 +31,7 @@ public final class StatementGroup {
    */
   static final Map<String, String> LOCK_TIMEOUT = Map.of("lock_timeout", "50");
 
-  /** SAVEPOINT and RELEASE. */
+  /** For SAVEPOINT, and the cost of RELEASE, whose reply is not awaited. */
   private static final int SAVEPOINT_ROUND_TRIP_COUNT = 2;
 
   /** Transactions on a smaller part of the shards rarely have a shard in common. */
@@ -124,8 +124,9 @@ public final class StatementGroup {
 
   private CompletableFuture<Void> finishAttempt(int savepointIndex, boolean isUndone) {
     if (savepointIndex >= 0) {
+      // Later requests follow RELEASE on each shard, and its failure prevents the commit.
       return (isUndone ? session.rollbackToSavepoint(savepointIndex) : CompletableFuture.allOf())
-          .thenCompose(_ -> session.releaseSavepoint(savepointIndex));
+          .thenRun(() -> session.releaseSavepoint(savepointIndex));
     }
     return isUndone
         ? session.rollback().thenRun(() -> session.begin(Isolation.READ_COMMITTED))

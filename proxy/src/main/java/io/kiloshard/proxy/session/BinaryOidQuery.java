@@ -10,13 +10,16 @@ import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.RowBatch;
+import io.kiloshard.proxy.engine.Operator;
 import io.kiloshard.proxy.engine.PreparedQuery;
 import io.kiloshard.proxy.engine.QueryContext;
 import io.kiloshard.proxy.engine.merge.Results;
+import io.kiloshard.proxy.routing.RoutedStatement;
 import io.kiloshard.proxy.routing.ShardGateway;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -42,13 +45,7 @@ record BinaryOidQuery(PreparedQuery source, List<Description.Field> fields, User
 
   @Override
   public CompletableFuture<Result> execute(QueryContext context, Parameters parameters) {
-    int[] columnTypes = new int[fields.size()];
-    Arrays.setAll(
-        columnTypes,
-        index ->
-            parameters.getResultFormat(index) == Parameters.BINARY_FORMAT
-                ? fields.get(index).typeOid()
-                : TypeOids.UNSPECIFIED);
+    int[] columnTypes = listBinaryTypes(parameters);
     if (Arrays.stream(columnTypes).noneMatch(BinaryOidRewriter::mayContainUserOid)) {
       return source.execute(context, parameters);
     }
@@ -61,6 +58,25 @@ record BinaryOidQuery(PreparedQuery source, List<Description.Field> fields, User
               return source.execute(context, parameters);
             })
         .thenCompose(new Translation(gateway, types, columnTypes)::translateResult);
+  }
+
+  @Override
+  public CompletableFuture<Optional<RoutedStatement>> routeStatement(
+      QueryContext context, Parameters parameters) {
+    return Arrays.stream(listBinaryTypes(parameters)).anyMatch(BinaryOidRewriter::mayContainUserOid)
+        ? Operator.NOT_ROUTED
+        : source.routeStatement(context, parameters);
+  }
+
+  private int[] listBinaryTypes(Parameters parameters) {
+    int[] columnTypes = new int[fields.size()];
+    Arrays.setAll(
+        columnTypes,
+        index ->
+            parameters.getResultFormat(index) == Parameters.BINARY_FORMAT
+                ? fields.get(index).typeOid()
+                : TypeOids.UNSPECIFIED);
+    return columnTypes;
   }
 
   /** The state of one execution. */

@@ -17,7 +17,6 @@ import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.pgwire.value.DataRows;
 import io.kiloshard.proxy.ddl.CatalogReloader;
 import io.kiloshard.proxy.engine.Operator;
-import io.kiloshard.proxy.engine.PlannedQuery;
 import io.kiloshard.proxy.engine.PreparedQuery;
 import io.kiloshard.proxy.engine.QueryEngine;
 import io.kiloshard.proxy.engine.copy.CopyEngine;
@@ -140,8 +139,8 @@ public final class ClientStatement {
   /** See {@link Operator#routeStatement}. */
   CompletableFuture<Optional<RoutedStatement>> routeStatement(
       Session session, Parameters parameters) {
-    return plan instanceof PlannedQuery query && isPlanCurrent(session)
-        ? query.root().routeStatement(session, parameters)
+    return plan != null && isPlanCurrent(session)
+        ? plan.routeStatement(session, parameters)
         : Operator.NOT_ROUTED;
   }
 

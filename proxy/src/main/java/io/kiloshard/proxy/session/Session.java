@@ -138,7 +138,6 @@ public final class Session implements QueryContext {
             outcome -> {
               if (outcome.isCommitted()) {
                 transaction.recordCommittedWrites();
-                cancellation = null;
               }
               checkNotCancelled();
               for (int index = 0; index < outcome.results().size(); index++) {
@@ -161,9 +160,7 @@ public final class Session implements QueryContext {
 
   /** Fails the running statement, and the later ones of its message, with {@code reason}. */
   public void cancelStatement(SqlException reason) {
-    if (transaction.hasCommittedWrites()) {
-      return;
-    }
+
     cancellation = reason;
     gateway.cancelStatement(reason);
     advisoryLocks.cancelAcquisition(reason);
@@ -301,7 +298,8 @@ public final class Session implements QueryContext {
 
   /** Throws if the running statement has been cancelled or the client has disconnected. */
   void checkNotCancelled() {
-    if (cancellation != null) {
+    // An error would tell the client that writes which have committed were not applied.
+    if (cancellation != null && !transaction.hasCommittedWrites()) {
       throw cancellation;
     }
   }

@@ -25,12 +25,16 @@ public record ShardQuery(
     ShardStatement statement,
     BucketConstraint buckets,
     int[] parameterTypes,
-    @Nullable BitSet usedParameters, BitSet singleUseParameters) {
+    @Nullable BitSet usedParameters,
+    BitSet singleUseParameters) {
 
- public ShardQuery(ShardStatement statement, BucketConstraint buckets, int[] parameterTypes, @Nullable BitSet usedParameters) {
- this(statement, buckets, parameterTypes, usedParameters, new BitSet());
- }
-
+  public ShardQuery(
+      ShardStatement statement,
+      BucketConstraint buckets,
+      int[] parameterTypes,
+      @Nullable BitSet usedParameters) {
+    this(statement, buckets, parameterTypes, usedParameters, new BitSet());
+  }
 
   /**
    * Creates the query of one step, with the parameters that it uses and its effects.

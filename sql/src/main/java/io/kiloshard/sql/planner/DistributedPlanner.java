@@ -1,7 +1,5 @@
 package io.kiloshard.sql.planner;
 
-import java.util.BitSet;
-
 import static java.util.Objects.requireNonNull;
 
 import io.kiloshard.core.catalog.Table;
@@ -33,6 +31,7 @@ import io.kiloshard.sql.planner.TableFetcher.Selectivity;
 import io.kiloshard.sql.rewrite.WhereClauses;
 import io.kiloshard.sql.syntax.Query;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.function.Supplier;
@@ -116,9 +115,12 @@ final class DistributedPlanner {
             : List.of(planner.planModification());
     CacheablePage page = CacheablePagePlanner.planPage(analysis, description.parameterTypes());
     BitSet singleUseParameters = PlanLowering.findSingleUseParameters(analysis);
-List<PlanNode> trees =
+    List<PlanNode> trees =
         plans.stream()
-            .map(plan -> new PlanLowering(plan.parameterTypes(), singleUseParameters).createTree(plan, page))
+            .map(
+                plan ->
+                    new PlanLowering(plan.parameterTypes(), singleUseParameters)
+                        .createTree(plan, page))
             .toList();
     PlanNode root = trees.size() == 1 ? trees.getFirst() : new AlternativesNode(trees);
     return needsTransaction(plans.getFirst()) ? new AtomicNode(root) : root;

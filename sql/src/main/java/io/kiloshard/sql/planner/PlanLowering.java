@@ -1,13 +1,8 @@
 package io.kiloshard.sql.planner;
 
-import io.kiloshard.sql.analysis.Analysis;
-import java.util.BitSet;
-import io.kiloshard.sql.syntax.Lexer;
-import io.kiloshard.sql.syntax.Token;
-import io.kiloshard.sql.syntax.TokenKind;
-
 import static java.util.Objects.requireNonNull;
 
+import io.kiloshard.sql.analysis.Analysis;
 import io.kiloshard.sql.plan.Binding;
 import io.kiloshard.sql.plan.CacheablePage;
 import io.kiloshard.sql.plan.LimitClause;
@@ -22,6 +17,10 @@ import io.kiloshard.sql.plan.RowSourceNode;
 import io.kiloshard.sql.plan.ScatterNode;
 import io.kiloshard.sql.plan.ShardQuery;
 import io.kiloshard.sql.plan.WithNode;
+import io.kiloshard.sql.syntax.Lexer;
+import io.kiloshard.sql.syntax.Token;
+import io.kiloshard.sql.syntax.TokenKind;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -108,6 +107,10 @@ record PlanLowering(int[] parameterTypes, BitSet singleUseParameters) {
   private ShardQuery createQuery(Step step) {
     ShardQuery query = step.query();
     return new ShardQuery(
-        query.statement(), query.buckets(), parameterTypes, query.usedParameters(), singleUseParameters);
+        query.statement(),
+        query.buckets(),
+        parameterTypes,
+        query.usedParameters(),
+        singleUseParameters);
   }
 }

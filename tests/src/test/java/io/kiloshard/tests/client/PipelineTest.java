@@ -1,7 +1,5 @@
 package io.kiloshard.tests.client;
 
-import java.sql.Connection;
-
 import static io.kiloshard.tests.harness.Sql.executeSql;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -10,6 +8,7 @@ import io.kiloshard.tests.harness.MirroredSchema;
 import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
 import java.io.IOException;
+import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -108,15 +107,25 @@ class PipelineTest {
         "CREATE TABLE tags (name text PRIMARY KEY, uses int) WITH (shard_key = 'name')",
         "CREATE TABLE numbers (id bigint PRIMARY KEY) WITH (shard_key = 'id')",
         "INSERT INTO numbers SELECT generate_series(1, 50)");
-    for (Connection connection : List.of(schema.getClusterConnection(), schema.getOracleConnection())) {
+    for (Connection connection :
+        List.of(schema.getClusterConnection(), schema.getOracleConnection())) {
       Sql.executeUpdate(connection, "INSERT INTO tags SELECT unnest(?::text[]), 0", (Object) names);
-      Sql.executeUpdate(connection, "UPDATE tags SET uses = 1 WHERE name = ANY (?)", (Object) Arrays.copyOf(names, 7));
+      Sql.executeUpdate(
+          connection,
+          "UPDATE tags SET uses = 1 WHERE name = ANY (?)",
+          (Object) Arrays.copyOf(names, 7));
     }
     schema.assertSameRows("SELECT * FROM tags ORDER BY name");
-    schema.assertSameRows("SELECT * FROM tags WHERE name = ANY (?) ORDER BY name", (Object) Arrays.copyOf(names, 9));
-    schema.assertSameRows("SELECT count(*) FROM tags WHERE name = ANY (?::text[])", "{a,\"b\\\"c\",\"d\\\\e\",\"NULL\",NULL,\" f\",订单}");
-    schema.assertSameRows("SELECT sum(id) FROM numbers WHERE id = ANY (?)", (Object) new long[] {1, 2, 3, 3, 5, 8, 99});
-    schema.assertSameRows("SELECT id FROM numbers WHERE id IN (?, ?, ?, 4, NULL) OR id = ? ORDER BY id", 1, 2, 3, 9);
+    schema.assertSameRows(
+        "SELECT * FROM tags WHERE name = ANY (?) ORDER BY name", (Object) Arrays.copyOf(names, 9));
+    schema.assertSameRows(
+        "SELECT count(*) FROM tags WHERE name = ANY (?::text[])",
+        "{a,\"b\\\"c\",\"d\\\\e\",\"NULL\",NULL,\" f\",订单}");
+    schema.assertSameRows(
+        "SELECT sum(id) FROM numbers WHERE id = ANY (?)",
+        (Object) new long[] {1, 2, 3, 3, 5, 8, 99});
+    schema.assertSameRows(
+        "SELECT id FROM numbers WHERE id IN (?, ?, ?, 4, NULL) OR id = ? ORDER BY id", 1, 2, 3, 9);
     schema.executeOnBoth(
         "PREPARE by_list (bigint, bigint, bigint) AS SELECT id, $1 + $3 FROM numbers WHERE id IN ($1, $2, $3) ORDER BY id",
         "PREPARE by_array (bigint[]) AS SELECT id FROM numbers WHERE id = ANY ($1) ORDER BY array_position($1, id)");

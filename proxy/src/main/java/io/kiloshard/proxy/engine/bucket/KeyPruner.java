@@ -1,19 +1,20 @@
 package io.kiloshard.proxy.engine.bucket;
 
-import io.kiloshard.pgwire.value.ArrayValues;
-import java.util.Arrays;
-import io.kiloshard.sql.analysis.BucketConstraint;
+import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.pgwire.value.ArrayValues;
+import io.kiloshard.sql.analysis.BucketConstraint;
 import io.kiloshard.sql.analysis.KeyKind;
 import io.kiloshard.sql.analysis.KeyValue;
-import java.util.List;
-import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.sql.plan.ShardQuery;
-import io.kiloshard.core.catalog.TypeOids;
+import java.util.Arrays;
+import java.util.List;
 
 /**
- * Removes the keys of other shards from an IN list or an {@code = ANY} array, so that each key costs
- * one index lookup instead of one on every shard. No row of the shard can equal a removed key.
+ * Removes the keys of other shards from an IN list or an {@code = ANY} array, so that each key
+ * costs one index lookup instead of one on every shard. No row of the shard can equal a removed
+ * key.
  */
 public interface KeyPruner {
   KeyPruner NONE = (arguments, _) -> arguments;
@@ -24,22 +25,27 @@ public interface KeyPruner {
   static KeyPruner createPruner(ShardQuery query, Parameters parameters) {
     var resolver = new BucketResolver(query.parameterTypes(), parameters);
     return switch (query.buckets()) {
-      case BucketConstraint.Union(List<BucketConstraint> parts) -> createForList(query, resolver, parts);
-      case BucketConstraint.KeyArray(KeyKind kind, KeyValue.Parameter array) when isPrunable(query, array) ->
+      case BucketConstraint.Union(List<BucketConstraint> parts) ->
+          createForList(query, resolver, parts);
+      case BucketConstraint.KeyArray(KeyKind kind, KeyValue.Parameter array)
+          when isPrunable(query, array) ->
           createForArray(resolver, kind, array);
       default -> NONE;
     };
   }
 
   private static boolean isPrunable(ShardQuery query, KeyValue.Parameter key) {
-    return query.singleUseParameters().get(key.index()) && key.index() < query.statement().parameterTypes().length;
+    return query.singleUseParameters().get(key.index())
+        && key.index() < query.statement().parameterTypes().length;
   }
 
-  private static KeyPruner createForList(ShardQuery query, BucketResolver resolver, List<BucketConstraint> parts) {
+  private static KeyPruner createForList(
+      ShardQuery query, BucketResolver resolver, List<BucketConstraint> parts) {
     int[] bucketsByParameter = new int[query.statement().parameterTypes().length];
     Arrays.fill(bucketsByParameter, BucketResolver.NO_BUCKET);
     for (BucketConstraint part : parts) {
-      if (part instanceof BucketConstraint.Key(KeyKind kind, KeyValue.Parameter key) && isPrunable(query, key)) {
+      if (part instanceof BucketConstraint.Key(KeyKind kind, KeyValue.Parameter key)
+          && isPrunable(query, key)) {
         bucketsByParameter[key.index()] = resolver.findKeyBucket(kind, key);
       }
     }
@@ -54,15 +60,22 @@ public interface KeyPruner {
     };
   }
 
-  private static KeyPruner createForArray(BucketResolver resolver, KeyKind kind, KeyValue.Parameter array) {
+  private static KeyPruner createForArray(
+      BucketResolver resolver, KeyKind kind, KeyValue.Parameter array) {
     byte[] value = resolver.getBytes(array);
     boolean isBinary = resolver.isBinary(array);
     int elementType = ArrayValues.getElementType(resolver.getType(array));
     List<byte[]> elements = value == null ? null : ArrayValues.decodeElements(isBinary, value);
-    if (value == null || elements == null || elements.isEmpty() || elementType == TypeOids.UNSPECIFIED) {
+    if (value == null
+        || elements == null
+        || elements.isEmpty()
+        || elementType == TypeOids.UNSPECIFIED) {
       return NONE;
     }
-    int[] buckets = elements.stream().mapToInt(element -> BucketResolver.hashKey(kind, elementType, isBinary, element)).toArray();
+    int[] buckets =
+        elements.stream()
+            .mapToInt(element -> BucketResolver.hashKey(kind, elementType, isBinary, element))
+            .toArray();
     if (Arrays.stream(buckets).anyMatch(bucket -> bucket < 0)) {
       return NONE;
     }
@@ -70,7 +83,10 @@ public interface KeyPruner {
     return (arguments, share) -> {
       byte[][] values = arguments.values().clone();
       values[array.index()] =
-          ArrayValues.replaceElements(isBinary, value, Arrays.stream(elementsByBucket.findRows(share)).mapToObj(elements::get).toList());
+          ArrayValues.replaceElements(
+              isBinary,
+              value,
+              Arrays.stream(elementsByBucket.findRows(share)).mapToObj(elements::get).toList());
       return new Parameters(arguments.formats(), values, arguments.resultFormats());
     };
   }

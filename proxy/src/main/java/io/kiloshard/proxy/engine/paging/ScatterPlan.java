@@ -1,8 +1,5 @@
 package io.kiloshard.proxy.engine.paging;
 
-import io.kiloshard.proxy.engine.bucket.KeyPruner;
-import java.util.function.Supplier;
-
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.FetchSizes;
 import io.kiloshard.core.shard.PageCall;
@@ -11,6 +8,7 @@ import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.SortKey;
+import io.kiloshard.proxy.engine.bucket.KeyPruner;
 import io.kiloshard.proxy.engine.merge.MergeStream;
 import io.kiloshard.proxy.engine.merge.RowRange;
 import io.kiloshard.proxy.routing.ScatterGateway;
@@ -18,6 +16,7 @@ import io.kiloshard.proxy.routing.ShardResult;
 import io.kiloshard.sql.plan.CacheablePage;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,7 +73,12 @@ public final class ScatterPlan {
 
   /** The same, with a pruner for the case that each shard gets a request of its own. */
   public CompletableFuture<Result> execute(
-      ScatterGateway gateway, BucketSet buckets, Parameters parameters, Supplier<KeyPruner> pruner, long offset, long limit) {
+      ScatterGateway gateway,
+      BucketSet buckets,
+      Parameters parameters,
+      Supplier<KeyPruner> pruner,
+      long offset,
+      long limit) {
     var range = new RowRange(limit == 0 ? 0 : offset, limit, withTies);
     Parameters arguments = parameters.withBinaryColumns(visibleColumnCount, columnCount);
     if (!canSearchPage(range)) {
@@ -93,7 +97,11 @@ public final class ScatterPlan {
   public CompletableFuture<List<Result>> readShards(
       ScatterGateway gateway, BucketSet buckets, Parameters parameters) {
     return scatterQuery(
-        gateway, buckets, parameters.withBinaryColumns(visibleColumnCount, columnCount), KeyPruner.NONE, NO_LIMIT);
+        gateway,
+        buckets,
+        parameters.withBinaryColumns(visibleColumnCount, columnCount),
+        KeyPruner.NONE,
+        NO_LIMIT);
   }
 
   /** Returns {@code range} of the results of {@link #readShards}. */
@@ -150,14 +158,25 @@ public final class ScatterPlan {
   }
 
   private CompletableFuture<Result> streamRows(
-      ScatterGateway gateway, BucketSet buckets, Parameters parameters, KeyPruner pruner, RowRange range) { return scatterQuery(gateway, buckets, parameters, pruner, range.getEnd())
+      ScatterGateway gateway,
+      BucketSet buckets,
+      Parameters parameters,
+      KeyPruner pruner,
+      RowRange range) {
+    return scatterQuery(gateway, buckets, parameters, pruner, range.getEnd())
         .thenCompose(results -> mergeResults(results, range));
   }
 
   private CompletableFuture<List<Result>> scatterQuery(
-      ScatterGateway gateway, BucketSet buckets, Parameters parameters, KeyPruner pruner, long rowCount) { ShardStatement statement = statements.getLimitedStatement(rowCount);
+      ScatterGateway gateway,
+      BucketSet buckets,
+      Parameters parameters,
+      KeyPruner pruner,
+      long rowCount) {
+    ShardStatement statement = statements.getLimitedStatement(rowCount);
     return gateway
-        .scatterCall(buckets, share -> new ShardCall(statement, pruner.pruneKeys(parameters, share)))
+        .scatterCall(
+            buckets, share -> new ShardCall(statement, pruner.pruneKeys(parameters, share)))
         .thenApply(replies -> replies.stream().map(ShardResult::result).toList());
   }
 }
