@@ -409,12 +409,23 @@ final class Dispatcher {
             && !statement.spansCatalogs
             && !(statement.allowsNewerCatalogs && isSlowToPlan(sent)))
         || !planned.shardIds().equals(newest.shardIds())
-        || sent.usesChangedTable(planned, newest)) {
+        || sent.usesChangedTable(planned, newest)
+        || transaction == null && reliesOnClaims(sent, planned)) {
       return false;
     }
     statement.spansCatalogs = true;
     compatibleCatalog = newest;
     return true;
+  }
+
+  /** A claim that was committed before its row may be gone under any newer catalog. */
+  private static boolean reliesOnClaims(ShardStatement sent, Catalog planned) {
+    return sent.access() != Access.READ
+        && planned.tables().stream()
+            .anyMatch(
+                table ->
+                    !table.globalUniqueKeys().isEmpty()
+                        && sent.effects().dependsOnTable(table.name()));
   }
 
   /** A schema statement is excluded, because it must start from the newest catalog. */
