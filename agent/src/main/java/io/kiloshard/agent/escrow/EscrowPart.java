@@ -75,6 +75,7 @@ public final class EscrowPart {
 
   private @Nullable RequestWait wait;
   private long sequenceNumber;
+  private boolean sharesRow;
 
   public EscrowPart(ShardEscrow escrow, TransactionId id, OwnBackend backend) {
     this.escrow = escrow;
@@ -84,6 +85,11 @@ public final class EscrowPart {
 
   public boolean hasReservations() {
     return !reservations.isEmpty();
+  }
+
+  /** Whether another transaction has a reservation on the row of the last reservation. */
+  public boolean sharesRow() {
+    return sharesRow;
   }
 
   /** Whether some statement was answered without PostgreSQL. */
@@ -376,6 +382,7 @@ public final class EscrowPart {
         switch (own.tryReserve(values, increment, ++sequenceNumber)) {
           case GRANTED -> {
             reservations.put(row, own);
+            sharesRow = row.holders.size() > 1;
             step = Step.RESERVED;
           }
           case NO_MATCH -> step = hasFreshValues() ? Step.NO_MATCH : Step.LOAD;

@@ -115,7 +115,7 @@ public final class PartTable<T extends TransactionPart> {
 
   void replyAfterEnd(PendingRequest request, End end) {
     switch (end.step()) {
-      case APPLY_RESERVATIONS, COMMIT, COMMIT_WITH_DECISION, PREPARE ->
+      case LOCK_RESERVATIONS, COMMIT, COMMIT_WITH_DECISION, PREPARE ->
           request.completeWithError(TransactionPart.createUnknownError());
       case COMMIT_PREPARED ->
           request.completeWithReply(Completed.ofCommand("COMMIT", host.getCommitCounter()));

@@ -241,7 +241,8 @@ public final class Transaction extends TransactionPart {
     if (!escrow.isUsed()) {
       return checkConstraints(request, end);
     }
-    boolean allowsGroup = end.step() == Step.COMMIT || end.step() == Step.COMMIT_WITH_DECISION;
+    boolean allowsGroup =
+        end.step() != Step.PREPARE && end.decisionShardIds().contains(end.shardId());
     return escrow
         .prepareCommit(request, allowsGroup)
         .thenCompose(
@@ -440,7 +441,10 @@ public final class Transaction extends TransactionPart {
     }
     isContended |= statement.hasWaitedForRow();
     if (escrow.hasReservations()) {
-      return completed.withHints(Set.of(CommitHint.HAS_RESERVATIONS));
+      return completed.withHints(
+          escrow.sharesRow()
+              ? Set.of(CommitHint.HAS_RESERVATIONS, CommitHint.CONTENDED)
+              : Set.of(CommitHint.HAS_RESERVATIONS));
     }
     if (statement.hasWaitedForRow() || escrow.commitsInGroup()) {
       return completed.withHints(Set.of(CommitHint.CONTENDED));

@@ -115,7 +115,7 @@ public abstract class TransactionPart {
 
   final void runStep(PendingRequest request, End end) {
     switch (end.step()) {
-      case APPLY_RESERVATIONS ->
+      case LOCK_RESERVATIONS ->
           enqueueCommitStep(
               request, end, () -> request.completeWithReply(Completed.ofCommand("", 0)));
       case COMMIT -> enqueueCommitStep(request, end, () -> endWithReply(request, commitLocally()));

@@ -229,8 +229,8 @@ public sealed interface ShardRequest {
 
   /** The steps of {@link End}. */
   enum Step {
-    /** Turns the reservations on escrow rows into ordinary writes. The transaction stays open. */
-    APPLY_RESERVATIONS,
+    /** Takes the locks that committing the reservations needs. The transaction stays open. */
+    LOCK_RESERVATIONS,
     /** Fails if the transaction is unknown or PostgreSQL rolled it back instead. */
     COMMIT,
     /** As COMMIT, with the decision row inserted first. */

@@ -2,6 +2,7 @@ package io.kiloshard.proxy.transaction;
 
 import io.kiloshard.core.shard.ShardReply.CommitHint;
 import io.kiloshard.core.shard.TableSet;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,24 +26,21 @@ public record CommitPlan(
    */
   static CommitPlan choose(List<Participant> participants) {
     var tablesByShard = new LinkedHashMap<Integer, TableSet>();
-    Participant decider = participants.getFirst();
+    Participant decider =
+        Collections.max(participants, Comparator.comparingInt(CommitPlan::rankAsDecider));
     boolean isOneRound = participants.size() <= MAX_ONE_ROUND_SHARD_COUNT;
     for (Participant participant : participants) {
       tablesByShard.put(participant.shardId, participant.writtenTables);
       isOneRound &= participant.hints.isEmpty();
-      if (participant.hints.contains(CommitHint.CONTENDED)) {
-        decider = participant;
-      }
     }
-    // Transaction.applyReservations leaves the reservations on the highest shard to the commit.
-    decider =
-        participants.stream()
-            .filter(participant -> participant.hints.contains(CommitHint.HAS_RESERVATIONS))
-            .max(Comparator.comparingInt(participant -> participant.shardId))
-            .orElse(decider);
-
     return new CommitPlan(
         tablesByShard, isOneRound ? List.copyOf(tablesByShard.keySet()) : List.of(decider.shardId));
+  }
+
+  /** Only a decision shard can commit reservations in a group, without locking their rows. */
+  private static int rankAsDecider(Participant participant) {
+    return (participant.hints.contains(CommitHint.CONTENDED) ? 2 : 0)
+        + (participant.hints.contains(CommitHint.HAS_RESERVATIONS) ? 1 : 0);
   }
 
   boolean isOneRound() {

@@ -328,32 +328,37 @@ public final class Transaction {
 
   public CompletableFuture<Void> commit() {
     return awaitRequests()
-        .thenCompose(_ -> applyReservations())
+        .thenCompose(_ -> lockReservations())
         .thenCompose(_ -> commitParticipants());
   }
 
   /**
-   * A commit locks the reserved rows. In ascending order of shards that cannot deadlock. The last
-   * shard does it in its own commit step, which it can share with other transactions.
+   * A commit locks the reserved rows, which cannot deadlock in ascending order of shards. No part
+   * is prepared yet, so recovery does not end the wait, and the wait graph has all of its edges.
    */
-  private CompletableFuture<Void> applyReservations() {
+  private CompletableFuture<Void> lockReservations() {
     var shardIds = new TreeSet<Integer>();
     for (Participant participant : participants.values()) {
       if (participant.hints.contains(ShardReply.CommitHint.HAS_RESERVATIONS)) {
         shardIds.add(participant.shardId);
       }
     }
-    shardIds.pollLast();
-    return Futures.runSequentially(shardIds, this::applyShardReservations);
+    if (shardIds.isEmpty() || participants.size() == 1) {
+      return CompletableFuture.allOf();
+    }
+    CommitPlan plan =
+        CommitPlan.choose(participants.values().stream().filter(this::needsCommit).toList());
+    return Futures.runSequentially(
+        shardIds, shardId -> lockShardReservations(shardId, plan.decisionShardIds().getFirst()));
   }
 
-  private CompletableFuture<?> applyShardReservations(int shardId) {
+  private CompletableFuture<?> lockShardReservations(int shardId, int decisionShardId) {
     if (terminalError != null) {
       return CompletableFuture.allOf();
     }
     return client
         .sendRequest(
-            new ShardRequest.End(shardId, ShardRequest.Step.APPLY_RESERVATIONS, id, shardId))
+            new ShardRequest.End(shardId, ShardRequest.Step.LOCK_RESERVATIONS, id, decisionShardId))
         .thenAccept(
             reply -> {
               if (reply instanceof ShardReply.Failed failed && !reply.isOutcomeUnknown()) {

@@ -352,7 +352,7 @@ public final class ShardClient implements ShardTransport {
       case ShardRequest.Fetch _, ShardRequest.ClosePortal _, TakeCut _ -> true;
       case ShardRequest.End end ->
           switch (end.step()) {
-            case APPLY_RESERVATIONS, COMMIT, COMMIT_WITH_DECISION, PREPARE, ROLLBACK -> true;
+            case LOCK_RESERVATIONS, COMMIT, COMMIT_WITH_DECISION, PREPARE, ROLLBACK -> true;
             // Prepared transactions and decisions survive a change of primary.
             case COMMIT_PREPARED, ROLLBACK_PREPARED, RESOLVE -> false;
           };
