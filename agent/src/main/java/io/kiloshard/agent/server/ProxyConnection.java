@@ -191,7 +191,7 @@ final class ProxyConnection implements RpcHandler, PageSource {
     }
   }
 
-  private static ShardReply createUnconfirmedReply(ShardRequest request, SqlException cause) {
+  static ShardReply createUnconfirmedReply(ShardRequest request, SqlException cause) {
     boolean autocommit = request instanceof Execute execute && execute.transaction() == null;
     if (request instanceof Execute execute
             && autocommit

@@ -1,5 +1,6 @@
 package io.kiloshard.agent.server;
 
+import java.util.concurrent.CompletableFuture;
 import io.kiloshard.agent.admission.Admission;
 import io.kiloshard.agent.admission.CatalogBarrier;
 import io.kiloshard.agent.admission.DeferrableTables;
@@ -149,9 +150,7 @@ public final class ShardExecutor {
           shard
               .writes()
               .observeStatement(
-                  execute,
-                  replySink,
-                  (observed, sink) -> executeStatement(origin, observed, false, sink));
+                  execute, holdUntilDurable(execute, replySink), (observed, sink) -> executeStatement(origin, observed, false, sink));
       case ShardRequest.ReadPage _, ShardRequest.ReadSharedPage _ ->
           throw new IllegalArgumentException("ReadPage is not a request for one shard");
       case Describe describe ->
@@ -163,7 +162,7 @@ public final class ShardExecutor {
                       requests,
                       origin,
                       fetch.queryId(),
-                      shard.writes().delayFetchReply(fetch.transactionId(), replySink))),
+                      shard.writes().delayFetchReply(fetch.transactionId(), holdUntilDurable(fetch, replySink)))),
               fetch);
       case ClosePortal close -> transactions.closePortal(requests.createRequest(replySink), close);
       case End end ->
@@ -298,7 +297,15 @@ public final class ShardExecutor {
     return this;
   }
 
-  private void sendTopology(PendingRequest request) {
+  private Consumer<ShardReply> holdUntilDurable(ShardRequest request, Consumer<ShardReply> replySink) {
+ return reply -> {
+   CompletableFuture<Void> flush = transactions.getAsynchronousCommits().findPendingFlush(request, reply);
+   if (flush == null) { replySink.accept(reply); }
+   else { flush.whenComplete((_, failure) -> replySink.accept(failure == null ? reply : ProxyConnection.createUnconfirmedReply(request, SqlException.from(failure)))); }
+ };
+}
+
+private void sendTopology(PendingRequest request) {
     shard
         .barrier()
         .holdUntilLowered(

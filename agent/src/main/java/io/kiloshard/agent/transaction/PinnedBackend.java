@@ -1,5 +1,7 @@
 package io.kiloshard.agent.transaction;
 
+import java.util.Optional;
+import io.kiloshard.agent.isolation.WriteSet;
 import io.kiloshard.agent.admission.PendingRequest;
 import io.kiloshard.agent.admission.PendingStatement;
 import io.kiloshard.agent.admission.ShardResources;
@@ -44,7 +46,8 @@ final class PinnedBackend {
           .toList();
   private static final ShardStatement SET_REPEATABLE_READ =
       Command.createStatement("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ");
-  private static final ShardStatement CHECK_CONSTRAINTS =
+  private static final ShardStatement SKIP_FLUSH = Command.createStatement("SET LOCAL synchronous_commit = off");
+private static final ShardStatement CHECK_CONSTRAINTS =
       Command.createStatement("SET CONSTRAINTS ALL IMMEDIATE");
   private static final ShardStatement BEGIN = Command.createStatement("BEGIN");
 
@@ -52,7 +55,7 @@ final class PinnedBackend {
    * Makes the commit flush. Most {@code nextval} calls rely on a WAL record of another transaction,
    * and the commit that stores their value on another shard does not flush that record.
    */
-  private static final ShardStatement WRITE_WAL =
+  static final ShardStatement WRITE_WAL =
       Command.createStatement(InternalCall.createSql("write_wal()"));
 
   private static final String PARALLEL_WORKERS = "max_parallel_workers";
@@ -213,22 +216,13 @@ final class PinnedBackend {
    * the backend. It is never cancelled. A failure means that the transaction has been rolled back.
    */
   CompletableFuture<ShardReply> commit(Command mark, Command end) {
-    if (lease == null || !lease.backend().isInValidTransaction()) {
-      return rollback().thenApply(_ -> new Failed(Transaction.createUnknownError()));
-    }
-    long startNanos = System.nanoTime();
-    return lease
-        .backend()
-        .runExchange(List.of(mark, end))
-        .thenCompose(
-            outcome -> {
-              shard.metrics().recordLatency(System.nanoTime() - startNanos);
-              SqlException error = outcome.error();
-              ShardReply reply =
-                  error != null ? new Failed(error) : createCommitReply(end.getCommandTag(), mark);
-              return rollback().thenApply(_ -> reply);
-            });
-  }
+  return runLastExchange(List.of(mark, end)).thenApply(error -> createCommitReply(error, mark, end));
+}
+
+/** The same for COMMIT, whose locks are released before its WAL is flushed. */
+CompletableFuture<ShardReply> commitAsynchronously(Command mark, Command end, AsynchronousCommits commits, WriteSet writes) {
+  return commits.runCommit(writes, () -> runLastExchange(List.of(new Command(SKIP_FLUSH), mark, end))).thenApply(error -> createCommitReply(error, mark, end));
+}
 
   /** Rolls back the transaction block if there is one, and releases the backend. */
   CompletableFuture<Void> rollback() {
@@ -275,12 +269,24 @@ final class PinnedBackend {
         : BEGIN_BY_ISOLATION.get(isolation.ordinal());
   }
 
-  private ShardReply createCommitReply(String commandTag, Command mark) {
+  private CompletableFuture<Optional<SqlException>> runLastExchange(List<Command> commands) {
+    if (lease == null || !lease.backend().isInValidTransaction()) {
+      return rollback().thenApply(_ -> Optional.of(Transaction.createUnknownError()));
+    }
+    long startNanos = System.nanoTime();
+    return lease.backend().runExchange(commands).thenCompose(
+            outcome -> {
+              shard.metrics().recordLatency(System.nanoTime() - startNanos);
+              return rollback().thenApply(_ -> Optional.ofNullable(outcome.error()));
+            });
+}
+
+private ShardReply createCommitReply(Optional<SqlException> error, Command mark, Command end) {
+    if (error.isPresent()) { return new Failed(error.get()); }
     CommitCounter counter = shard.commitCounter();
-    return Completed.ofCommand(
-        commandTag,
-        commandTag.equals("COMMIT") ? counter.recordCommit(mark) : counter.recordPrepare(mark));
-  }
+    String commandTag = end.getCommandTag();
+    return Completed.ofCommand(commandTag, commandTag.equals("COMMIT") ? counter.recordCommit(mark) : counter.recordPrepare(mark));
+}
 
   private CompletableFuture<ShardReply> sendStatement(
       Lease current, PendingStatement statement, Command command, List<Command> commands) {

@@ -60,6 +60,7 @@ public final class Transaction extends TransactionPart {
 
   private final ShardResources shard;
   private final PreparedFinisher finisher;
+private final AsynchronousCommits asynchronousCommits;
   private final PinnedBackend backend;
   private final EscrowPart escrow;
 
@@ -79,16 +80,18 @@ public final class Transaction extends TransactionPart {
   private boolean needsVisibleCommit;
   private boolean isContended;
 
+/** Whether the next holder of a contended row can probably continue before this one's flush. */
+private boolean commitsAsynchronously;
+
   Transaction(
       ShardResources shard,
       PartTable<Transaction> table,
-      PreparedFinisher finisher,
-      ShardEscrow shardEscrow,
+      PreparedFinisher finisher, AsynchronousCommits asynchronousCommits, ShardEscrow shardEscrow,
       TransactionId id,
       Object origin) {
     super(table, id);
     this.shard = shard;
-    this.finisher = finisher;
+    this.finisher = finisher; this.asynchronousCommits = asynchronousCommits;
     this.origin = origin;
 
     backend = new PinnedBackend(shard);
@@ -252,13 +255,12 @@ public final class Transaction extends TransactionPart {
                     : CompletableFuture.completedFuture(error));
   }
 
-  /** Runs the deferred checks early on a decision shard, since they can wait for locks. */
+  /** Runs the deferred checks, which can wait for locks, before a step that others wait for. */
   private CompletableFuture<@Nullable SqlException> checkConstraints(
       PendingRequest request, End end) {
-    boolean isDecisionShard =
-        end.step() == Step.COMMIT_WITH_DECISION
+    boolean isAwaited = (end.step() == Step.COMMIT && commitsAsynchronously) || end.step() == Step.COMMIT_WITH_DECISION
             || (end.step() == Step.PREPARE && end.getPreparedName().isOneRound());
-    return isDecisionShard
+    return isAwaited
             && (changesCatalog
                 || shard
                     .deferrableTables()
@@ -291,7 +293,12 @@ public final class Transaction extends TransactionPart {
         decision == null
             ? CommitCounter.createMarkCommand()
             : CommitCounter.createDecisionCommand(List.of(id), decision.partnerCounters());
-    return runCommit(() -> backend.commit(mark, new Command(COMMIT)))
+    if (commitsAsynchronously && !changesCatalog && !escrow.isUsed()) {
+  // Without marks, the page cache would hold the next holder's reply until this commit has ended.
+  CompletableFuture<Void> marked = decision == null ? shard.writes().markPending(id, _ -> false) : CompletableFuture.allOf();
+  return marked.thenCompose(_ -> backend.commitAsynchronously(mark, new Command(COMMIT), asynchronousCommits, writes)).thenApply(this::translateErrors);
+}
+return runCommit(() -> backend.commit(mark, new Command(COMMIT)))
         .thenApply(this::translateErrors);
   }
 
@@ -440,6 +447,7 @@ public final class Transaction extends TransactionPart {
       return reply;
     }
     isContended |= statement.hasWaitedForRow();
+commitsAsynchronously |= statement.hasWaitedForRow() && AsynchronousCommits.isProvisional(statement.request, reply);
     if (escrow.hasReservations()) {
       return completed.withHints(
           escrow.sharesRow()

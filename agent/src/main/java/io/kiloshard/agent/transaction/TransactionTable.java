@@ -42,6 +42,7 @@ public final class TransactionTable implements TransactionControl {
   private final ShardEscrow escrow;
   private final Consumer<PendingStatement> autocommitRunner;
   private final PreparedFinisher finisher;
+private final AsynchronousCommits asynchronousCommits;
   private final PartTable<Transaction> parts;
 
   /** Lets the periodic recovery tasks skip the event loop, which would pay for waking them. */
@@ -53,7 +54,7 @@ public final class TransactionTable implements TransactionControl {
     this.shard = shard;
     this.escrow = escrow;
     this.autocommitRunner = autocommitRunner;
-    finisher = new PreparedFinisher(shard);
+    finisher = new PreparedFinisher(shard); asynchronousCommits = new AsynchronousCommits(shard);
     parts =
         new PartTable<>(
             shard.runtime().getShardId(),
@@ -133,7 +134,9 @@ public final class TransactionTable implements TransactionControl {
     parts.runStep(request, end);
   }
 
-  PartTable<Transaction> getParts() {
+  public AsynchronousCommits getAsynchronousCommits() { return asynchronousCommits; }
+
+PartTable<Transaction> getParts() {
     return parts;
   }
 
@@ -218,6 +221,6 @@ public final class TransactionTable implements TransactionControl {
   }
 
   private Transaction createTransaction(TransactionId id, Object origin) {
-    return parts.addPart(new Transaction(shard, parts, finisher, escrow, id, origin));
+    return parts.addPart(new Transaction(shard, parts, finisher, asynchronousCommits, escrow, id, origin));
   }
 }
