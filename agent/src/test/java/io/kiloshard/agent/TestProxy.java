@@ -51,7 +51,7 @@ public final class TestProxy implements AutoCloseable {
 
   public static Participation createTransaction() {
     return new Participation(
-        new TransactionId(1, LAST_ID.incrementAndGet()), Isolation.READ_COMMITTED, true, false);
+        new TransactionId(1, LAST_ID.incrementAndGet()), Isolation.READ_COMMITTED, true, 0);
   }
 
   /** Summarizes a reply as its rows, its command tag, its SQLSTATE or its reason. */

@@ -113,7 +113,7 @@ final class StatementRequestCodec {
         .setId(ValueCodec.encodeTransactionId(participation.id()))
         .setIsolation(ISOLATIONS.encodeValue(participation.isolation()))
         .setMayBegin(participation.mayBegin())
-        .setUsesOtherShards(participation.usesOtherShards())
+        .setOtherShardCount(participation.otherShardCount())
         .setCutId(participation.cutId())
         .build();
   }
@@ -123,7 +123,7 @@ final class StatementRequestCodec {
         ValueCodec.decodeTransactionId(participation.getId()),
         ISOLATIONS.decodeValue(participation.getIsolation()),
         participation.getMayBegin(),
-        participation.getUsesOtherShards(),
+        participation.getOtherShardCount(),
         participation.getCutId());
   }
 

@@ -51,20 +51,24 @@ public final class BackendPool {
     /** Runs one batch of short statements. */
     SHARED,
     /**
-     * As {@link #EXCLUSIVE}, with whose leases it is counted, for a transaction that uses other
-     * shards. Its limit is higher, or new transactions could fill two pools and deadlock.
-     */
-    JOINING,
-    /**
+ * As {@link #EXCLUSIVE}, with whose leases they are counted, for the fifth or a later shard of a transaction, its fourth, its third and its second. Each has backends that the next cannot take, so the transactions that
+ * hold the most can always finish. See journal/transaction-pools.md.
+ */
+LATER_SHARD, FOURTH_SHARD, THIRD_SHARD, SECOND_SHARD,
+
+  /**
      * As {@link #EXCLUSIVE}, with whose leases it is counted, for a transaction that begins with a
      * read. Its own limit is lower, because a client that stops reading keeps the lease.
      */
     READING,
     /** Belongs to one transaction, or to one statement that may wait or be slow. */
     EXCLUSIVE,
-    /** As {@link #EXCLUSIVE}, with whose leases it is counted, for an autocommit report. */
-    REPORT
-  }
+    /** As {@link #EXCLUSIVE}, with whose leases it is counted, for an autocommit report. */ REPORT;
+
+/** Returns the purpose for a write of a transaction that uses {@code otherShardCount} other shards. */
+public static Purpose ofWrite(int otherShardCount) {
+ return switch (otherShardCount) { case 0 -> EXCLUSIVE; case 1 -> SECOND_SHARD; case 2 -> THIRD_SHARD; case 3 -> FOURTH_SHARD; default -> LATER_SHARD; };
+} }
 
   private record Waiter(
       SessionSettings settings, CompletableFuture<Backend> lease, long startNanos) {}
@@ -128,13 +132,17 @@ public final class BackendPool {
     int reservedCount = Math.min(MAX_RESERVED_COUNT, maxOpenCount / 8);
     int sharedCount = Math.min(MAX_SHARED_COUNT, maxOpenCount / 4);
     int exclusiveCount = maxOpenCount - reservedCount - sharedCount;
-    var transactionCount = new AtomicInteger();
+    // Batches rarely need half of their limit, and can wait for each other.
+int extraCount = sharedCount / 2;
+var transactionCount = new AtomicInteger();
     quotas =
         new Quota[] {
           new Quota(reservedCount, new AtomicInteger()),
           new Quota(sharedCount, new AtomicInteger()),
-          // Batches rarely need half of their limit, and can wait for each other.
-          new Quota(exclusiveCount + sharedCount / 2, transactionCount),
+          new Quota(exclusiveCount + extraCount, transactionCount),
+new Quota(exclusiveCount + Math.ceilDiv(extraCount * 5, 6), transactionCount),
+new Quota(exclusiveCount + Math.ceilDiv(extraCount * 4, 6), transactionCount),
+new Quota(exclusiveCount + Math.ceilDiv(extraCount * 2, 6), transactionCount),
           new Quota(exclusiveCount, transactionCount, exclusiveCount * 3 / 4),
           new Quota(exclusiveCount, transactionCount),
           new Quota(exclusiveCount, transactionCount, Math.max(1, exclusiveCount / 6))

@@ -132,7 +132,7 @@ private static final ShardStatement CHECK_CONSTRAINTS =
     var commands = new ArrayList<Command>();
     CompletableFuture<Lease> leased;
     if (lease == null) {
-      purpose = Purpose.JOINING;
+      purpose = Purpose.LATER_SHARD;
       commands.add(new Command(BEGIN_BY_ISOLATION.get(Isolation.READ_COMMITTED.ordinal())));
       leased = acquireLease(request, settings);
     } else {
@@ -258,7 +258,7 @@ CompletableFuture<ShardReply> commitAsynchronously(Command mark, Command end, As
     if (!statement.mayWrite()) {
       return Purpose.READING;
     }
-    return participation.usesOtherShards() ? Purpose.JOINING : Purpose.EXCLUSIVE;
+    return Purpose.ofWrite(participation.otherShardCount());
   }
 
   /** Naming the level costs a change of a parameter, and its reset at the end. */

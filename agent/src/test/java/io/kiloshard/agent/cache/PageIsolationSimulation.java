@@ -69,7 +69,7 @@ final class PageIsolationSimulation {
     long value = ++lastValue;
     var transaction =
         new ShardRequest.Participation(
-            new TransactionId(2, value), Isolation.READ_COMMITTED, true, true);
+            new TransactionId(2, value), Isolation.READ_COMMITTED, true, 1);
     Map<Integer, List<Long>> keysByShard =
         PAIRED_KEYS.stream().collect(Collectors.groupingBy(this::getShardId));
     for (long key : PAIRED_KEYS) {

@@ -249,7 +249,7 @@ class PageSimulation implements PageSource {
     runningWrites.add(buckets);
     var transaction =
         new ShardRequest.Participation(
-            new TransactionId(0, value), Isolation.READ_COMMITTED, true, false);
+            new TransactionId(0, value), Isolation.READ_COMMITTED, true, 0);
     WriteScope scope =
         switch ((int) value % 20) {
           case 18 -> null;

@@ -323,7 +323,7 @@ class SharedPageServiceTest {
     SharedPageSimulation simulation = createWarmSimulation();
     var transaction =
         new ShardRequest.Participation(
-            new TransactionId(0, 1), Isolation.READ_COMMITTED, true, true);
+            new TransactionId(0, 1), Isolation.READ_COMMITTED, true, 1);
     CommitObserver observer = simulation.observers.getFirst();
     observer.observeStatement(
         PageSimulation.createWrite(

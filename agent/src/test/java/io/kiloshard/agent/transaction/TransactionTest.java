@@ -158,7 +158,7 @@ class TransactionTest extends AgentFixture {
     }
     var queued =
         proxy.sendStatement(createTransaction(), Access.WRITE, "INSERT INTO items VALUES (-1)");
-    var joining = new Participation(createTransaction().id(), Isolation.READ_COMMITTED, true, true);
+    var joining = new Participation(createTransaction().id(), Isolation.READ_COMMITTED, true, 1);
 
     assertThat(proxy.runWrite(joining, "INSERT INTO items VALUES (-2)")).isEqualTo("INSERT 0 1");
     assertThat(queued).isNotDone();

@@ -17,18 +17,18 @@ public sealed interface ShardRequest {
    *
    * @param mayBegin true until the proxy knows that the shard has begun the transaction. When it is
    *     false and the agent does not know the transaction, the request fails with 40001
-   * @param usesOtherShards whether the transaction may hold backends or locks on other shards
+   * @param otherShardCount on how many other shards the transaction may hold backends or locks
    * @param cutId the cut that is the transaction's snapshot, or 0
    */
   record Participation(
       TransactionId id,
       Isolation isolation,
       boolean mayBegin,
-      boolean usesOtherShards,
+      int otherShardCount,
       long cutId) {
     public Participation(
-        TransactionId id, Isolation isolation, boolean mayBegin, boolean usesOtherShards) {
-      this(id, isolation, mayBegin, usesOtherShards, 0);
+        TransactionId id, Isolation isolation, boolean mayBegin, int otherShardCount) {
+      this(id, isolation, mayBegin, otherShardCount, 0);
     }
   }
 

@@ -261,7 +261,7 @@ public final class Transaction {
                     id,
                     isolation,
                     !participant.begun,
-                    participants.size() > 1,
+                    participants.size() - 1,
                     snapshot == null ? 0 : snapshot.getCutId())))
         .thenApply(
             reply -> {

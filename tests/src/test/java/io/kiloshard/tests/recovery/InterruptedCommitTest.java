@@ -138,7 +138,7 @@ class InterruptedCommitTest {
               null,
               routing.getBuckets(shardId),
               client.getView().getCatalog().version(),
-              new ShardRequest.Participation(id, Isolation.READ_COMMITTED, true, false),
+              new ShardRequest.Participation(id, Isolation.READ_COMMITTED, true, 0),
               0,
               1000,
               0);
