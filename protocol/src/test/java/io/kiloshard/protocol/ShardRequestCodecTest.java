@@ -105,8 +105,7 @@ class ShardRequestCodecTest {
 
   private static Execute createRequest(String sql) {
     var participation =
-        new ShardRequest.Participation(
-            new TransactionId(5, -6), Isolation.SERIALIZABLE, true, 1);
+        new ShardRequest.Participation(new TransactionId(5, -6), Isolation.SERIALIZABLE, true, 1);
     return new Execute(
         3,
         ShardCall.ofText(ShardStatement.Access.READ, sql, "naïve", null),

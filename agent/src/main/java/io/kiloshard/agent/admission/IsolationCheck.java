@@ -1,11 +1,15 @@
 package io.kiloshard.agent.admission;
 
+import io.kiloshard.agent.isolation.Footprint;
 import io.kiloshard.agent.isolation.ShardIsolation;
 import io.kiloshard.agent.isolation.WriteSet;
+import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.Isolation;
 import io.kiloshard.core.shard.ReadScope;
+import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardRequest.Participation;
+import io.kiloshard.core.shard.TableSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -57,14 +61,21 @@ public final class IsolationCheck {
   }
 
   private void passFences(PendingStatement statement, boolean readsNewestRows, Runnable action) {
-    if (readsNewestRows
-        && isolation.hasAnyFence()
-        && isolation.hasFence(statement.getFootprint())) {
-      statement.runAfter(
-          isolation.passFences(statement.getFootprint(), statement::isFinished), action);
+    Footprint footprint =
+        readsNewestRows && isolation.hasAnyFence() ? findFencedRows(statement) : null;
+    if (footprint != null && isolation.hasFence(footprint)) {
+      statement.runAfter(isolation.passFences(footprint, statement::isFinished), action);
     } else {
       action.run();
     }
+  }
+
+  /** An acknowledged part also holds the locks of its foreign key checks, which its fence omits. */
+  private static Footprint findFencedRows(PendingStatement statement) {
+    Footprint footprint = statement.getFootprint();
+    return statement.profile.statement.effects().hasFlag(Effects.Flag.OBSERVES_LOCKS)
+        ? new Footprint(TableSet.ALL, footprint.buckets(), ShardCall.ANY_KEY)
+        : footprint;
   }
 
   /** Later statements read the first one's snapshot, so that one passes every fence. */

@@ -51,24 +51,40 @@ public final class BackendPool {
     /** Runs one batch of short statements. */
     SHARED,
     /**
- * As {@link #EXCLUSIVE}, with whose leases they are counted, for the fifth or a later shard of a transaction, its fourth, its third and its second. Each has backends that the next cannot take, so the transactions that
- * hold the most can always finish. See journal/transaction-pools.md.
- */
-LATER_SHARD, FOURTH_SHARD, THIRD_SHARD, SECOND_SHARD,
+     * As {@link #EXCLUSIVE}, with whose leases they are counted, for the fifth or a later shard of
+     * a transaction, its fourth, its third and its second. Each has backends that the next cannot
+     * take, so the transactions that hold the most can always finish. See
+     * journal/transaction-pools.md.
+     */
+    LATER_SHARD,
+    FOURTH_SHARD,
+    THIRD_SHARD,
+    SECOND_SHARD,
 
-  /**
+    /**
      * As {@link #EXCLUSIVE}, with whose leases it is counted, for a transaction that begins with a
      * read. Its own limit is lower, because a client that stops reading keeps the lease.
      */
     READING,
     /** Belongs to one transaction, or to one statement that may wait or be slow. */
     EXCLUSIVE,
-    /** As {@link #EXCLUSIVE}, with whose leases it is counted, for an autocommit report. */ REPORT;
+    /** As {@link #EXCLUSIVE}, with whose leases it is counted, for an autocommit report. */
+    REPORT;
 
-/** Returns the purpose for a write of a transaction that uses {@code otherShardCount} other shards. */
-public static Purpose ofWrite(int otherShardCount) {
- return switch (otherShardCount) { case 0 -> EXCLUSIVE; case 1 -> SECOND_SHARD; case 2 -> THIRD_SHARD; case 3 -> FOURTH_SHARD; default -> LATER_SHARD; };
-} }
+    /**
+     * Returns the purpose for a write of a transaction that uses {@code otherShardCount} other
+     * shards.
+     */
+    public static Purpose ofWrite(int otherShardCount) {
+      return switch (otherShardCount) {
+        case 0 -> EXCLUSIVE;
+        case 1 -> SECOND_SHARD;
+        case 2 -> THIRD_SHARD;
+        case 3 -> FOURTH_SHARD;
+        default -> LATER_SHARD;
+      };
+    }
+  }
 
   private record Waiter(
       SessionSettings settings, CompletableFuture<Backend> lease, long startNanos) {}
@@ -133,16 +149,16 @@ public static Purpose ofWrite(int otherShardCount) {
     int sharedCount = Math.min(MAX_SHARED_COUNT, maxOpenCount / 4);
     int exclusiveCount = maxOpenCount - reservedCount - sharedCount;
     // Batches rarely need half of their limit, and can wait for each other.
-int extraCount = sharedCount / 2;
-var transactionCount = new AtomicInteger();
+    int extraCount = sharedCount / 2;
+    var transactionCount = new AtomicInteger();
     quotas =
         new Quota[] {
           new Quota(reservedCount, new AtomicInteger()),
           new Quota(sharedCount, new AtomicInteger()),
           new Quota(exclusiveCount + extraCount, transactionCount),
-new Quota(exclusiveCount + Math.ceilDiv(extraCount * 5, 6), transactionCount),
-new Quota(exclusiveCount + Math.ceilDiv(extraCount * 4, 6), transactionCount),
-new Quota(exclusiveCount + Math.ceilDiv(extraCount * 2, 6), transactionCount),
+          new Quota(exclusiveCount + Math.ceilDiv(extraCount * 5, 6), transactionCount),
+          new Quota(exclusiveCount + Math.ceilDiv(extraCount * 4, 6), transactionCount),
+          new Quota(exclusiveCount + Math.ceilDiv(extraCount * 2, 6), transactionCount),
           new Quota(exclusiveCount, transactionCount, exclusiveCount * 3 / 4),
           new Quota(exclusiveCount, transactionCount),
           new Quota(exclusiveCount, transactionCount, Math.max(1, exclusiveCount / 6))

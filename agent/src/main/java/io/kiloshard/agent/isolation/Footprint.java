@@ -1,8 +1,8 @@
 package io.kiloshard.agent.isolation;
 
-import io.kiloshard.core.shard.ShardRequest.Execute;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.ShardCall;
+import io.kiloshard.core.shard.ShardRequest.Execute;
 import io.kiloshard.core.shard.TableSet;
 
 /**
@@ -18,11 +18,13 @@ public record Footprint(TableSet tables, BucketSet buckets, long keyHash) {
   }
 
   /** Returns the rows of {@code tables} within the buckets and the key of {@code request}. */
-public static Footprint ofRequest(Execute request, TableSet tables) {
- return request.buckets().isEmpty() ? ofTables(tables) : new Footprint(tables, request.buckets(), request.call().keyHash());
-}
+  public static Footprint ofRequest(Execute request, TableSet tables) {
+    return request.buckets().isEmpty()
+        ? ofTables(tables)
+        : new Footprint(tables, request.buckets(), request.call().keyHash());
+  }
 
-public boolean overlaps(Footprint other) {
+  public boolean overlaps(Footprint other) {
     return (keyHash == other.keyHash
             || keyHash == ShardCall.ANY_KEY
             || other.keyHash == ShardCall.ANY_KEY)

@@ -1,6 +1,5 @@
 package io.kiloshard.agent.server;
 
-import java.util.concurrent.CompletableFuture;
 import io.kiloshard.agent.admission.Admission;
 import io.kiloshard.agent.admission.CatalogBarrier;
 import io.kiloshard.agent.admission.DeferrableTables;
@@ -59,6 +58,7 @@ import io.kiloshard.core.shard.ShardStatement;
 import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -150,7 +150,9 @@ public final class ShardExecutor {
           shard
               .writes()
               .observeStatement(
-                  execute, holdUntilDurable(execute, replySink), (observed, sink) -> executeStatement(origin, observed, false, sink));
+                  execute,
+                  holdUntilDurable(execute, replySink),
+                  (observed, sink) -> executeStatement(origin, observed, false, sink));
       case ShardRequest.ReadPage _, ShardRequest.ReadSharedPage _ ->
           throw new IllegalArgumentException("ReadPage is not a request for one shard");
       case Describe describe ->
@@ -162,7 +164,10 @@ public final class ShardExecutor {
                       requests,
                       origin,
                       fetch.queryId(),
-                      shard.writes().delayFetchReply(fetch.transactionId(), holdUntilDurable(fetch, replySink)))),
+                      shard
+                          .writes()
+                          .delayFetchReply(
+                              fetch.transactionId(), holdUntilDurable(fetch, replySink)))),
               fetch);
       case ClosePortal close -> transactions.closePortal(requests.createRequest(replySink), close);
       case End end ->
@@ -297,15 +302,26 @@ public final class ShardExecutor {
     return this;
   }
 
-  private Consumer<ShardReply> holdUntilDurable(ShardRequest request, Consumer<ShardReply> replySink) {
- return reply -> {
-   CompletableFuture<Void> flush = transactions.getAsynchronousCommits().findPendingFlush(request, reply);
-   if (flush == null) { replySink.accept(reply); }
-   else { flush.whenComplete((_, failure) -> replySink.accept(failure == null ? reply : ProxyConnection.createUnconfirmedReply(request, SqlException.from(failure)))); }
- };
-}
+  private Consumer<ShardReply> holdUntilDurable(
+      ShardRequest request, Consumer<ShardReply> replySink) {
+    return reply -> {
+      CompletableFuture<Void> flush =
+          transactions.getAsynchronousCommits().findPendingFlush(request, reply);
+      if (flush == null) {
+        replySink.accept(reply);
+      } else {
+        flush.whenComplete(
+            (_, failure) ->
+                replySink.accept(
+                    failure == null
+                        ? reply
+                        : ProxyConnection.createUnconfirmedReply(
+                            request, SqlException.from(failure))));
+      }
+    };
+  }
 
-private void sendTopology(PendingRequest request) {
+  private void sendTopology(PendingRequest request) {
     shard
         .barrier()
         .holdUntilLowered(

@@ -12,14 +12,13 @@ import io.kiloshard.core.shard.ShardRequest.Execute;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Takes the flush out of the lock duration of a contended row. PostgreSQL commits without waiting
- * for its WAL, and the agent then flushes and replicates it. Until that is done, no reply may reveal
- * the commit. See journal/commit-hot-rows.md. Confined to the event loop.
+ * for its WAL, and the agent then flushes and replicates it. Until that is done, no reply may
+ * reveal the commit. See journal/commit-hot-rows.md. Confined to the event loop.
  */
 public final class AsynchronousCommits {
   private record UnflushedCommit(WriteSet writes, CompletableFuture<Void> flush) {}
@@ -34,8 +33,16 @@ public final class AsynchronousCommits {
 
   AsynchronousCommits(ShardResources shard) {
     this.shard = shard;
-    shard.runtime().addCloseHook(
-        () -> List.copyOf(unflushed).forEach(commit -> commit.flush().completeExceptionally(shard.runtime().createClosedError())));
+    shard
+        .runtime()
+        .addCloseHook(
+            () ->
+                List.copyOf(unflushed)
+                    .forEach(
+                        commit ->
+                            commit
+                                .flush()
+                                .completeExceptionally(shard.runtime().createClosedError())));
   }
 
   /**
@@ -48,15 +55,19 @@ public final class AsynchronousCommits {
         && reply instanceof Completed completed
         && completed.rows().rowCount() == 0
         && completed.notices().isEmpty()
-        && (completed.commandTag().equals("UPDATE 1") || completed.commandTag().equals("INSERT 0 1"));
+        && (completed.commandTag().equals("UPDATE 1")
+            || completed.commandTag().equals("INSERT 0 1"));
   }
 
   /**
-   * Returns null if {@code reply} may be sent now. The future fails if the runtime closes before the
-   * commits that the reply can reveal are durable.
+   * Returns null if {@code reply} may be sent now. The future fails if the runtime closes before
+   * the commits that the reply can reveal are durable.
    */
-  public @Nullable CompletableFuture<Void> findPendingFlush(ShardRequest request, ShardReply reply) {
-    if (unflushed.isEmpty() || reply instanceof ShardReply.NotExecuted || isProvisional(request, reply)) {
+  public @Nullable CompletableFuture<Void> findPendingFlush(
+      ShardRequest request, ShardReply reply) {
+    if (unflushed.isEmpty()
+        || reply instanceof ShardReply.NotExecuted
+        || isProvisional(request, reply)) {
       return null;
     }
     Footprint footprint =
@@ -75,12 +86,14 @@ public final class AsynchronousCommits {
   <T> CompletableFuture<T> runCommit(WriteSet writes, Supplier<CompletableFuture<T>> commit) {
     var entry = new UnflushedCommit(writes, new CompletableFuture<>());
     unflushed.add(entry);
-    return commit.get().thenCompose(
-        result -> {
-          queue.add(entry);
-          startFlush();
-          return entry.flush().thenApply(_ -> result);
-        });
+    return commit
+        .get()
+        .thenCompose(
+            result -> {
+              queue.add(entry);
+              startFlush();
+              return entry.flush().thenApply(_ -> result);
+            });
   }
 
   private void startFlush() {

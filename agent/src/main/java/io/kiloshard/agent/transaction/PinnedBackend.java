@@ -1,7 +1,5 @@
 package io.kiloshard.agent.transaction;
 
-import java.util.Optional;
-import io.kiloshard.agent.isolation.WriteSet;
 import io.kiloshard.agent.admission.PendingRequest;
 import io.kiloshard.agent.admission.PendingStatement;
 import io.kiloshard.agent.admission.ShardResources;
@@ -11,6 +9,7 @@ import io.kiloshard.agent.backend.Command;
 import io.kiloshard.agent.backend.Outcome;
 import io.kiloshard.agent.backend.SettingCommands;
 import io.kiloshard.agent.durability.CommitCounter;
+import io.kiloshard.agent.isolation.WriteSet;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.Effects;
@@ -31,6 +30,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -46,8 +46,9 @@ final class PinnedBackend {
           .toList();
   private static final ShardStatement SET_REPEATABLE_READ =
       Command.createStatement("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ");
-  private static final ShardStatement SKIP_FLUSH = Command.createStatement("SET LOCAL synchronous_commit = off");
-private static final ShardStatement CHECK_CONSTRAINTS =
+  private static final ShardStatement SKIP_FLUSH =
+      Command.createStatement("SET LOCAL synchronous_commit = off");
+  private static final ShardStatement CHECK_CONSTRAINTS =
       Command.createStatement("SET CONSTRAINTS ALL IMMEDIATE");
   private static final ShardStatement BEGIN = Command.createStatement("BEGIN");
 
@@ -216,13 +217,17 @@ private static final ShardStatement CHECK_CONSTRAINTS =
    * the backend. It is never cancelled. A failure means that the transaction has been rolled back.
    */
   CompletableFuture<ShardReply> commit(Command mark, Command end) {
-  return runLastExchange(List.of(mark, end)).thenApply(error -> createCommitReply(error, mark, end));
-}
+    return runLastExchange(List.of(mark, end))
+        .thenApply(error -> createCommitReply(error, mark, end));
+  }
 
-/** The same for COMMIT, whose locks are released before its WAL is flushed. */
-CompletableFuture<ShardReply> commitAsynchronously(Command mark, Command end, AsynchronousCommits commits, WriteSet writes) {
-  return commits.runCommit(writes, () -> runLastExchange(List.of(new Command(SKIP_FLUSH), mark, end))).thenApply(error -> createCommitReply(error, mark, end));
-}
+  /** The same for COMMIT, whose locks are released before its WAL is flushed. */
+  CompletableFuture<ShardReply> commitAsynchronously(
+      Command mark, Command end, AsynchronousCommits commits, WriteSet writes) {
+    return commits
+        .runCommit(writes, () -> runLastExchange(List.of(new Command(SKIP_FLUSH), mark, end)))
+        .thenApply(error -> createCommitReply(error, mark, end));
+  }
 
   /** Rolls back the transaction block if there is one, and releases the backend. */
   CompletableFuture<Void> rollback() {
@@ -274,19 +279,26 @@ CompletableFuture<ShardReply> commitAsynchronously(Command mark, Command end, As
       return rollback().thenApply(_ -> Optional.of(Transaction.createUnknownError()));
     }
     long startNanos = System.nanoTime();
-    return lease.backend().runExchange(commands).thenCompose(
+    return lease
+        .backend()
+        .runExchange(commands)
+        .thenCompose(
             outcome -> {
               shard.metrics().recordLatency(System.nanoTime() - startNanos);
               return rollback().thenApply(_ -> Optional.ofNullable(outcome.error()));
             });
-}
+  }
 
-private ShardReply createCommitReply(Optional<SqlException> error, Command mark, Command end) {
-    if (error.isPresent()) { return new Failed(error.get()); }
+  private ShardReply createCommitReply(Optional<SqlException> error, Command mark, Command end) {
+    if (error.isPresent()) {
+      return new Failed(error.get());
+    }
     CommitCounter counter = shard.commitCounter();
     String commandTag = end.getCommandTag();
-    return Completed.ofCommand(commandTag, commandTag.equals("COMMIT") ? counter.recordCommit(mark) : counter.recordPrepare(mark));
-}
+    return Completed.ofCommand(
+        commandTag,
+        commandTag.equals("COMMIT") ? counter.recordCommit(mark) : counter.recordPrepare(mark));
+  }
 
   private CompletableFuture<ShardReply> sendStatement(
       Lease current, PendingStatement statement, Command command, List<Command> commands) {

@@ -60,7 +60,7 @@ public final class Transaction extends TransactionPart {
 
   private final ShardResources shard;
   private final PreparedFinisher finisher;
-private final AsynchronousCommits asynchronousCommits;
+  private final AsynchronousCommits asynchronousCommits;
   private final PinnedBackend backend;
   private final EscrowPart escrow;
 
@@ -80,18 +80,21 @@ private final AsynchronousCommits asynchronousCommits;
   private boolean needsVisibleCommit;
   private boolean isContended;
 
-/** Whether the next holder of a contended row can probably continue before this one's flush. */
-private boolean commitsAsynchronously;
+  /** Whether the next holder of a contended row can probably continue before this one's flush. */
+  private boolean commitsAsynchronously;
 
   Transaction(
       ShardResources shard,
       PartTable<Transaction> table,
-      PreparedFinisher finisher, AsynchronousCommits asynchronousCommits, ShardEscrow shardEscrow,
+      PreparedFinisher finisher,
+      AsynchronousCommits asynchronousCommits,
+      ShardEscrow shardEscrow,
       TransactionId id,
       Object origin) {
     super(table, id);
     this.shard = shard;
-    this.finisher = finisher; this.asynchronousCommits = asynchronousCommits;
+    this.finisher = finisher;
+    this.asynchronousCommits = asynchronousCommits;
     this.origin = origin;
 
     backend = new PinnedBackend(shard);
@@ -258,7 +261,9 @@ private boolean commitsAsynchronously;
   /** Runs the deferred checks, which can wait for locks, before a step that others wait for. */
   private CompletableFuture<@Nullable SqlException> checkConstraints(
       PendingRequest request, End end) {
-    boolean isAwaited = (end.step() == Step.COMMIT && commitsAsynchronously) || end.step() == Step.COMMIT_WITH_DECISION
+    boolean isAwaited =
+        (end.step() == Step.COMMIT && commitsAsynchronously)
+            || end.step() == Step.COMMIT_WITH_DECISION
             || (end.step() == Step.PREPARE && end.getPreparedName().isOneRound());
     return isAwaited
             && (changesCatalog
@@ -294,11 +299,18 @@ private boolean commitsAsynchronously;
             ? CommitCounter.createMarkCommand()
             : CommitCounter.createDecisionCommand(List.of(id), decision.partnerCounters());
     if (commitsAsynchronously && !changesCatalog && !escrow.isUsed()) {
-  // Without marks, the page cache would hold the next holder's reply until this commit has ended.
-  CompletableFuture<Void> marked = decision == null ? shard.writes().markPending(id, _ -> false) : CompletableFuture.allOf();
-  return marked.thenCompose(_ -> backend.commitAsynchronously(mark, new Command(COMMIT), asynchronousCommits, writes)).thenApply(this::translateErrors);
-}
-return runCommit(() -> backend.commit(mark, new Command(COMMIT)))
+      // Without marks, the page cache would hold the next holder's reply until this commit has
+      // ended.
+      CompletableFuture<Void> marked =
+          decision == null ? shard.writes().markPending(id, _ -> false) : CompletableFuture.allOf();
+      return marked
+          .thenCompose(
+              _ ->
+                  backend.commitAsynchronously(
+                      mark, new Command(COMMIT), asynchronousCommits, writes))
+          .thenApply(this::translateErrors);
+    }
+    return runCommit(() -> backend.commit(mark, new Command(COMMIT)))
         .thenApply(this::translateErrors);
   }
 
@@ -447,7 +459,8 @@ return runCommit(() -> backend.commit(mark, new Command(COMMIT)))
       return reply;
     }
     isContended |= statement.hasWaitedForRow();
-commitsAsynchronously |= statement.hasWaitedForRow() && AsynchronousCommits.isProvisional(statement.request, reply);
+    commitsAsynchronously |=
+        statement.hasWaitedForRow() && AsynchronousCommits.isProvisional(statement.request, reply);
     if (escrow.hasReservations()) {
       return completed.withHints(
           escrow.sharesRow()

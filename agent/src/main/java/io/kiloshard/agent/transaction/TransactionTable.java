@@ -42,7 +42,7 @@ public final class TransactionTable implements TransactionControl {
   private final ShardEscrow escrow;
   private final Consumer<PendingStatement> autocommitRunner;
   private final PreparedFinisher finisher;
-private final AsynchronousCommits asynchronousCommits;
+  private final AsynchronousCommits asynchronousCommits;
   private final PartTable<Transaction> parts;
 
   /** Lets the periodic recovery tasks skip the event loop, which would pay for waking them. */
@@ -54,7 +54,8 @@ private final AsynchronousCommits asynchronousCommits;
     this.shard = shard;
     this.escrow = escrow;
     this.autocommitRunner = autocommitRunner;
-    finisher = new PreparedFinisher(shard); asynchronousCommits = new AsynchronousCommits(shard);
+    finisher = new PreparedFinisher(shard);
+    asynchronousCommits = new AsynchronousCommits(shard);
     parts =
         new PartTable<>(
             shard.runtime().getShardId(),
@@ -134,9 +135,11 @@ private final AsynchronousCommits asynchronousCommits;
     parts.runStep(request, end);
   }
 
-  public AsynchronousCommits getAsynchronousCommits() { return asynchronousCommits; }
+  public AsynchronousCommits getAsynchronousCommits() {
+    return asynchronousCommits;
+  }
 
-PartTable<Transaction> getParts() {
+  PartTable<Transaction> getParts() {
     return parts;
   }
 
@@ -221,6 +224,7 @@ PartTable<Transaction> getParts() {
   }
 
   private Transaction createTransaction(TransactionId id, Object origin) {
-    return parts.addPart(new Transaction(shard, parts, finisher, asynchronousCommits, escrow, id, origin));
+    return parts.addPart(
+        new Transaction(shard, parts, finisher, asynchronousCommits, escrow, id, origin));
   }
 }

@@ -322,8 +322,7 @@ class SharedPageServiceTest {
   void pageThatSharesAFirstRefreshWaitsForTheWritesThatWereAlreadyPending() {
     SharedPageSimulation simulation = createWarmSimulation();
     var transaction =
-        new ShardRequest.Participation(
-            new TransactionId(0, 1), Isolation.READ_COMMITTED, true, 1);
+        new ShardRequest.Participation(new TransactionId(0, 1), Isolation.READ_COMMITTED, true, 1);
     CommitObserver observer = simulation.observers.getFirst();
     observer.observeStatement(
         PageSimulation.createWrite(

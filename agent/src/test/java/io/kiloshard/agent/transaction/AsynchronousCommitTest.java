@@ -1,8 +1,5 @@
 package io.kiloshard.agent.transaction;
 
-import org.junit.jupiter.api.Test;
-import java.sql.Statement;
-import io.kiloshard.core.testing.Polling;
 import static io.kiloshard.agent.TestProxy.awaitText;
 import static io.kiloshard.agent.TestProxy.createTransaction;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -22,12 +19,15 @@ import io.kiloshard.core.shard.ShardRequest.Participation;
 import io.kiloshard.core.shard.ShardRequest.Step;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.ShardStatement.Access;
+import io.kiloshard.core.testing.Polling;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -35,15 +35,26 @@ import org.junit.jupiter.params.provider.EnumSource;
 class AsynchronousCommitTest extends AgentFixture {
   private static final List<TableName> ITEMS = List.of(new TableName("public", "items"));
   private static final RowTarget ROW =
-      new RowTarget(ITEMS.getFirst(), "items_pkey", List.of(new RowTarget.KeyOperand(TypeOids.INT4, RowTarget.Operand.ofConstant("1"))), List.of(), List.of());
+      new RowTarget(
+          ITEMS.getFirst(),
+          "items_pkey",
+          List.of(new RowTarget.KeyOperand(TypeOids.INT4, RowTarget.Operand.ofConstant("1"))),
+          List.of(),
+          List.of());
   private static final ShardCall INCREMENT =
-      createCall(Access.BATCHED_WRITE, "UPDATE items SET amount = amount + 1 WHERE id = 1", new Effects(ITEMS, ITEMS, Set.of(), ROW));
+      createCall(
+          Access.BATCHED_WRITE,
+          "UPDATE items SET amount = amount + 1 WHERE id = 1",
+          new Effects(ITEMS, ITEMS, Set.of(), ROW));
   private static final ShardCall READ_ROW =
       createCall(Access.READ, "SELECT amount FROM items", new Effects(ITEMS, List.of(), Set.of()));
   private static final ShardCall READ_CONSTANT =
       createCall(Access.READ, "SELECT 7", new Effects(List.of(), List.of(), Set.of()));
 
-  private record Pending(CompletableFuture<ShardReply> commit, CompletableFuture<ShardReply> read, Participation successor) {}
+  private record Pending(
+      CompletableFuture<ShardReply> commit,
+      CompletableFuture<ShardReply> read,
+      Participation successor) {}
 
   @AfterEach
   void removeStandby() throws SQLException {
@@ -74,7 +85,8 @@ class AsynchronousCommitTest extends AgentFixture {
     assertThat(awaitText(pending.read())).isEqualTo("UNAVAILABLE");
     removeStandby();
     agent.waitForEpochAfter(epoch);
-    assertThat(proxy.runStep(pending.successor(), Step.COMMIT)).isEqualTo(SqlState.SERIALIZATION_FAILURE);
+    assertThat(proxy.runStep(pending.successor(), Step.COMMIT))
+        .isEqualTo(SqlState.SERIALIZATION_FAILURE);
   }
 
   private Pending startCommit(Step step) throws SQLException {
@@ -112,7 +124,8 @@ class AsynchronousCommitTest extends AgentFixture {
   }
 
   private boolean blocksCommit() throws SQLException {
-    try (Connection connection = agent.getPostgres().openConnection(); Statement statement = connection.createStatement()) {
+    try (Connection connection = agent.getPostgres().openConnection();
+        Statement statement = connection.createStatement()) {
       statement.setQueryTimeout(1);
       statement.execute("SELECT pg_logical_emit_message(true, 'test', '')");
       return statement.getWarnings() != null;

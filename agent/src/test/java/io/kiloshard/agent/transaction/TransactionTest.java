@@ -161,11 +161,16 @@ class TransactionTest extends AgentFixture {
     var joining = new Participation(createTransaction().id(), Isolation.READ_COMMITTED, true, 1);
 
     assertThat(proxy.runWrite(joining, "INSERT INTO items VALUES (-2)")).isEqualTo("INSERT 0 1");
-    var second = proxy.sendStatement(new Participation(createTransaction().id(), Isolation.READ_COMMITTED, true, 1), Access.WRITE, "INSERT INTO items VALUES (-3)");
-var third = new Participation(createTransaction().id(), Isolation.READ_COMMITTED, true, 2);
-assertThat(proxy.runWrite(third, "INSERT INTO items VALUES (-4)")).isEqualTo("INSERT 0 1");
-assertThat(second).isNotDone();
-assertThat(queued).isNotDone(); }
+    var second =
+        proxy.sendStatement(
+            new Participation(createTransaction().id(), Isolation.READ_COMMITTED, true, 1),
+            Access.WRITE,
+            "INSERT INTO items VALUES (-3)");
+    var third = new Participation(createTransaction().id(), Isolation.READ_COMMITTED, true, 2);
+    assertThat(proxy.runWrite(third, "INSERT INTO items VALUES (-4)")).isEqualTo("INSERT 0 1");
+    assertThat(second).isNotDone();
+    assertThat(queued).isNotDone();
+  }
 
   @Test
   void statementsThatWaitedForCatalogChangeAreNotExecuted() throws SQLException {

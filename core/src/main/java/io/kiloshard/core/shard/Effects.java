@@ -45,6 +45,8 @@ public record Effects(
     UPDATES_ON_CONFLICT,
     /** Is DDL or LOCK TABLE, and may need a lock on a table with an escrow column. */
     LOCKS_ESCROW_TABLES,
+    /** Has NOWAIT or SKIP LOCKED, so its result can depend on any lock of another transaction. */
+    OBSERVES_LOCKS,
     /** Is LOCK TABLE, which takes no snapshot. */
     LOCKS_TABLES,
     /** Takes an ACCESS EXCLUSIVE lock, for which PostgreSQL assigns a transaction ID. */

@@ -21,11 +21,7 @@ public sealed interface ShardRequest {
    * @param cutId the cut that is the transaction's snapshot, or 0
    */
   record Participation(
-      TransactionId id,
-      Isolation isolation,
-      boolean mayBegin,
-      int otherShardCount,
-      long cutId) {
+      TransactionId id, Isolation isolation, boolean mayBegin, int otherShardCount, long cutId) {
     public Participation(
         TransactionId id, Isolation isolation, boolean mayBegin, int otherShardCount) {
       this(id, isolation, mayBegin, otherShardCount, 0);

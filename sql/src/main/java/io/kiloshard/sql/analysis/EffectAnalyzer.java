@@ -72,6 +72,9 @@ public final class EffectAnalyzer {
                     && !insert.getAssignments().isEmpty())) {
       flags.add(Effects.Flag.UPDATES_ON_CONFLICT);
     }
+    if (!isReadOnly && (names.contains("nowait") || names.containsAll(List.of("skip", "locked")))) {
+      flags.add(Effects.Flag.OBSERVES_LOCKS);
+    }
     if (!Collections.disjoint(names, analysis.catalog().timeChecks().typeNames())) {
       flags.add(Effects.Flag.CASTS_WITH_TIME_CHECK);
     }

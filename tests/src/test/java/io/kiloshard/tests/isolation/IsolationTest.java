@@ -35,6 +35,28 @@ class IsolationTest {
 
   IsolationTest() throws SQLException {}
 
+  @Test
+  void acknowledgedCommitHoldsNoForeignKeyLock() throws SQLException {
+    try (Connection connection = bank.openConnection(0)) {
+      executeSql(
+          connection,
+          "CREATE TABLE entries (id int NOT NULL REFERENCES accounts) WITH (shard_key = 'id')");
+      int key = bank.getKey(1);
+      for (int index = 0; index < 50; index++) {
+        executeSql(
+            connection,
+            "BEGIN",
+            formatUpdate("savings", bank.getKey(0), 0),
+            "INSERT INTO entries VALUES (" + key + ")",
+            "COMMIT");
+        assertThat(
+                queryLong(
+                    connection, "SELECT id FROM accounts WHERE id = " + key + " FOR UPDATE NOWAIT"))
+            .isEqualTo(key);
+      }
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
