@@ -36,6 +36,10 @@ public record RowTarget(
    * that is null, the statement's parameter at the zero-based {@code parameterIndex}.
    */
   public record Operand(@Nullable String constant, int parameterIndex) {
+    public Operand {
+      parameterIndex = constant == null ? parameterIndex : -1;
+    }
+
     public static Operand ofConstant(String text) {
       return new Operand(text, -1);
     }
