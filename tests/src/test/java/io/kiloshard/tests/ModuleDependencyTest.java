@@ -1,5 +1,10 @@
 package io.kiloshard.tests;
 
+import io.kiloshard.sql.syntax.Lexer;
+import io.kiloshard.sql.syntax.Parser;
+import io.kiloshard.sql.syntax.Splicer;
+import io.kiloshard.sql.syntax.Token;
+import io.kiloshard.sql.syntax.TokenCursor;
 import static com.tngtech.archunit.base.DescribedPredicate.not;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
@@ -48,10 +53,23 @@ class ModuleDependencyTest {
         .check(CLASSES);
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"agent", "proxy", "sql"})
-  void hasNoPackageCycle(String module) {
-    slices().matching("io.kiloshard." + module + ".(*)..").should().beFreeOfCycles().check(CLASSES);
+  @Test
+  void hasNoPackageCycle() {
+    slices().matching("io.kiloshard.(**)").should().beFreeOfCycles().check(CLASSES);
+  }
+
+  /** The verifier parses the name of an index, which is no statement. */
+  @Test
+  void readsNoSqlTextAfterPlanner() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(formatPackage("proxy.engine"), formatPackage("proxy.routing"), formatPackage("proxy.transaction"), formatPackage("proxy.transport"))
+        .and()
+        .doNotHaveSimpleName("IndexVerifier")
+        .should()
+        .dependOnClassesThat()
+        .belongToAnyOf(Lexer.class, Parser.class, Splicer.class, Token.class, TokenCursor.class)
+        .check(CLASSES);
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.kiloshard.proxy.engine;
 
+import io.kiloshard.sql.plan.LocateRowsNode;
+import io.kiloshard.core.shard.ShardCall;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.kiloshard.core.error.ReadConflictException;
@@ -14,9 +16,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** Runs a {@link LocateRowsNode}. */
 record LocateRowsOperator(
-    CompiledBinding candidates,
+    LocateRowsNode node, CompiledBinding candidates,
     ScatterOperator candidateRows,
-    boolean isQuery,
+    
     DeferredOperator oneRow,
     DeferredOperator severalRows,
     Operator allShards,
@@ -30,15 +32,10 @@ record LocateRowsOperator(
     ShardGateway gateway = context.getGateway();
     if (context.isSubstatement()
         || !gateway.canSpeculate()
-        || isQuery && context.getFetchSize() != QueryContext.ALL_ROWS) {
+        || node.isQuery() && context.getFetchSize() != QueryContext.ALL_ROWS) {
       return allShards.execute(context, parameters);
     }
-    return candidateRows
-        .readRange(
-            context,
-            parameters.withResultFormats(candidates.getResultFormats()),
-            0,
-            MAX_CANDIDATE_COUNT + 1)
+    return gateway.executeOnAnyShard(new ShardCall(node.tableLock(), Parameters.EMPTY)).thenCompose(_ -> candidateRows.readRange(context, parameters.withResultFormats(candidates.getResultFormats()), 0, MAX_CANDIDATE_COUNT + 1))
         .thenCompose(result -> Results.collectRows(result, maxBytes))
         .thenCompose(
             result -> {
@@ -47,8 +44,7 @@ record LocateRowsOperator(
               if (rows.rowCount() > MAX_CANDIDATE_COUNT) {
                 return allShards.execute(context, parameters);
               }
-              return rows.rowCount() > 1
-                  ? executeOnRows(context, parameters, rows)
+              return rows.rowCount() > (node.hasTriggers() ? 0 : 1) ? executeOnRows(context, parameters, rows)
                   : executeOnRow(context, parameters, rows);
             });
   }
@@ -109,7 +105,7 @@ record LocateRowsOperator(
 
   /** A missing candidate may have a new key, under which PostgreSQL would still find it. */
   private Result requireRowCount(Result result, int expectedCount) {
-    if ((isQuery ? result.rows().rowCount() : result.getAffectedRowCount()) < expectedCount) {
+    if ((node.isQuery() ? result.rows().rowCount() : result.getAffectedRowCount()) < expectedCount) {
       throw new ReadConflictException();
     }
     return result;

@@ -1,5 +1,8 @@
 package io.kiloshard.proxy.engine;
 
+import io.kiloshard.proxy.engine.paging.LookupSearch;
+import org.jspecify.annotations.Nullable;
+import io.kiloshard.proxy.routing.ScatterGateway;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.kiloshard.core.routing.BucketSet;
@@ -30,14 +33,15 @@ final class ScatterOperator implements Operator {
   private final List<SortKey> sortKeys;
   private final LimitClause range;
   private final ScatterPlan merger;
+ private final @Nullable LookupSearch lookup;
 
   ScatterOperator(RowSourceNode node, LimitClause range) {
     scatter = node.getScatter();
     query = scatter.query();
     this.range = range;
     sortKeys = node instanceof MergeSortNode sort ? sort.sortKeys() : List.of();
-    merger =
-        new ScatterPlan(
+    lookup = scatter.isLookup() && sortKeys.isEmpty() && scatter.locking().isEmpty() ? new LookupSearch(query.statement(), scatter.visibleColumnCount()) : null;
+ merger = new ScatterPlan(
             query.statement(),
             scatter.visibleColumnCount(),
             sortKeys,
@@ -74,8 +78,14 @@ final class ScatterOperator implements Operator {
 
   CompletableFuture<Result> readRange(
       QueryContext context, Parameters parameters, long offset, long limit) {
-    return merger.execute(
-        context.getGateway(),
+    if (lookup == null || offset > 0 || limit == 0) {
+      return mergeShards(context.getGateway(), parameters, offset, limit);
+    }
+    return lookup.readRows(context.getGateway(), resolveBuckets(parameters), query.selectArguments(parameters), limit, gateway -> mergeShards(gateway, parameters, 0, limit));
+  }
+
+  private CompletableFuture<Result> mergeShards(ScatterGateway gateway, Parameters parameters, long offset, long limit) {
+    return merger.execute(gateway,
         resolveBuckets(parameters),
         query.selectArguments(parameters),
         () -> KeyPruner.createPruner(query, parameters),

@@ -1,5 +1,7 @@
 package io.kiloshard.sql.plan;
 
+import io.kiloshard.sql.syntax.Span;
+import io.kiloshard.sql.syntax.Splicer;
 import io.kiloshard.sql.syntax.Lexer;
 import io.kiloshard.sql.syntax.Token;
 import io.kiloshard.sql.syntax.TokenKind;
@@ -42,7 +44,19 @@ public final class SqlTemplate {
     return renderParts(parts);
   }
 
-  public RenumberedSql renderSql() {
+  /** Returns {@code sql} with {@code $newNumber} for each {@code $oldNumber}. */
+  public static String renumberParameter(String sql, int oldNumber, int newNumber) {
+
+    var splicer = new Splicer(sql);
+    for (Token token : Lexer.tokenize(sql)) {
+      if (token.kind() == TokenKind.PARAMETER && Integer.parseInt(token.value()) == oldNumber) {
+        splicer.replaceSpan(new Span(token.start(), token.end()), "$" + newNumber);
+      }
+    }
+    return splicer.renderSpan(new Span(0, sql.length()));
+  }
+
+public RenumberedSql renderSql() {
     return renderParts(List.of(this));
   }
 

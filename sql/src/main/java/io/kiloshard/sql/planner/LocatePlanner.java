@@ -1,5 +1,7 @@
 package io.kiloshard.sql.planner;
 
+import io.kiloshard.core.shard.Effects;
+import java.util.Set;
 import static io.kiloshard.core.catalog.SqlText.quoteIdentifier;
 import static java.util.Objects.requireNonNull;
 
@@ -56,13 +58,14 @@ final class LocatePlanner {
     var rows = new StageBuilder.Rows(columns, types.length);
     return plain.withRoot(
         new LocateRowsNode(
+            ShardStatement.of(ShardStatement.Access.READ, formatTableLock(analysis)).withEffects(new Effects(List.of(identity.table().name()), List.of(), Set.of(Effects.Flag.PLANNED))),
             new Binding(
                 Binding.Role.CANDIDATES,
                 planCandidates(analysis, identity, types),
                 columns,
                 types.length,
                 null),
-            analysis.writes().isEmpty(),
+            analysis.writes().isEmpty(), identity.table().hasTrait(Table.Trait.TRIGGERS),
             restrictStatement(
                 analysis,
                 identity.formatMatch(qualifier, index -> "$" + (types.length + index + 1)),
@@ -89,12 +92,12 @@ final class LocatePlanner {
     }
     Source source = root.getSources().getFirst();
     Table table = source.getTable();
-    // The query for the candidates would fire statement triggers.
+    
     RowIdentity identity =
         table != null
                 && source.isPlainTable()
                 && table.isDistributed()
-                && !table.hasTrait(Table.Trait.TRIGGERS)
+                
                 && TableFetcher.estimateSelectivity(source) == TableFetcher.Selectivity.EQUALITY
             ? RowIdentity.findIdentity(table)
             : null;
@@ -139,9 +142,7 @@ final class LocatePlanner {
   private static ScatterNode planCandidates(Analysis analysis, RowIdentity identity, int[] types) {
     Source source = analysis.root().getSources().getFirst();
     String sql =
-        "WITH kiloshard_lock AS (%s) SELECT %s FROM %s WHERE (%s)"
-            .formatted(
-                formatTableLock(analysis),
+        "SELECT %s FROM %s WHERE (%s)".formatted(
                 identity.formatSelectList(source.getQualifier()),
                 source.getItem().span().getText(analysis.sql()),
                 requireNonNull(analysis.root().getWhere()).span().getText(analysis.sql()));
@@ -154,12 +155,11 @@ final class LocatePlanner {
             ShardStatement.Access.READ,
             null,
             new EffectAnalyzer(analysis));
-    return new ScatterNode(query, identity.columns().size(), "");
+    return new ScatterNode(query, identity.columns().size(), "", true);
   }
 
   /**
-   * Returns a statement without effect that waits for LOCK TABLE as the client's does, before the
-   * snapshot.
+   * Returns a statement without effect that waits for LOCK TABLE as the client's does.
    */
   private static String formatTableLock(Analysis analysis) {
     Statement statement = analysis.root().getStatement();

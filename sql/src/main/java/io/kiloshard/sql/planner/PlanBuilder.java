@@ -71,8 +71,7 @@ final class PlanBuilder {
             writesHome ? BucketConstraint.HOME : buckets,
             writesHome ? Access.WRITE : access,
             writeScope,
-            effects),
-        null);
+            effects), null, false);
   }
 
   List<ResultColumn> describeColumns(Step step) {

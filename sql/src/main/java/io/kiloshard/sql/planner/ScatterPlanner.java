@@ -90,10 +90,11 @@ final class ScatterPlanner {
             locking.isEmpty() ? Access.READ : Access.WRITE,
             writer -> renderSelect(writer.withCondition(condition), block.getSortTerms()));
     Step merged = builder.mergeRows(scatter, query.orderBy(), range, locking, candidates);
-    if (merged != null) {
-      planner.recordLocks(block, anchor);
+    if (merged == null) {
+      return null;
     }
-    return merged;
+    planner.recordLocks(block, anchor);
+    return block.getSubtreeSources().size() == 1 && !block.hasTrait(Trait.AGGREGATED) ? merged.asLookupOf(anchor.tables().getFirst()) : merged;
   }
 
   /** With the LIMIT on each shard, every shard would lock that many rows. */

@@ -1,16 +1,17 @@
 package io.kiloshard.sql.planner;
 
-import io.kiloshard.core.shard.ShardStatement;
-import io.kiloshard.sql.plan.ShardQuery;
 import org.jspecify.annotations.Nullable;
-
+import io.kiloshard.sql.plan.ShardQuery;
+import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.sql.analysis.Source;
 /**
  * One statement of a distributed plan. It runs on every owner of its buckets if it has a bucket
  * filter, and otherwise on one shard.
  *
  * @param merge null unless the step is a query that is scattered
+ * @param isLookup see {@link io.kiloshard.sql.plan.ScatterNode#isLookup}
  */
-record Step(ShardQuery query, @Nullable Merge merge) {
+record Step(ShardQuery query, @Nullable Merge merge, boolean isLookup) {
   ShardStatement statement() {
     return query.statement();
   }
@@ -20,6 +21,11 @@ record Step(ShardQuery query, @Nullable Merge merge) {
   }
 
   Step withMerge(Merge newMerge) {
-    return new Step(query, newMerge);
+    return new Step(query, newMerge, isLookup);
+  }
+
+  /** Marks a step that returns rows of {@code table} alone, if an equality selects them. */
+  Step asLookupOf(Source table) {
+    return new Step(query, merge, TableFetcher.estimateSelectivity(table) == TableFetcher.Selectivity.EQUALITY);
   }
 }

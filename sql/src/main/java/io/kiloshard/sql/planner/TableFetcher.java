@@ -109,7 +109,7 @@ final class TableFetcher {
         .concatenateRows(
             planner.createScatter(
                 new Anchor(List.of(table)),
-                writer -> formatFetch(table, writer.filterParameter())));
+                writer -> formatFetch(table, writer.filterParameter()))).asLookupOf(table);
   }
 
   /** Returns the table's buckets, narrowed to the keys of the partners that are already read. */

@@ -26,3 +26,12 @@ SELECT buyer_id, count(*) FROM orders WHERE merchant_id = 1 GROUP BY 1 ORDER BY 
 -- The other table lies in other buckets.
 SELECT number, label FROM orders JOIN products ON line = score WHERE merchant_id = 2 ORDER BY day DESC, number DESC LIMIT 20
 SELECT number, label FROM orders LEFT JOIN products ON line = score WHERE merchant_id = 2 ORDER BY day, label, number LIMIT 8 OFFSET 3
+-- An unsorted lookup is read as a page once it has had few rows. Some of these lie on one shard.
+INSERT INTO orders SELECT 5, 6000 + n, 10 + n / 60, '2024-01-01' FROM generate_series(0, 94) n
+SELECT merchant_id > 0 FROM orders WHERE merchant_id IN (8, 9)
+SELECT merchant_id > 0 FROM orders WHERE merchant_id IN (10, 11)
+SELECT merchant_id > 0 FROM orders WHERE merchant_id IN (9, 10)
+SELECT merchant_id > 0 FROM orders WHERE merchant_id IN (7, 8)
+SELECT merchant_id > 0 FROM orders WHERE merchant_id IN (1, 10)
+SELECT merchant_id > 0 FROM orders WHERE merchant_id IN (8, 9) LIMIT 50
+SELECT merchant_id > 0 FROM orders WHERE merchant_id IN (1, 2) LIMIT 50

@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.engine.paging;
 
+import io.kiloshard.sql.plan.SqlTemplate;
 import static java.util.stream.Collectors.joining;
 
 import io.kiloshard.core.catalog.TypeOids;
@@ -10,11 +11,6 @@ import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.SortKey;
 import io.kiloshard.pgwire.value.RowComparator;
 import io.kiloshard.sql.plan.CacheablePage;
-import io.kiloshard.sql.syntax.Lexer;
-import io.kiloshard.sql.syntax.Span;
-import io.kiloshard.sql.syntax.Splicer;
-import io.kiloshard.sql.syntax.Token;
-import io.kiloshard.sql.syntax.TokenKind;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -168,29 +164,17 @@ final class PageStatements {
     if (filteredSql != null) {
       // The bucket filter must remain the last parameter.
       filteredSql =
-          rewrite.apply(renumberParameter(filteredSql, parameterCount + 1, types.length + 1));
+          rewrite.apply(SqlTemplate.renumberParameter(filteredSql, parameterCount + 1, types.length + 1));
     }
     return new ShardStatement(
         rewrite.apply(query.sql()), filteredSql, types, query.access(), null, query.effects());
-  }
-
-  private static String renumberParameter(String sql, int oldNumber, int newNumber) {
-
-    var splicer = new Splicer(sql);
-    for (Token token : Lexer.tokenize(sql)) {
-      if (token.kind() == TokenKind.PARAMETER && Integer.parseInt(token.value()) == oldNumber) {
-        splicer.replaceSpan(new Span(token.start(), token.end()), "$" + newNumber);
-      }
-    }
-    return splicer.renderSpan(new Span(0, sql.length()));
   }
 
   private static Parameters appendCounts(Parameters parameters, long... counts) {
     Parameters result = parameters;
     for (long count : counts) {
       result =
-          result.appendValue(
-              Parameters.BINARY_FORMAT, ByteBuffer.allocate(Long.BYTES).putLong(count).array());
+          result.appendBigint(count);
     }
     return result;
   }
