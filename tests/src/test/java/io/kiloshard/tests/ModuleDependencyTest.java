@@ -1,10 +1,5 @@
 package io.kiloshard.tests;
 
-import io.kiloshard.sql.syntax.Lexer;
-import io.kiloshard.sql.syntax.Parser;
-import io.kiloshard.sql.syntax.Splicer;
-import io.kiloshard.sql.syntax.Token;
-import io.kiloshard.sql.syntax.TokenCursor;
 import static com.tngtech.archunit.base.DescribedPredicate.not;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
@@ -13,11 +8,15 @@ import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.sli
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
+import io.kiloshard.sql.syntax.Lexer;
+import io.kiloshard.sql.syntax.Parser;
+import io.kiloshard.sql.syntax.Splicer;
+import io.kiloshard.sql.syntax.Token;
+import io.kiloshard.sql.syntax.TokenCursor;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class ModuleDependencyTest {
   private static final JavaClasses CLASSES =
@@ -63,7 +62,11 @@ class ModuleDependencyTest {
   void readsNoSqlTextAfterPlanner() {
     noClasses()
         .that()
-        .resideInAnyPackage(formatPackage("proxy.engine"), formatPackage("proxy.routing"), formatPackage("proxy.transaction"), formatPackage("proxy.transport"))
+        .resideInAnyPackage(
+            formatPackage("proxy.engine"),
+            formatPackage("proxy.routing"),
+            formatPackage("proxy.transaction"),
+            formatPackage("proxy.transport"))
         .and()
         .doNotHaveSimpleName("IndexVerifier")
         .should()

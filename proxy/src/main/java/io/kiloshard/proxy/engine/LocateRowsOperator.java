@@ -1,7 +1,5 @@
 package io.kiloshard.proxy.engine;
 
-import io.kiloshard.sql.plan.LocateRowsNode;
-import io.kiloshard.core.shard.ShardCall;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.kiloshard.core.error.ReadConflictException;
@@ -10,15 +8,17 @@ import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.RowBatch;
+import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.proxy.engine.merge.Results;
 import io.kiloshard.proxy.routing.ShardGateway;
+import io.kiloshard.sql.plan.LocateRowsNode;
 import java.util.concurrent.CompletableFuture;
 
 /** Runs a {@link LocateRowsNode}. */
 record LocateRowsOperator(
-    LocateRowsNode node, CompiledBinding candidates,
+    LocateRowsNode node,
+    CompiledBinding candidates,
     ScatterOperator candidateRows,
-    
     DeferredOperator oneRow,
     DeferredOperator severalRows,
     Operator allShards,
@@ -35,7 +35,15 @@ record LocateRowsOperator(
         || node.isQuery() && context.getFetchSize() != QueryContext.ALL_ROWS) {
       return allShards.execute(context, parameters);
     }
-    return gateway.executeOnAnyShard(new ShardCall(node.tableLock(), Parameters.EMPTY)).thenCompose(_ -> candidateRows.readRange(context, parameters.withResultFormats(candidates.getResultFormats()), 0, MAX_CANDIDATE_COUNT + 1))
+    return gateway
+        .executeOnAnyShard(new ShardCall(node.tableLock(), Parameters.EMPTY))
+        .thenCompose(
+            _ ->
+                candidateRows.readRange(
+                    context,
+                    parameters.withResultFormats(candidates.getResultFormats()),
+                    0,
+                    MAX_CANDIDATE_COUNT + 1))
         .thenCompose(result -> Results.collectRows(result, maxBytes))
         .thenCompose(
             result -> {
@@ -44,7 +52,8 @@ record LocateRowsOperator(
               if (rows.rowCount() > MAX_CANDIDATE_COUNT) {
                 return allShards.execute(context, parameters);
               }
-              return rows.rowCount() > (node.hasTriggers() ? 0 : 1) ? executeOnRows(context, parameters, rows)
+              return rows.rowCount() > (node.hasTriggers() ? 0 : 1)
+                  ? executeOnRows(context, parameters, rows)
                   : executeOnRow(context, parameters, rows);
             });
   }
@@ -105,7 +114,8 @@ record LocateRowsOperator(
 
   /** A missing candidate may have a new key, under which PostgreSQL would still find it. */
   private Result requireRowCount(Result result, int expectedCount) {
-    if ((node.isQuery() ? result.rows().rowCount() : result.getAffectedRowCount()) < expectedCount) {
+    if ((node.isQuery() ? result.rows().rowCount() : result.getAffectedRowCount())
+        < expectedCount) {
       throw new ReadConflictException();
     }
     return result;

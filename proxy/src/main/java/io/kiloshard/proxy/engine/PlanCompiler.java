@@ -1,7 +1,5 @@
 package io.kiloshard.proxy.engine;
 
-import io.kiloshard.core.shard.Parameters;
-import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.sql.plan.AlternativesNode;
 import io.kiloshard.sql.plan.AtomicNode;
@@ -115,10 +113,10 @@ final class PlanCompiler {
       case TranslateErrorNode node ->
           new TranslateErrorOperator(node.translator(), compileNode(node.input()), maxBytes);
       case LocateRowsNode node ->
-          new LocateRowsOperator(node,
+          new LocateRowsOperator(
+              node,
               compileBinding(node.candidates()),
               compileRowSource(node.candidates().input()),
-              
               new DeferredOperator(engine, node.oneRow()),
               new DeferredOperator(engine, node.severalRows()),
               compileNode(node.allShards()),

@@ -1,8 +1,5 @@
 package io.kiloshard.proxy.engine;
 
-import io.kiloshard.proxy.engine.paging.LookupSearch;
-import org.jspecify.annotations.Nullable;
-import io.kiloshard.proxy.routing.ScatterGateway;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.kiloshard.core.routing.BucketSet;
@@ -13,7 +10,9 @@ import io.kiloshard.core.shard.SortKey;
 import io.kiloshard.proxy.engine.bucket.BucketResolver;
 import io.kiloshard.proxy.engine.bucket.KeyPruner;
 import io.kiloshard.proxy.engine.merge.RowRange;
+import io.kiloshard.proxy.engine.paging.LookupSearch;
 import io.kiloshard.proxy.engine.paging.ScatterPlan;
+import io.kiloshard.proxy.routing.ScatterGateway;
 import io.kiloshard.sql.plan.LimitClause;
 import io.kiloshard.sql.plan.MergeSortNode;
 import io.kiloshard.sql.plan.RowSourceNode;
@@ -22,6 +21,7 @@ import io.kiloshard.sql.plan.ShardQuery;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a {@link ScatterNode} together with the {@link MergeSortNode} and {@link LimitNode} above
@@ -33,15 +33,19 @@ final class ScatterOperator implements Operator {
   private final List<SortKey> sortKeys;
   private final LimitClause range;
   private final ScatterPlan merger;
- private final @Nullable LookupSearch lookup;
+  private final @Nullable LookupSearch lookup;
 
   ScatterOperator(RowSourceNode node, LimitClause range) {
     scatter = node.getScatter();
     query = scatter.query();
     this.range = range;
     sortKeys = node instanceof MergeSortNode sort ? sort.sortKeys() : List.of();
-    lookup = scatter.isLookup() && sortKeys.isEmpty() && scatter.locking().isEmpty() ? new LookupSearch(query.statement(), scatter.visibleColumnCount()) : null;
- merger = new ScatterPlan(
+    lookup =
+        scatter.isLookup() && sortKeys.isEmpty() && scatter.locking().isEmpty()
+            ? new LookupSearch(query.statement(), scatter.visibleColumnCount())
+            : null;
+    merger =
+        new ScatterPlan(
             query.statement(),
             scatter.visibleColumnCount(),
             sortKeys,
@@ -81,11 +85,18 @@ final class ScatterOperator implements Operator {
     if (lookup == null || offset > 0 || limit == 0) {
       return mergeShards(context.getGateway(), parameters, offset, limit);
     }
-    return lookup.readRows(context.getGateway(), resolveBuckets(parameters), query.selectArguments(parameters), limit, gateway -> mergeShards(gateway, parameters, 0, limit));
+    return lookup.readRows(
+        context.getGateway(),
+        resolveBuckets(parameters),
+        query.selectArguments(parameters),
+        limit,
+        gateway -> mergeShards(gateway, parameters, 0, limit));
   }
 
-  private CompletableFuture<Result> mergeShards(ScatterGateway gateway, Parameters parameters, long offset, long limit) {
-    return merger.execute(gateway,
+  private CompletableFuture<Result> mergeShards(
+      ScatterGateway gateway, Parameters parameters, long offset, long limit) {
+    return merger.execute(
+        gateway,
         resolveBuckets(parameters),
         query.selectArguments(parameters),
         () -> KeyPruner.createPruner(query, parameters),

@@ -1,13 +1,14 @@
 package io.kiloshard.sql.plan;
 
 import io.kiloshard.core.shard.ShardStatement;
+
 /**
  * Runs a write or a locking query that has no routing key only on the shards with matching rows. As
  * in PostgreSQL, one snapshot selects the rows, and the condition is tested again under their
  * locks. See journal/plan-tree.md.
  *
- * @param tableLock changes nothing. It runs first, on any shard, since PostgreSQL takes the snapshot
- *     after it has waited for LOCK TABLE
+ * @param tableLock changes nothing. It runs first, on any shard, since PostgreSQL takes the
+ *     snapshot after it has waited for LOCK TABLE
  * @param candidates lists the shard key and a unique key of each matching row
  * @param hasTriggers whether a write that changes no row can have other effects
  * @param oneRow the statement for one candidate, whose values are additional parameters
@@ -15,8 +16,10 @@ import io.kiloshard.core.shard.ShardStatement;
  * @param allShards the unrestricted statement, for a condition that many rows satisfy
  */
 public record LocateRowsNode(
-    ShardStatement tableLock, Binding candidates,
-    boolean isQuery, boolean hasTriggers,
+    ShardStatement tableLock,
+    Binding candidates,
+    boolean isQuery,
+    boolean hasTriggers,
     DeferredPlan oneRow,
     DeferredPlan severalRows,
     PlanNode allShards)

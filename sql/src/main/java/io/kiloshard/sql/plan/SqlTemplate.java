@@ -1,8 +1,8 @@
 package io.kiloshard.sql.plan;
 
+import io.kiloshard.sql.syntax.Lexer;
 import io.kiloshard.sql.syntax.Span;
 import io.kiloshard.sql.syntax.Splicer;
-import io.kiloshard.sql.syntax.Lexer;
 import io.kiloshard.sql.syntax.Token;
 import io.kiloshard.sql.syntax.TokenKind;
 import java.util.ArrayList;
@@ -56,7 +56,7 @@ public final class SqlTemplate {
     return splicer.renderSpan(new Span(0, sql.length()));
   }
 
-public RenumberedSql renderSql() {
+  public RenumberedSql renderSql() {
     return renderParts(List.of(this));
   }
 

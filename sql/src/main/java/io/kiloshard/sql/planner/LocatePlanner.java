@@ -1,13 +1,12 @@
 package io.kiloshard.sql.planner;
 
-import io.kiloshard.core.shard.Effects;
-import java.util.Set;
 import static io.kiloshard.core.catalog.SqlText.quoteIdentifier;
 import static java.util.Objects.requireNonNull;
 
 import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TypeOids;
+import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.sql.analysis.Analysis;
 import io.kiloshard.sql.analysis.Block;
@@ -30,6 +29,7 @@ import io.kiloshard.sql.syntax.Statement;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -58,14 +58,18 @@ final class LocatePlanner {
     var rows = new StageBuilder.Rows(columns, types.length);
     return plain.withRoot(
         new LocateRowsNode(
-            ShardStatement.of(ShardStatement.Access.READ, formatTableLock(analysis)).withEffects(new Effects(List.of(identity.table().name()), List.of(), Set.of(Effects.Flag.PLANNED))),
+            ShardStatement.of(ShardStatement.Access.READ, formatTableLock(analysis))
+                .withEffects(
+                    new Effects(
+                        List.of(identity.table().name()), List.of(), Set.of(Effects.Flag.PLANNED))),
             new Binding(
                 Binding.Role.CANDIDATES,
                 planCandidates(analysis, identity, types),
                 columns,
                 types.length,
                 null),
-            analysis.writes().isEmpty(), identity.table().hasTrait(Table.Trait.TRIGGERS),
+            analysis.writes().isEmpty(),
+            identity.table().hasTrait(Table.Trait.TRIGGERS),
             restrictStatement(
                 analysis,
                 identity.formatMatch(qualifier, index -> "$" + (types.length + index + 1)),
@@ -92,12 +96,11 @@ final class LocatePlanner {
     }
     Source source = root.getSources().getFirst();
     Table table = source.getTable();
-    
+
     RowIdentity identity =
         table != null
                 && source.isPlainTable()
                 && table.isDistributed()
-                
                 && TableFetcher.estimateSelectivity(source) == TableFetcher.Selectivity.EQUALITY
             ? RowIdentity.findIdentity(table)
             : null;
@@ -142,7 +145,8 @@ final class LocatePlanner {
   private static ScatterNode planCandidates(Analysis analysis, RowIdentity identity, int[] types) {
     Source source = analysis.root().getSources().getFirst();
     String sql =
-        "SELECT %s FROM %s WHERE (%s)".formatted(
+        "SELECT %s FROM %s WHERE (%s)"
+            .formatted(
                 identity.formatSelectList(source.getQualifier()),
                 source.getItem().span().getText(analysis.sql()),
                 requireNonNull(analysis.root().getWhere()).span().getText(analysis.sql()));
@@ -158,9 +162,7 @@ final class LocatePlanner {
     return new ScatterNode(query, identity.columns().size(), "", true);
   }
 
-  /**
-   * Returns a statement without effect that waits for LOCK TABLE as the client's does.
-   */
+  /** Returns a statement without effect that waits for LOCK TABLE as the client's does. */
   private static String formatTableLock(Analysis analysis) {
     Statement statement = analysis.root().getStatement();
     String table = analysis.root().getSources().getFirst().getItem().span().getText(analysis.sql());

@@ -71,7 +71,9 @@ final class PlanBuilder {
             writesHome ? BucketConstraint.HOME : buckets,
             writesHome ? Access.WRITE : access,
             writeScope,
-            effects), null, false);
+            effects),
+        null,
+        false);
   }
 
   List<ResultColumn> describeColumns(Step step) {

@@ -98,7 +98,9 @@ record PlanLowering(int[] parameterTypes, BitSet singleUseParameters) {
 
   private RowSourceNode createRowSource(Step step, @Nullable CacheablePage cacheable) {
     Merge merge = requireNonNull(step.merge());
-    var scatter = new ScatterNode(createQuery(step), merge.visibleColumnCount(), merge.locking(), step.isLookup());
+    var scatter =
+        new ScatterNode(
+            createQuery(step), merge.visibleColumnCount(), merge.locking(), step.isLookup());
     return merge.sortKeys().isEmpty()
         ? scatter
         : new MergeSortNode(scatter, merge.sortKeys(), cacheable);

@@ -94,7 +94,9 @@ final class ScatterPlanner {
       return null;
     }
     planner.recordLocks(block, anchor);
-    return block.getSubtreeSources().size() == 1 && !block.hasTrait(Trait.AGGREGATED) ? merged.asLookupOf(anchor.tables().getFirst()) : merged;
+    return block.getSubtreeSources().size() == 1 && !block.hasTrait(Trait.AGGREGATED)
+        ? merged.asLookupOf(anchor.tables().getFirst())
+        : merged;
   }
 
   /** With the LIMIT on each shard, every shard would lock that many rows. */

@@ -1,9 +1,10 @@
 package io.kiloshard.sql.planner;
 
-import org.jspecify.annotations.Nullable;
-import io.kiloshard.sql.plan.ShardQuery;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.sql.analysis.Source;
+import io.kiloshard.sql.plan.ShardQuery;
+import org.jspecify.annotations.Nullable;
+
 /**
  * One statement of a distributed plan. It runs on every owner of its buckets if it has a bucket
  * filter, and otherwise on one shard.
@@ -26,6 +27,7 @@ record Step(ShardQuery query, @Nullable Merge merge, boolean isLookup) {
 
   /** Marks a step that returns rows of {@code table} alone, if an equality selects them. */
   Step asLookupOf(Source table) {
-    return new Step(query, merge, TableFetcher.estimateSelectivity(table) == TableFetcher.Selectivity.EQUALITY);
+    return new Step(
+        query, merge, TableFetcher.estimateSelectivity(table) == TableFetcher.Selectivity.EQUALITY);
   }
 }

@@ -108,8 +108,8 @@ final class TableFetcher {
         .getBuilder()
         .concatenateRows(
             planner.createScatter(
-                new Anchor(List.of(table)),
-                writer -> formatFetch(table, writer.filterParameter()))).asLookupOf(table);
+                new Anchor(List.of(table)), writer -> formatFetch(table, writer.filterParameter())))
+        .asLookupOf(table);
   }
 
   /** Returns the table's buckets, narrowed to the keys of the partners that are already read. */

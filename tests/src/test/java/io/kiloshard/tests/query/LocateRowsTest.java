@@ -12,6 +12,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -55,6 +56,33 @@ class LocateRowsTest {
                 "SELECT count(*) FROM pg_locks WHERE relation = 'public.located'::regclass"))
         .containsOnlyOnce(List.of("1"))
         .containsOnly(List.of("1"), List.of("0"));
+  }
+
+  @Test
+  void mergeChoosesItsClauseByNewestVersionOfRow() throws Exception {
+    Sql.executeSql(
+        first,
+        "BEGIN",
+        "UPDATE located SET amount = 10 WHERE owner = 2",
+        "DELETE FROM located WHERE owner = 3");
+    try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      Future<Integer> merge =
+          executor.submit(
+              () ->
+                  Sql.executeUpdate(
+                      second,
+                      """
+          MERGE INTO located USING (VALUES (2), (3), (4)) feed (id) ON owner = id
+          WHEN MATCHED AND amount = 0 THEN DELETE WHEN MATCHED THEN UPDATE SET amount = amount + 1
+          WHEN NOT MATCHED THEN INSERT VALUES (id, 1, 'new', 7)"""));
+      Polling.waitUntil("the merge waits", cluster::hasLockWaiter);
+      Sql.executeSql(first, "COMMIT");
+      assertThat(merge.get()).isEqualTo(3);
+    }
+    assertThat(
+            Sql.queryRows(
+                first, "SELECT owner, amount FROM located WHERE owner IN (2, 3, 4) ORDER BY 1"))
+        .containsExactly(List.of("2", "11"), List.of("3", "7"));
   }
 
   /** The expected counts are those of one PostgreSQL. */

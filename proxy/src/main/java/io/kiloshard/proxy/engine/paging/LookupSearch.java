@@ -1,20 +1,22 @@
 package io.kiloshard.proxy.engine.paging;
 
-import java.util.function.Function;
-import io.kiloshard.core.shard.Result;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.kiloshard.core.routing.BucketSet;
-import java.util.concurrent.CompletableFuture;
-import java.util.List;
-import java.util.Optional;
 import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.RowBatch;
+import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.proxy.engine.merge.RowRange;
 import io.kiloshard.proxy.routing.ScatterGateway;
-import io.kiloshard.core.shard.ShardStatement;
-import static java.util.concurrent.CompletableFuture.completedFuture;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
 /**
- * Reads an unsorted query that usually has few rows as a page, which costs one request for each agent
- * instead of one for each shard. Thread-safe.
+ * Reads an unsorted query that usually has few rows as a page, which costs one request for each
+ * agent instead of one for each shard. Thread-safe.
  */
 public final class LookupSearch {
   /** The longest page. A result that fills it may have more rows. */
@@ -23,7 +25,9 @@ public final class LookupSearch {
   private final PageStatements statements;
   private final int columnCount;
 
-  /** Whether the statement's last result would have fitted. A lost update only wastes one search. */
+  /**
+   * Whether the statement's last result would have fitted. A lost update only wastes one search.
+   */
   private volatile boolean expectsFewRows;
 
   public LookupSearch(ShardStatement query, int columnCount) {
@@ -36,14 +40,28 @@ public final class LookupSearch {
    *
    * @param streamer reads them from each shard, through the gateway that it is given
    */
-  public CompletableFuture<Result> readRows(ScatterGateway session, BucketSet buckets, Parameters parameters, long limit, Function<ScatterGateway, CompletableFuture<Result>> streamer) {
+  public CompletableFuture<Result> readRows(
+      ScatterGateway session,
+      BucketSet buckets,
+      Parameters parameters,
+      long limit,
+      Function<ScatterGateway, CompletableFuture<Result>> streamer) {
     ScatterGateway gateway = session.asOneRead();
     CompletableFuture<Optional<RowBatch>> page =
         expectsFewRows
-            ? new PageSearch(gateway, statements, parameters, new RowRange(0, Math.min(limit, MAX_ROW_COUNT), false), columnCount).findPage(buckets)
+            ? new PageSearch(
+                    gateway,
+                    statements,
+                    parameters,
+                    new RowRange(0, Math.min(limit, MAX_ROW_COUNT), false),
+                    columnCount)
+                .findPage(buckets)
             : completedFuture(Optional.empty());
     return page.thenCompose(
-        rows -> rows.isPresent() && rows.get().rowCount() < MAX_ROW_COUNT ? completedFuture(Result.ofRows(rows.get())) : streamer.apply(gateway).thenApply(this::recordResult));
+        rows ->
+            rows.isPresent() && rows.get().rowCount() < MAX_ROW_COUNT
+                ? completedFuture(Result.ofRows(rows.get()))
+                : streamer.apply(gateway).thenApply(this::recordResult));
   }
 
   private Result recordResult(Result result) {

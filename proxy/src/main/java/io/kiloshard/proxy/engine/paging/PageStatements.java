@@ -1,6 +1,5 @@
 package io.kiloshard.proxy.engine.paging;
 
-import io.kiloshard.sql.plan.SqlTemplate;
 import static java.util.stream.Collectors.joining;
 
 import io.kiloshard.core.catalog.TypeOids;
@@ -11,7 +10,7 @@ import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.SortKey;
 import io.kiloshard.pgwire.value.RowComparator;
 import io.kiloshard.sql.plan.CacheablePage;
-import java.nio.ByteBuffer;
+import io.kiloshard.sql.plan.SqlTemplate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -164,7 +163,8 @@ final class PageStatements {
     if (filteredSql != null) {
       // The bucket filter must remain the last parameter.
       filteredSql =
-          rewrite.apply(SqlTemplate.renumberParameter(filteredSql, parameterCount + 1, types.length + 1));
+          rewrite.apply(
+              SqlTemplate.renumberParameter(filteredSql, parameterCount + 1, types.length + 1));
     }
     return new ShardStatement(
         rewrite.apply(query.sql()), filteredSql, types, query.access(), null, query.effects());
@@ -173,8 +173,7 @@ final class PageStatements {
   private static Parameters appendCounts(Parameters parameters, long... counts) {
     Parameters result = parameters;
     for (long count : counts) {
-      result =
-          result.appendBigint(count);
+      result = result.appendBigint(count);
     }
     return result;
   }

@@ -2,6 +2,9 @@ package io.kiloshard.proxy.engine.unique;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.kiloshard.core.json.Json;
+import io.kiloshard.sql.plan.KeySql;
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +23,11 @@ record Claim(UUID digest, @Nullable String shardKey, String keyValues) {
             UUID.fromString(new String(row[index], UTF_8)),
             shardKey,
             new String(row[index + 1], UTF_8));
+  }
+
+  /** Creates the claim for the values that {@link KeyTexts} has decoded. */
+  static Claim ofTexts(List<String> texts, String shardKey) {
+    return new Claim(KeySql.computeDigest(texts), shardKey, new String(Json.encode(texts), UTF_8));
   }
 
   static @Nullable String decodeText(byte @Nullable [] value) {

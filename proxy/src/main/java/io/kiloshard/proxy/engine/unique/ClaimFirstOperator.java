@@ -18,11 +18,12 @@ import io.kiloshard.proxy.routing.ShardGateway;
 import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.sql.plan.ClaimFirstNode;
 import io.kiloshard.sql.plan.KeySql;
-import io.kiloshard.sql.plan.KeyValues;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** Runs a {@link ClaimFirstNode}. */
 record ClaimFirstOperator(ClaimFirstNode node, Operator insert, ClaimKeysOperator general)
@@ -30,21 +31,28 @@ record ClaimFirstOperator(ClaimFirstNode node, Operator insert, ClaimKeysOperato
   @Override
   public CompletableFuture<Result> execute(QueryContext context, Parameters parameters) {
     int[] types = node.general().parameterTypes();
-    List<String> shardKey =
-        context.isInTransactionBlock() || context.getGateway().hasSingleSnapshot()
-            ? null
-            : KeyTexts.decodeValues(node.shardKey(), types, parameters);
-    if (shardKey == null) {
+    List<String> shardKey = KeyTexts.decodeValues(node.shardKey(), types, parameters);
+    List<List<String>> keyTexts =
+        node.keyValues().stream()
+            .map(key -> KeyTexts.decodeValues(key, types, parameters))
+            .filter(Objects::nonNull)
+            .toList();
+    if (shardKey == null || keyTexts.size() < node.keyValues().size()) {
       return general.execute(context, parameters);
+    }
+    Supplier<CompletableFuture<Result>> transactionalInsert =
+        () ->
+            general.insertRow(
+                context,
+                parameters,
+                keyTexts.stream().map(texts -> Claim.ofTexts(texts, shardKey.getFirst())).toList());
+    if (context.isInTransactionBlock() || context.getGateway().hasSingleSnapshot()) {
+      return transactionalInsert.get();
     }
     long token = Revocations.createToken();
     Parameters arguments = parameters.appendBigint(token).appendTexts(shardKey);
     var claims = new ArrayList<PendingClaim>();
-    for (KeyValues key : node.keyValues()) {
-      List<String> texts = KeyTexts.decodeValues(key, types, parameters);
-      if (texts == null) {
-        return general.execute(context, parameters);
-      }
+    for (List<String> texts : keyTexts) {
       arguments = arguments.appendTexts(texts);
       claims.add(
           new PendingClaim(
@@ -59,9 +67,7 @@ record ClaimFirstOperator(ClaimFirstNode node, Operator insert, ClaimKeysOperato
             claims)
         .thenCompose(
             result ->
-                result
-                    .map(CompletableFuture::completedFuture)
-                    .orElseGet(() -> general.execute(context, parameters)));
+                result.map(CompletableFuture::completedFuture).orElseGet(transactionalInsert));
   }
 
   @Override

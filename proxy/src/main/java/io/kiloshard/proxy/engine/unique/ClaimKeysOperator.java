@@ -17,6 +17,7 @@ import io.kiloshard.sql.plan.ClaimKeysNode;
 import io.kiloshard.sql.plan.InsertText;
 import io.kiloshard.sql.syntax.Insert;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
@@ -40,15 +41,40 @@ final class ClaimKeysOperator implements Operator {
 
   @Override
   public CompletableFuture<Result> execute(QueryContext context, Parameters parameters) {
-    return node.statement() instanceof Insert statement
-        ? loadInsert(context, statement)
-            .thenCompose(
-                loaded ->
-                    runWrite(
-                        context,
-                        (transaction, execution) ->
-                            loaded.insertRows(transaction, execution, write, parameters)))
+    return node.statement() instanceof Insert
+        ? insertRows(
+            context,
+            parameters,
+            (loaded, transaction) -> loaded.predictor().predictClaims(transaction, parameters))
         : runWrite(context, (_, execution) -> execution.executeWrite(write, parameters));
+  }
+
+  /** As {@link #execute} for an INSERT of one row, with one known claim for each key. */
+  CompletableFuture<Result> insertRow(
+      QueryContext context, Parameters parameters, List<Claim> claims) {
+    return insertRows(
+        context,
+        parameters,
+        (_, _) -> completedFuture(claims.stream().map(claim -> Map.of(0, claim)).toList()));
+  }
+
+  private CompletableFuture<Result> insertRows(
+      QueryContext context,
+      Parameters parameters,
+      BiFunction<UniqueInsert, QueryContext, CompletableFuture<List<Map<Integer, Claim>>>>
+          claimFinder) {
+    return loadInsert(context, (Insert) node.statement())
+        .thenCompose(
+            loaded ->
+                runWrite(
+                    context,
+                    (transaction, execution) ->
+                        claimFinder
+                            .apply(loaded, transaction)
+                            .thenCompose(
+                                claims ->
+                                    loaded.insertRows(
+                                        transaction, execution, write, parameters, claims))));
   }
 
   @Override

@@ -106,13 +106,13 @@ record UniqueInsert(
 
   /** Returns the command tag. {@code whole} is the statement with all rows unchanged. */
   CompletableFuture<String> insertRows(
-      QueryContext context, ClaimingWrite write, Operator whole, Parameters parameters) {
+      QueryContext context,
+      ClaimingWrite write,
+      Operator whole,
+      Parameters parameters,
+      List<Map<Integer, Claim>> claimsByKey) {
     arbiters.forEach(write::trackArbiter);
-    return predictor
-        .predictClaims(context, parameters)
-        .thenCompose(
-            claims ->
-                new Execution(this, context, write, whole, parameters, claims).insertSegments());
+    return new Execution(this, context, write, whole, parameters, claimsByKey).insertSegments();
   }
 
   /** The rows from {@code start} to before {@code end}. */
