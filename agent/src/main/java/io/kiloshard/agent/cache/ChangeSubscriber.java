@@ -1,5 +1,6 @@
 package io.kiloshard.agent.cache;
 
+import io.kiloshard.core.concurrent.ScatterQueue;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;
@@ -54,6 +55,9 @@ final class ChangeSubscriber {
 
   private record PartitionLag(int shardId, long partitionHash) {}
 
+  final ScatterQueue wideReads;
+  final ScatterQueue narrowReads;
+
   private final EventLoop loop;
   private final PageCache cache;
   private final Network network;
@@ -76,6 +80,8 @@ final class ChangeSubscriber {
   /** {@code leaseListener} runs when a lease becomes valid or changes. */
   ChangeSubscriber(EventLoop loop, PageCache cache, Network network, Runnable leaseListener) {
     this.loop = loop;
+wideReads = new ScatterQueue(loop, ScatterQueue.WIDE_LIMIT, pollers::size);
+narrowReads = new ScatterQueue(loop, ScatterQueue.NARROW_LIMIT, pollers::size);
     this.cache = cache;
     this.network = network;
     this.leaseListener = leaseListener;

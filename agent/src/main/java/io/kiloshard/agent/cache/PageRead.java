@@ -1,5 +1,6 @@
 package io.kiloshard.agent.cache;
 
+import java.util.function.Supplier;
 import static io.kiloshard.agent.cache.ListingPolicy.MAX_READ_ROW_COUNT;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -255,7 +256,7 @@ final class PageRead {
         Math.min(listing.maxRowCount, Math.max(rows.getRowCount() * 9 / 8, MAX_READ_ROW_COUNT));
     queries.maxFetchedBytes += keptCount > MAX_READ_ROW_COUNT ? 2 * MAX_REFRESHED_BYTES : 0;
     return storeRows(
-        listing,
+        listing, staleIndexes.cardinality(),
         reader ->
             queries
                 .createMerge(reader, /* hasBucketColumn= */ true, keptCount, keptCount)
@@ -269,7 +270,7 @@ final class PageRead {
     listing.maxRowCount = Math.max(listing.maxRowCount, neededCount);
     int readCount = Math.min(listing.maxRowCount, MAX_READ_ROW_COUNT);
     return storeRows(
-        listing,
+        listing, assignments.size(),
         reader ->
             queries
                 .createMerge(
@@ -278,16 +279,18 @@ final class PageRead {
   }
 
   private CompletableFuture<SortedRows> storeRows(
-      Listing listing, Function<GroupMerge.ShardReader, CompletableFuture<SortedRows>> merge) {
+      Listing listing, int queriedCount, Function<GroupMerge.ShardReader, CompletableFuture<SortedRows>> merge) {
     long[] versions = cache.readVersions(listing);
     Listing.Key key = listing.key;
-    CompletableFuture<SortedRows> current =
-        merge.apply(
+    Supplier<CompletableFuture<SortedRows>> read =
+        () -> merge.apply(
             shareQueries(
                 queries.createReader(
                     key.prefix().statement(), plan.addBucketFormat(key.parameters())),
                 listing,
                 versions));
+    CompletableFuture<SortedRows> current =
+        source.runRefresh(2 * queriedCount > assignments.size(), read);
     listing.refreshCount++;
     CompletableFuture<SortedRows> stored =
         current

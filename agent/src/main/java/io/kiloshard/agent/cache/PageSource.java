@@ -1,5 +1,6 @@
 package io.kiloshard.agent.cache;
 
+import java.util.function.Supplier;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardRequest;
@@ -31,6 +32,11 @@ public interface PageSource {
   /** Dispatches a query that need not follow the watches which were sent before it. */
   default void dispatchUnordered(ShardRequest.Execute query, Consumer<ShardReply> replySink) {
     dispatchRequest(query, replySink);
+  }
+
+  /** Runs the queries for a listing, possibly after others. A wide refresh reads most shards. */
+  default <T> CompletableFuture<T> runRefresh(boolean isWide, Supplier<CompletableFuture<T>> read) {
+    return read.get();
   }
 
   default ListingPolicy getListingPolicy() {

@@ -1,5 +1,6 @@
 package io.kiloshard.agent.cache;
 
+import java.util.function.Supplier;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.ShardGroup;
 import io.kiloshard.core.shard.ShardGroup.Assignment;
@@ -203,6 +204,11 @@ final class SharedPageRead implements PageSource {
   @Override
   public CompletableFuture<Boolean> watchIndex(int tableSlot, long partitionHash) {
     return subscriber.watchIndex(tableSlot, partitionHash);
+  }
+
+  @Override
+  public <T> CompletableFuture<T> runRefresh(boolean isWide, Supplier<CompletableFuture<T>> read) {
+    return (isWide ? subscriber.wideReads : subscriber.narrowReads).runRead(read);
   }
 
   @Override

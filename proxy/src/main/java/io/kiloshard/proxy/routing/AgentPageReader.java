@@ -25,6 +25,9 @@ import java.util.concurrent.CompletableFuture;
 public final class AgentPageReader {
   private static final int MAX_ATTEMPT_COUNT = 3;
 
+  /** A lease that has lapsed under load returns soon, and querying all shards would add to that load. */
+  private static final int MAX_OUTAGE_ATTEMPT_COUNT = 8;
+
   /** The margin for clocks with different rates, as for leases. */
   private static final double CLOCK_RATE_MARGIN = 1.1;
 
@@ -71,7 +74,7 @@ public final class AgentPageReader {
               if (!isRejected) {
                 return CompletableFuture.completedFuture(Optional.of(rows));
               }
-              if (!isRetryable || attemptNumber == MAX_ATTEMPT_COUNT) {
+              if (!isRetryable || attemptNumber >= (unavailableBuckets.isEmpty() ? MAX_ATTEMPT_COUNT : MAX_OUTAGE_ATTEMPT_COUNT)) {
                 return CompletableFuture.completedFuture(Optional.empty());
               }
               return awaitUnavailableShards()
@@ -86,6 +89,11 @@ public final class AgentPageReader {
   private CompletableFuture<?> awaitUnavailableShards() {
     if (unavailableBuckets.isEmpty()) {
       return CompletableFuture.allOf();
+    }
+    // The probes of all waiting pages would overload a new primary.
+    Optional<CompletableFuture<Void>> failover = dispatcher.waitForFailover(unavailableBuckets);
+    if (failover.isPresent()) {
+      return failover.get();
     }
     var probe = new ShardCall(call.query().statement().appendSql(" LIMIT 0"), call.parameters());
     return Scatter.run(view, dispatcher, unavailableBuckets, _ -> probe);

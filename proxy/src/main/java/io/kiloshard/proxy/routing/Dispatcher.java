@@ -438,6 +438,14 @@ final class Dispatcher {
     return client.getView().getCatalog().getRequestVersion(buckets) > getRequestVersion(buckets);
   }
 
+  /** Returns the delay before the next attempt if an owner of the buckets has lost an agent. */
+  Optional<CompletableFuture<Void>> waitForFailover(BucketSet buckets) {
+    return client.getView().getRouting().assignBuckets(buckets).stream()
+        .filter(part -> client.hasLostAgent(part.shardId()))
+        .findFirst()
+        .map(part -> waitForShard(part.shardId(), part.buckets()));
+  }
+
   private CompletableFuture<Void> waitForShard(int shardId, BucketSet buckets) {
     if (isCatalogStale(buckets) && !tryAdoptCatalog()) {
       throw new StaleCatalogException();

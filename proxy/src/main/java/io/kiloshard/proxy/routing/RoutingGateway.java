@@ -188,6 +188,11 @@ abstract class RoutingGateway implements ShardGateway {
             getClient().getView(), createDispatcher(), buckets, call, merge);
   }
 
+  @Override
+  public <T> CompletableFuture<T> runPageFallback(Supplier<CompletableFuture<T>> read) {
+    return getClient().getPageFallbacks().runRead(read);
+  }
+
   /** A page request to an agent carries neither a transaction nor start times. */
   private boolean needsShardRequests(PageQuery query) {
     Transaction transaction = getTransaction();

@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.routing;
 
+import java.util.function.Supplier;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.PageCall;
 import io.kiloshard.core.shard.RowBatch;
@@ -35,6 +36,9 @@ public interface ScatterGateway {
    */
   CompletableFuture<Optional<RowBatch>> tryReadAgentPage(
       BucketSet buckets, PageCall call, PageMerge merge);
+
+  /** Runs the replacement of a page that agents have not returned, possibly after others. */
+  <T> CompletableFuture<T> runPageFallback(Supplier<CompletableFuture<T>> read);
 
   /**
    * Runs a statement on each owner of the buckets. The results cover each bucket exactly once, and

@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.transport;
 
+import io.kiloshard.core.config.Role;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.TimeChecks;
 import io.kiloshard.core.config.ClusterConfig;
@@ -26,6 +27,7 @@ public final class ClusterView {
   private final Map<Integer, AtomicLong> commitCounters = new ConcurrentHashMap<>();
   private final int sharedCacheMinAgentCount;
   private final int agentLoopCount;
+  final int proxyLoopCount;
   final int outageWaitPercent;
 
   /** Shorter stalls are common on shared hosts, and must cause no error. */
@@ -37,6 +39,7 @@ public final class ClusterView {
   public ClusterView(ClusterConfig config) {
     sharedCacheMinAgentCount = config.computeSharedCacheMinAgentCount();
     agentLoopCount = config.getInt(Setting.AGENT_EVENT_LOOPS);
+    proxyLoopCount = config.getNodes(Role.PROXY).size() * config.getInt(Setting.PROXY_EVENT_LOOPS);
     lostAgentMillis = config.getLong(Setting.FAILOVER_TIMEOUT_MILLIS);
     outageWaitPercent = config.getInt(Setting.FAILOVER_WAIT_PERCENT);
     RoutingTable initialTable = config.createInitialRoutingTable();

@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.transport;
 
+import io.kiloshard.core.concurrent.ScatterQueue;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;
@@ -50,6 +51,7 @@ public final class ShardClient implements ShardTransport {
 
   private final Map<Class<?>, Object> services = new HashMap<>();
   private final LoadShedder loadShedder;
+  private final ScatterQueue pageFallbacks;
   private boolean isSilenceCheckScheduled;
   private long nextRefreshNanos = System.nanoTime();
 
@@ -57,6 +59,7 @@ public final class ShardClient implements ShardTransport {
     this.loop = loop;
     this.view = view;
     this.security = security;
+pageFallbacks = new ScatterQueue(loop, ScatterQueue.WIDE_LIMIT, () -> view.proxyLoopCount);
     loadShedder =
         new LoadShedder(
             loop,
@@ -120,6 +123,10 @@ public final class ShardClient implements ShardTransport {
         sender);
   }
 
+  public ScatterQueue getPageFallbacks() {
+return pageFallbacks;
+}
+
   public LoadShedder getLoadShedder() {
     return loadShedder;
   }
@@ -131,10 +138,16 @@ public final class ShardClient implements ShardTransport {
         || loadShedder.admitsRequest(endpoint.agents.get(endpoint.agentIndex).getLoad());
   }
 
+  /** Whether a machine of a replicated shard has stopped answering. */
+  public boolean hasLostAgent(int shardId) {
+    Endpoint endpoint = findEndpoint(shardId);
+    return endpoint != null && endpoint.hasLostAgent(SilenceDetector.SILENT_MILLIS);
+  }
+
   public boolean permitsWaiting(LoadShedder.WaitPermit permit, int shardId) {
     Endpoint endpoint = findEndpoint(shardId);
     return endpoint == null
-        || ((!endpoint.awaitsFailover() || loadShedder.permitsFailoverWait(permit))
+        || ((!endpoint.hasLostAgent(view.lostAgentMillis) || loadShedder.permitsFailoverWait(permit))
             && loadShedder.permitsWaiting(
                 permit, endpoint.getOutageNanos(), endpoint.getExpectedOutageNanos()));
   }
@@ -298,9 +311,9 @@ public final class ShardClient implements ShardTransport {
     }
 
     /** In a switchover, the old primary's agent keeps replying. */
-    boolean awaitsFailover() {
+    boolean hasLostAgent(long silenceMillis) {
       return agents.size() > 1
-          && agents.stream().anyMatch(agent -> agent.isLost(view.lostAgentMillis));
+          && agents.stream().anyMatch(agent -> agent.isLost(silenceMillis));
     }
 
     long getOutageNanos() {

@@ -7,9 +7,9 @@ package io.kiloshard.proxy.transport;
  */
 final class SilenceDetector {
   static final long TICK_MILLIS = 50;
+  static final long SILENT_MILLIS = 300;
 
   private static final int PROBE_TICK_COUNT = 2;
-  private static final int SILENT_TICK_COUNT = 6;
 
   /** After this, requests try a lost agent again. */
   private static final int MAX_TICK_COUNT = 200;
@@ -30,7 +30,7 @@ final class SilenceDetector {
   }
 
   boolean isSilent() {
-    return tickCount >= SILENT_TICK_COUNT;
+    return getSilenceMillis() >= SILENT_MILLIS;
   }
 
   /** Returns whether further ticks are needed. */

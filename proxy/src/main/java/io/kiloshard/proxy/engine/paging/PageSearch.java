@@ -74,7 +74,7 @@ final class PageSearch {
     return (isShallow(range) ? mergeAgentPages(buckets) : readIndex(buckets))
         .thenCompose(
             page ->
-                page.isPresent() ? CompletableFuture.completedFuture(page) : searchShards(buckets));
+                page.isPresent() ? CompletableFuture.completedFuture(page) : isShallow(range) ? gateway.runPageFallback(() -> searchShards(buckets)) : searchShards(buckets));
   }
 
   private CompletableFuture<Optional<RowBatch>> mergeAgentPages(BucketSet buckets) {

@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.engine.paging;
 
+import java.util.function.Supplier;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.kiloshard.core.routing.BucketSet;
@@ -65,6 +66,11 @@ final class FakeShards implements ScatterGateway {
     return sortedKeys.computeIfAbsent(
         buckets,
         _ -> buckets.stream().mapToObj(keysByBucket::get).flatMap(List::stream).sorted().toList());
+  }
+
+  @Override
+  public <T> CompletableFuture<T> runPageFallback(Supplier<CompletableFuture<T>> read) {
+    return read.get();
   }
 
   @Override
