@@ -1,5 +1,6 @@
 package io.kiloshard.agent.recovery;
 
+import java.util.Comparator;
 import io.kiloshard.agent.recovery.Wait.Blocker;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.ShardRuntime;
@@ -38,6 +39,12 @@ final class DeadlockDetector {
   private static final Duration GATHER_TIMEOUT = Duration.ofMillis(400);
   private static final long MIN_WAIT_MILLIS = 100;
 
+  /** More than a pool's backends. Later waiters are listed once earlier ones have ended. */
+  private static final int MAX_BACKEND_WAIT_COUNT = 128;
+
+  /** Every agent may gather every other's waits, as behind a lock on a busy table. */
+  private static final Duration DELAY_PER_GATHERED_WAIT = Duration.ofNanos(100_000);
+
   record WaitList(List<Wait> waits) {}
 
   private final AgentContext agent;
@@ -60,12 +67,13 @@ final class DeadlockDetector {
       Map<TransactionId, BackendUse> usesById = new HashMap<>();
       uses.forEach(use -> usesById.put(use.transactionId(), use));
       List<Integer> slowPids = new ArrayList<>();
+      List<BackendUse> backendWaiters = new ArrayList<>();
       for (BackendUse use : uses) {
         if (use.statementMillis() < MIN_WAIT_MILLIS || use.queueHeadId() != null) {
           continue;
         }
         if (use.waitingForBackend()) {
-          waits.add(createWait(shard.getShardId(), use, usesByPid.values()));
+          backendWaiters.add(use);
         } else if (!use.blockerIds().isEmpty()) {
           waits.add(
               createWait(
@@ -76,6 +84,7 @@ final class DeadlockDetector {
           slowPids.add(use.pid());
         }
       }
+      waits.addAll(listBackendWaits(shard.getShardId(), backendWaiters, usesByPid.values()));
       if (!slowPids.isEmpty() && usesByPid.size() > 1) {
         waits.addAll(
             shard.withConnection(
@@ -87,13 +96,14 @@ final class DeadlockDetector {
     }
   }
 
-  void abortVictims() {
+  void abortVictims() throws InterruptedException {
     List<Wait> localWaits = listLocalWaits();
     Set<TransactionId> suspects = previousVictims;
-    previousVictims = localWaits.isEmpty() ? Set.of() : WaitGraph.findVictims(gatherWaits());
+    List<Wait> allWaits = localWaits.isEmpty() ? List.of() : gatherWaits();
+    previousVictims = WaitGraph.findVictims(allWaits);
     // The samples are not simultaneous, so a victim must be found in two consecutive rounds.
     for (Wait wait : localWaits) {
-      if (suspects.contains(wait.waiter()) && previousVictims.contains(wait.waiter())) {
+      if (!wait.waiter().equals(createPoolId(wait.shardId())) && suspects.contains(wait.waiter()) && previousVictims.contains(wait.waiter())) {
         agent.getMeterRegistry().counter("kiloshard.deadlocks").increment();
         var error =
             new SqlException(SqlState.DEADLOCK_DETECTED, "deadlock detected")
@@ -106,6 +116,26 @@ final class DeadlockDetector {
             .abortTransaction(wait.waiter(), error);
       }
     }
+    Thread.sleep(DELAY_PER_GATHERED_WAIT.multipliedBy(allWaits.size()));
+  }
+
+  /** One node stands for the pool, or each waiter would list every holder of a backend. */
+  private static List<Wait> listBackendWaits(int shardId, List<BackendUse> waiters, Collection<BackendUse> holders) {
+    if (waiters.isEmpty()) {
+      return List.of();
+    }
+    var pool = new Blocker(createPoolId(shardId), Blocker.NO_SESSION);
+    List<Wait> waits = new ArrayList<>();
+    waits.add(new Wait(shardId, pool.id(), pool.sessionId(), false, true, convertToBlockers(holders)));
+    waiters.stream()
+        .sorted(Comparator.comparing(BackendUse::isAutocommit).thenComparingLong(use -> -use.statementMillis()))
+        .limit(MAX_BACKEND_WAIT_COUNT)
+        .forEach(use -> waits.add(new Wait(shardId, use.transactionId(), use.sessionId(), !use.isCommitting(), true, Set.of(pool))));
+    return waits;
+  }
+
+  private static TransactionId createPoolId(int shardId) {
+    return new TransactionId(0, shardId);
   }
 
   /** An edge to the head would make the head a victim, although the cycle remains without it. */
@@ -175,13 +205,13 @@ final class DeadlockDetector {
         waiter.sessionId(),
         !waiter.isCommitting(),
         waiter.waitingForBackend(),
-        blockers.stream()
-            .map(
-                use ->
-                    new Blocker(
-                        use.transactionId(),
-                        use.isAutocommit() ? Blocker.NO_SESSION : use.sessionId()))
-            .collect(Collectors.toSet()),
+        convertToBlockers(blockers),
         waiter.waitingForBackend() || !waiter.blockerIds().isEmpty());
+  }
+
+  private static Set<Blocker> convertToBlockers(Collection<BackendUse> uses) {
+    return uses.stream()
+        .map(use -> new Blocker(use.transactionId(), use.isAutocommit() ? Blocker.NO_SESSION : use.sessionId()))
+        .collect(Collectors.toSet());
   }
 }
