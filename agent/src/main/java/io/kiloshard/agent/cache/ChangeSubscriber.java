@@ -55,8 +55,7 @@ final class ChangeSubscriber {
 
   private record PartitionLag(int shardId, long partitionHash) {}
 
-  final ScatterQueue wideReads;
-  final ScatterQueue narrowReads;
+  final ScatterQueue refreshes;
 
   private final EventLoop loop;
   private final PageCache cache;
@@ -80,8 +79,7 @@ final class ChangeSubscriber {
   /** {@code leaseListener} runs when a lease becomes valid or changes. */
   ChangeSubscriber(EventLoop loop, PageCache cache, Network network, Runnable leaseListener) {
     this.loop = loop;
-wideReads = new ScatterQueue(loop, ScatterQueue.WIDE_LIMIT, pollers::size);
-narrowReads = new ScatterQueue(loop, ScatterQueue.NARROW_LIMIT, pollers::size);
+refreshes = new ScatterQueue(loop, pollers::size);
     this.cache = cache;
     this.network = network;
     this.leaseListener = leaseListener;

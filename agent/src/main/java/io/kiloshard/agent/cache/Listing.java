@@ -101,6 +101,9 @@ final class Listing {
   /** The writes that other agents have published since the last read. */
   int unreadWriteCount;
 
+  /** The rows written since its creation, which bound how far a cursor has been displaced. */
+  long changeCount;
+
   long chargedBytes;
   boolean isEvicted;
 
@@ -176,6 +179,7 @@ final class Listing {
         || !Arrays.equals(row.partitionValue(), partitionValue)) {
       return 0;
     }
+    changeCount++;
     long oldBytes = ownBytes;
     changes.add(new Change(bucket, oldVersion, newVersion, row.data()));
     ownBytes += CHANGE_OVERHEAD_BYTES + row.data().length;

@@ -216,6 +216,11 @@ final class PageRead {
       if (found != null) {
         // Inserts push a busy partition's cursors deeper, so the rows that they displace are kept.
         found.maxRowCount = Math.min(found.maxRowCount * 2, policy.maxRowCount());
+        if (snapshot != null && computeDeepRowCount(found) >= 2 * snapshot.rows().getRowCount()) {
+          // Otherwise each such page queries all shards until inserts have refilled the listing.
+          return readAllShards(found, MAX_READ_ROW_COUNT)
+              .thenCompose(rows -> slicePage(rows, plan.countRowsBeforePage(rows, lookup)));
+        }
       }
       return readFromShards();
     }
@@ -256,7 +261,7 @@ final class PageRead {
         Math.min(listing.maxRowCount, Math.max(rows.getRowCount() * 9 / 8, MAX_READ_ROW_COUNT));
     queries.maxFetchedBytes += keptCount > MAX_READ_ROW_COUNT ? 2 * MAX_REFRESHED_BYTES : 0;
     return storeRows(
-        listing, staleIndexes.cardinality(),
+        listing,
         reader ->
             queries
                 .createMerge(reader, /* hasBucketColumn= */ true, keptCount, keptCount)
@@ -268,9 +273,10 @@ final class PageRead {
     int neededCount =
         Math.clamp((long) end * READ_AHEAD_FACTOR, policy.minRowCount(), MAX_READ_ROW_COUNT);
     listing.maxRowCount = Math.max(listing.maxRowCount, neededCount);
-    int readCount = Math.min(listing.maxRowCount, MAX_READ_ROW_COUNT);
+    int readCount = Math.max(Math.min(listing.maxRowCount, MAX_READ_ROW_COUNT), computeDeepRowCount(listing));
+    queries.maxFetchedBytes += readCount > MAX_READ_ROW_COUNT ? 2 * MAX_REFRESHED_BYTES : 0;
     return storeRows(
-        listing, assignments.size(),
+        listing,
         reader ->
             queries
                 .createMerge(
@@ -278,8 +284,19 @@ final class PageRead {
                 .readAllShards());
   }
 
+  /** Returns how many rows a shared listing needs for the cursors that its writes have displaced. */
+  private int computeDeepRowCount(Listing listing) {
+    Listing.Snapshot snapshot = listing.getSnapshot();
+    if (!policy.isShared() || snapshot == null || snapshot.rows().getRowCount() == 0) {
+      return 0;
+    }
+    long rowBytes = snapshot.rows().estimateHeapBytes() / snapshot.rows().getRowCount();
+    long maxBytes = Math.min(MAX_REFRESHED_BYTES, (long) assignments.size() * MAX_REFRESHED_SHARD_BYTES / 4);
+    return (int) Math.min(Math.min(listing.maxRowCount, listing.changeCount), maxBytes / rowBytes);
+  }
+
   private CompletableFuture<SortedRows> storeRows(
-      Listing listing, int queriedCount, Function<GroupMerge.ShardReader, CompletableFuture<SortedRows>> merge) {
+      Listing listing, Function<GroupMerge.ShardReader, CompletableFuture<SortedRows>> merge) {
     long[] versions = cache.readVersions(listing);
     Listing.Key key = listing.key;
     Supplier<CompletableFuture<SortedRows>> read =
@@ -289,8 +306,7 @@ final class PageRead {
                     key.prefix().statement(), plan.addBucketFormat(key.parameters())),
                 listing,
                 versions));
-    CompletableFuture<SortedRows> current =
-        source.runRefresh(2 * queriedCount > assignments.size(), read);
+    CompletableFuture<SortedRows> current = source.runRefresh(read);
     listing.refreshCount++;
     CompletableFuture<SortedRows> stored =
         current

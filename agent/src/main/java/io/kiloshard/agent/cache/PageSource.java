@@ -34,8 +34,8 @@ public interface PageSource {
     dispatchRequest(query, replySink);
   }
 
-  /** Runs the queries for a listing, possibly after others. A wide refresh reads most shards. */
-  default <T> CompletableFuture<T> runRefresh(boolean isWide, Supplier<CompletableFuture<T>> read) {
+  /** Runs the queries for a listing, possibly after others. */
+  default <T> CompletableFuture<T> runRefresh(Supplier<CompletableFuture<T>> read) {
     return read.get();
   }
 

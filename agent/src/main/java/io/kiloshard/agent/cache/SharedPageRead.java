@@ -207,8 +207,8 @@ final class SharedPageRead implements PageSource {
   }
 
   @Override
-  public <T> CompletableFuture<T> runRefresh(boolean isWide, Supplier<CompletableFuture<T>> read) {
-    return (isWide ? subscriber.wideReads : subscriber.narrowReads).runRead(read);
+  public <T> CompletableFuture<T> runRefresh(Supplier<CompletableFuture<T>> read) {
+    return subscriber.refreshes.runRead(read);
   }
 
   @Override

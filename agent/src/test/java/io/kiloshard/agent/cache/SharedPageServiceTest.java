@@ -274,6 +274,29 @@ class SharedPageServiceTest {
   }
 
   @Example
+  void displacedCursorIsCachedAgainAfterAnInvalidation() {
+    var simulation = new SharedPageSimulation(new Random(1), 1, 8, 1 << 20, 0);
+    simulation.countQueriesOfRead(0, NO_CURSOR);
+    long key = 3_000L * PageSimulation.PARTITION_COUNT;
+    long cursor = key - 30L * PageSimulation.PARTITION_COUNT;
+    for (int insertCount = 0; insertCount < 2_500; insertCount++) {
+      key -= PageSimulation.PARTITION_COUNT;
+      simulation.startWrite(key, false, false);
+      simulation.countQueriesOfRead(0, NO_CURSOR);
+    }
+    simulation.shardPublishers.forEach(shard -> shard.invalidateBuckets(shard.findReachableBuckets()));
+    simulation.runAllEvents();
+    for (int readCount = 0; readCount < 10; readCount++) {
+      simulation.countQueriesOfRead(0, cursor);
+    }
+    int refusedCount = simulation.refusedReadCount;
+
+    assertThat(simulation.countQueriesOfRead(0, cursor)).isZero();
+    assertThat(simulation.refusedReadCount).isEqualTo(refusedCount);
+    assertThat(simulation.violations).isEmpty();
+  }
+
+  @Example
   void deepCursorsDoNotEnlargeTheQueriesOfARefresh() {
     var simulation = new SharedPageSimulation(new Random(1), 1, 16, 1 << 20, 3_000);
     simulation.countQueriesOfRead(0, NO_CURSOR);

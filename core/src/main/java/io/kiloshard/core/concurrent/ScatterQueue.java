@@ -13,23 +13,19 @@ import java.util.function.Supplier;
  * instead of overloading the shards. See journal/cache-refill.md. Confined to that loop.
  */
 public final class ScatterQueue {
-  /** The reads of all shards that all event loops of one role may have in progress. */
-  public static final int WIDE_LIMIT = 256;
-
-  /** The same for reads of few shards. After a failover, all of them go to one. */
-  public static final int NARROW_LIMIT = 512;
+  /** The reads that all event loops of one role may have in progress. All may need one shard. */
+  private static final int CLUSTER_LIMIT = 512;
 
   /** A slower read may wait for a lock of a queued one's transaction, or for a lost shard. */
   private static final long MAX_PERMIT_MILLIS = 500;
 
   private final EventLoop loop;
-  private final int clusterLimit;
   private final IntSupplier clusterLoopCount;
   private final Queue<Runnable> waitingReads = new ArrayDeque<>();
   private int runningCount;
 
-  public ScatterQueue(EventLoop loop, int clusterLimit, IntSupplier clusterLoopCount) {
-this.clusterLimit = clusterLimit;
+  public ScatterQueue(EventLoop loop, IntSupplier clusterLoopCount) {
+
     this.loop = loop;
     this.clusterLoopCount = clusterLoopCount;
   }
@@ -59,7 +55,7 @@ this.clusterLimit = clusterLimit;
   }
 
   private void startReads() {
-    int limit = Math.ceilDiv(clusterLimit, Math.max(1, clusterLoopCount.getAsInt()));
+    int limit = Math.ceilDiv(CLUSTER_LIMIT, Math.max(1, clusterLoopCount.getAsInt()));
     while (runningCount < limit && !waitingReads.isEmpty()) {
       runningCount++;
       waitingReads.remove().run();

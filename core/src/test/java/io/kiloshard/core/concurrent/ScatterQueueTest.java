@@ -14,7 +14,7 @@ class ScatterQueueTest {
   void startsTheNextReadWhenOneEndsOrOutlastsItsPermit() {
     var channel = new EmbeddedChannel();
     channel.freezeTime();
-    var queue = new ScatterQueue(channel.eventLoop(), 256, () -> 128);
+    var queue = new ScatterQueue(channel.eventLoop(), () -> 256);
     List<CompletableFuture<Integer>> started = new ArrayList<>();
     List<CompletableFuture<Integer>> results = new ArrayList<>();
     for (int index = 0; index < 6; index++) {

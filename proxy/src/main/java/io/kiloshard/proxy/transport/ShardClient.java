@@ -59,7 +59,7 @@ public final class ShardClient implements ShardTransport {
     this.loop = loop;
     this.view = view;
     this.security = security;
-pageFallbacks = new ScatterQueue(loop, ScatterQueue.WIDE_LIMIT, () -> view.proxyLoopCount);
+pageFallbacks = new ScatterQueue(loop, () -> view.proxyLoopCount);
     loadShedder =
         new LoadShedder(
             loop,
