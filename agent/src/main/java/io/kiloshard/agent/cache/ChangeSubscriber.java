@@ -1,7 +1,7 @@
 package io.kiloshard.agent.cache;
 
-import io.kiloshard.core.concurrent.ScatterQueue;
 import io.kiloshard.core.catalog.TableName;
+import io.kiloshard.core.concurrent.ReadLimiter;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.routing.LoopAddress;
@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,7 +56,9 @@ final class ChangeSubscriber {
 
   private record PartitionLag(int shardId, long partitionHash) {}
 
-  final ScatterQueue refreshes;
+  private static final long REFRESH_PERMIT_MILLIS = 500;
+
+  private final ReadLimiter refreshes;
 
   private final EventLoop loop;
   private final PageCache cache;
@@ -79,7 +82,7 @@ final class ChangeSubscriber {
   /** {@code leaseListener} runs when a lease becomes valid or changes. */
   ChangeSubscriber(EventLoop loop, PageCache cache, Network network, Runnable leaseListener) {
     this.loop = loop;
-refreshes = new ScatterQueue(loop, pollers::size);
+    refreshes = new ReadLimiter(loop, REFRESH_PERMIT_MILLIS);
     this.cache = cache;
     this.network = network;
     this.leaseListener = leaseListener;
@@ -90,6 +93,11 @@ refreshes = new ScatterQueue(loop, pollers::size);
 
   int countPublishers() {
     return pollers.size();
+  }
+
+  /** After a failover, every listing of every agent queries the new primary. */
+  <T> CompletableFuture<T> runRefresh(Supplier<CompletableFuture<T>> read) {
+    return refreshes.runRead(ReadLimiter.computeLoopLimit(pollers.size()), read);
   }
 
   long getBatchCount() {

@@ -101,8 +101,8 @@ final class Listing {
   /** The writes that other agents have published since the last read. */
   int unreadWriteCount;
 
-  /** The rows written since its creation, which bound how far a cursor has been displaced. */
-  long changeCount;
+  /** The writes since its creation, which bound how far a cursor has been displaced. */
+  long writeCount;
 
   long chargedBytes;
   boolean isEvicted;
@@ -179,7 +179,6 @@ final class Listing {
         || !Arrays.equals(row.partitionValue(), partitionValue)) {
       return 0;
     }
-    changeCount++;
     long oldBytes = ownBytes;
     changes.add(new Change(bucket, oldVersion, newVersion, row.data()));
     ownBytes += CHANGE_OVERHEAD_BYTES + row.data().length;

@@ -14,8 +14,11 @@ public record ListingPolicy(
   /** A read of all shards fetches at most this many rows for a listing. */
   static final int MAX_READ_ROW_COUNT = 1024;
 
+  /** The refills that all caches together may have in one shard's queue. */
+  static final int MAX_REFILLS_PER_SHARD = 128;
+
   static final ListingPolicy LOCAL =
-      new ListingPolicy(0, MAX_READ_ROW_COUNT, RefillLimiter.MAX_REFILLS_PER_SHARD, false);
+      new ListingPolicy(0, MAX_READ_ROW_COUNT, MAX_REFILLS_PER_SHARD, false);
 
   /** A page beyond the cached rows costs a message for each shard, so listings are deeper. */
   static ListingPolicy createShared(int shardCount, int cacheCount) {
@@ -23,7 +26,7 @@ public record ListingPolicy(
     return new ListingPolicy(
         4 * scale,
         MAX_READ_ROW_COUNT * scale,
-        Math.max(RefillLimiter.MAX_REFILLS_PER_SHARD / Math.max(cacheCount, 1), 4),
+        Math.max(MAX_REFILLS_PER_SHARD / Math.max(cacheCount, 1), 4),
         true);
   }
 }

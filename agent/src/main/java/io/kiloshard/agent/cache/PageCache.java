@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Interner;
 import io.kiloshard.core.catalog.TableName;
+import io.kiloshard.core.concurrent.ReadLimiter;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.PageCall;
 import io.kiloshard.core.shard.ShardGroup;
@@ -32,7 +33,9 @@ public final class PageCache {
 
   final RowCaptures captures = new RowCaptures();
   final PendingWrites pendingWrites;
-  final RefillLimiter refills;
+  private static final long REFILL_PERMIT_MILLIS = 50;
+
+  final ReadLimiter refills;
   final IndexLags indexLags = new IndexLags();
 
   private final long maxBytes;
@@ -51,7 +54,7 @@ public final class PageCache {
 
   PageCache(EventLoop loop, long maxBytes) {
     pendingWrites = new PendingWrites(loop);
-    refills = new RefillLimiter(loop);
+    refills = new ReadLimiter(loop, REFILL_PERMIT_MILLIS);
     this.maxBytes = maxBytes;
   }
 
@@ -172,6 +175,7 @@ public final class PageCache {
     clock++;
     for (Listing listing : listingsByPartition.getOrDefault(partitionHash, List.of())) {
       applyInvalidations(listing);
+      listing.writeCount++;
       ShardGroup group = listing.key.group();
       for (int bucket = buckets.findNext(0); bucket >= 0; bucket = buckets.findNext(bucket + 1)) {
         int index = group.findIndex(bucket);

@@ -1,6 +1,5 @@
 package io.kiloshard.agent.cache;
 
-import java.util.function.Supplier;
 import static io.kiloshard.agent.cache.ListingPolicy.MAX_READ_ROW_COUNT;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -19,6 +18,7 @@ import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -226,7 +226,7 @@ final class PageRead {
     }
     if (!hasRefillPermit && (found == null || found.refreshCount == 0 && needsAllShards(found))) {
       // Another read may fill the listing meanwhile.
-      return cache.refills.runRefill(
+      return cache.refills.runRead(
           policy.maxRefillCount(),
           () -> {
             hasRefillPermit = true;
@@ -273,26 +273,34 @@ final class PageRead {
     int neededCount =
         Math.clamp((long) end * READ_AHEAD_FACTOR, policy.minRowCount(), MAX_READ_ROW_COUNT);
     listing.maxRowCount = Math.max(listing.maxRowCount, neededCount);
-    int readCount = Math.max(Math.min(listing.maxRowCount, MAX_READ_ROW_COUNT), computeDeepRowCount(listing));
+    int readCount =
+        Math.max(Math.min(listing.maxRowCount, MAX_READ_ROW_COUNT), computeDeepRowCount(listing));
     queries.maxFetchedBytes += readCount > MAX_READ_ROW_COUNT ? 2 * MAX_REFRESHED_BYTES : 0;
     return storeRows(
         listing,
         reader ->
             queries
                 .createMerge(
-                    reader, /* hasBucketColumn= */ true, Math.min(end, readCount), readCount)
+                    reader,
+                    /* hasBucketColumn= */ true,
+                    readCount > MAX_READ_ROW_COUNT ? readCount * 3 / 4 : Math.min(end, readCount),
+                    readCount)
                 .readAllShards());
   }
 
-  /** Returns how many rows a shared listing needs for the cursors that its writes have displaced. */
+  /**
+   * Returns how many rows a shared listing needs for the cursors that its writes have displaced.
+   */
   private int computeDeepRowCount(Listing listing) {
     Listing.Snapshot snapshot = listing.getSnapshot();
     if (!policy.isShared() || snapshot == null || snapshot.rows().getRowCount() == 0) {
       return 0;
     }
     long rowBytes = snapshot.rows().estimateHeapBytes() / snapshot.rows().getRowCount();
-    long maxBytes = Math.min(MAX_REFRESHED_BYTES, (long) assignments.size() * MAX_REFRESHED_SHARD_BYTES / 4);
-    return (int) Math.min(Math.min(listing.maxRowCount, listing.changeCount), maxBytes / rowBytes);
+    long maxBytes =
+        Math.min(MAX_REFRESHED_BYTES, (long) assignments.size() * MAX_REFRESHED_SHARD_BYTES / 4);
+    return (int)
+        Math.min(Math.min(listing.maxRowCount, 2 * listing.writeCount), maxBytes / rowBytes);
   }
 
   private CompletableFuture<SortedRows> storeRows(
@@ -300,12 +308,13 @@ final class PageRead {
     long[] versions = cache.readVersions(listing);
     Listing.Key key = listing.key;
     Supplier<CompletableFuture<SortedRows>> read =
-        () -> merge.apply(
-            shareQueries(
-                queries.createReader(
-                    key.prefix().statement(), plan.addBucketFormat(key.parameters())),
-                listing,
-                versions));
+        () ->
+            merge.apply(
+                shareQueries(
+                    queries.createReader(
+                        key.prefix().statement(), plan.addBucketFormat(key.parameters())),
+                    listing,
+                    versions));
     CompletableFuture<SortedRows> current = source.runRefresh(read);
     listing.refreshCount++;
     CompletableFuture<SortedRows> stored =

@@ -1,11 +1,11 @@
 package io.kiloshard.agent.cache;
 
-import java.util.function.Supplier;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardRequest;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** The shards of an agent, as the page requests of one proxy connection use them. */
 public interface PageSource {

@@ -1,6 +1,5 @@
 package io.kiloshard.agent.cache;
 
-import java.util.function.Supplier;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.ShardGroup;
 import io.kiloshard.core.shard.ShardGroup.Assignment;
@@ -15,6 +14,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 
 /**
  * One page request over the shards of all agents. A shard's cached rows are current for it if the
@@ -208,7 +208,7 @@ final class SharedPageRead implements PageSource {
 
   @Override
   public <T> CompletableFuture<T> runRefresh(Supplier<CompletableFuture<T>> read) {
-    return subscriber.refreshes.runRead(read);
+    return subscriber.runRefresh(read);
   }
 
   @Override

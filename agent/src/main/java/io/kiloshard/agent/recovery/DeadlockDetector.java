@@ -1,6 +1,5 @@
 package io.kiloshard.agent.recovery;
 
-import java.util.Comparator;
 import io.kiloshard.agent.recovery.Wait.Blocker;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.ShardRuntime;
@@ -16,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -103,7 +103,9 @@ final class DeadlockDetector {
     previousVictims = WaitGraph.findVictims(allWaits);
     // The samples are not simultaneous, so a victim must be found in two consecutive rounds.
     for (Wait wait : localWaits) {
-      if (!wait.waiter().equals(createPoolId(wait.shardId())) && suspects.contains(wait.waiter()) && previousVictims.contains(wait.waiter())) {
+      if (!wait.waiter().equals(createPoolId(wait.shardId()))
+          && suspects.contains(wait.waiter())
+          && previousVictims.contains(wait.waiter())) {
         agent.getMeterRegistry().counter("kiloshard.deadlocks").increment();
         var error =
             new SqlException(SqlState.DEADLOCK_DETECTED, "deadlock detected")
@@ -120,17 +122,30 @@ final class DeadlockDetector {
   }
 
   /** One node stands for the pool, or each waiter would list every holder of a backend. */
-  private static List<Wait> listBackendWaits(int shardId, List<BackendUse> waiters, Collection<BackendUse> holders) {
+  private static List<Wait> listBackendWaits(
+      int shardId, List<BackendUse> waiters, Collection<BackendUse> holders) {
     if (waiters.isEmpty()) {
       return List.of();
     }
     var pool = new Blocker(createPoolId(shardId), Blocker.NO_SESSION);
     List<Wait> waits = new ArrayList<>();
-    waits.add(new Wait(shardId, pool.id(), pool.sessionId(), false, true, convertToBlockers(holders)));
+    waits.add(
+        new Wait(shardId, pool.id(), pool.sessionId(), false, true, convertToBlockers(holders)));
     waiters.stream()
-        .sorted(Comparator.comparing(BackendUse::isAutocommit).thenComparingLong(use -> -use.statementMillis()))
+        .sorted(
+            Comparator.comparing(BackendUse::isAutocommit)
+                .thenComparingLong(use -> -use.statementMillis()))
         .limit(MAX_BACKEND_WAIT_COUNT)
-        .forEach(use -> waits.add(new Wait(shardId, use.transactionId(), use.sessionId(), !use.isCommitting(), true, Set.of(pool))));
+        .forEach(
+            use ->
+                waits.add(
+                    new Wait(
+                        shardId,
+                        use.transactionId(),
+                        use.sessionId(),
+                        !use.isCommitting(),
+                        true,
+                        Set.of(pool))));
     return waits;
   }
 
@@ -211,7 +226,10 @@ final class DeadlockDetector {
 
   private static Set<Blocker> convertToBlockers(Collection<BackendUse> uses) {
     return uses.stream()
-        .map(use -> new Blocker(use.transactionId(), use.isAutocommit() ? Blocker.NO_SESSION : use.sessionId()))
+        .map(
+            use ->
+                new Blocker(
+                    use.transactionId(), use.isAutocommit() ? Blocker.NO_SESSION : use.sessionId()))
         .collect(Collectors.toSet());
   }
 }

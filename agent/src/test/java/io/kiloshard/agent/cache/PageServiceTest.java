@@ -171,11 +171,11 @@ class PageServiceTest {
   @Example
   void missesOfAnEmptyCacheQueryTheShardsInTurn() {
     var simulation = new PageSimulation(new Random(1), 4, 1 << 20, 0);
-    int listingCount = 3 * RefillLimiter.MAX_REFILLS_PER_SHARD;
+    int listingCount = 3 * ListingPolicy.MAX_REFILLS_PER_SHARD;
     for (int index = 0; index < 2 * listingCount; index++) {
       simulation.startRead(index % listingCount, PageSimulation.NO_CURSOR, 20);
     }
-    assertThat(simulation.queryCount).isEqualTo(4 * RefillLimiter.MAX_REFILLS_PER_SHARD);
+    assertThat(simulation.queryCount).isEqualTo(4 * ListingPolicy.MAX_REFILLS_PER_SHARD);
     simulation.runAllEvents();
     assertThat(simulation.queryCount).isEqualTo(4 * listingCount);
     assertThat(simulation.pendingReadCount + simulation.refusedReadCount).isZero();

@@ -284,7 +284,8 @@ class SharedPageServiceTest {
       simulation.startWrite(key, false, false);
       simulation.countQueriesOfRead(0, NO_CURSOR);
     }
-    simulation.shardPublishers.forEach(shard -> shard.invalidateBuckets(shard.findReachableBuckets()));
+    simulation.shardPublishers.forEach(
+        shard -> shard.invalidateBuckets(shard.findReachableBuckets()));
     simulation.runAllEvents();
     for (int readCount = 0; readCount < 10; readCount++) {
       simulation.countQueriesOfRead(0, cursor);

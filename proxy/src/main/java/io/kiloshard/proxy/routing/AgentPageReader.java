@@ -25,7 +25,10 @@ import java.util.concurrent.CompletableFuture;
 public final class AgentPageReader {
   private static final int MAX_ATTEMPT_COUNT = 3;
 
-  /** A lease that has lapsed under load returns soon, and querying all shards would add to that load. */
+  /**
+   * A lease that has lapsed under load returns soon, and querying all shards would add to that
+   * load.
+   */
   private static final int MAX_OUTAGE_ATTEMPT_COUNT = 8;
 
   /** The margin for clocks with different rates, as for leases. */
@@ -74,7 +77,11 @@ public final class AgentPageReader {
               if (!isRejected) {
                 return CompletableFuture.completedFuture(Optional.of(rows));
               }
-              if (!isRetryable || attemptNumber >= (unavailableBuckets.isEmpty() ? MAX_ATTEMPT_COUNT : MAX_OUTAGE_ATTEMPT_COUNT)) {
+              if (!isRetryable
+                  || attemptNumber
+                      >= (unavailableBuckets.isEmpty()
+                          ? MAX_ATTEMPT_COUNT
+                          : MAX_OUTAGE_ATTEMPT_COUNT)) {
                 return CompletableFuture.completedFuture(Optional.empty());
               }
               return awaitUnavailableShards()

@@ -190,7 +190,7 @@ abstract class RoutingGateway implements ShardGateway {
 
   @Override
   public <T> CompletableFuture<T> runPageFallback(Supplier<CompletableFuture<T>> read) {
-    return getClient().getPageFallbacks().runRead(read);
+    return getClient().runPageFallback(read);
   }
 
   /** A page request to an agent carries neither a transaction nor start times. */

@@ -1,6 +1,5 @@
 package io.kiloshard.proxy.routing;
 
-import java.util.function.Supplier;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.PageCall;
 import io.kiloshard.core.shard.RowBatch;
@@ -10,6 +9,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** The part of a {@link ShardGateway} that runs a statement on the owners of many buckets. */
 public interface ScatterGateway {

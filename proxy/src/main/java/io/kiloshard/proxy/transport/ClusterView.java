@@ -1,9 +1,9 @@
 package io.kiloshard.proxy.transport;
 
-import io.kiloshard.core.config.Role;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.TimeChecks;
 import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.config.Role;
 import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.routing.BucketOwner;
 import io.kiloshard.core.routing.BucketSet;

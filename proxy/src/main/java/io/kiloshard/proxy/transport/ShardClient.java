@@ -1,7 +1,7 @@
 package io.kiloshard.proxy.transport;
 
-import io.kiloshard.core.concurrent.ScatterQueue;
 import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.concurrent.ReadLimiter;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.routing.LoopAddress;
@@ -25,6 +25,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One event loop's access to the agents: finds the agent that serves a shard and sends to it. */
@@ -36,6 +37,8 @@ public final class ShardClient implements ShardTransport {
 
   private static final long SHARD_RESTART_NANOS = TimeUnit.SECONDS.toNanos(3);
   private static final long AGENT_RESTART_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private static final long FALLBACK_PERMIT_MILLIS = 500;
 
   private final EventLoop loop;
   private final ClusterView view;
@@ -51,7 +54,7 @@ public final class ShardClient implements ShardTransport {
 
   private final Map<Class<?>, Object> services = new HashMap<>();
   private final LoadShedder loadShedder;
-  private final ScatterQueue pageFallbacks;
+  private final ReadLimiter pageFallbacks;
   private boolean isSilenceCheckScheduled;
   private long nextRefreshNanos = System.nanoTime();
 
@@ -59,7 +62,7 @@ public final class ShardClient implements ShardTransport {
     this.loop = loop;
     this.view = view;
     this.security = security;
-pageFallbacks = new ScatterQueue(loop, () -> view.proxyLoopCount);
+    pageFallbacks = new ReadLimiter(loop, FALLBACK_PERMIT_MILLIS);
     loadShedder =
         new LoadShedder(
             loop,
@@ -123,9 +126,9 @@ pageFallbacks = new ScatterQueue(loop, () -> view.proxyLoopCount);
         sender);
   }
 
-  public ScatterQueue getPageFallbacks() {
-return pageFallbacks;
-}
+  public <T> CompletableFuture<T> runPageFallback(Supplier<CompletableFuture<T>> read) {
+    return pageFallbacks.runRead(ReadLimiter.computeLoopLimit(view.proxyLoopCount), read);
+  }
 
   public LoadShedder getLoadShedder() {
     return loadShedder;
@@ -147,7 +150,8 @@ return pageFallbacks;
   public boolean permitsWaiting(LoadShedder.WaitPermit permit, int shardId) {
     Endpoint endpoint = findEndpoint(shardId);
     return endpoint == null
-        || ((!endpoint.hasLostAgent(view.lostAgentMillis) || loadShedder.permitsFailoverWait(permit))
+        || ((!endpoint.hasLostAgent(view.lostAgentMillis)
+                || loadShedder.permitsFailoverWait(permit))
             && loadShedder.permitsWaiting(
                 permit, endpoint.getOutageNanos(), endpoint.getExpectedOutageNanos()));
   }
@@ -312,8 +316,7 @@ return pageFallbacks;
 
     /** In a switchover, the old primary's agent keeps replying. */
     boolean hasLostAgent(long silenceMillis) {
-      return agents.size() > 1
-          && agents.stream().anyMatch(agent -> agent.isLost(silenceMillis));
+      return agents.size() > 1 && agents.stream().anyMatch(agent -> agent.isLost(silenceMillis));
     }
 
     long getOutageNanos() {

@@ -74,7 +74,11 @@ final class PageSearch {
     return (isShallow(range) ? mergeAgentPages(buckets) : readIndex(buckets))
         .thenCompose(
             page ->
-                page.isPresent() ? CompletableFuture.completedFuture(page) : isShallow(range) ? gateway.runPageFallback(() -> searchShards(buckets)) : searchShards(buckets));
+                page.isPresent()
+                    ? CompletableFuture.completedFuture(page)
+                    : isShallow(range)
+                        ? gateway.runPageFallback(() -> searchShards(buckets))
+                        : searchShards(buckets));
   }
 
   private CompletableFuture<Optional<RowBatch>> mergeAgentPages(BucketSet buckets) {

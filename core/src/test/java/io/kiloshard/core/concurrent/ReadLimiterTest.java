@@ -9,17 +9,18 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
-class ScatterQueueTest {
+class ReadLimiterTest {
   @Test
   void startsTheNextReadWhenOneEndsOrOutlastsItsPermit() {
     var channel = new EmbeddedChannel();
     channel.freezeTime();
-    var queue = new ScatterQueue(channel.eventLoop(), () -> 256);
+    var limiter = new ReadLimiter(channel.eventLoop(), 500);
     List<CompletableFuture<Integer>> started = new ArrayList<>();
     List<CompletableFuture<Integer>> results = new ArrayList<>();
     for (int index = 0; index < 6; index++) {
       results.add(
-          queue.runRead(
+          limiter.runRead(
+              2,
               () -> {
                 started.add(new CompletableFuture<>());
                 return started.getLast();
