@@ -1,5 +1,6 @@
 package io.kiloshard.agent.admission;
 
+
 import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.backend.Command;
 import io.kiloshard.agent.backend.SettingCommands;
@@ -180,6 +181,7 @@ public final class PendingStatement extends PendingRequest {
 
   @Override
   ShardReply annotateReply(ShardReply reply) {
+ profile.recordReply(reply);
     ReadScope scope = request.readScope();
     return scope != null && reply instanceof Completed completed
         ? completed.withQuietNanos(measureQuietNanos(scope))
@@ -229,7 +231,7 @@ public final class PendingStatement extends PendingRequest {
   public boolean isBatchable() {
     return profile.batchable
         && getSnapshotName() == null
-        && !profile.isSlow()
+        && !profile.isSlow() && !profile.violatesConstraintsOften()
         && !isReport
         && !isCopy();
   }

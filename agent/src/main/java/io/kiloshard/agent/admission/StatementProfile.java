@@ -1,5 +1,8 @@
 package io.kiloshard.agent.admission;
 
+import io.kiloshard.core.shard.ShardReply;
+import io.kiloshard.core.error.SqlException;
+
 import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.ShardStatement.Access;
@@ -14,6 +17,9 @@ public final class StatementProfile {
 
   /** A longer text usually has inlined values and runs once. */
   private static final int MAX_PREPARED_LENGTH = 16 * 1024;
+
+  /** A write runs alone while more than one execution in this many violates a constraint. */
+  private static final int VIOLATION_WEIGHT = 16;
 
   private static final int MAX_RUN_COUNT = 16;
 
@@ -45,6 +51,9 @@ public final class StatementProfile {
 
   /** The slow executions since the statement last ran alone and was fast. */
   private int slowCount;
+
+  /** Rises with each constraint violation, and falls by one with each success. */
+  private int violationScore;
 
   /** The recently finished executions, and how many of them used the CPU time of a report. */
   private int runCount;
@@ -87,6 +96,19 @@ public final class StatementProfile {
   /** One timeout may be a stall of the host, and isolating a hot statement opens many backends. */
   boolean isSlow() {
     return slowCount > 1;
+  }
+
+  /** Each failure in a batch would roll back the writes before it, and delay those after it. */
+  boolean violatesConstraintsOften() {
+    return violationScore > 2 * VIOLATION_WEIGHT;
+  }
+
+  void recordReply(ShardReply reply) {
+    if (reply instanceof ShardReply.Failed(SqlException error) && error.getSqlState().startsWith("23")) {
+      violationScore = Math.min(violationScore + VIOLATION_WEIGHT, 4 * VIOLATION_WEIGHT);
+    } else if (violationScore > 0) {
+      violationScore--;
+    }
   }
 
   public void recordBatchTimeout() {
