@@ -1,6 +1,7 @@
 package io.kiloshard.agent.admission;
 
 
+
 import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.backend.Command;
 import io.kiloshard.agent.backend.SettingCommands;
@@ -231,7 +232,7 @@ public final class PendingStatement extends PendingRequest {
   public boolean isBatchable() {
     return profile.batchable
         && getSnapshotName() == null
-        && !profile.isSlow() && !profile.violatesConstraintsOften()
+        && !profile.isSlow() 
         && !isReport
         && !isCopy();
   }

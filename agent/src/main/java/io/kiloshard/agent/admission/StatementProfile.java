@@ -18,8 +18,8 @@ public final class StatementProfile {
   /** A longer text usually has inlined values and runs once. */
   private static final int MAX_PREPARED_LENGTH = 16 * 1024;
 
-  /** A write runs alone while more than one execution in this many violates a constraint. */
-  private static final int VIOLATION_WEIGHT = 16;
+  /** A write gets a savepoint while more than one execution in this many violates a constraint. */
+ private static final int VIOLATION_WEIGHT = 64;
 
   private static final int MAX_RUN_COUNT = 16;
 
@@ -99,12 +99,12 @@ public final class StatementProfile {
   }
 
   /** Each failure in a batch would roll back the writes before it, and delay those after it. */
-  boolean violatesConstraintsOften() {
-    return violationScore > 2 * VIOLATION_WEIGHT;
+  public boolean violatesConstraintsOften() {
+    return violationScore > VIOLATION_WEIGHT;
   }
 
   void recordReply(ShardReply reply) {
-    if (reply instanceof ShardReply.Failed(SqlException error) && error.getSqlState().startsWith("23")) {
+    if (reply instanceof ShardReply.Failed(SqlException error) && error.isConstraintViolation()) {
       violationScore = Math.min(violationScore + VIOLATION_WEIGHT, 4 * VIOLATION_WEIGHT);
     } else if (violationScore > 0) {
       violationScore--;

@@ -16,8 +16,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A connection to a PostgreSQL backend. It runs one exchange at a time: any number of commands that
- * end with one Sync. If the connection is lost, the exchange never completes and the loss listener
+ * A connection to a PostgreSQL backend. It runs one exchange at a time: any number of commands,
+ * usually with one Sync at the end. If the connection is lost, the exchange never completes and the loss listener
  * is called instead. Confined to the event loop.
  */
 public final class Backend {
@@ -201,13 +201,13 @@ public final class Backend {
     }
   }
 
-  void endExchange(Outcome outcome, int parsedCount, byte newTransactionStatus) {
+  void endExchange(Outcome outcome, byte newTransactionStatus) {
     if (closed) {
       return;
     }
     transactionStatus = newTransactionStatus;
     cancellable = false;
-    encoder.endExchange(parsedCount);
+    encoder.endExchange();
     if (lastCancel == null) {
       exchange.complete(outcome);
     } else {

@@ -32,6 +32,10 @@ public final class Command {
   @Nullable SessionSettings parseSettings;
   boolean describeOnly;
   boolean unnamed;
+ boolean isParsed;
+ boolean endsSegment;
+ boolean isRecoverable;
+ @Nullable SqlException segmentError;
   int portalId;
   int rowLimit;
 
@@ -71,6 +75,22 @@ public final class Command {
     copy.parseSettings = parseSettings;
     copy.unnamed = unnamed;
     return copy;
+  }
+
+  /**
+   * Sends Sync after the command, so that PostgreSQL runs the following ones even after an error.
+   *
+   * @param isErrorRecoverable whether an error since the last Sync goes to {@link #getSegmentError}
+   *     instead of the exchange's outcome
+   */
+  public Command withSync(boolean isErrorRecoverable) {
+    endsSegment = true;
+    isRecoverable = isErrorRecoverable;
+    return this;
+  }
+
+  public @Nullable SqlException getSegmentError() {
+    return segmentError;
   }
 
   public Command withUnnamedStatement() {

@@ -46,15 +46,16 @@ final class CommandEncoder {
     }
     for (Command command : commands) {
       encodeCommand(output, command);
-    }
+ if (command.endsSegment) {
+ FrontendMessages.writeSync(output);
+ } }
     FrontendMessages.writeSync(output);
   }
 
   /** Forgets the statements whose Parse message failed or was skipped. */
-  void endExchange(int parsedCount) {
-    for (int index = parsedCount; index < parsingCommands.size(); index++) {
-      Command command = parsingCommands.get(index);
-      if (!command.unnamed) {
+  void endExchange() {
+ for (Command command : parsingCommands) {
+ if (!command.isParsed && !command.unnamed) {
         preparedNames.remove(new StatementKey(command.statement, command.parseSettings));
       }
     }
@@ -117,7 +118,8 @@ final class CommandEncoder {
       name = "s" + ++lastStatementNumber;
       preparedNames.put(key, name);
     }
-    parsingCommands.add(command);
+    command.isParsed = false;
+parsingCommands.add(command);
     FrontendMessages.writeParse(output, name, statement.sql(), statement.parameterTypes());
     return name;
   }

@@ -17,7 +17,11 @@ final class ResponseDecoder extends ByteToMessageDecoder {
   private final Backend backend;
   private List<Command> commands = List.of();
   private int commandIndex;
-  private int parsedCount;
+  private int segmentStartIndex;
+
+  /** The outcome, if a segment before the last has ended with an unrecoverable error. */
+  private @Nullable Outcome failedOutcome;
+
   private @Nullable SqlException error;
 
   /** The rest of a row that is too large to buffer. */
@@ -92,7 +96,7 @@ final class ResponseDecoder extends ByteToMessageDecoder {
 
   private void handleMessage(byte type, ByteBuf body) {
     switch (type) {
-      case '1' -> parsedCount++; // ParseComplete
+      case '1' -> commands.get(commandIndex).isParsed = true; // ParseComplete
       case 'C' -> commands.get(commandIndex++).commandTag = ResponseBodies.readString(body);
       case 's' -> commands.get(commandIndex++).suspended = true;
       case 'I', 'n' -> commandIndex++; // EmptyQueryResponse, NoData
@@ -107,7 +111,7 @@ final class ResponseDecoder extends ByteToMessageDecoder {
       }
       case 'E' -> error = ResponseBodies.readError(body);
       case 'N' -> handleNotice(ResponseBodies.readError(body));
-      case 'Z' -> endExchange(body.readByte());
+      case 'Z' -> endSegment(body.readByte());
       default -> {}
     }
   }
@@ -121,13 +125,36 @@ final class ResponseDecoder extends ByteToMessageDecoder {
     }
   }
 
+  private void endSegment(byte transactionStatus) {
+    int lastIndex = segmentStartIndex;
+    while (lastIndex < commands.size() && !commands.get(lastIndex).endsSegment) {
+      lastIndex++;
+    }
+    if (lastIndex == commands.size()) {
+      endExchange(transactionStatus);
+      return;
+    }
+    // A timeout that is reported after the segment's last command has undone none of them.
+    if (error != null && commandIndex <= lastIndex) {
+      Command last = commands.get(lastIndex);
+      if (last.isRecoverable) {
+        last.segmentError = error;
+      } else if (failedOutcome == null) {
+        failedOutcome = new Outcome(commandIndex, error);
+      }
+    }
+    error = null;
+    segmentStartIndex = lastIndex + 1;
+    commandIndex = segmentStartIndex;
+  }
+
   private void endExchange(byte transactionStatus) {
-    var outcome = new Outcome(commandIndex, error);
-    int finalParsedCount = parsedCount;
+    Outcome outcome = failedOutcome != null ? failedOutcome : new Outcome(commandIndex, error);
+    failedOutcome = null;
     commands = List.of();
     commandIndex = 0;
-    parsedCount = 0;
+    segmentStartIndex = 0;
     error = null;
-    backend.endExchange(outcome, finalParsedCount, transactionStatus);
+    backend.endExchange(outcome, transactionStatus);
   }
 }

@@ -1,5 +1,9 @@
 package io.kiloshard.agent.batch;
 
+import io.kiloshard.agent.backend.Backend;
+import java.util.concurrent.CompletableFuture;
+import io.kiloshard.core.shard.ShardStatement;
+
 import io.kiloshard.agent.admission.PendingStatement;
 import io.kiloshard.agent.backend.Command;
 import io.kiloshard.agent.backend.Outcome;
@@ -17,10 +21,16 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Autocommit statements that run as one implicit transaction. The reads come first, so that none
- * sees a write that may yet be rolled back.
+ * Autocommit statements that run as one transaction. The reads come first, so that none
+ * sees a write that may yet be rolled back. Writes that often fail come last, each under a savepoint.
  */
 final class Batch {
+  private static final ShardStatement BEGIN = Command.createStatement("BEGIN");
+  private static final ShardStatement COMMIT = Command.createStatement("COMMIT");
+  private static final ShardStatement ROLLBACK = Command.createStatement("ROLLBACK");
+  private static final ShardStatement SAVEPOINT = Command.createStatement("SAVEPOINT batch");
+  private static final ShardStatement ROLLBACK_TO_SAVEPOINT = Command.createStatement("ROLLBACK TO batch");
+
   private final List<PendingStatement> statements;
   private final List<Command> commands;
   private final int readCount;
@@ -30,29 +40,86 @@ final class Batch {
    */
   private final int[] commandIndexes;
 
+  /** The index of the first statement with a savepoint, which all later ones have too. */
+  private final int guardedIndex;
+
+  private final Command mark = CommitCounter.createMarkCommand();
+
   Batch(List<PendingStatement> reads, List<PendingStatement> writes) {
     readCount = reads.size();
     statements = reads;
-    statements.addAll(writes);
+    var guardedWrites = new ArrayList<PendingStatement>(0);
+    for (PendingStatement write : writes) {
+      (writes.size() > 1 && write.profile.violatesConstraintsOften() ? guardedWrites : statements).add(write);
+    }
+    guardedIndex = statements.size();
+    statements.addAll(guardedWrites);
     commands = new ArrayList<>(statements.size() + 1);
     commandIndexes = new int[statements.size()];
-    for (int index = 0; index < statements.size(); index++) {
-      PendingStatement statement = statements.get(index);
-      statement.appendStartTimes(commands);
-      commandIndexes[index] = commands.size();
-      // A read has no effect, so it may be cancelled or time out while the shard is stalled.
-      statement.running = statement.mayWrite();
-      Command command = statement.createCommand();
-      commands.add(
-          statement.running ? command : command.withByteLimit(PendingStatement.MAX_REPLY_BYTES));
+    if (hasGuardedWrites()) {
+      commands.add(new Command(BEGIN));
     }
-    if (hasWrites()) {
-      commands.add(CommitCounter.createMarkCommand());
+    for (int index = 0; index < statements.size(); index++) {
+      if (index >= guardedIndex) {
+        appendSavepoint(/* followsGuardedWrite= */ index > guardedIndex);
+      }
+      appendStatement(index);
+    }
+    if (hasGuardedWrites()) {
+      appendSavepoint(/* followsGuardedWrite= */ true);
+      commands.add(mark);
+      commands.add(new Command(COMMIT));
+    } else if (hasWrites()) {
+      commands.add(mark);
     }
   }
 
-  List<Command> getCommands() {
-    return commands;
+  boolean isEmpty() {
+    return statements.isEmpty();
+  }
+
+  /** Runs the commands, and leaves {@code backend} outside a transaction block. */
+  CompletableFuture<Outcome> runCommands(Backend backend) {
+    CompletableFuture<Outcome> exchange = backend.runExchange(commands);
+    if (!hasGuardedWrites()) {
+      return exchange;
+    }
+    return exchange.thenCompose(
+        outcome ->
+            commands.getLast().getCommandTag().equals("COMMIT")
+                ? CompletableFuture.completedFuture(new Outcome(commands.size(), null))
+                : rollBack(backend).thenApply(_ -> outcome));
+  }
+
+  /** The batch's statement timeout applies to ROLLBACK too. */
+  private static CompletableFuture<Void> rollBack(Backend backend) {
+    return backend.isInTransaction()
+        ? backend.runExchange(List.of(new Command(ROLLBACK))).thenCompose(_ -> rollBack(backend))
+        : CompletableFuture.allOf();
+  }
+
+  private void appendStatement(int index) {
+    PendingStatement statement = statements.get(index);
+    statement.appendStartTimes(commands);
+    commandIndexes[index] = commands.size();
+    // A read has no effect, so it may be cancelled or time out while the shard is stalled.
+    statement.running = statement.mayWrite();
+    Command command = statement.createCommand();
+    commands.add(
+        statement.running ? command : command.withByteLimit(PendingStatement.MAX_REPLY_BYTES));
+  }
+
+  /**
+   * After an error PostgreSQL skips the SAVEPOINT, so ROLLBACK TO undoes the preceding write if that
+   * has failed, and nothing otherwise. Before the first savepoint it fails, as does all that follows.
+   */
+  private void appendSavepoint(boolean followsGuardedWrite) {
+    commands.add(new Command(SAVEPOINT).withSync(followsGuardedWrite));
+    commands.add(new Command(ROLLBACK_TO_SAVEPOINT));
+  }
+
+  private boolean hasGuardedWrites() {
+    return guardedIndex < statements.size();
   }
 
   BucketSet getWrittenBuckets() {
@@ -81,13 +148,13 @@ final class Batch {
     SqlException error = outcome.error();
     int failedIndex = countCompletedStatements(outcome);
     long counter =
-        error == null && hasWrites() ? commitCounter.recordCommit(commands.getLast()) : 0;
+        error == null && hasWrites() ? commitCounter.recordCommit(mark) : 0;
     var retries = new ArrayList<PendingStatement>();
     for (int index = 0; index < statements.size(); index++) {
       PendingStatement statement = statements.get(index);
       statement.running = false;
       if (error == null) {
-        statement.completeWithReply(createReply(index, counter));
+ finishCommitted(index, counter, isolatedRunner);
       } else if (failedIndex >= statements.size()) {
         isolatedRunner.accept(statement);
       } else if (index == failedIndex) {
@@ -99,6 +166,19 @@ final class Batch {
       }
     }
     return retries;
+  }
+
+  private void finishCommitted(int index, long counter, Consumer<PendingStatement> isolatedRunner) {
+    SqlException error = index < guardedIndex ? null : commands.get(commandIndexes[index] + 1).getSegmentError();
+    PendingStatement statement = statements.get(index);
+    if (error == null) {
+      statement.completeWithReply(createReply(index, counter));
+    } else if (error.isConstraintViolation()) {
+      // The earlier writes that can have caused it have committed.
+      statement.completeWithError(error);
+    } else {
+      isolatedRunner.accept(statement);
+    }
   }
 
   private int countCompletedStatements(Outcome outcome) {

@@ -195,7 +195,7 @@ final class StatementBatcher {
     nextPermit = null;
     isExpedited = false;
     Batch batch = takeBatch();
-    if (batch.getCommands().isEmpty()) {
+    if (batch.isEmpty()) {
       permit.release();
       shard.pool().releaseBackend(BackendPool.Purpose.SHARED, backend);
       return;
@@ -209,8 +209,7 @@ final class StatementBatcher {
     shard.barrier().beginBatch();
     ReplyFence.Commit commit = shard.writes().beginCommit(writtenBuckets);
     shard.restartOnFailure(
-        backend
-            .runExchange(batch.getCommands())
+        batch.runCommands(backend)
             .thenAccept(
                 outcome -> {
                   runningCount--;

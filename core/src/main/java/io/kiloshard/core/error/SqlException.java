@@ -87,6 +87,10 @@ public class SqlException extends RuntimeException {
     return hasSqlState(SqlState.QUERY_CANCELED) || hasSqlState(SqlState.LOCK_NOT_AVAILABLE);
   }
 
+  public boolean isConstraintViolation() {
+    return getSqlState().startsWith("23");
+  }
+
   public Map<Character, String> getFields() {
     return Collections.unmodifiableMap(fields);
   }

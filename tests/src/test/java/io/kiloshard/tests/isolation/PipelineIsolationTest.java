@@ -1,5 +1,8 @@
 package io.kiloshard.tests.isolation;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.ConcurrentSkipListMap;
+
 import static io.kiloshard.core.testing.Polling.waitUntil;
 import static io.kiloshard.tests.harness.Sql.assertSqlState;
 import static io.kiloshard.tests.harness.Sql.executeSql;
@@ -124,6 +127,31 @@ class PipelineIsolationTest {
                       connection, "SELECT count(*) FROM savings WHERE balance = ?", batchIndex + 1))
               .isEqualTo(batchIndex % 5 == 0 ? 0 : 8);
         });
+  }
+
+  /** Two clients insert each key at about the same time, in batches with the keys of others. */
+  @Test
+  void oneOfTwoEqualAutocommitInsertsSucceeds() throws Exception {
+    var insertedRows = new ConcurrentSkipListMap<Integer, Integer>();
+    var nextNumber = new AtomicInteger(200_000);
+    runClients(
+        (connection, _) -> {
+          for (int index = 0; index < 10; index++) {
+            int number = nextNumber.getAndIncrement();
+            try {
+              Sql.executeUpdate(connection, "INSERT INTO savings VALUES (?, ?)", number / 2, number);
+              assertThat(insertedRows.put(number / 2, number)).isNull();
+            } catch (SQLException error) {
+              assertThat(error.getSQLState()).as("%s", error).isEqualTo("23505");
+              assertThat(queryLong(connection, "SELECT balance FROM savings WHERE id = ?", number / 2)).isEqualTo(number ^ 1);
+            }
+          }
+        });
+    try (Connection connection = bank.openConnection(0)) {
+      assertThat(Sql.queryRows(connection, "SELECT balance FROM savings WHERE id >= 100000 ORDER BY id"))
+          .hasSize(5 * CLIENT_COUNT * BATCH_COUNT)
+          .isEqualTo(insertedRows.values().stream().map(number -> List.of(number.toString())).toList());
+    }
   }
 
   @Test
