@@ -1,7 +1,5 @@
 package io.kiloshard.agent.admission;
 
-
-
 import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.backend.Command;
 import io.kiloshard.agent.backend.SettingCommands;
@@ -182,7 +180,7 @@ public final class PendingStatement extends PendingRequest {
 
   @Override
   ShardReply annotateReply(ShardReply reply) {
- profile.recordReply(reply);
+    profile.recordReply(reply);
     ReadScope scope = request.readScope();
     return scope != null && reply instanceof Completed completed
         ? completed.withQuietNanos(measureQuietNanos(scope))
@@ -232,7 +230,7 @@ public final class PendingStatement extends PendingRequest {
   public boolean isBatchable() {
     return profile.batchable
         && getSnapshotName() == null
-        && !profile.isSlow() 
+        && !profile.isSlow()
         && !isReport
         && !isCopy();
   }

@@ -1,9 +1,8 @@
 package io.kiloshard.agent.admission;
 
-import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.error.SqlException;
-
 import io.kiloshard.core.shard.Effects;
+import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.ShardStatement.Access;
 import io.kiloshard.core.shard.TableSet;
@@ -19,7 +18,7 @@ public final class StatementProfile {
   private static final int MAX_PREPARED_LENGTH = 16 * 1024;
 
   /** A write gets a savepoint while more than one execution in this many violates a constraint. */
- private static final int VIOLATION_WEIGHT = 64;
+  private static final int VIOLATION_WEIGHT = 64;
 
   private static final int MAX_RUN_COUNT = 16;
 

@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A connection to a PostgreSQL backend. It runs one exchange at a time: any number of commands,
- * usually with one Sync at the end. If the connection is lost, the exchange never completes and the loss listener
- * is called instead. Confined to the event loop.
+ * usually with one Sync at the end. If the connection is lost, the exchange never completes and the
+ * loss listener is called instead. Confined to the event loop.
  */
 public final class Backend {
   /** PostgreSQL ignores a cancel request that arrives between two messages. */

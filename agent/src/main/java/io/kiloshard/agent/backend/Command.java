@@ -32,10 +32,10 @@ public final class Command {
   @Nullable SessionSettings parseSettings;
   boolean describeOnly;
   boolean unnamed;
- boolean isParsed;
- boolean endsSegment;
- boolean isRecoverable;
- @Nullable SqlException segmentError;
+  boolean isParsed;
+  boolean endsSegment;
+  boolean isRecoverable;
+  @Nullable SqlException segmentError;
   int portalId;
   int rowLimit;
 

@@ -46,16 +46,17 @@ final class CommandEncoder {
     }
     for (Command command : commands) {
       encodeCommand(output, command);
- if (command.endsSegment) {
- FrontendMessages.writeSync(output);
- } }
+      if (command.endsSegment) {
+        FrontendMessages.writeSync(output);
+      }
+    }
     FrontendMessages.writeSync(output);
   }
 
   /** Forgets the statements whose Parse message failed or was skipped. */
   void endExchange() {
- for (Command command : parsingCommands) {
- if (!command.isParsed && !command.unnamed) {
+    for (Command command : parsingCommands) {
+      if (!command.isParsed && !command.unnamed) {
         preparedNames.remove(new StatementKey(command.statement, command.parseSettings));
       }
     }
@@ -119,7 +120,7 @@ final class CommandEncoder {
       preparedNames.put(key, name);
     }
     command.isParsed = false;
-parsingCommands.add(command);
+    parsingCommands.add(command);
     FrontendMessages.writeParse(output, name, statement.sql(), statement.parameterTypes());
     return name;
   }

@@ -1,10 +1,7 @@
 package io.kiloshard.agent.batch;
 
-import io.kiloshard.agent.backend.Backend;
-import java.util.concurrent.CompletableFuture;
-import io.kiloshard.core.shard.ShardStatement;
-
 import io.kiloshard.agent.admission.PendingStatement;
+import io.kiloshard.agent.backend.Backend;
 import io.kiloshard.agent.backend.Command;
 import io.kiloshard.agent.backend.Outcome;
 import io.kiloshard.agent.durability.CommitCounter;
@@ -16,20 +13,23 @@ import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardReply.Failed;
 import io.kiloshard.core.shard.ShardReply.NotExecuted;
 import io.kiloshard.core.shard.ShardReply.Reason;
+import io.kiloshard.core.shard.ShardStatement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
- * Autocommit statements that run as one transaction. The reads come first, so that none
- * sees a write that may yet be rolled back. Writes that often fail come last, each under a savepoint.
+ * Autocommit statements that run as one transaction. The reads come first, so that none sees a
+ * write that may yet be rolled back. Writes that often fail come last, each under a savepoint.
  */
 final class Batch {
   private static final ShardStatement BEGIN = Command.createStatement("BEGIN");
   private static final ShardStatement COMMIT = Command.createStatement("COMMIT");
   private static final ShardStatement ROLLBACK = Command.createStatement("ROLLBACK");
   private static final ShardStatement SAVEPOINT = Command.createStatement("SAVEPOINT batch");
-  private static final ShardStatement ROLLBACK_TO_SAVEPOINT = Command.createStatement("ROLLBACK TO batch");
+  private static final ShardStatement ROLLBACK_TO_SAVEPOINT =
+      Command.createStatement("ROLLBACK TO batch");
 
   private final List<PendingStatement> statements;
   private final List<Command> commands;
@@ -50,7 +50,8 @@ final class Batch {
     statements = reads;
     var guardedWrites = new ArrayList<PendingStatement>(0);
     for (PendingStatement write : writes) {
-      (writes.size() > 1 && write.profile.violatesConstraintsOften() ? guardedWrites : statements).add(write);
+      (writes.size() > 1 && write.profile.violatesConstraintsOften() ? guardedWrites : statements)
+          .add(write);
     }
     guardedIndex = statements.size();
     statements.addAll(guardedWrites);
@@ -110,8 +111,9 @@ final class Batch {
   }
 
   /**
-   * After an error PostgreSQL skips the SAVEPOINT, so ROLLBACK TO undoes the preceding write if that
-   * has failed, and nothing otherwise. Before the first savepoint it fails, as does all that follows.
+   * After an error PostgreSQL skips the SAVEPOINT, so ROLLBACK TO undoes the preceding write if
+   * that has failed, and nothing otherwise. Before the first savepoint it fails, as does all that
+   * follows.
    */
   private void appendSavepoint(boolean followsGuardedWrite) {
     commands.add(new Command(SAVEPOINT).withSync(followsGuardedWrite));
@@ -147,14 +149,13 @@ final class Batch {
       Outcome outcome, CommitCounter commitCounter, Consumer<PendingStatement> isolatedRunner) {
     SqlException error = outcome.error();
     int failedIndex = countCompletedStatements(outcome);
-    long counter =
-        error == null && hasWrites() ? commitCounter.recordCommit(mark) : 0;
+    long counter = error == null && hasWrites() ? commitCounter.recordCommit(mark) : 0;
     var retries = new ArrayList<PendingStatement>();
     for (int index = 0; index < statements.size(); index++) {
       PendingStatement statement = statements.get(index);
       statement.running = false;
       if (error == null) {
- finishCommitted(index, counter, isolatedRunner);
+        finishCommitted(index, counter, isolatedRunner);
       } else if (failedIndex >= statements.size()) {
         isolatedRunner.accept(statement);
       } else if (index == failedIndex) {
@@ -169,7 +170,8 @@ final class Batch {
   }
 
   private void finishCommitted(int index, long counter, Consumer<PendingStatement> isolatedRunner) {
-    SqlException error = index < guardedIndex ? null : commands.get(commandIndexes[index] + 1).getSegmentError();
+    SqlException error =
+        index < guardedIndex ? null : commands.get(commandIndexes[index] + 1).getSegmentError();
     PendingStatement statement = statements.get(index);
     if (error == null) {
       statement.completeWithReply(createReply(index, counter));

@@ -209,7 +209,8 @@ final class StatementBatcher {
     shard.barrier().beginBatch();
     ReplyFence.Commit commit = shard.writes().beginCommit(writtenBuckets);
     shard.restartOnFailure(
-        batch.runCommands(backend)
+        batch
+            .runCommands(backend)
             .thenAccept(
                 outcome -> {
                   runningCount--;

@@ -1,8 +1,5 @@
 package io.kiloshard.tests.isolation;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.ConcurrentSkipListMap;
-
 import static io.kiloshard.core.testing.Polling.waitUntil;
 import static io.kiloshard.tests.harness.Sql.assertSqlState;
 import static io.kiloshard.tests.harness.Sql.executeSql;
@@ -20,7 +17,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -139,18 +138,24 @@ class PipelineIsolationTest {
           for (int index = 0; index < 10; index++) {
             int number = nextNumber.getAndIncrement();
             try {
-              Sql.executeUpdate(connection, "INSERT INTO savings VALUES (?, ?)", number / 2, number);
+              Sql.executeUpdate(
+                  connection, "INSERT INTO savings VALUES (?, ?)", number / 2, number);
               assertThat(insertedRows.put(number / 2, number)).isNull();
             } catch (SQLException error) {
               assertThat(error.getSQLState()).as("%s", error).isEqualTo("23505");
-              assertThat(queryLong(connection, "SELECT balance FROM savings WHERE id = ?", number / 2)).isEqualTo(number ^ 1);
+              assertThat(
+                      queryLong(connection, "SELECT balance FROM savings WHERE id = ?", number / 2))
+                  .isEqualTo(number ^ 1);
             }
           }
         });
     try (Connection connection = bank.openConnection(0)) {
-      assertThat(Sql.queryRows(connection, "SELECT balance FROM savings WHERE id >= 100000 ORDER BY id"))
+      assertThat(
+              Sql.queryRows(
+                  connection, "SELECT balance FROM savings WHERE id >= 100000 ORDER BY id"))
           .hasSize(5 * CLIENT_COUNT * BATCH_COUNT)
-          .isEqualTo(insertedRows.values().stream().map(number -> List.of(number.toString())).toList());
+          .isEqualTo(
+              insertedRows.values().stream().map(number -> List.of(number.toString())).toList());
     }
   }
 
