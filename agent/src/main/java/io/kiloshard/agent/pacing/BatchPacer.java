@@ -6,6 +6,7 @@ import io.kiloshard.core.config.Setting;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.DoubleSupplier;
 
 /**
  * Adapts a {@link BatchLimiter} so that just enough batches run to keep the host's CPUs busy.
@@ -19,7 +20,16 @@ public final class BatchPacer {
   /** The change of the limit's logarithm, per unit of utilization and sample. */
   private static final double GAIN = 2;
 
-  private static final int MAX_LIMIT_FACTOR = 16;
+  /**
+   * Between these numbers of requests for each shard, the target falls by {@link #BACKLOG_MARGIN}.
+   * Further batches would then split a backlog that a few large ones serve with half the CPU time.
+   */
+  private static final double MIN_BACKLOG = 4;
+
+  private static final double MAX_BACKLOG = 10;
+  private static final double BACKLOG_MARGIN = 0.2;
+
+  private static final int MAX_LIMIT_FACTOR = 8;
   private static final double BUSY_UTILIZATION = 0.5;
 
   private final BatchLimiter limiter;
@@ -40,7 +50,8 @@ public final class BatchPacer {
   }
 
   /** Creates a pacer that samples the load for as long as {@code loop} runs. */
-  public static BatchPacer start(ClusterConfig config, NodeConfig agent, EventLoop loop) {
+  public static BatchPacer start(
+      ClusterConfig config, NodeConfig agent, EventLoop loop, DoubleSupplier requestsPerShard) {
     int hostLoopCount =
         config.countColocatedNodes(agent) * config.getInt(Setting.AGENT_EVENT_LOOPS);
     boolean isSupported = CpuSampler.isSupported();
@@ -57,7 +68,9 @@ public final class BatchPacer {
       loop.scheduleWithFixedDelay(
           () ->
               pacer.recordSample(
-                  sampler.sampleHostUtilization(), sampler.sampleThreadUtilization()),
+                  sampler.sampleHostUtilization(),
+                  sampler.sampleThreadUtilization(),
+                  requestsPerShard.getAsDouble()),
           0,
           SAMPLE_INTERVAL_MILLIS,
           TimeUnit.MILLISECONDS);
@@ -74,13 +87,17 @@ public final class BatchPacer {
     return meanUtilization > BUSY_UTILIZATION;
   }
 
-  void recordSample(double hostUtilization, double loopUtilization) {
+  void recordSample(double hostUtilization, double loopUtilization, double requestsPerShard) {
     meanUtilization += (Math.max(hostUtilization, loopUtilization) - meanUtilization) / 4;
+    double target =
+        targetUtilization
+            - BACKLOG_MARGIN
+                * Math.clamp((requestsPerShard - MIN_BACKLOG) / (MAX_BACKLOG - MIN_BACKLOG), 0, 1);
     // A limit that delayed no batch is not the cause of idle CPUs.
-    if (hostUtilization > targetUtilization || limiter.getDeferralCount() > lastDeferralCount) {
+    if (hostUtilization > target || limiter.getDeferralCount() > lastDeferralCount) {
       limit =
           Math.clamp(
-              limit * Math.exp(GAIN * (targetUtilization - hostUtilization)),
+              limit * Math.exp(GAIN * (target - hostUtilization)),
               minLimit,
               MAX_LIMIT_FACTOR * minLimit);
       limiter.setLimit((int) limit);

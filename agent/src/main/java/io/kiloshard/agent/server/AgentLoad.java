@@ -5,6 +5,7 @@ import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.shard.LoadReport;
+import io.netty.channel.EventLoop;
 import java.util.List;
 import java.util.stream.Collectors;
 
@@ -29,6 +30,15 @@ public final class AgentLoad {
             .collect(
                 Collectors.toMap(
                     shard -> shard.runtime().getShardId(), shard -> shard.metrics().getLoad())));
+  }
+
+  /** Returns the mean number of pending requests of the shards of {@code loop}. Runs on it. */
+  static double computeRequestsPerShard(AgentContext agent, EventLoop loop) {
+    return listResources(agent).stream()
+        .filter(shard -> shard.runtime().getEventLoop().equals(loop))
+        .mapToInt(shard -> shard.requests().getRequestCount())
+        .average()
+        .orElse(0);
   }
 
   /** Returns the shard's backends, which only the event loop may use. */

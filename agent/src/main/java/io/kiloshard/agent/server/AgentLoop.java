@@ -45,7 +45,12 @@ public final class AgentLoop {
     pages = new PageService(loop, cacheBytes, registry, "kiloshard.page");
     sharedPages = SharedPageService.create(agent, loop, cacheBytes / 2, registry);
     publisher = new ChangePublisher(loop, pages.getCache());
-    pacer = BatchPacer.start(config, config.getNode(agent.getName()), loop);
+    pacer =
+        BatchPacer.start(
+            config,
+            config.getNode(agent.getName()),
+            loop,
+            () -> AgentLoad.computeRequestsPerShard(agent, loop));
     BusyPoller.install(loop, config);
     pinner = LoopPinner.start(loop, config.getBoolean(Setting.PIN_BUSY_EVENT_LOOPS));
   }

@@ -77,11 +77,23 @@ class BatchPacerTest {
     assertThat(granted).hasSize(MIN_LIMIT);
 
     for (int sample = 0; sample < 3; sample++) {
-      pacer.recordSample(0.4, 0);
+      pacer.recordSample(0.4, 0, 1);
       advanceMillis(1);
     }
 
-    assertThat(granted).hasSize(20);
+    assertThat(granted).hasSize(8 * MIN_LIMIT);
+  }
+
+  @Test
+  void backlogIsNotSplitToUseTheLastIdleCpus() {
+    requestPermits(20);
+
+    for (int sample = 0; sample < 4; sample++) {
+      pacer.recordSample(0.75, 0, 16);
+      advanceMillis(1);
+    }
+
+    assertThat(granted).hasSize(MIN_LIMIT);
   }
 
   @Test
@@ -90,7 +102,7 @@ class BatchPacerTest {
     assertThat(pacer.isHostBusy()).isFalse();
 
     for (int sample = 0; sample < 5; sample++) {
-      pacer.recordSample(0.1, 0.9);
+      pacer.recordSample(0.1, 0.9, 1);
     }
 
     assertThat(pacer.isHostBusy()).isTrue();
@@ -120,7 +132,7 @@ class BatchPacerTest {
 
   private void recordSamples(double hostUtilization) {
     for (int sample = 0; sample < 50; sample++) {
-      pacer.recordSample(hostUtilization, 0);
+      pacer.recordSample(hostUtilization, 0, 1);
     }
   }
 

@@ -35,7 +35,7 @@ import picocli.CommandLine.Option;
     description = "Start every node on this host, creating the cluster if necessary.")
 final class UpCommand implements Callable<Integer> {
   private static final int CORES_PER_AGENT = 24;
-  private static final int CORES_PER_AGENT_EVENT_LOOP = 4;
+  private static final int CORES_PER_AGENT_EVENT_LOOP = 5;
   private static final int CORES_PER_PROXY_EVENT_LOOP = 4;
   private static final Duration STANDBY_TIMEOUT = Duration.ofMinutes(1);
   private static final List<String> TOPOLOGY_OPTIONS =
@@ -154,7 +154,8 @@ final class UpCommand implements Callable<Integer> {
     }
     NodeProbe.checkPortsFree(topology.getNodes());
     int eventLoopCount = Math.clamp(coreCount / CORES_PER_PROXY_EVENT_LOOP / proxyCount, 1, 16);
-    int agentLoopCount = Math.clamp(coreCount / CORES_PER_AGENT_EVENT_LOOP / agents, 1, 16);
+    int agentLoopCount =
+        Math.clamp(Math.round((double) coreCount / CORES_PER_AGENT_EVENT_LOOP / agents), 1, 16);
     Path directory = options.dataDirectory.toAbsolutePath().normalize();
     ClusterConfig config =
         topology
