@@ -7,7 +7,8 @@ import java.util.Objects;
  * A table with an entry for each row of another table, sharded by its first column. See {@link
  * GlobalIndexSql}.
  *
- * @param name the local index with the same leading columns, which every shard also has
+ * @param name the local index with the same leading columns, which every shard also has. During a
+ *     rebuild, two global indexes share it
  * @param columns the indexed columns, then those that identify a row and its bucket
  * @param isReady false until the rows from before the index have entries
  * @param epoch counts the changes of {@code isReady}

@@ -47,7 +47,9 @@ public record Table(
     /** Its rows are also those of a partitioned table, which has the same placement. */
     PARTITION,
     /** Has a user's trigger, which may change the new row and write other rows of its bucket. */
-    TRIGGERS
+    TRIGGERS,
+    /** Its triggers write no other row, and assign no column by which pages are cached. */
+    ROW_LOCAL_TRIGGERS
   }
 
   /** A catalog of format version 1 lacks the last three lists. */
@@ -70,7 +72,7 @@ public record Table(
   /** Tests whether a write can change a table that the statement does not name. */
   public boolean hasIndirectWrites() {
     return hasCascades
-        || hasTrait(Trait.TRIGGERS)
+        || hasTrait(Trait.TRIGGERS) && !hasTrait(Trait.ROW_LOCAL_TRIGGERS)
         || hasTrait(Trait.PARTITIONED)
         || hasTrait(Trait.PARTITION);
   }
@@ -78,6 +80,24 @@ public record Table(
   /** Tests whether a write may be replayed, and commit together with those of other clients. */
   public boolean canShareCommit() {
     return !hasDeferrableConstraints && !hasTrait(Trait.TRIGGERS);
+  }
+
+  public Table withTrait(Trait trait) {
+    return new Table(
+        name,
+        kind,
+        shardKey,
+        routingId,
+        parent,
+        columns,
+        indexes,
+        hasDeferrableConstraints,
+        hasCascades,
+        globalIndexes,
+        foreignKeys,
+        globalUniqueKeys,
+        Stream.concat(traits.stream(), Stream.of(trait)).toList(),
+        escrowColumns);
   }
 
   public Table withGlobalIndexes(List<GlobalIndex> newIndexes) {

@@ -54,9 +54,13 @@ final class CatalogBuilder {
    * #listTablesWithNewRoutingId} fit their routing IDs.
    */
   Catalog buildCatalog() {
-    Catalog withTables =
+    Catalog draft =
         catalog
             .changeSchema(after.relations().stream().map(this::getTable).toList())
+            .withViews(after.views());
+    Catalog withTables =
+        catalog
+            .changeSchema(RoutineRules.markRowLocalTriggers(draft, after))
             .withViews(after.views())
             .withTimeTypeNames(after.timeTypeNames())
             .withTimeChecks(after.timeChecks());
@@ -330,6 +334,8 @@ final class CatalogBuilder {
                   case KEEPS_IDS -> placement.keepsIds();
                   case PARTITIONED -> relation.isPartitioned();
                   case PARTITION -> relation.rootOid() != 0;
+                  // RoutineRules needs the other tables to decide this.
+                  case ROW_LOCAL_TRIGGERS -> false;
                   case TRIGGERS ->
                       !relation.triggers().isEmpty()
                           || after.relations().stream()

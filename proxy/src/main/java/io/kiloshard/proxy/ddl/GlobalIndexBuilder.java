@@ -103,8 +103,7 @@ record GlobalIndexBuilder(DdlEngine engine, ShardGateway gateway, SessionSetting
   }
 
   /**
-   * Builds a global index again, which also removes its tombstones and chooses its split values.
-   */
+   * Builds a global index again, which also removes its tombstones and chooses its split values. Pages use the old entries meanwhile. */
   CompletableFuture<Result> rebuildIndex(
       List<String> indexName, List<String> searchPath, Result result) {
     List<String> schemas =
@@ -124,21 +123,30 @@ record GlobalIndexBuilder(DdlEngine engine, ShardGateway gateway, SessionSetting
 
   /** Builds every global index that passes {@code filter} again. */
   CompletableFuture<Void> rebuildIndexes(Predicate<GlobalIndex> filter) {
+    // A rebuild also replaces the other definitions of its name.
     return Futures.runSequentially(
         GlobalIndexSql.listIndexes(getCatalog()).map(GlobalIndexSql::index).filter(filter).toList(),
-        index -> rebuildIndex(findIndex(getCatalog(), index.entries())));
+        index ->
+            GlobalIndexSql.listIndexes(getCatalog())
+                .filter(sql -> sql.index().entries().equals(index.entries()))
+                .findAny()
+                .<CompletableFuture<?>>map(this::rebuildIndex)
+                .orElseGet(CompletableFuture::allOf));
   }
 
   /** Marks every global index of the transaction's catalog as not ready, so reads do not use it. */
   static CompletableFuture<Void> invalidateIndexes(CatalogAccess access) {
     return Futures.runSequentially(
         GlobalIndexSql.listIndexes(access.gateway().getCatalog()).toList(),
-        sql ->
-            storeNextEpoch(
-                access,
-                access.gateway().getCatalog(),
-                sql.index().entries(),
-                /* isReady= */ false));
+        sql -> {
+          Catalog catalog = access.gateway().getCatalog();
+          return storeIndex(
+              access,
+              catalog,
+              findIndex(catalog, sql.index().entries()).table(),
+              sql.index().withNextEpoch(/* isNowReady= */ false),
+              List.of());
+        });
   }
 
   static SqlException createConcurrentChangeError() {
@@ -156,7 +164,7 @@ record GlobalIndexBuilder(DdlEngine engine, ShardGateway gateway, SessionSetting
         true);
   }
 
-  /** Replaces the global index of the same name, if there is one. */
+  /** Replaces the global index of the same name, if there is one, once the new one is ready. */
   private CompletableFuture<?> buildIndex(Table table, Index local, boolean isConcurrent) {
     return readIncludedColumns(new TableName(table.name().schema(), local.name()))
         .thenApply(
@@ -190,8 +198,7 @@ record GlobalIndexBuilder(DdlEngine engine, ShardGateway gateway, SessionSetting
                                 refreshGateway(),
                                 settings,
                                 (access, catalog) ->
-                                    storeNextEpoch(
-                                        access, catalog, index.entries(), /* isReady= */ true))));
+                                    activateIndex(access, catalog, index.entries()))));
   }
 
   private CompletableFuture<List<String>> readIncludedColumns(TableName indexName) {
@@ -214,10 +221,9 @@ record GlobalIndexBuilder(DdlEngine engine, ShardGateway gateway, SessionSetting
     }
     TableName parent = table.parent();
     var changes = new ArrayList<DdlStatement.SchemaChange>();
-    table.globalIndexes().stream()
-        .filter(old -> old.name().equals(index.name()))
-        .forEach(
-            old -> changes.addAll(toChanges(new GlobalIndexSql(table, old).listDropStatements())));
+    List<GlobalIndex> unused =
+        listOtherDefinitions(sql).filter(old -> !old.isReady() || !old.hasOutbox()).toList();
+    changes.addAll(listDrops(table, unused));
     changes.add(
         new DdlStatement.SchemaChange(
             sql.formatCreateEntries(),
@@ -238,12 +244,47 @@ record GlobalIndexBuilder(DdlEngine engine, ShardGateway gateway, SessionSetting
                 false),
             Set.of()));
     changes.addAll(toChanges(sql.listSetupStatements()));
-    return storeIndex(access, catalog, table, index)
-        .thenCompose(
-            _ ->
-                Futures.runSequentially(
-                    changes, change -> SchemaChanger.applyInternalChange(access, settings, change)))
+    return storeIndex(access, catalog, table, index, unused)
+        .thenCompose(_ -> applyChanges(access, changes));
+  }
+
+  private CompletableFuture<Result> activateIndex(
+      CatalogAccess access, Catalog catalog, TableName entries) {
+    GlobalIndexSql sql = findIndex(catalog, entries);
+    // A repair has invalidated the index during its build.
+    if (sql.index().epoch() > 0) {
+      throw createConcurrentChangeError();
+    }
+    List<GlobalIndex> replaced = listOtherDefinitions(sql).toList();
+    return storeIndex(
+            access,
+            catalog,
+            sql.table(),
+            sql.index().withNextEpoch(/* isNowReady= */ true),
+            replaced)
+        .thenCompose(_ -> applyChanges(access, listDrops(sql.table(), replaced)));
+  }
+
+  private CompletableFuture<Result> applyChanges(
+      CatalogAccess access, List<DdlStatement.SchemaChange> changes) {
+    return Futures.runSequentially(
+            changes, change -> SchemaChanger.applyInternalChange(access, settings, change))
         .thenApply(_ -> DONE);
+  }
+
+  private static Stream<GlobalIndex> listOtherDefinitions(GlobalIndexSql sql) {
+    return sql.table().globalIndexes().stream()
+        .filter(
+            other ->
+                other.name().equals(sql.index().name())
+                    && !other.entries().equals(sql.index().entries()));
+  }
+
+  private static List<DdlStatement.SchemaChange> listDrops(Table table, List<GlobalIndex> indexes) {
+    return toChanges(
+        indexes.stream()
+            .flatMap(index -> new GlobalIndexSql(table, index).listDropStatements().stream())
+            .toList());
   }
 
   private static List<DdlStatement.SchemaChange> toChanges(List<String> statements) {
@@ -264,22 +305,16 @@ record GlobalIndexBuilder(DdlEngine engine, ShardGateway gateway, SessionSetting
         });
   }
 
-  private static CompletableFuture<Result> storeNextEpoch(
-      CatalogAccess access, Catalog catalog, TableName entries, boolean isReady) {
-    GlobalIndexSql current = findIndex(catalog, entries);
-    // A repair has invalidated the index during its build.
-    if (isReady && current.index().epoch() > 0) {
-      throw createConcurrentChangeError();
-    }
-    return storeIndex(access, catalog, current.table(), current.index().withNextEpoch(isReady));
-  }
-
   /**
    * The table lock waits for the transactions that have written under the old definition, and
    * agents refuse any later statement that was planned for it.
    */
   private static CompletableFuture<Result> storeIndex(
-      CatalogAccess access, Catalog catalog, Table table, GlobalIndex index) {
+      CatalogAccess access,
+      Catalog catalog,
+      Table table,
+      GlobalIndex index,
+      List<GlobalIndex> removed) {
     if (!catalog.tables().contains(table)) {
       throw createConcurrentChangeError();
     }
@@ -287,7 +322,10 @@ record GlobalIndexBuilder(DdlEngine engine, ShardGateway gateway, SessionSetting
         table.withGlobalIndexes(
             Stream.concat(
                     table.globalIndexes().stream()
-                        .filter(other -> !other.name().equals(index.name())),
+                        .filter(
+                            other ->
+                                !other.entries().equals(index.entries())
+                                    && !removed.contains(other)),
                     Stream.of(index))
                 .toList());
     Catalog next =

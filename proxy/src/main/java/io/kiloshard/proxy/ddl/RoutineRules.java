@@ -12,7 +12,9 @@ import io.kiloshard.sql.ddl.RoutineAnalyzer;
 import io.kiloshard.sql.ddl.RoutineBody;
 import io.kiloshard.sql.ddl.RoutineDefinition;
 import io.kiloshard.sql.ddl.StatementRules;
+import io.kiloshard.sql.plan.Invalidation;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -72,6 +74,31 @@ final class RoutineRules {
     return next;
   }
 
+  /**
+   * Returns the tables of {@code catalog}, with {@link Table.Trait#ROW_LOCAL_TRIGGERS} where it
+   * applies.
+   */
+  static List<Table> markRowLocalTriggers(Catalog catalog, ShardSchema schema) {
+    var analyzer = new RoutineAnalyzer(catalog, schema.routines(), schema.sequenceNames());
+    return catalog.tables().stream()
+        .map(
+            table -> {
+              Relation relation = schema.findRelation(table.name()).orElseThrow();
+              boolean isRowLocal =
+                  table.hasTrait(Table.Trait.TRIGGERS)
+                      && relation.triggers().stream()
+                          .flatMap(trigger -> schema.findRoutine(trigger.functionOid()).stream())
+                          .noneMatch(
+                              definition ->
+                                  analyzer.analyzeTrigger(definition, table).writesTables())
+                      && Invalidation.listPartitionColumns(table).stream()
+                          .noneMatch(
+                              column -> isAssignedByTrigger(relation, schema, column.name()));
+              return isRowLocal ? table.withTrait(Table.Trait.ROW_LOCAL_TRIGGERS) : table;
+            })
+        .toList();
+  }
+
   /** Tests whether a trigger of {@code relation} can set {@code column} of the row to be stored. */
   static boolean isAssignedByTrigger(Relation relation, ShardSchema schema, String column) {
     return relation.triggers().stream()
@@ -120,9 +147,7 @@ final class RoutineRules {
                 table.columns().stream()
                     .filter(column -> column.generation() == Column.Generation.IDENTITY_ALWAYS)
                     .map(Column::name))
-            : Stream.concat(
-                Stream.of(table.shardKey(), table.routingId()).filter(Objects::nonNull),
-                table.globalIndexes().stream().flatMap(index -> index.columns().stream()));
+            : Stream.of(table.shardKey(), table.routingId()).filter(Objects::nonNull);
     fixedColumns
         .filter(isAssigned)
         .findFirst()

@@ -16,7 +16,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 
 /** Finds the tables that a statement's writes reach through foreign key checks and actions. */
-final class ForeignKeyReach {
+public final class ForeignKeyReach {
   final Set<TableName> checkedTables = new LinkedHashSet<>();
   final Set<TableName> changedTables = new LinkedHashSet<>();
 
@@ -55,6 +55,15 @@ final class ForeignKeyReach {
           deletes ? _ -> true : isAssigned);
     }
     crossesShardKeys |= hasUnknownChecks;
+  }
+
+  /**
+   * Tests whether a foreign key action or a trigger may change a row that the statement does not
+   * write itself.
+   */
+  public static boolean mayChangeOtherRows(Analysis analysis) {
+    var reach = new ForeignKeyReach(analysis);
+    return reach.hasUnknownChanges || !reach.changedTables.isEmpty();
   }
 
   /** The predicates tell whether the write can store, or remove, a value of the given columns. */

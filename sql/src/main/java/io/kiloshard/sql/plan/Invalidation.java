@@ -19,11 +19,11 @@ import io.kiloshard.sql.analysis.Analysis;
 import io.kiloshard.sql.analysis.Block;
 import io.kiloshard.sql.analysis.Comparison;
 import io.kiloshard.sql.analysis.EffectAnalyzer;
+import io.kiloshard.sql.analysis.ForeignKeyReach;
 import io.kiloshard.sql.rewrite.InsertDefaults;
 import io.kiloshard.sql.syntax.Expression;
 import io.kiloshard.sql.syntax.Insert;
 import io.kiloshard.sql.syntax.Modification;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -54,18 +54,15 @@ public record Invalidation(
 
   /** Returns the scope that names only the written tables, or null if they are not all known. */
   public static @Nullable WriteScope findTableScope(Analysis analysis) {
-    if (analysis.routineCalls().writesTables()) {
-      return null;
-    }
-    var tables = new ArrayList<Table>();
-    for (Block write : analysis.writes()) {
-      Table table = write.findWrittenTable();
-      if (table == null) {
-        return null;
-      }
-      tables.add(table);
-    }
-    return WriteScope.ofTables(tables);
+    return analysis.routineCalls().writesTables() || ForeignKeyReach.mayChangeOtherRows(analysis)
+        ? null
+        : new WriteScope(
+            analysis.writes().stream()
+                .map(write -> Objects.requireNonNull(write.findWrittenTable()).name())
+                .toList(),
+            List.of(),
+            true,
+            null);
   }
 
   public static Invalidation planInvalidation(Analysis analysis, Description description) {
@@ -106,7 +103,10 @@ public record Invalidation(
                 .map(column -> PartitionColumn.of(table, column))
                 .toList(),
             visibleColumnCount > 0,
-            isDelete || !hasFewRows ? null : new WriteScope.Target(qualifier, assignedColumns));
+            // A trigger may assign the sort key.
+            isDelete || !hasFewRows || table.hasTrait(Table.Trait.TRIGGERS)
+                ? null
+                : new WriteScope.Target(qualifier, assignedColumns));
     String suffix =
         Stream.concat(
                 columns.stream()

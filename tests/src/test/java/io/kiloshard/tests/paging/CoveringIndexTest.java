@@ -201,6 +201,7 @@ class CoveringIndexTest {
     assertThat(cluster.tryCommand("index", "verify", "by_kind").output())
         .contains("damaged", "is inconsistent");
     schema.executeOnBoth("REINDEX INDEX by_kind");
+    assertThat(listInternalTables()).hasSize(oldTables.size() + 2);
     assertThat(cluster.queryShards("SELECT value_0 FROM " + findNewEntryTable(oldTables)))
         .containsExactly(List.of("kept"));
     schema.executeOnBoth("DROP INDEX by_kind", "INSERT INTO events VALUES (8, 'a')");

@@ -422,6 +422,42 @@ class PageCacheTest {
   }
 
   @Test
+  void pagesStayCachedAcrossWritesThatFireNoCascadeOrOnlyARowLocalTrigger() throws SQLException {
+    String page = "SELECT * FROM threads WHERE forum = %d ORDER BY version DESC, id LIMIT 20";
+    schema.executeOnBoth(
+        "CREATE TABLE threads (id int PRIMARY KEY, forum int, version int NOT NULL, title text) WITH (shard_key = 'id')",
+        "CREATE INDEX ON threads (forum, version, id)",
+        "INSERT INTO threads SELECT n, n % 2, 0 FROM generate_series(1, 200) n",
+        "CREATE FUNCTION raise_version() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.version := OLD.version + 1; RETURN NEW; END'",
+        "CREATE TRIGGER raise_version BEFORE UPDATE ON threads FOR EACH ROW EXECUTE FUNCTION raise_version()");
+    warmCache();
+    assertSameRows(page.formatted(0));
+    assertSameRows(page.formatted(1));
+
+    schema.executeOnBoth(
+        "UPDATE threads SET title = 'a' WHERE id = 3", "INSERT INTO buyers VALUES (7000)");
+
+    assertThat(countRowsFromShards(page.formatted(0))).isZero();
+    assertThat(countRowsFromShards(PAGE.formatted("merchant = 1"))).isZero();
+    assertSameRows(page.formatted(1));
+
+    for (String body :
+        List.of("NEW.forum := 1 - OLD.forum", "UPDATE orders SET note = NEW.title WHERE buyer = NEW.id")) {
+      schema.executeOnBoth(
+          "CREATE OR REPLACE FUNCTION raise_version() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN %s; RETURN NEW; END'"
+              .formatted(body));
+      warmCache();
+      assertSameRows(page.formatted(0));
+      assertSameRows(page.formatted(1));
+      schema.executeOnBoth("UPDATE threads SET title = 'b' WHERE id = 3");
+      assertSameRows(page.formatted(0));
+      assertSameRows(page.formatted(1));
+      assertPagesAreCurrent();
+    }
+    schema.executeOnBoth("DROP TABLE threads");
+  }
+
+  @Test
   void cachesADateRangeOnceItRepeats() throws SQLException {
     String page = PAGE.formatted("merchant = 1 AND at >= ? AND at < ?");
     Object[] range = {

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToIntFunction;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -90,6 +91,14 @@ public final class IndexVerifier {
             .filter(
                 found -> name.size() == 1 || found.table().name().schema().equals(name.getFirst()))
             .filter(found -> found.index().name().equals(name.getLast()))
+            // During a rebuild, the index that pages use is verified.
+            .collect(
+                Collectors.toMap(
+                    found -> found.table().name(),
+                    found -> found,
+                    (first, second) -> second.index().isReady() ? second : first))
+            .values()
+            .stream()
             .toList();
     String text = '"' + String.join(".", name) + '"';
     if (matches.size() != 1) {
