@@ -80,6 +80,11 @@ public final class IndexBacklog {
     return hasShardLag() || !lagsByPartition.isEmpty() ? Deliveries.DELIVERED : change;
   }
 
+  /** Returns the number of lagging partitions, or the maximum if the whole shard lags. */
+  public int countLags() {
+    return hasShardLag() ? MAX_PARTITION_COUNT : lagsByPartition.size();
+  }
+
   public void beginRound() {
     round++;
     change = new CompletableFuture<>();

@@ -42,6 +42,11 @@ public final class IndexFeed {
   /** Longer intervals make larger batches, but more pages then query a lagging shard. */
   private static final long ROUND_INTERVAL_MILLIS = 100;
 
+  /** A round costs three batches, so a shard with few lags waits for one interval in so many. */
+  private static final int SLOW_ROUND_DIVISOR = 4;
+
+  private static final int FAST_ROUND_LAG_COUNT = 48;
+
   private static final int FAILURES_PER_WARNING = 100;
 
   /** An outbox's statistics say nothing about its size now. */
@@ -56,7 +61,9 @@ public final class IndexFeed {
           "enable_mergejoin",
           "off",
           "jit",
-          "off");
+          "off",
+          "plan_cache_mode",
+          "force_generic_plan");
 
   private final ShardRuntime runtime;
   private final EntrySender sender;
@@ -141,14 +148,19 @@ public final class IndexFeed {
 
   /** All shards start together, so that their entries share statements and commits. */
   private CompletableFuture<Boolean> awaitRoundStart() {
+    long nowMillis = System.currentTimeMillis();
+    long intervalNumber = nowMillis / ROUND_INTERVAL_MILLIS + 1;
     var start = new CompletableFuture<Boolean>();
     runtime
         .getEventLoop()
         .schedule(
             () -> start.complete(true),
-            ROUND_INTERVAL_MILLIS - System.currentTimeMillis() % ROUND_INTERVAL_MILLIS,
+            intervalNumber * ROUND_INTERVAL_MILLIS - nowMillis,
             TimeUnit.MILLISECONDS);
-    return start;
+    return intervalNumber % SLOW_ROUND_DIVISOR == 0
+        ? start
+        : start.thenCompose(
+            _ -> backlog.countLags() >= FAST_ROUND_LAG_COUNT ? start : awaitRoundStart());
   }
 
   private void runRound() {

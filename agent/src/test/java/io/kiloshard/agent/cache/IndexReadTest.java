@@ -3,6 +3,8 @@ package io.kiloshard.agent.cache;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.core.shard.PageQuery;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import net.jqwik.api.Example;
@@ -58,6 +60,43 @@ class IndexReadTest {
     assertThat(simulation.countQueriesOfRead(0, PageSimulation.NO_CURSOR)).isOne();
     assertThat(simulation.violations).isEmpty();
     assertThat(simulation.indexedPageCount).isGreaterThanOrEqualTo(4);
+  }
+
+  @Example
+  void pageQueriesAShardWhoseEntriesChangedDuringItsRead() {
+    var simulation = new SharedPageSimulation(new Random(1), 1, 8, 0, 300);
+    simulation.createIndex(PageQuery.Coverage.ROWS);
+    settleSimulation(simulation);
+    var delayedQueries = new ArrayList<Runnable>();
+    simulation.queryFence = (_, query) -> delayedQueries.add(query);
+    simulation.countQueriesOfRead(0, PageSimulation.NO_CURSOR);
+
+    simulation.bucketByKey.put(0L, 5 * MoveSimulation.BUCKETS_PER_SHARD);
+    simulation.startWrite(0, false, false);
+    simulation.runAllEvents();
+    simulation.queryFence = (_, query) -> query.run();
+    delayedQueries.forEach(Runnable::run);
+    simulation.runAllEvents();
+
+    assertThat(simulation.queriedShardIds).containsOnly(0, 5);
+  }
+
+  @Example
+  void pageQueriesAShardThatStoresEntriesOfAnUnobservedCommit() {
+    var simulation = new SharedPageSimulation(new Random(1), 1, 8, 0, 300);
+    simulation.createIndex(PageQuery.Coverage.ROWS);
+    settleSimulation(simulation);
+
+    var _ =
+        simulation
+            .shardPublishers
+            .get(5)
+            .getIndexBacklog()
+            .announceEntries(PageSimulation.TABLE, List.of(PageSimulation.hashPartition(0)));
+    simulation.runAllEvents();
+    simulation.countQueriesOfRead(0, PageSimulation.NO_CURSOR);
+
+    assertThat(simulation.queriedShardIds).containsOnly(0, 5);
   }
 
   private static void settleSimulation(PageSimulation simulation) {

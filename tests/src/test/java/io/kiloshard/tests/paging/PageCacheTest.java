@@ -423,7 +423,7 @@ class PageCacheTest {
 
   @Test
   void pagesStayCachedAcrossWritesThatFireNoCascadeOrOnlyARowLocalTrigger() throws SQLException {
-    String page = "SELECT * FROM threads WHERE forum = %d ORDER BY version DESC, id LIMIT 20";
+    String page = "SELECT * FROM pages.threads WHERE forum = %d ORDER BY version DESC, id LIMIT 20";
     schema.executeOnBoth(
         "CREATE TABLE threads (id int PRIMARY KEY, forum int, version int NOT NULL, title text) WITH (shard_key = 'id')",
         "CREATE INDEX ON threads (forum, version, id)",
@@ -442,7 +442,9 @@ class PageCacheTest {
     assertSameRows(page.formatted(1));
 
     for (String body :
-        List.of("NEW.forum := 1 - OLD.forum", "UPDATE orders SET note = NEW.title WHERE buyer = NEW.id")) {
+        List.of(
+            "NEW.forum := 1 - OLD.forum",
+            "UPDATE pages.orders SET note = NEW.title WHERE buyer = NEW.id")) {
       schema.executeOnBoth(
           "CREATE OR REPLACE FUNCTION raise_version() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN %s; RETURN NEW; END'"
               .formatted(body));
