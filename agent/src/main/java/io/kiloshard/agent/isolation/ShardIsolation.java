@@ -358,8 +358,15 @@ public final class ShardIsolation {
   }
 
   private CompletableFuture<Void> awaitEarlierCommits(Cut cut, long timestamp) {
+    // The first round did not wait for the end of a decided part, which a client may depend on.
+    Footprint read = Footprint.ofTables(cut.request.tables());
     List<Fence> present =
-        fences.stream().filter(fence -> cut.orders(fence.writes, fence.remoteTables)).toList();
+        fences.stream()
+            .filter(
+                fence ->
+                    cut.orders(fence.writes, fence.remoteTables)
+                        || (fence.isDecided() && fence.writes.overlaps(read)))
+            .toList();
     List<PendingDecision> earlier =
         pendingDecisions.values().stream()
             .filter(decision -> decision.timestamp < timestamp)

@@ -60,7 +60,8 @@ final class IsolationSimulation {
   static final List<Integer> SHARD_IDS = List.of(0, 1, 2, 3);
   private static final int PROXY_COUNT = 3;
 
-  private record Write(List<Integer> shardIds, long startNanos) {}
+  /** {@code readShardIds} are those on which it wrote the table that the reads use. */
+  private record Write(List<Integer> shardIds, List<Integer> readShardIds, long startNanos) {}
 
   final SimulatedNetwork network;
   final Defect defect;
@@ -263,7 +264,7 @@ final class IsolationSimulation {
     for (Map.Entry<TransactionId, Write> write : writes.entrySet()) {
       TransactionId id = write.getKey();
       Set<Boolean> observations =
-          write.getValue().shardIds().stream()
+          write.getValue().readShardIds().stream()
               .filter(rowsByShard::containsKey)
               .map(shardId -> rowsByShard.get(shardId).visible().contains(id))
               .collect(Collectors.toSet());
@@ -288,11 +289,15 @@ final class IsolationSimulation {
 
     void startCommit(List<Integer> shardIds) {
       var id = new TransactionId(writes.size(), 0);
-      writes.put(id, new Write(shardIds, getNanos()));
+      List<Integer> readShardIds = random.nextInt(4) == 0 ? List.of(shardIds.getLast()) : shardIds;
+      writes.put(id, new Write(shardIds, readShardIds, getNanos()));
       var tablesByShard = new LinkedHashMap<Integer, TableSet>();
       for (int shardId : shardIds) {
-        agents.get(shardId).openPart(id, shardIds.size() == 1);
-        tablesByShard.put(shardId, SimulatedAgent.TABLE);
+        TableSet tables =
+            readShardIds.contains(shardId) ? SimulatedAgent.TABLE : TableSet.OTHER_LOCKS;
+        boolean hidesWrites = shardIds.size() == 1 && defect == Defect.NO_HOLD_OF_LOCAL_COMMITS;
+        agents.get(shardId).openPart(id, hidesWrites ? TableSet.EMPTY : tables);
+        tablesByShard.put(shardId, tables);
       }
       var plan =
           new CommitPlan(tablesByShard, random.nextBoolean() ? shardIds : shardIds.subList(0, 1));

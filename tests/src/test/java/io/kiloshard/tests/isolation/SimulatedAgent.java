@@ -69,14 +69,13 @@ final class SimulatedAgent implements IsolationHost, PartTable.Host {
     isolation = new ShardIsolation(this);
     parts = new PartTable<>(shardId, this, isolation, requests, MAX_PREPARED_COUNT);
     disk.prepared.forEach(
-        (id, name) -> parts.addPart(new SimulatedPart(this, id, ROWS)).inheritPrepared(name));
+        (id, name) ->
+            parts.addPart(new SimulatedPart(this, id, Footprint.ALL)).inheritPrepared(name));
     recovery = new SimulatedRecovery(this);
   }
 
-  void openPart(TransactionId id, boolean isOnlyPart) {
-    boolean hidesWrites = isOnlyPart && simulation.defect == Defect.NO_HOLD_OF_LOCAL_COMMITS;
-    parts.addPart(
-        new SimulatedPart(this, id, hidesWrites ? Footprint.ofTables(TableSet.EMPTY) : ROWS));
+  void openPart(TransactionId id, TableSet tables) {
+    parts.addPart(new SimulatedPart(this, id, Footprint.ofTables(tables)));
   }
 
   /** Does what the agent does when a proxy's connection closes. */
