@@ -127,3 +127,20 @@ REFUSED CREATE TRIGGER instead INSTEAD OF INSERT ON all_totals FOR EACH ROW EXEC
 -- Only some backends have loaded PL/pgSQL, which reserves its prefix.
 SET plpgsql.no_such_setting = on
 SELECT count(*) FROM totals
+-- A view or a function in FROM hides neither a call nor a column.
+CREATE VIEW second_total AS SELECT get_total('a', 2) AS total, 3 AS customer
+CREATE VIEW other_customer AS SELECT 3 AS customer
+CREATE FUNCTION read_view() RETURNS text LANGUAGE sql AS 'SELECT total FROM second_total'
+CREATE FUNCTION get_hidden(customer int) RETURNS bigint LANGUAGE sql AS 'SELECT total FROM other_customer, totals WHERE buyer = customer'
+CREATE FUNCTION get_each(key text) RETURNS text LANGUAGE sql AS $$SELECT code FROM json_each('{"a": 1}'), labels WHERE name = key$$
+SELECT * FROM second_total
+REFUSED SELECT read_view()
+REFUSED SELECT get_hidden(2)
+REFUSED SELECT get_each('b')
+-- Statements that the planner divides into several.
+MERGE INTO sales s USING (VALUES (1), (2), (40)) v(buyer) ON s.buyer = v.buyer WHEN MATCHED THEN UPDATE SET amount = double_amount(amount) WHEN NOT MATCHED THEN INSERT (buyer, amount) VALUES (v.buyer, 4)
+SELECT * FROM totals ORDER BY 1
+INSERT INTO members VALUES (3, 'ANN')
+INSERT INTO members VALUES (4, 'Bob')
+INSERT INTO members VALUES (5, 'bob')
+REFUSED WITH changed AS (UPDATE sales SET amount = 1 RETURNING buyer) SELECT count(*) FROM changed, totals
