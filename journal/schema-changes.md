@@ -44,3 +44,24 @@ second on unrelated tables, 6% of transactions with a multi-shard UPDATE and 32%
 multi-shard INSERT and a reference write got 40001. Such a request now continues under the new version if
 it names no changed table, which is the rule that agents already apply to running statements. The same
 load then got no 40001.
+
+## Statements beside DDL
+
+Eleven kinds of client ran for 15 s on 3 shards beside a loop of schema changes. One run each, on an overloaded host.
+
+| DDL | Version | `40001` "the schema changed" | INSERT … SELECT of 100,000 rows that succeeded |
+|---|---|--:|---|
+| CREATE and DROP of another table | Before | 31 | 1 of 7 |
+| | After | 0 | 4 of 4 |
+| Also ADD COLUMN, indexes and partitions on the busy tables | Before | 35 | 3 of 6 |
+| | After | 0 | 5 of 5 |
+
+| Cause | Change |
+|---|---|
+| A write to a table with triggers or partitions has unknown effects, and so depended on every table | It depends on the tables that its text names |
+| Any change of a used table invalidated the plan | Columns without a default, and indexes that start no new kind of cached page, are compatible |
+| INSERT … SELECT describes each chunk, and only executions could adopt a newer catalog | Descriptions can too |
+| A statement that takes longer to plan than the interval between changes started again each time | From its third attempt it adopts catalogs that do not affect it. An autocommit write with global unique keys never does, since its claim may be gone |
+
+Still possible: `40001` for a running statement whose table gets a default, a constraint or a composite index with a new first column, and `40P01` between
+ALTER TABLE and a transaction that reaches the shards in another order (4 in the second "before" run). One REPEATABLE READ transaction of 122 got `40001` because a shard missed its cut.

@@ -138,11 +138,12 @@ WITH RECURSIVE user_check AS MATERIALIZED (
                                'file_node', s.relfilenode::int8,
                                'options', concat_ws(' ', seqstart, seqincrement, seqmin, seqmax, seqcycle))
                         FROM pg_catalog.pg_sequence JOIN pg_catalog.pg_class s ON s.oid = seqrelid
-                       WHERE seqrelid = CASE
+                       -- As a subquery, this is evaluated once instead of for each sequence.
+                       WHERE seqrelid = (SELECT CASE
                          WHEN a.attidentity <> '' THEN pg_get_serial_sequence(
                            coalesce(pg_partition_root(c.oid), c.oid)::text, a.attname)::regclass
                          WHEN e.sql ~ '^nextval\(''[^'']*''::regclass\)$'
-                         THEN substring(e.sql FROM '''(.*)''')::regclass END),
+                         THEN substring(e.sql FROM '''(.*)''')::regclass END)::oid),
                     'deterministic', coalesce(l.collisdeterministic, true),
                     'virtual', a.attgenerated = 'v',
                     'holds_oid', (a.atttypid >= 16384 OR t.typname ~ '^_?(oid|reg)')

@@ -163,13 +163,16 @@ public final class RoutineAnalyzer {
     body.getStatements().forEach(reach::analyzeStatement);
     var calledNames = new TreeSet<>(body.listCalledNames());
     calledNames.addAll(new RoutineBody(definition.signature()).listCalledNames());
-    reach.expandedTexts.forEach(text -> calledNames.addAll(new RoutineBody(text).listCalledNames()));
-calledNames.forEach(name -> addCall(definition, name, reach));
+    reach.expandedTexts.forEach(
+        text -> calledNames.addAll(new RoutineBody(text).listCalledNames()));
+    calledNames.forEach(name -> addCall(definition, name, reach));
     if (body.getRefusalReason() != null) {
       return Routine.createRefused(
           definition.name(), definition.acceptsRow(), body.getRefusalReason());
     }
-    if (body.hasRelativeTime() || CheckTime.readsShardClock(definition.source()) || reach.expandedTexts.stream().anyMatch(CheckTime::readsShardClock)) {
+    if (body.hasRelativeTime()
+        || CheckTime.readsShardClock(definition.source())
+        || reach.expandedTexts.stream().anyMatch(CheckTime::readsShardClock)) {
       reach.refusalReason = "may read a shard's clock; write now() or CURRENT_DATE";
     }
     if (reach.usesHome && reach.usesBucket) {

@@ -54,11 +54,12 @@ final class RoutineStatements {
   private final Set<String> sequenceNames;
   private final RoutineDefinition definition;
   private final List<KeyVariable> keys;
-  /** The statements that read views, with the views' queries in place. */
-final List<String> expandedTexts = new ArrayList<>();
 
-private boolean usesKeyName;
-boolean readsTables;
+  /** The statements that read views, with the views' queries in place. */
+  final List<String> expandedTexts = new ArrayList<>();
+
+  private boolean usesKeyName;
+  boolean readsTables;
   boolean writesTables;
   boolean usesHome;
   boolean usesBucket;
@@ -87,9 +88,14 @@ boolean readsTables;
       for (List<String> searchPath : listSearchPaths(names)) {
         Analysis analysis = Analysis.analyzeStatement(sql, statement, catalog, searchPath);
         String expandedSql = ViewExpander.expandViews(analysis, catalog, searchPath).sql();
-        if (!expandedSql.equals(sql)) { expandedTexts.add(expandedSql); }
-if (!definition.isPlpgsql() && usesKeyName && mayHideArguments(analysis)) { refusalReason = "names its key argument where a column could have that name; write its number, such as $1"; }
-checkAnalysis(
+        if (!expandedSql.equals(sql)) {
+          expandedTexts.add(expandedSql);
+        }
+        if (!definition.isPlpgsql() && usesKeyName && mayHideArguments(analysis)) {
+          refusalReason =
+              "names its key argument where a column could have that name; write its number, such as $1";
+        }
+        checkAnalysis(
             Analysis.analyzeStatement(
                 expandedSql, Parser.parseStatement(expandedSql), catalog, searchPath));
       }
@@ -125,7 +131,8 @@ checkAnalysis(
   }
 
   private String replaceKeys(String sql, List<Table> namedTables) {
-    usesKeyName = false; var splicer = new Splicer(sql);
+    usesKeyName = false;
+    var splicer = new Splicer(sql);
     var cursor = new TokenCursor(sql);
     while (!cursor.isAtEnd()) {
       int start = cursor.peek().start();
@@ -143,7 +150,8 @@ checkAnalysis(
               && namedTables.stream()
                   .anyMatch(table -> table.findColumn(name.getFirst()).isPresent());
       for (int index = 0; index < keys.size(); index++) {
-        if (!mayBeColumn && keys.get(index).spellings().contains(name)) { usesKeyName |= !name.getFirst().startsWith("$");
+        if (!mayBeColumn && keys.get(index).spellings().contains(name)) {
+          usesKeyName |= !name.getFirst().startsWith("$");
           splicer.replaceSpan(
               new Span(start, cursor.getPreviousEnd()), "$" + (FIRST_KEY_NUMBER + index));
         }
@@ -153,10 +161,14 @@ checkAnalysis(
   }
 
   /** The columns of a view or a function are not known here. */
-private static boolean mayHideArguments(Analysis analysis) {
-return analysis.root().getSubtreeSources().stream().anyMatch(source -> source.getView() != null || source.getItem() instanceof FromItem.FunctionTable); }
+  private static boolean mayHideArguments(Analysis analysis) {
+    return analysis.root().getSubtreeSources().stream()
+        .anyMatch(
+            source ->
+                source.getView() != null || source.getItem() instanceof FromItem.FunctionTable);
+  }
 
-private void checkAnalysis(Analysis analysis) {
+  private void checkAnalysis(Analysis analysis) {
     for (Source source : analysis.root().getSubtreeSources()) {
       Table table = source.getTable();
       boolean isInsertTarget = source.getBlock().getStatement() instanceof Insert;
@@ -219,8 +231,10 @@ private void checkAnalysis(Analysis analysis) {
     if (table.kind() == Table.Kind.REFERENCE) {
       refusalReason = "writes reference table " + table.name();
     }
-    if (!table.escrowColumns().isEmpty()) { refusalReason = "writes table " + table.name() + ", which has an escrow column"; }
-List<String> assigned =
+    if (!table.escrowColumns().isEmpty()) {
+      refusalReason = "writes table " + table.name() + ", which has an escrow column";
+    }
+    List<String> assigned =
         write.getAssignments().stream()
             .flatMap(assignment -> assignment.columns().stream())
             .toList();
