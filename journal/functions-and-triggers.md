@@ -50,7 +50,7 @@ dumps and placements, so they are not directly comparable.
 
 | Schema | Placement | Statements | Errors |
 |---|---|--:|---|
-| Pagila, 2024 | Customers, rentals and payments by `customer_id`; 12 reference tables | 176 | 18: the partitioned `payment` has a primary key without the shard key (1, and 10 that depend on it), 6 foreign keys across buckets, 1 materialized view |
+| Pagila, 2024 | Customers, rentals and payments by `customer_id`; 12 reference tables | 176 | 18: the partitioned `payment` has a primary key without the shard key (1, and 10 that depend on it), 6 foreign keys across buckets, 1 materialized view. With `customer_id` added to that key, 8: the foreign keys, the view and its index |
 | Spree | 8 sharded tables | 844 | 1: a comment on the extension `plpgsql`, which needs a superuser |
 | Saleor | 7 order and checkout tables sharded; what they reference is a reference table | 1,703 | 25, all foreign keys that would cross buckets |
 
