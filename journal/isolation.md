@@ -80,6 +80,17 @@ therefore share a cut, and one whose first statement has stayed on one shard 64 
 14,386 reads of the current state, 22,837 of a statement's cut, 22,645 with held commits and 24,710 of a transaction's cut, with no
 violation. It fails without the fences, the validation, either kind of hold, or the inquiry's clock.
 
+`bench verify` ran for 20 s with bucket moves on builds with one mechanism removed each.
+
+| Removed | Operations | Violations |
+|---|--:|--:|
+| None | 11,950 | 0 |
+| The wait at fences | 29,899 | 163 |
+| Validation | 35,822 | 103 |
+| A cut's wait for earlier commits | 37,741 | 23 |
+| A cut's hold of later commits | 16,752 | 1 |
+| The page cache's pending marks | 18,915 | 57 |
+
 ## Wrong guesses
 
 - **That any transaction can import the cut's snapshot.** One that has written cannot, so an UPDATE on several shards, or a read after a
