@@ -19,8 +19,8 @@ class PlacementByLoadTest {
   @Test
   void spreadsHotBucketsOverWarmShards() throws Exception {
     // Even buckets start on shard-0.
-    List<Integer> hotKeys =
-        IntStream.of(2, 4, 6, 8, 10, 12).map(PlacementByLoadTest::findKey).boxed().toList();
+    List<Integer> hotBuckets = List.of(2, 4, 6, 8, 10, 12);
+    List<Integer> hotKeys = hotBuckets.stream().map(PlacementByLoadTest::findKey).toList();
     try (TestCluster cluster = TestCluster.builder().withShards(2).withProxies(1).start();
         Connection connection = cluster.openConnection()) {
       assertThat(cluster.tryCommand("rebalance", "--by", "load").errorOutput())
@@ -43,7 +43,7 @@ class PlacementByLoadTest {
       cluster.runCommand("shard", "add");
 
       for (JsonNode shard : cluster.getStatus().get("shards")) {
-        assertThat(shard.at("/load/relative_load").asDouble()).isBetween(0.9, 1.1);
+        assertThat(shard.get("buckets").valueStream().map(JsonNode::asInt).filter(hotBuckets::contains)).hasSize(2);
         assertThat(shard.get("buckets").size()).isBetween(330, 350);
       }
       Polling.waitUntil(
