@@ -43,7 +43,13 @@ class PlacementByLoadTest {
       cluster.runCommand("shard", "add");
 
       for (JsonNode shard : cluster.getStatus().get("shards")) {
-        assertThat(shard.get("buckets").valueStream().map(JsonNode::asInt).filter(hotBuckets::contains)).hasSize(2);
+        assertThat(
+                shard
+                    .get("buckets")
+                    .valueStream()
+                    .map(JsonNode::asInt)
+                    .filter(hotBuckets::contains))
+            .hasSize(2);
         assertThat(shard.get("buckets").size()).isBetween(330, 350);
       }
       Polling.waitUntil(
