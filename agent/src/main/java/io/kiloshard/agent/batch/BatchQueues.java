@@ -67,7 +67,7 @@ public final class BatchQueues {
     if (statement.mayWrite()) {
       return getBatcher(writeBatchers, settings);
     }
-    long intervalNanos = shard.pacer().getLimiter().getMeanWaitNanos();
+    long intervalNanos = shard.pacer().getIntervalNanos();
     StatementBatcher writeBatcher =
         mixesReadsAndWrites && intervalNanos >= MIXED_BATCH_MIN_INTERVAL_NANOS
             ? writeBatchers.get(settings)

@@ -9,7 +9,6 @@ import io.kiloshard.agent.backend.Backend;
 import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.backend.OverloadDetector;
 import io.kiloshard.agent.cache.ReplyFence;
-import io.kiloshard.agent.pacing.BatchLimiter.Permit;
 import io.kiloshard.agent.pacing.BatchSizer;
 import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.error.SqlException;
@@ -52,12 +51,15 @@ final class StatementBatcher {
 
   private static final long BACKLOG_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+  /** Deadlines are rounded up to this, so that one wake-up of the loop serves several shards. */
+  private static final long TIMER_RESOLUTION_NANOS = TimeUnit.MICROSECONDS.toNanos(250);
+
   private final ShardResources shard;
   private final SessionSettings settings;
   private final Consumer<PendingStatement> isolatedRunner;
   private final Deque<PendingStatement> queue = new ArrayDeque<>();
   private final OverloadDetector overloadDetector = new OverloadDetector(System.nanoTime());
-  private final Consumer<Permit> dispatchTask = this::acquireBackend;
+  private final Runnable dispatchTask = this::acquireBackend;
 
   /** Concurrent batches write disjoint buckets, so they never wait for each other's rows. */
   private BucketSet busyBuckets = BucketSet.EMPTY;
@@ -66,10 +68,7 @@ final class StatementBatcher {
   private int nextBatchLimit = BatchSizer.MAX_BATCH_SIZE;
   private long lastSendNanos = System.nanoTime() - TimeUnit.SECONDS.toNanos(1);
   private long lastDurationNanos;
-
-  /** The permit of the next batch, from its request until the batch is sent. */
-  private @Nullable Permit nextPermit;
-
+  private boolean dispatchPending;
   private boolean isExpedited;
   private @Nullable ScheduledFuture<?> timer;
   private long timerDeadlineNanos;
@@ -113,7 +112,7 @@ final class StatementBatcher {
   }
 
   boolean isIdle() {
-    return queue.isEmpty() && runningCount == 0 && nextPermit == null;
+    return queue.isEmpty() && runningCount == 0 && !dispatchPending;
   }
 
   /** Whether the last batch and the current one have taken less than {@code limitNanos}. */
@@ -123,20 +122,22 @@ final class StatementBatcher {
   }
 
   private void scheduleDispatch(long nowNanos) {
-    if (queue.isEmpty()) {
+    if (dispatchPending || queue.isEmpty() || runningCount >= shard.sizer().getConcurrency()) {
       return;
     }
-    boolean isFull = queue.size() >= nextBatchLimit;
-    if (nextPermit == null && runningCount < shard.sizer().getConcurrency()) {
-      long deadlineNanos = lastSendNanos + runningCount * SPILL_DELAY_NANOS;
-      if (runningCount == 0 || isFull || deadlineNanos - nowNanos <= 0) {
-        nextPermit = shard.pacer().getLimiter().requestPermit(dispatchTask);
-      } else if (timer == null || deadlineNanos - timerDeadlineNanos < 0) {
-        setTimer(deadlineNanos);
-      }
-    }
-    if (nextPermit != null && (isFull || isExpedited)) {
-      nextPermit.expedite();
+    long slotNanos =
+        isExpedited
+            ? lastSendNanos
+            : shard.pacer().findNextSlotNanos(shard.runtime().getShardId(), lastSendNanos);
+    long deadlineNanos = slotNanos + runningCount * SPILL_DELAY_NANOS;
+    if (deadlineNanos == lastSendNanos
+        || queue.size() >= nextBatchLimit
+        || deadlineNanos - nowNanos <= 0) {
+      // The task runs after the event loop has read every ready socket.
+      dispatchPending = true;
+      shard.runtime().getEventLoop().execute(dispatchTask);
+    } else if (timer == null || deadlineNanos - timerDeadlineNanos < 0) {
+      setTimer(deadlineNanos);
     }
   }
 
@@ -145,7 +146,9 @@ final class StatementBatcher {
       timer.cancel(false);
     }
     timerDeadlineNanos = deadlineNanos;
-
+    long delayNanos =
+        Math.ceilDiv(deadlineNanos, TIMER_RESOLUTION_NANOS) * TIMER_RESOLUTION_NANOS
+            - System.nanoTime();
     timer =
         shard
             .runtime()
@@ -155,11 +158,11 @@ final class StatementBatcher {
                   timer = null;
                   scheduleDispatch(System.nanoTime());
                 },
-                deadlineNanos - System.nanoTime(),
+                delayNanos,
                 TimeUnit.NANOSECONDS);
   }
 
-  private void acquireBackend(Permit permit) {
+  private void acquireBackend() {
     if (!shard.runtime().isOpen()) {
       return;
     }
@@ -174,10 +177,8 @@ final class StatementBatcher {
                     // never batched.
                     shard
                         .barrier()
-                        .runWhenLowered(
-                            CatalogBarrier.Scope.SCHEMA, () -> sendBatch(backend, permit));
+                        .runWhenLowered(CatalogBarrier.Scope.SCHEMA, () -> sendBatch(backend));
                   } else {
-                    permit.release();
                     failQueue(SqlException.from(failure));
                   }
                   return backend;
@@ -185,18 +186,17 @@ final class StatementBatcher {
   }
 
   private void failQueue(SqlException error) {
-    nextPermit = null;
+    dispatchPending = false;
     while (!queue.isEmpty()) {
       queue.remove().completeWithError(error);
     }
   }
 
-  private void sendBatch(Backend backend, Permit permit) {
-    nextPermit = null;
+  private void sendBatch(Backend backend) {
+    dispatchPending = false;
     isExpedited = false;
     Batch batch = takeBatch();
     if (batch.isEmpty()) {
-      permit.release();
       shard.pool().releaseBackend(BackendPool.Purpose.SHARED, backend);
       return;
     }
@@ -214,7 +214,6 @@ final class StatementBatcher {
             .thenAccept(
                 outcome -> {
                   runningCount--;
-                  permit.release();
                   lastDurationNanos = System.nanoTime() - sendNanos;
                   batch.recordLatencies(shard.metrics(), sendNanos + lastDurationNanos);
                   overloadDetector.recordCompletion(queue.size(), sendNanos + lastDurationNanos);

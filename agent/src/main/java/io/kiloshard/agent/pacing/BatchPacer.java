@@ -1,107 +1,126 @@
 package io.kiloshard.agent.pacing;
 
 import io.kiloshard.core.config.ClusterConfig;
-import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Setting;
 import io.netty.channel.EventLoop;
-import io.netty.util.concurrent.EventExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.DoubleSupplier;
+import java.util.function.Supplier;
 
 /**
- * Adapts a {@link BatchLimiter} so that just enough batches run to keep the host's CPUs busy.
- * Waking a backend costs more CPU than a typical statement, so further statements are better spent
- * waiting for a larger batch than for a CPU. See journal/batch-limit.md. Confined to the event
- * loop.
+ * Decides the shortest time between two batches of one queue. Waking a backend costs more CPU than
+ * a typical statement, so a busy host gains capacity by waiting for larger batches. The interval is
+ * zero while CPU is available or few statements are in progress. See journal/batch-limit.md.
+ * Confined to the event loop.
  */
 public final class BatchPacer {
-  private static final long SAMPLE_INTERVAL_MILLIS = 100;
+  static final long SAMPLE_INTERVAL_MILLIS = 100;
 
-  /** The change of the limit's logarithm, per unit of utilization and sample. */
-  private static final double GAIN = 2;
+  // Changes of the interval, as fractions of its maximum, per unit of utilization and sample.
+  private static final double RISE_GAIN = 1;
+  private static final double FALL_GAIN = 0.5;
 
   /**
-   * Between these numbers of requests for each shard, the target falls by {@link #BACKLOG_MARGIN}.
-   * Further batches would then split a backlog that a few large ones serve with half the CPU time.
+   * The interval is at most the time that PostgreSQL needs for the host's statements in progress
+   * beyond {@link #UNPACED_COUNT}. So few would not share batches, and an unrelated CPU load would
+   * otherwise throttle their clients.
    */
-  private static final double MIN_BACKLOG = 4;
+  private static final long STATEMENT_COST_NANOS = TimeUnit.MICROSECONDS.toNanos(100);
 
-  private static final double MAX_BACKLOG = 10;
-  private static final double BACKLOG_MARGIN = 0.2;
-
-  private static final int MAX_LIMIT_FACTOR = 8;
+  private static final int UNPACED_COUNT = 64;
   private static final double BUSY_UTILIZATION = 0.5;
 
-  private final BatchLimiter limiter;
+  /** A larger batch saves little more, so a busy shard gets a shorter interval. */
+  private static final int FULL_BATCH_SIZE = 20;
+
+  /**
+   * What the agent's shards are asked to do.
+   *
+   * @param pendingCount the statements in progress on the host, estimated from one event loop
+   * @param statementsPerShard the mean number of statements that a shard has ever received
+   */
+  public record Demand(int pendingCount, double statementsPerShard) {}
+
+  /** Multiples of this spread any arithmetic progression of shard IDs evenly over the interval. */
+  private static final double GOLDEN_RATIO = (1 + Math.sqrt(5)) / 2;
+
+  private final long maxIntervalNanos;
   private final double targetUtilization;
+  private double intervalFraction;
+private double averageUtilization;
+  private double averagePendingCount;
+  private double lastStatementsPerShard;
+  private double averageSampleCount;
+  private long intervalNanos;
+  private long cycleStartNanos;
 
-  /** One batch for each CPU of this loop, so that unrelated CPU load cannot throttle clients. */
-  private final int minLimit;
-
-  private double limit;
-  private long lastDeferralCount;
-  private double meanUtilization;
-
-  BatchPacer(EventExecutor loop, int minLimit, long maxWaitNanos, double targetUtilization) {
-    this.minLimit = minLimit;
+  BatchPacer(long maxIntervalNanos, double targetUtilization) {
+    this.maxIntervalNanos = maxIntervalNanos;
     this.targetUtilization = targetUtilization;
-    limit = 2.0 * minLimit;
-    limiter = new BatchLimiter(loop, (int) limit, maxWaitNanos);
+  }
+
+  /** Whether saving CPU time matters more than latency. */
+public boolean isHostBusy() {
+return averageUtilization > BUSY_UTILIZATION;
+  }
+
+  public long getIntervalNanos() {
+    return intervalNanos;
+  }
+
+  /**
+   * Returns when the batch after one at {@code lastSendNanos} is due. Each shard has a fixed slot
+   * in the interval. Otherwise any stall would synchronize the shards, and their batches would
+   * compete for the CPUs from then on.
+   */
+  public long findNextSlotNanos(int shardId, long lastSendNanos) {
+    if (intervalNanos == 0) {
+      return lastSendNanos;
+    }
+    long slotNanos = cycleStartNanos + (long) (shardId * GOLDEN_RATIO * intervalNanos);
+    long earliestNanos = lastSendNanos + intervalNanos / 4;
+    return earliestNanos + Math.floorMod(slotNanos - earliestNanos, intervalNanos);
+  }
+
+  void recordSample(double utilization, Demand demand, long nowNanos) {
+    double cyclePhase = (double) (nowNanos - cycleStartNanos) / Math.max(1, intervalNanos) % 1;
+    double excess = utilization - targetUtilization;
+    intervalFraction =
+        Math.clamp(intervalFraction + excess * (excess > 0 ? RISE_GAIN : FALL_GAIN), 0, 1);
+    averageUtilization += (utilization - averageUtilization) / 4;
+averagePendingCount += (demand.pendingCount() - averagePendingCount) / 4;
+    // A shard that restarts makes the count fall.
+    double sampleCount = Math.max(0, demand.statementsPerShard() - lastStatementsPerShard);
+    lastStatementsPerShard = demand.statementsPerShard();
+    averageSampleCount += (sampleCount - averageSampleCount) / 4;
+    double fillNanos =
+        FULL_BATCH_SIZE
+            * TimeUnit.MILLISECONDS.toNanos(SAMPLE_INTERVAL_MILLIS)
+            / averageSampleCount;
+    intervalNanos =
+        Math.clamp(
+            (long)
+                Math.min((averagePendingCount - UNPACED_COUNT) * STATEMENT_COST_NANOS, fillNanos),
+            0,
+            (long) (intervalFraction * maxIntervalNanos));
+    // Otherwise the fraction would grow while the other limits apply, and then fall late.
+    intervalFraction = Math.min(intervalFraction, (double) intervalNanos / Math.max(1, maxIntervalNanos));
+    cycleStartNanos = nowNanos - (long) (cyclePhase * intervalNanos);
   }
 
   /** Creates a pacer that samples the load for as long as {@code loop} runs. */
-  public static BatchPacer start(
-      ClusterConfig config, NodeConfig agent, EventLoop loop, DoubleSupplier requestsPerShard) {
-    int hostLoopCount =
-        config.countColocatedNodes(agent) * config.getInt(Setting.AGENT_EVENT_LOOPS);
-    boolean isSupported = CpuSampler.isSupported();
+  public static BatchPacer start(ClusterConfig config, EventLoop loop, Supplier<Demand> demand) {
     var pacer =
         new BatchPacer(
-            loop,
-            Math.max(2, Math.ceilDiv(Runtime.getRuntime().availableProcessors(), hostLoopCount)),
-            isSupported
-                ? TimeUnit.MICROSECONDS.toNanos(config.getLong(Setting.BATCH_MAX_INTERVAL_MICROS))
-                : 0,
+            TimeUnit.MICROSECONDS.toNanos(config.getLong(Setting.BATCH_MAX_INTERVAL_MICROS)),
             config.getInt(Setting.BATCH_TARGET_CPU_PERCENT) / 100.0);
-    if (isSupported) {
+    if (CpuSampler.isSupported()) {
       var sampler = new CpuSampler();
       loop.scheduleWithFixedDelay(
-          () ->
-              pacer.recordSample(
-                  sampler.sampleHostUtilization(),
-                  sampler.sampleThreadUtilization(),
-                  requestsPerShard.getAsDouble()),
+          () -> pacer.recordSample(sampler.sampleHostUtilization(), demand.get(), System.nanoTime()),
           0,
           SAMPLE_INTERVAL_MILLIS,
           TimeUnit.MILLISECONDS);
     }
     return pacer;
-  }
-
-  public BatchLimiter getLimiter() {
-    return limiter;
-  }
-
-  /** Whether saving CPU time matters more than latency, on the host or on this event loop. */
-  public boolean isHostBusy() {
-    return meanUtilization > BUSY_UTILIZATION;
-  }
-
-  void recordSample(double hostUtilization, double loopUtilization, double requestsPerShard) {
-    meanUtilization += (Math.max(hostUtilization, loopUtilization) - meanUtilization) / 4;
-    double target =
-        targetUtilization
-            - BACKLOG_MARGIN
-                * Math.clamp((requestsPerShard - MIN_BACKLOG) / (MAX_BACKLOG - MIN_BACKLOG), 0, 1);
-    // A limit that delayed no batch is not the cause of idle CPUs.
-    if (hostUtilization > target || limiter.getDeferralCount() > lastDeferralCount) {
-      limit =
-          Math.clamp(
-              limit * Math.exp(GAIN * (target - hostUtilization)),
-              minLimit,
-              MAX_LIMIT_FACTOR * minLimit);
-      limiter.setLimit((int) limit);
-    }
-    lastDeferralCount = limiter.getDeferralCount();
   }
 }

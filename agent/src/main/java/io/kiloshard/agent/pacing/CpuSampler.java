@@ -11,7 +11,7 @@ import java.util.BitSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Measures, on Linux, how busy the calling thread and the CPUs that it may run on are. */
+/** Measures, on Linux, how busy the CPUs of this process are. */
 public final class CpuSampler {
   private static final Path HOST_STATISTICS = Path.of("/proc/stat");
 
@@ -29,21 +29,13 @@ public final class CpuSampler {
 
   private final BitSet allowedCpus = CpuAffinity.getProcessCpus();
   private CpuTime lastHostTime = new CpuTime(0, 0);
-  private ThreadTimes lastThreadTime = new ThreadTimes(0, 0, 0);
+  
 
   public static boolean isSupported() {
     return Files.isReadable(HOST_STATISTICS);
   }
 
-  /** Returns the calling thread's utilization since the previous call, from 0 to 1. */
-  double sampleThreadUtilization() {
-    ThreadTimes threadTime = ThreadTimes.sampleThread();
-    // The wait counts too: a thread that is often preempted is saturated at low CPU use.
-    double utilization =
-        threadTime.computeRunShare(lastThreadTime) + threadTime.computeWaitShare(lastThreadTime);
-    lastThreadTime = threadTime;
-    return utilization;
-  }
+  
 
   /** Returns the utilization of the CPUs since the previous sample, from 0 to 1. */
   public double sampleHostUtilization() {

@@ -1,12 +1,16 @@
 package io.kiloshard.agent.server;
 
+import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.agent.admission.ShardResources;
+import io.kiloshard.agent.admission.StatementProfile;
 import io.kiloshard.agent.backend.BackendPool;
+import io.kiloshard.agent.pacing.BatchPacer;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.shard.LoadReport;
 import io.netty.channel.EventLoop;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
 /** Measures the load on all shards of an agent. */
@@ -32,13 +36,31 @@ public final class AgentLoad {
                     shard -> shard.runtime().getShardId(), shard -> shard.metrics().getLoad())));
   }
 
-  /** Returns the mean number of pending requests of the shards of {@code loop}. Runs on it. */
-  static double computeRequestsPerShard(AgentContext agent, EventLoop loop) {
-    return listResources(agent).stream()
-        .filter(shard -> shard.runtime().getEventLoop().equals(loop))
-        .mapToInt(shard -> shard.requests().getRequestCount())
-        .average()
-        .orElse(0);
+  /**
+   * Old requests wait for a lock or a stalled shard, so they do not indicate that batches would
+   * fill.
+   */
+  public static BatchPacer.Demand measureDemand(AgentContext agent, EventLoop loop) {
+    long cutoffNanos =
+        System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(StatementProfile.BATCH_TIMEOUT_MILLIS);
+    List<ShardResources> shards =
+        listResources(agent).stream()
+            .filter(shard -> shard.runtime().getEventLoop().equals(loop))
+            .toList();
+    ClusterConfig config = agent.getConfig();
+int hostLoopCount = config.countColocatedNodes(config.getNode(agent.getName())) * agent.getEventLoops().size();
+return new BatchPacer.Demand(hostLoopCount * shards.stream()
+            .mapToInt(
+                shard ->
+                    shard
+                        .requests()
+                        .findRequests(request -> request.receivedNanos - cutoffNanos > 0)
+                        .size())
+            .sum(),
+        shards.stream()
+            .mapToLong(shard -> shard.metrics().getStatementCount())
+            .average()
+            .orElse(0));
   }
 
   /** Returns the shard's backends, which only the event loop may use. */

@@ -45,12 +45,7 @@ public final class AgentLoop {
     pages = new PageService(loop, cacheBytes, registry, "kiloshard.page");
     sharedPages = SharedPageService.create(agent, loop, cacheBytes / 2, registry);
     publisher = new ChangePublisher(loop, pages.getCache());
-    pacer =
-        BatchPacer.start(
-            config,
-            config.getNode(agent.getName()),
-            loop,
-            () -> AgentLoad.computeRequestsPerShard(agent, loop));
+    pacer = BatchPacer.start(config, loop, () -> AgentLoad.measureDemand(agent, loop));
     BusyPoller.install(loop, config);
     pinner = LoopPinner.start(loop, config.getBoolean(Setting.PIN_BUSY_EVENT_LOOPS));
   }

@@ -1,111 +1,28 @@
 package io.kiloshard.agent.pacing;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
-import io.kiloshard.agent.pacing.BatchLimiter.Permit;
-import io.netty.channel.embedded.EmbeddedChannel;
-import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.List;
-import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class BatchPacerTest {
-  private static final int MIN_LIMIT = 2;
-  private static final long MAX_WAIT_MILLIS = 15;
+  private static final long MAX_INTERVAL_NANOS = 4_000_000;
 
-  private final EmbeddedChannel channel = new EmbeddedChannel();
-  private final BatchPacer pacer =
-      new BatchPacer(
-          channel.eventLoop(), MIN_LIMIT, TimeUnit.MILLISECONDS.toNanos(MAX_WAIT_MILLIS), 0.9);
-  private final List<Permit> granted = new ArrayList<>();
+  private final BatchPacer pacer = new BatchPacer(MAX_INTERVAL_NANOS, 0.7);
+  private int statementsPerSample = 10;
+  private int statementCount;
 
-  BatchPacerTest() {
-    channel.freezeTime();
-    recordSamples(1);
+  @Test
+  void intervalFollowsCpuUtilization() {
+    assertThat(recordSamples(0.5, 1000)).isZero();
+    assertThat(recordSamples(0.9, 1000)).isEqualTo(MAX_INTERVAL_NANOS);
+    assertThat(recordSamples(0.3, 1000)).isZero();
   }
 
   @Test
-  void saturatedHostGrantsTheMinimumAtOnceAndTheRestInOrder() {
-    List<Permit> permits = requestPermits(5);
-    assertThat(granted).isEqualTo(permits.subList(0, MIN_LIMIT));
-
-    permits.get(1).release();
-    permits.get(1).release();
-    channel.runPendingTasks();
-
-    assertThat(granted).isEqualTo(permits.subList(0, MIN_LIMIT + 1));
-  }
-
-  @Test
-  void stalledBatchesStopCountingAfterTheirTimeout() {
-    List<Permit> permits = requestPermits(10);
-
-    advanceMillis(TimeUnit.NANOSECONDS.toMillis(BatchLimiter.PERMIT_TIMEOUT_NANOS));
-    permits.getFirst().release();
-    channel.runPendingTasks();
-
-    assertThat(granted).hasSize(2 * MIN_LIMIT);
-  }
-
-  @Test
-  void noRequestWaitsLongerThanTheMaximum() {
-    requestPermits(100);
-
-    advanceMillis(MAX_WAIT_MILLIS - 1);
-    assertThat(granted).hasSizeLessThan(10);
-    advanceMillis(1);
-    assertThat(granted).hasSize(100);
-  }
-
-  @Test
-  void expeditedPermitIsGrantedOnceAboveTheLimit() {
-    List<Permit> permits = requestPermits(5);
-
-    permits.forEach(permit -> permits.getLast().expedite());
-    permits.getFirst().expedite();
-    channel.runPendingTasks();
-
-    assertThat(granted).containsExactly(permits.get(0), permits.get(1), permits.getLast());
-  }
-
-  @Test
-  void limitRisesOnlyWhileBatchesWaitBesideIdleCpus() {
-    recordSamples(0.1);
-    requestPermits(20);
-    assertThat(granted).hasSize(MIN_LIMIT);
-
-    for (int sample = 0; sample < 3; sample++) {
-      pacer.recordSample(0.4, 0, 1);
-      advanceMillis(1);
-    }
-
-    assertThat(granted).hasSize(8 * MIN_LIMIT);
-  }
-
-  @Test
-  void backlogIsNotSplitToUseTheLastIdleCpus() {
-    requestPermits(20);
-
-    for (int sample = 0; sample < 4; sample++) {
-      pacer.recordSample(0.75, 0, 16);
-      advanceMillis(1);
-    }
-
-    assertThat(granted).hasSize(MIN_LIMIT);
-  }
-
-  @Test
-  void saturatedEventLoopMakesTheHostBusy() {
-    recordSamples(0.1);
-    assertThat(pacer.isHostBusy()).isFalse();
-
-    for (int sample = 0; sample < 5; sample++) {
-      pacer.recordSample(0.1, 0.9, 1);
-    }
-
-    assertThat(pacer.isHostBusy()).isTrue();
+  void smallPoolIsNotDelayedOnABusyHost() { assertThat(recordSamples(1, 64)).isZero();
   }
 
   @Test
@@ -123,24 +40,34 @@ class BatchPacerTest {
         .isEqualTo(new CpuSampler.CpuTime(53, 200));
   }
 
-  private List<Permit> requestPermits(int count) {
-    List<Permit> permits =
-        Stream.generate(() -> pacer.getLimiter().requestPermit(granted::add)).limit(count).toList();
-    channel.runPendingTasks();
-    return permits;
+  @Test
+  void busyShardWaitsOnlyUntilABatchIsFull() {
+    statementsPerSample = 2000;
+
+    assertThat(recordSamples(1, 1000)).isCloseTo(1_000_000, withinPercentage(1));
   }
 
-  private void recordSamples(double hostUtilization) {
-    for (int sample = 0; sample < 50; sample++) {
-      pacer.recordSample(hostUtilization, 0, 1);
+  @Test
+  void shardsThatSentTogetherSpreadOverTheInterval() {
+    recordSamples(1, 1000);
+
+    long[] slots =
+        IntStream.range(0, 32)
+            .mapToLong(index -> pacer.findNextSlotNanos(2 * index, 0))
+            .sorted()
+            .toArray();
+
+    for (int index = 1; index < slots.length; index++) {
+      assertThat(slots[index] - slots[index - 1])
+          .isBetween(MAX_INTERVAL_NANOS / 100, MAX_INTERVAL_NANOS / 10);
     }
   }
 
-  private void advanceMillis(long millis) {
-    for (long elapsedMillis = 0; elapsedMillis < millis; elapsedMillis++) {
-      channel.advanceTimeBy(1, TimeUnit.MILLISECONDS);
-      channel.runScheduledPendingTasks();
-      channel.runPendingTasks();
+  private long recordSamples(double utilization, int pendingCount) {
+    for (int index = 0; index < 20; index++) {
+      statementCount += statementsPerSample;
+      pacer.recordSample(utilization, new BatchPacer.Demand(pendingCount, statementCount), 0);
     }
+    return pacer.getIntervalNanos();
   }
 }

@@ -226,6 +226,23 @@ class OverloadTest extends AgentFixture {
     assertThat(countReplies(replies).keySet()).containsOnly("", SqlState.OVERLOADED);
   }
 
+  @Test
+  void waitingRequestsDoNotCountTowardPacing() throws SQLException {
+    proxy.runWrite(TestProxy.createTransaction(), "INSERT INTO items VALUES (1)");
+    proxy.sendStatement(null, Access.WRITE, "INSERT INTO items VALUES (1)");
+    agent.waitForBackends(1, WAITS_FOR_LOCK);
+
+    assertThat(
+            agent
+                .getRuntime()
+                .<Integer>callOnLoop(
+                    () ->
+                        AgentLoad.measureDemand(
+                                agent.getContext(), agent.getRuntime().getEventLoop())
+                            .pendingCount()))
+        .isZero();
+  }
+
   private static Map<String, Long> countReplies(List<CompletableFuture<ShardReply>> replies) {
     return replies.stream()
         .collect(Collectors.groupingBy(TestProxy::awaitText, Collectors.counting()));

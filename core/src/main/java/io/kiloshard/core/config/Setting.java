@@ -71,8 +71,8 @@ public enum Setting {
   BATCH_CACHED_PAGE_COSTS(true),
   /** Longest time that an agent on a busy host lets statements accumulate into one batch. */
   BATCH_MAX_INTERVAL_MICROS(15_000, 0, 100_000),
-  /** CPU utilization above which an agent runs fewer and larger batches. */
-  BATCH_TARGET_CPU_PERCENT(90, 0, 100),
+  /** CPU utilization above which an agent lengthens the batch interval. */
+  BATCH_TARGET_CPU_PERCENT(78, 0, 100),
   /** Whether reads share the round trips of writes. */
   BATCH_READS_WITH_WRITES(true),
 
