@@ -126,9 +126,9 @@ public final class AgentServer implements AutoCloseable {
             context.getControlMethods(),
             peer -> getLoop(peer.getEventLoop()).createHandler(peer));
     closeActions.add(server::close);
-if (context.getConfig().getBoolean(Setting.AGENT_LOCAL_SOCKET)) {
-server.listenLocally(node.host());
-}
+    if (context.getConfig().getBoolean(Setting.AGENT_LOCAL_SOCKET)) {
+      server.listenLocally(node.host());
+    }
     context.watchRoutingTable(shards::assignShards);
     context.getMetadataStore().watchRoutingTable(context::updateRoutingTable);
     metrics.setReadinessCheck(shards::areAllActive);

@@ -46,7 +46,7 @@ public final class BatchPacer {
   private final long maxIntervalNanos;
   private final double targetUtilization;
   private double intervalFraction;
-private double averageUtilization;
+  private double averageUtilization;
   private double averagePendingCount;
   private double lastStatementsPerShard;
   private double averageSampleCount;
@@ -59,8 +59,8 @@ private double averageUtilization;
   }
 
   /** Whether saving CPU time matters more than latency. */
-public boolean isHostBusy() {
-return averageUtilization > BUSY_UTILIZATION;
+  public boolean isHostBusy() {
+    return averageUtilization > BUSY_UTILIZATION;
   }
 
   public long getIntervalNanos() {
@@ -87,7 +87,7 @@ return averageUtilization > BUSY_UTILIZATION;
     intervalFraction =
         Math.clamp(intervalFraction + excess * (excess > 0 ? RISE_GAIN : FALL_GAIN), 0, 1);
     averageUtilization += (utilization - averageUtilization) / 4;
-averagePendingCount += (demand.pendingCount() - averagePendingCount) / 4;
+    averagePendingCount += (demand.pendingCount() - averagePendingCount) / 4;
     // A shard that restarts makes the count fall.
     double sampleCount = Math.max(0, demand.statementsPerShard() - lastStatementsPerShard);
     lastStatementsPerShard = demand.statementsPerShard();
@@ -103,7 +103,8 @@ averagePendingCount += (demand.pendingCount() - averagePendingCount) / 4;
             0,
             (long) (intervalFraction * maxIntervalNanos));
     // Otherwise the fraction would grow while the other limits apply, and then fall late.
-    intervalFraction = Math.min(intervalFraction, (double) intervalNanos / Math.max(1, maxIntervalNanos));
+    intervalFraction =
+        Math.min(intervalFraction, (double) intervalNanos / Math.max(1, maxIntervalNanos));
     cycleStartNanos = nowNanos - (long) (cyclePhase * intervalNanos);
   }
 
@@ -116,7 +117,8 @@ averagePendingCount += (demand.pendingCount() - averagePendingCount) / 4;
     if (CpuSampler.isSupported()) {
       var sampler = new CpuSampler();
       loop.scheduleWithFixedDelay(
-          () -> pacer.recordSample(sampler.sampleHostUtilization(), demand.get(), System.nanoTime()),
+          () ->
+              pacer.recordSample(sampler.sampleHostUtilization(), demand.get(), System.nanoTime()),
           0,
           SAMPLE_INTERVAL_MILLIS,
           TimeUnit.MILLISECONDS);

@@ -1,7 +1,6 @@
 package io.kiloshard.agent.pacing;
 
 import io.kiloshard.core.cpu.CpuAffinity;
-import io.kiloshard.core.cpu.ThreadTimes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -29,13 +28,10 @@ public final class CpuSampler {
 
   private final BitSet allowedCpus = CpuAffinity.getProcessCpus();
   private CpuTime lastHostTime = new CpuTime(0, 0);
-  
 
   public static boolean isSupported() {
     return Files.isReadable(HOST_STATISTICS);
   }
-
-  
 
   /** Returns the utilization of the CPUs since the previous sample, from 0 to 1. */
   public double sampleHostUtilization() {

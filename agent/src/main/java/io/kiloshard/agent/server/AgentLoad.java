@@ -1,12 +1,12 @@
 package io.kiloshard.agent.server;
 
-import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.agent.admission.ShardResources;
 import io.kiloshard.agent.admission.StatementProfile;
 import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.pacing.BatchPacer;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.ShardRuntime;
+import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.shard.LoadReport;
 import io.netty.channel.EventLoop;
 import java.util.List;
@@ -48,15 +48,18 @@ public final class AgentLoad {
             .filter(shard -> shard.runtime().getEventLoop().equals(loop))
             .toList();
     ClusterConfig config = agent.getConfig();
-int hostLoopCount = config.countColocatedNodes(config.getNode(agent.getName())) * agent.getEventLoops().size();
-return new BatchPacer.Demand(hostLoopCount * shards.stream()
-            .mapToInt(
-                shard ->
-                    shard
-                        .requests()
-                        .findRequests(request -> request.receivedNanos - cutoffNanos > 0)
-                        .size())
-            .sum(),
+    int hostLoopCount =
+        config.countColocatedNodes(config.getNode(agent.getName())) * agent.getEventLoops().size();
+    return new BatchPacer.Demand(
+        hostLoopCount
+            * shards.stream()
+                .mapToInt(
+                    shard ->
+                        shard
+                            .requests()
+                            .findRequests(request -> request.receivedNanos - cutoffNanos > 0)
+                            .size())
+                .sum(),
         shards.stream()
             .mapToLong(shard -> shard.metrics().getStatementCount())
             .average()

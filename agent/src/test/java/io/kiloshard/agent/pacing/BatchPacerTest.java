@@ -22,7 +22,8 @@ class BatchPacerTest {
   }
 
   @Test
-  void smallPoolIsNotDelayedOnABusyHost() { assertThat(recordSamples(1, 64)).isZero();
+  void smallPoolIsNotDelayedOnABusyHost() {
+    assertThat(recordSamples(1, 64)).isZero();
   }
 
   @Test

@@ -8,6 +8,7 @@ import io.kiloshard.controller.ControllerServer;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Role;
+import io.kiloshard.core.cpu.CompilerPriority;
 import io.kiloshard.core.replication.RestartRequest;
 import io.kiloshard.id.IdServer;
 import io.kiloshard.metadata.MetadataServer;
@@ -95,6 +96,9 @@ final class RunCommand implements Callable<Integer> {
 
   private static AutoCloseable startServer(ClusterConfig config, Role role, String name)
       throws Exception {
+    if (role == Role.AGENT || role == Role.PROXY) {
+      CompilerPriority.lowerOnSmallHost();
+    }
     return switch (role) {
       case AGENT -> AgentServer.start(config, name)::drainAndClose;
       case PROXY -> ProxyServer.start(config, name);
