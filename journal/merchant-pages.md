@@ -120,3 +120,29 @@ older entries that have no row. The online build uses the same fence.
 
 Building the index for 2 million orders, with the local index and VACUUM ANALYZE, took 18.9 s on 8 shards
 and 20.6 s on 64.
+
+## Later changes
+
+[Another design](global-index.md) has replaced that index; commit 635fd07 holds it. Three mechanisms remain, on one commit observer. Each is kept for a count above or in
+[the shared cache's entry](shared-page-cache.md): applying written rows (6.8 to 2.0 queries per page), sharing the cache (5.0 to 1.23 messages per operation), and the
+local cache, which is the same code without leases and spares writes their round trip.
+
+| Finding | Change |
+|---|---|
+| A page with a `timestamptz` argument was never cached, because the argument often stands for the current time | A proxy admits the arguments once they repeat. Both ends of a range belong to the listing, since a cursor beyond the cached rows never creates one |
+| Any write to a table with a cascading foreign key invalidated that table on its shard, even an INSERT | Only a write that can fire the action does |
+| Any write to a table with a trigger invalidated all tables on its shard | Only if the trigger writes, or assigns a partition column |
+| An emptied cache sent all its misses to the shards at once | They wait in the agent, and the readers of a new listing wait for its first rows |
+
+Shard queries per page afterwards, with 1 million orders, 200,000 merchants and 16 shards, in seconds 5 to 9 of each shape. Nearly all are first reads of a merchant.
+
+| Shape | Queries per page | Pages per second | With a covering index |
+|---|--:|--:|--:|
+| First page, Zipf | 2.5 | 12,483 | |
+| The same later, beside 500 UPDATEs a second by buyer | 1.5 | 11,872 | |
+| One date range; every shard before | 3.2 | 11,468 | 22,535 |
+| Status filter | 3.2 | 12,271 | |
+| Uniform over the small merchants | 10.7 | 7,375 | 20,704 |
+
+The rates are single runs on 5 cores of a busy host. A miss still queries every shard. A Bloom filter of each shard's merchants would spare most of those
+queries here, where a small merchant has two orders. It was not built: at 40 billion rows the average merchant has thousands, on every shard.
