@@ -2,10 +2,13 @@ package io.kiloshard.agent.cache;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.shard.MoveAttempt;
 import io.kiloshard.core.shard.PageQuery;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
@@ -97,6 +100,22 @@ class IndexReadTest {
     simulation.countQueriesOfRead(0, PageSimulation.NO_CURSOR);
 
     assertThat(simulation.queriedShardIds).containsOnly(0, 5);
+  }
+
+  @Example
+  void lagOutlastsARoundThatHasMissedAnExportedBucket() {
+    var simulation = new SharedPageSimulation(new Random(1), 1, 2, 0, 0);
+    simulation.createIndex(PageQuery.Coverage.ROWS);
+    ShardPublisher source = simulation.shardPublishers.get(1);
+    var move = new MoveAttempt(new UUID(0, 1), 1, 0, BucketSet.of(2));
+    source.beginExport(move);
+    source.getIndexBacklog().beginRound();
+
+    assertThat(source.getIndexBacklog().finishRound(BucketSet.of(3), 1)).isFalse();
+    assertThat(source.grantLease().orElseThrow().hasIndexLag()).isTrue();
+    source.endExport(move);
+    assertThat(source.getIndexBacklog().finishRound(BucketSet.of(3), 1)).isTrue();
+    assertThat(source.grantLease().orElseThrow().hasIndexLag()).isFalse();
   }
 
   private static void settleSimulation(PageSimulation simulation) {

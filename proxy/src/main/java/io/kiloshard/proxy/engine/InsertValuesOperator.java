@@ -34,10 +34,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs an {@link InsertValuesNode}. */
 final class InsertValuesOperator implements Operator {
-  /** Sends an INSERT whose rows are all in one bucket. */
-  interface Sender {
-    CompletableFuture<Result> sendRows(InsertArguments arguments, int bucket, ShardCall call);
-  }
 
   private final QueryEngine engine;
   private final InsertValuesNode node;
@@ -66,22 +62,9 @@ final class InsertValuesOperator implements Operator {
 
   @Override
   public CompletableFuture<Result> execute(QueryContext context, Parameters parameters) {
-    return execute(
-        context,
-        parameters,
-        (_, bucket, call) ->
-            context
-                .getGateway()
-                .execute(
-                    bucket,
-                    call.withRouting(
-                        call.keyHash(),
-                        plan.evaluatedCells().isEmpty() && !context.isSubstatement())));
-  }
 
-  CompletableFuture<Result> execute(QueryContext context, Parameters parameters, Sender sender) {
     return createArguments(context, parameters)
-        .thenCompose(arguments -> evaluateAndInsert(context, arguments, sender));
+        .thenCompose(arguments -> evaluateAndInsert(context, arguments));
   }
 
   @Override
@@ -109,9 +92,9 @@ final class InsertValuesOperator implements Operator {
   }
 
   private CompletableFuture<Result> evaluateAndInsert(
-      QueryContext context, InsertArguments arguments, Sender sender) {
+      QueryContext context, InsertArguments arguments) {
     if (cellQueries.isEmpty()) {
-      return insertRows(context, arguments, sender);
+      return insertRows(context, arguments);
     }
     QueryContext cellContext = SubstatementContext.createContext(context, context.getGateway());
     Parameters parameters = arguments.parameters().withResultFormats(Parameters.BINARY_FORMAT);
@@ -137,22 +120,24 @@ final class InsertValuesOperator implements Operator {
                                 values[index]);
                           }
                         }))
-        .thenCompose(_ -> insertRows(context, arguments, sender));
+        .thenCompose(_ -> insertRows(context, arguments));
   }
 
-  private CompletableFuture<Result> insertRows(
-      QueryContext context, InsertArguments arguments, Sender sender) {
+  private CompletableFuture<Result> insertRows(QueryContext context, InsertArguments arguments) {
     int[] buckets = findBuckets(arguments);
     if (buckets == null) {
       return withEvaluatedKeys
           .loadOperator(context)
-          .thenCompose(
-              operator ->
-                  ((InsertValuesOperator) operator)
-                      .execute(context, arguments.parameters(), sender));
+          .thenCompose(operator -> operator.execute(context, arguments.parameters()));
     }
     if (buckets.length == 1 || Arrays.stream(buckets).allMatch(bucket -> bucket == buckets[0])) {
-      return sender.sendRows(arguments, buckets[0], createWholeCall(arguments));
+      ShardCall call = createWholeCall(arguments);
+      return context
+          .getGateway()
+          .execute(
+              buckets[0],
+              call.withRouting(
+                  call.keyHash(), plan.evaluatedCells().isEmpty() && !context.isSubstatement()));
     }
     return tryShareTransaction(context, arguments, buckets)
         .thenCompose(

@@ -25,14 +25,12 @@ public record ValuesPlan(
    * @param key null in an unsharded table
    * @param explicitId the client's value for the table's routing ID
    * @param idParameterIndexes the parameters of the generated IDs that must carry the row's bucket
-   * @param cellParameterIndexes for each cell the parameter that it consists of, or -1
    */
   public record Row(
       SqlTemplate text,
       @Nullable KeyValue key,
       @Nullable KeyValue explicitId,
-      int[] idParameterIndexes,
-      int[] cellParameterIndexes) {}
+      int[] idParameterIndexes) {}
 
   public RenumberedSql renderInsert(List<Row> selectedRows) {
     return SqlTemplate.renderList(prefix, selectedRows.stream().map(Row::text).toList(), suffix);

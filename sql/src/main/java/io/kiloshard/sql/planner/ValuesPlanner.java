@@ -80,7 +80,7 @@ public final class ValuesPlanner {
   private ValuesPlan.Row planRow(ValuesRow row) {
     var text = new StringJoiner(", ", "(", ")");
     var idIndexes = IntStream.builder();
-    int[] cellParameterIndexes = new int[row.cells().size()];
+
     KeyValue key = null;
     KeyValue explicitId = null;
     for (int index = 0; index < row.cells().size(); index++) {
@@ -90,10 +90,9 @@ public final class ValuesPlanner {
       KeyKind kind = KeyKind.findForColumn(table, columnName);
       KeyValue value = kind == null || evaluatesAllKeys ? null : KeyValue.extractValue(cell, kind);
       String cellSql = cell.span().getText(sql);
-      cellParameterIndexes[index] =
-          cell instanceof Expression.Parameter parameter ? parameter.number() - 1 : -1;
+
       if (isGeneratedId(row, index)) {
-        cellParameterIndexes[index] = nextIdIndex;
+
         if (!isKey) {
           idIndexes.add(nextIdIndex);
         }
@@ -101,7 +100,7 @@ public final class ValuesPlanner {
         cellSql = "$" + nextIdIndex;
       } else if (columns.get(index).isSequenceIdentity() && takesDefault(row, index)) {
         evaluatedCells.add(new SqlTemplate(requireNonNull(columns.get(index).defaultExpression())));
-        cellParameterIndexes[index] = -1;
+
         value = new KeyValue.Parameter(nextEvaluatedIndex++);
         cellSql = "$" + nextEvaluatedIndex;
       } else if (kind != null && value == null || cell.containsMatch(this::needsOtherShard)) {
@@ -121,11 +120,7 @@ public final class ValuesPlanner {
       }
     }
     return new ValuesPlan.Row(
-        new SqlTemplate(text.toString()),
-        key,
-        explicitId,
-        idIndexes.build().toArray(),
-        cellParameterIndexes);
+        new SqlTemplate(text.toString()), key, explicitId, idIndexes.build().toArray());
   }
 
   private boolean isGeneratedId(ValuesRow row, int index) {
