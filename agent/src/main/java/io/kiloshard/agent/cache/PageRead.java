@@ -275,7 +275,8 @@ final class PageRead {
     listing.maxRowCount = Math.max(listing.maxRowCount, neededCount);
     int readCount =
         Math.max(Math.min(listing.maxRowCount, MAX_READ_ROW_COUNT), computeDeepRowCount(listing));
-    queries.maxFetchedBytes += readCount > MAX_READ_ROW_COUNT ? 2 * MAX_REFRESHED_BYTES : 0;
+    // Wide rows need this too: a listing that is refused costs each later page the same queries.
+    queries.maxFetchedBytes += (readCount > MAX_READ_ROW_COUNT ? 2L : 1L) * MAX_REFRESHED_BYTES;
     return storeRows(
         listing,
         reader ->
