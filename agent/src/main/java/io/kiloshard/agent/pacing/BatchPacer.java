@@ -16,15 +16,15 @@ public final class BatchPacer {
   static final long SAMPLE_INTERVAL_MILLIS = 100;
 
   // Changes of the interval, as fractions of its maximum, per unit of utilization and sample.
-  private static final double RISE_GAIN = 1;
+  private static final double RISE_GAIN = 3;
   private static final double FALL_GAIN = 0.5;
 
   /**
-   * The interval is at most the time that PostgreSQL needs for the host's statements in progress
-   * beyond {@link #UNPACED_COUNT}. So few would not share batches, and an unrelated CPU load would
-   * otherwise throttle their clients.
+   * The interval is at most about the time that PostgreSQL needs for the host's statements in
+   * progress beyond {@link #UNPACED_COUNT}. So few would not share batches, and an unrelated CPU
+   * load would otherwise throttle their clients.
    */
-  private static final long STATEMENT_COST_NANOS = TimeUnit.MICROSECONDS.toNanos(100);
+  private static final long STATEMENT_COST_NANOS = TimeUnit.MICROSECONDS.toNanos(60);
 
   private static final int UNPACED_COUNT = 64;
   private static final double BUSY_UTILIZATION = 0.5;
@@ -102,9 +102,6 @@ public final class BatchPacer {
                 Math.min((averagePendingCount - UNPACED_COUNT) * STATEMENT_COST_NANOS, fillNanos),
             0,
             (long) (intervalFraction * maxIntervalNanos));
-    // Otherwise the fraction would grow while the other limits apply, and then fall late.
-    intervalFraction =
-        Math.min(intervalFraction, (double) intervalNanos / Math.max(1, maxIntervalNanos));
     cycleStartNanos = nowNanos - (long) (cyclePhase * intervalNanos);
   }
 

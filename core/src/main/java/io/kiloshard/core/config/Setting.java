@@ -72,7 +72,7 @@ public enum Setting {
   /** Longest time that an agent on a busy host lets statements accumulate into one batch. */
   BATCH_MAX_INTERVAL_MICROS(15_000, 0, 100_000),
   /** CPU utilization above which an agent lengthens the batch interval. */
-  BATCH_TARGET_CPU_PERCENT(78, 0, 100),
+  BATCH_TARGET_CPU_PERCENT(60, 0, 100),
   /** Whether reads share the round trips of writes. */
   BATCH_READS_WITH_WRITES(true),
 
