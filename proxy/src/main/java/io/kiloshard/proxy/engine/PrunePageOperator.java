@@ -64,8 +64,14 @@ final class PrunePageOperator implements Operator {
     }
     double ratio = prefixRatio;
     prefixRatio = Math.max(ratio * RATIO_DECAY, 1.0 / page.getEnd());
+    // Concurrent failures with one ratio must raise it once, or it would overshoot by their number.
+    Runnable raiseRatio = () -> prefixRatio = Math.max(prefixRatio, ratio * RATIO_GROWTH);
     return fillPage(
-        context, parameters, page.limit(), (long) Math.ceil(ratio * (double) page.getEnd()));
+        context,
+        parameters,
+        page.limit(),
+        (long) Math.ceil(ratio * (double) page.getEnd()),
+        raiseRatio);
   }
 
   @Override
@@ -82,7 +88,11 @@ final class PrunePageOperator implements Operator {
   }
 
   private CompletableFuture<Result> fillPage(
-      QueryContext context, Parameters parameters, long limit, long prefixLength) {
+      QueryContext context,
+      Parameters parameters,
+      long limit,
+      long prefixLength,
+      Runnable onShortPage) {
     ShardGateway gateway = context.getGateway();
     gateway.supersedeReads();
     if (prefixLength > MAX_PREFIX_LENGTH) {
@@ -105,22 +115,28 @@ final class PrunePageOperator implements Operator {
                       context,
                       parameters.appendValues(boundFormats, rows.getLast()),
                       findShardBuckets(gateway, rows.subList(0, rows.size() - 1)))
-                  .thenCompose(page -> acceptPage(context, parameters, limit, prefixLength, page));
+                  .thenCompose(
+                      page ->
+                          acceptPage(context, parameters, limit, prefixLength, onShortPage, page));
             });
   }
 
   private CompletableFuture<Result> acceptPage(
-      QueryContext context, Parameters parameters, long limit, long prefixLength, Result page) {
+      QueryContext context,
+      Parameters parameters,
+      long limit,
+      long prefixLength,
+      Runnable onShortPage,
+      Result page) {
     if (page.rows().rowCount() == limit) {
       return completedFuture(page);
     }
-    double ratio = prefixRatio;
-    prefixRatio = ratio * RATIO_GROWTH;
+    onShortPage.run();
     // Rows that are too wide for one batch are streamed, and so cannot be counted beforehand.
     long nextLength =
         page.continuation() == null ? prefixLength * PREFIX_GROWTH_FACTOR : Long.MAX_VALUE;
     return Results.closeAll(List.of(page))
-        .thenCompose(_ -> fillPage(context, parameters, limit, nextLength));
+        .thenCompose(_ -> fillPage(context, parameters, limit, nextLength, onShortPage));
   }
 
   /**
