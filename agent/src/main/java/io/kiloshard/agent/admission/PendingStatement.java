@@ -132,7 +132,7 @@ public final class PendingStatement extends PendingRequest {
     boolean usesRows =
         !describeOnly
             && (access == Access.READ || access == Access.WRITE || access == Access.BATCHED_WRITE);
-    return createFootprint(usesRows ? profile.accessedTables : TableSet.EMPTY);
+    return Footprint.ofRequest(request, usesRows ? profile.accessedTables : TableSet.EMPTY);
   }
 
   /** Returns the one row for whose lock the statement can wait, if that is known. */
@@ -148,13 +148,7 @@ public final class PendingStatement extends PendingRequest {
   }
 
   public Footprint getWrittenFootprint() {
-    return createFootprint(profile.writtenTables);
-  }
-
-  private Footprint createFootprint(TableSet tables) {
-    return request.buckets().isEmpty()
-        ? Footprint.ofTables(tables)
-        : new Footprint(tables, request.buckets(), request.call().keyHash());
+    return Footprint.ofRequest(request, profile.writtenTables);
   }
 
   /** Returns the snapshot that the statement's transaction must import, if any. */

@@ -76,6 +76,7 @@ final class ReadValidator {
   private @Nullable Object lastKey;
   private TableSet tables = TableSet.EMPTY;
   private TableSet earlierTables = TableSet.EMPTY;
+  private long cutNanos;
   private int roundCount;
   private boolean isSuperseded;
   private boolean hasValidatedWrite;
@@ -161,14 +162,17 @@ final class ReadValidator {
             tables,
             roundCount > 1,
             hasValidatedWrite,
-            Math.clamp(holdMillis, MIN_HOLD_MILLIS, MAX_HOLD_MILLIS))
+            Math.clamp(holdMillis, MIN_HOLD_MILLIS, MAX_HOLD_MILLIS),
+            0)
         .union(plan == null ? ReadPlan.EMPTY : plan);
   }
 
   /** Lets the next executions of the statement start with the cut that this attempt needed. */
   void recordHint() {
     if (firstStatement != null && plan != null && heldShardIds.isEmpty()) {
-      CutHints.of(client).recordPlan(firstStatement, plan);
+      CutHints.of(client)
+          .recordPlan(
+              firstStatement, plan.adaptToDurations(cutNanos, getElapsedNanos() - cutNanos));
     }
   }
 
@@ -254,9 +258,14 @@ final class ReadValidator {
         current.hasSeveralRounds() || round.shardIds.isEmpty()
             ? client.listOwnerShardIds()
             : round.shardIds;
+    boolean isBrief = current.briefHoldMillis() > 0;
     heldShardIds =
         shardIds.stream()
-            .filter(id -> current.writes() || transaction != null && transaction.hasWritten(id))
+            .filter(
+                id ->
+                    isBrief
+                        || current.writes()
+                        || transaction != null && transaction.hasWritten(id))
             .collect(Collectors.toSet());
     cut =
         CutCoordinator.of(client)
@@ -266,7 +275,9 @@ final class ReadValidator {
                     current.tables(),
                     heldShardIds,
                     current.hasSeveralRounds() && !heldShardIds.isEmpty(),
-                    current.holdMillis()));
+                    isBrief ? current.briefHoldMillis() : current.holdMillis(),
+                    isBrief))
+            .whenComplete((_, _) -> cutNanos = getElapsedNanos());
   }
 
   private boolean coversRound(ReadPlan current, boolean writes) {

@@ -13,17 +13,25 @@ import java.util.Set;
  * @param holdsAllCommits whether commits on one shard wait too. With exported snapshots, the cut
  *     then also respects the order in real time of independent transactions
  * @param holdMillis how long the reader may need the held shards
+ * @param isBrief whether the shards hold commits only to save the cost of snapshots. {@code
+ *     holdMillis} then includes the time to take the cut
  */
 public record CutRequest(
     Collection<Integer> shardIds,
     TableSet tables,
     Set<Integer> heldShardIds,
     boolean holdsAllCommits,
-    int holdMillis) {
+    int holdMillis,
+    boolean isBrief) {
 
   /** The snapshot of a REPEATABLE READ transaction. */
   public static CutRequest forTransaction(Collection<Integer> shardIds) {
-    return new CutRequest(shardIds, TableSet.ALL, Set.of(), true, 0);
+    return new CutRequest(shardIds, TableSet.ALL, Set.of(), true, 0, false);
+  }
+
+  /** A brief hold that has expired once would probably expire again. */
+  CutRequest prepareRetry() {
+    return isBrief ? new CutRequest(shardIds, tables, Set.of(), holdsAllCommits, 0, false) : this;
   }
 
   ReserveCut createReservation(int shardId, long cutId, int timeoutMillis) {
@@ -34,6 +42,6 @@ public record CutRequest(
         tables,
         holdsAllCommits && (isHeld || heldShardIds.isEmpty()),
         !isHeld,
-        timeoutMillis + (isHeld ? holdMillis : 0));
+        (isBrief ? 0 : timeoutMillis) + (isHeld ? holdMillis : 0));
   }
 }

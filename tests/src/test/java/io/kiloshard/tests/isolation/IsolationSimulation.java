@@ -319,13 +319,22 @@ final class IsolationSimulation {
         readShards(kind, shardIds, 0, startNanos);
         return;
       }
+      boolean isBrief = kind == ReadKind.HELD_CUT && random.nextBoolean();
       Set<Integer> heldShardIds =
-          kind == ReadKind.HELD_CUT ? Set.of(shardIds.getFirst()) : Set.of();
+          kind == ReadKind.HELD_CUT
+              ? Set.copyOf(isBrief ? shardIds : shardIds.subList(0, 1))
+              : Set.of();
       CompletableFuture<Cut> taken =
           kind == ReadKind.TRANSACTION_CUT
               ? cuts.takeSharedCut(() -> SHARD_IDS)
               : cuts.takeCut(
-                  new CutRequest(shardIds, SimulatedAgent.TABLE, heldShardIds, false, 100));
+                  new CutRequest(
+                      shardIds,
+                      SimulatedAgent.TABLE,
+                      heldShardIds,
+                      false,
+                      isBrief ? 15 : 100,
+                      isBrief));
       taken.thenAccept(
           cut ->
               readShards(kind, shardIds, cut.getId(), startNanos)
