@@ -65,6 +65,7 @@ time. The [manual](../README.md#manual) describes today's.
 | [escrow](escrow.md) | Reservations in the agent, committed in groups |
 | [report-class](report-class.md) | A read that uses much CPU time gets idle priority |
 | [merchant-pages](merchant-pages.md) | Scatter, cache and global index compared |
+| [global-index](global-index.md) | A trigger fills an outbox, and a page queries the shards whose entries lag. Packed entries were rejected |
 | [shared-page-cache](shared-page-cache.md) | One agent caches a listing for all shards, under leases |
 | [shard-planning](shard-planning.md) | Batches plan with the costs of cached pages |
 | [cold-caches](cold-caches.md) | Fixed costs are higher in a real run than in a loop |

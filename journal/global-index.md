@@ -57,7 +57,8 @@ registers one watch per bucket instead of one per merchant. A watch per merchant
 
 The cluster tests found two faults. After a restart, a shard counts as stale until a query has checked the proxy's commit counter. With all shards
 stale the page was declined, so that query never ran, and the index stayed unused. And the size check of an entry passed or failed with
-the trigger's plan: a generic plan sees the compressed value. It now measures the binary form too.
+the trigger's plan: a generic plan sees the compressed value. It now measures the binary form too. Later, an online build failed as the victim of a deadlock with a
+write to two shards, so its catalog steps now retry.
 
 `bin/verify --skip-schema-changes` has a covering index in every round. It ran twice without a violation: 684,292 operations through 43 faults and 56 bucket
 moves, and with standbys 576,773 through 22 faults, 49 moves and 7 switchovers. `index verify` found no difference in a million rows under load.

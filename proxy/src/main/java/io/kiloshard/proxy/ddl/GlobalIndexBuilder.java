@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -36,6 +37,7 @@ import java.util.stream.Stream;
  */
 record GlobalIndexBuilder(DdlEngine engine, ShardGateway gateway, SessionSettings settings) {
   private static final Result DONE = Result.ofCommand("");
+  private static final int MAX_STEP_ATTEMPT_COUNT = 10;
 
   /** A domain could reject the NULL of a tombstone. */
   private static final String INCLUDED_COLUMNS_QUERY =
@@ -178,10 +180,8 @@ record GlobalIndexBuilder(DdlEngine engine, ShardGateway gateway, SessionSetting
                     .thenApply(index::withSplitValues))
         .thenCompose(
             index ->
-                engine
-                    .changeCatalog(
-                        refreshGateway(),
-                        settings,
+                runStep(
+                        isConcurrent ? MAX_STEP_ATTEMPT_COUNT : 1,
                         (access, catalog) ->
                             registerIndex(access, catalog, new GlobalIndexSql(table, index)))
                     .thenCompose(
@@ -196,11 +196,26 @@ record GlobalIndexBuilder(DdlEngine engine, ShardGateway gateway, SessionSetting
                                 : completedFuture(DONE))
                     .thenCompose(
                         _ ->
-                            engine.changeCatalog(
-                                refreshGateway(),
-                                settings,
+                            runStep(
+                                isConcurrent ? MAX_STEP_ATTEMPT_COUNT : 1,
                                 (access, catalog) ->
                                     activateIndex(access, catalog, index.entries()))));
+  }
+
+  /**
+   * A step locks the table on all shards, and so can be the victim of a deadlock with a write to
+   * several.
+   */
+  private CompletableFuture<Result> runStep(
+      int attemptCount, BiFunction<CatalogAccess, Catalog, CompletableFuture<Result>> step) {
+    return engine
+        .changeCatalog(refreshGateway(), settings, step)
+        .exceptionallyCompose(
+            failure ->
+                attemptCount > 1
+                        && SqlException.from(failure).hasSqlState(SqlState.DEADLOCK_DETECTED)
+                    ? runStep(attemptCount - 1, step)
+                    : CompletableFuture.failedFuture(failure));
   }
 
   private CompletableFuture<List<String>> readIncludedColumns(TableName indexName) {

@@ -4,6 +4,7 @@ import static io.kiloshard.core.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.tests.harness.MirroredSchema;
 import io.kiloshard.tests.harness.Sql;
@@ -13,6 +14,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.OffsetDateTime;
 import java.util.List;
+import java.util.Properties;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
@@ -103,6 +105,23 @@ class CoveringIndexTest {
     assertThat(Sql.queryRows(connection, "EXPLAIN " + query, parameters).toString())
         .contains("covered by global index by_merchant");
     assertThat(schema.assertSameRows(query, parameters)).hasSize(20);
+  }
+
+  @Test
+  void importedRowGetsAnEntryAlthoughItSkipsUserTriggers() throws SQLException {
+    var credentials = new Properties();
+    credentials.setProperty("user", ClusterConfig.IMPORT_USER_NAME);
+    credentials.setProperty("password", cluster.getConfig().deriveImportPassword());
+    String page = PAGE.formatted("merchant = 78");
+    try (Connection importer = cluster.openConnection(0, credentials)) {
+      Sql.executeSql(
+          importer,
+          "SET session_replication_role = replica",
+          "INSERT INTO covered.orders VALUES (1, -78, 78)");
+    }
+    waitUntilIndexServes(page);
+    assertThat(Sql.queryRows(connection, page)).hasSize(1);
+    Sql.executeSql(connection, "DELETE FROM orders WHERE buyer = 1 AND id = -78");
   }
 
   @Test
