@@ -58,6 +58,10 @@ time. The [manual](../README.md#manual) describes today's.
 | [ablation](ablation.md) | What each default gains by itself |
 | [agent-tier](agent-tier.md) | One more hop buys batching and a constant backend count |
 | [batch-pacing](batch-pacing.md) | How long a statement may wait for a larger batch |
+| [batch-limit](batch-limit.md) | Small pools are not paced. Limiting concurrent batches starved the proxies |
+| [agent-event-loops](agent-event-loops.md) | Each shard belongs to one loop, and clients connect to that loop |
+| [local-sockets](local-sockets.md) | A Unix socket to a local agent; shared memory would save 4% at most |
+| [jit-options](jit-options.md) | A trap limit made lambdas slow, and compilers starved cold processes |
 | [disk-bound-batches](disk-bound-batches.md) | A batch reads its pages serially, so cold data needs concurrent batches |
 | [flow-control](flow-control.md) | Large messages travel in fragments, and slow only their sender |
 | [overload](overload.md) | Only a standing queue is rejected |

@@ -98,3 +98,5 @@ The same limit leaves an open loop of 26,000 a second almost unpaced. Three alte
 
 An agent cannot tell the two kinds of client apart, so the limit stays. At 46,000 a second, the median `transfer` p99 of four trials was 31, 23, 26 and 27 ms
 with intervals of 13, **15**, 17 and 19 ms.
+
+The cap and the target [changed again](batch-limit.md) for small pools.

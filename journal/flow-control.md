@@ -39,3 +39,13 @@ That quota protects writers only: the 40th large read would still fail. Aborting
 client that PostgreSQL serves. So after a client has read nothing for 1 s, the proxy reads the rest of its result into a
 temporary file, and the statement ends on the shards. Draining in the agent was rejected, because an agent cannot tell a
 stalled client from a merge that is reading another shard. The quota remains for a full spool and for open cursors.
+
+## A 20 MB statement beside lookups
+
+On four shards, two clients sent a lookup every 2 ms while a third sent or received 20 MB. Their slowest lookups in ms, one run each on a busy host:
+
+| Large message | Through the same proxy | Through another |
+|---|--:|--:|
+| A literal | 39; 65 | 12; 24 |
+| A parameter | 30 | 3 |
+| A result | 47 | 33 |
