@@ -33,4 +33,5 @@ These were compared by reasoning; only the chosen one was built.
   joined after a savepoint back completely, which would have given a REPEATABLE READ transaction a
   second snapshot.
 
+This is now one of two protocols, and no longer waits for its third step: see [one-round-commit.md](one-round-commit.md).
 Recovery by the agents and its simulation are in [commit-recovery.md](commit-recovery.md).

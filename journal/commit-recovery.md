@@ -24,6 +24,9 @@ schedules with lost and reordered messages and crashes. It finds no violation, a
 commits when either rule is broken: resolving without ending the transaction, or collecting while a
 shard is unreachable.
 
+That first simulation used a model of a shard. It now runs the agents' own code, together with fences and cuts: see
+[one-round-commit.md](one-round-commit.md#simulation). [commit-cpu.md](commit-cpu.md) describes today's collector.
+
 ## Deadlocks
 
 | Option | Verdict |

@@ -67,7 +67,8 @@ knows that it happened, so each part now stores its partners' counters in `kilos
 | The decision shard | Each prepared shard, which gets the counter of the decision's reply, or of an inquiry | The mark before `COMMIT PREPARED` now commits asynchronously instead of rolling back, and that command flushes it |
 
 Neither adds a message or a flush. Updating one row for each partner would serialize commits until their flush, and `setval`
-can store two values in the wrong order, so rows are inserted, and compacted every 30 s.
+can store two values in the wrong order, so rows are inserted, and compacted every 30 s. They have since been
+[merged with the decision rows](commit-cpu.md).
 
 Agents exchange the highest counters before they first serve a shard. Waiting for every witness without limit would let one
 dead shard stop all others after a restart, so the wait ends after 5 s. The exchange goes both ways for that reason: a late
