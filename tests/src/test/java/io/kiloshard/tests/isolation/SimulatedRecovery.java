@@ -29,6 +29,11 @@ import java.util.function.Function;
  * the other events of the simulation. A part of any age counts as an orphan.
  */
 final class SimulatedRecovery implements RecoveryCluster, TransactionControl {
+  static {
+    // The resolver would log megabytes. A logger reads its level when it is created.
+    System.setProperty("org.slf4j.simpleLogger.log." + OrphanResolver.class.getName(), "warn");
+  }
+
   private final IsolationSimulation simulation;
   private final SimulatedAgent agent;
   private final OrphanResolver resolver;
