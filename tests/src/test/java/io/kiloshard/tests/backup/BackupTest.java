@@ -10,6 +10,7 @@ import io.kiloshard.core.file.DurableFiles;
 import io.kiloshard.core.testing.Polling;
 import io.kiloshard.tests.harness.CommandResult;
 import io.kiloshard.tests.harness.EmptyCluster;
+import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
 import io.kiloshard.tests.harness.TransferLoad;
 import java.io.IOException;
@@ -29,6 +30,8 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -70,15 +73,26 @@ class BackupTest {
     long minStepCount;
     Instant pointTime;
     long maxStepCount;
+    try (Connection connection = cluster.openConnection()) {
+      executeSql(
+          connection,
+          "CREATE TABLE codes (owner int, code int UNIQUE) WITH (shard_key = 'owner')",
+          "INSERT INTO codes VALUES (0, 0)");
+    }
     try (var load = TransferLoad.start(cluster, new Properties())) {
       cluster.runCommand("backup", "create", "--to", archive.toString());
       cluster.runCommand("shard", "add", "--no-rebalance");
       cluster.runCommand("moves", "throttle", "1");
       var rebalance = CompletableFuture.runAsync(() -> cluster.runCommand("rebalance"));
       Polling.waitUntil("a move runs", () -> !cluster.getStatus().get("moves").isEmpty());
+      var isPointTaken = new AtomicBoolean();
+      var inserts = new FutureTask<>(() -> insertUniqueCodes(isPointTaken));
+      Thread.startVirtualThread(inserts);
       minStepCount = load.countSteps();
       pointTime = waitForPoint();
       maxStepCount = load.countSteps() + 4;
+      isPointTaken.set(true);
+      assertThat(inserts.get()).isPositive();
       cluster.runCommand("moves", "throttle", "0");
       rebalance.join();
       assertThat(load.getErrors()).isEmpty();
@@ -104,6 +118,12 @@ class BackupTest {
           .containsExactlyInAnyOrder(341, 341, 342);
       try (Connection connection = restored.openConnection()) {
         assertThat(checkResolvedState(restored)).isBetween(minStepCount, maxStepCount);
+        for (List<String> row :
+            queryRows(connection, "SELECT code FROM codes ORDER BY 1 DESC LIMIT 5")) {
+          Sql.assertSqlState(
+              "23505", connection, "INSERT INTO codes VALUES (-1, " + row.getFirst() + ")");
+        }
+        executeSql(connection, "INSERT INTO codes SELECT -1, max(code) + 1 FROM codes");
         executeSql(
             connection, "DELETE FROM steps", "INSERT INTO steps (step, client) VALUES (1, 1)");
         assertThat(queryRows(connection, SERVER_NUMBERS))
@@ -204,6 +224,18 @@ class BackupTest {
     assertThat(result.exitCode()).isNotZero();
     assertThat(result.errorOutput()).contains(expectedMessage);
     assertThat(target).isEmptyDirectory();
+  }
+
+  /** Each row commits after the claim of its code, and a restore point must keep that order. */
+  private static int insertUniqueCodes(AtomicBoolean isStopped) throws SQLException {
+    int code = 0;
+    try (Connection connection = cluster.openConnection()) {
+      do {
+        code++;
+        Sql.executeUpdate(connection, "INSERT INTO codes VALUES (?, ?)", code, code);
+      } while (!isStopped.get());
+    }
+    return code;
   }
 
   private static long checkResolvedState(TestCluster restored) throws SQLException {
