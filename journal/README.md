@@ -12,6 +12,11 @@ time. The [manual](../README.md#manual) describes today's.
 | [reference-locks](reference-locks.md) | Shared locks on one copy, exclusive locks on all |
 | [commit-protocol](commit-protocol.md) | The decision is stored on a participant, and the proxy stores nothing |
 | [commit-recovery](commit-recovery.md) | Agents resolve prepared transactions and find deadlocks without a coordinator |
+| [one-round-commit](one-round-commit.md) | All parts prepare at once, unless a row is contended or the host is busy. The client does not wait for COMMIT PREPARED |
+| [commit-cpu](commit-cpu.md) | Cheaper bookkeeping, and why transfers stay at the first release's rate |
+| [commit-hot-rows](commit-hot-rows.md) | The contended shard decides, and flushes after it unlocks |
+| [transaction-pools](transaction-pools.md) | Backends are kept for the transactions that hold the most shards |
+| [short-reads-on-cuts](short-reads-on-cuts.md) | Short reads hold commits instead of importing snapshots |
 | [id-scheme](id-scheme.md) | Leased segments of time; the clock is only a hint |
 | [failover](failover.md) | Stock streaming replication, with commits waiting for all promotable standbys |
 | [stale-disk-detection](stale-disk-detection.md) | Commit counters, remembered by proxies, agents, ZooKeeper and partner shards |
