@@ -37,6 +37,9 @@ time. The [manual](../README.md#manual) describes today's.
 | [offset-paging](offset-paging.md) | A rank search whose last round proves itself |
 | [schema-changes](schema-changes.md) | Run the DDL, read the resulting schema, and roll back if it breaks a rule |
 | [client-sessions](client-sessions.md) | The proxy holds session state, so backends are shared |
+| [functions-and-triggers](functions-and-triggers.md) | A body is accepted if it provably stays in its bucket |
+| [schema-export](schema-export.md) | `pg_dump` and `schema.rb` keep the placement |
+| [regression-suite](regression-suite.md) | PostgreSQL's own tests found no wrong rows, and 40 other differences |
 | [locale](locale.md) | Unicode case rules with code point order by default |
 | [shard-local-answers](shard-local-answers.md), [silent-differences](silent-differences.md) | Each documented difference from PostgreSQL became exact or refused |
 
@@ -73,11 +76,13 @@ time. The [manual](../README.md#manual) describes today's.
 | [flow-control](flow-control.md) | Large messages travel in fragments, and slow only their sender |
 | [overload](overload.md) | Only a standing queue is rejected |
 | [hot-rows](hot-rows.md) | Waiters for a row queue in the agent, without a backend |
+| [pipelines](pipelines.md) | A pipeline runs concurrently unless a client could tell, and clients share commits |
 | [escrow](escrow.md) | Reservations in the agent, committed in groups |
 | [report-class](report-class.md) | A read that uses much CPU time gets idle priority |
 | [merchant-pages](merchant-pages.md) | Scatter, cache and global index compared |
 | [global-index](global-index.md) | A trigger fills an outbox, and a page queries the shards whose entries lag. Packed entries were rejected |
 | [shared-page-cache](shared-page-cache.md) | One agent caches a listing for all shards, under leases |
+| [cache-refill](cache-refill.md) | The reads that refill an empty cache are queued |
 | [shard-planning](shard-planning.md) | Batches plan with the costs of cached pages |
 | [cold-caches](cold-caches.md) | Fixed costs are higher in a real run than in a loop |
 | [cpu-affinity](cpu-affinity.md) | Busy event loops get a CPU of their own |
@@ -85,4 +90,5 @@ time. The [manual](../README.md#manual) describes today's.
 | [tail-latency](tail-latency.md) | Garbage collection and other causes of the p99 |
 | [proxy-footprint](proxy-footprint.md) | A proxy within 150 MB |
 | [operation-timings](operation-timings.md) | COPY, long statements and the command line against one PostgreSQL |
+| [failure-at-peak](failure-at-peak.md) | Faster failover, and a limit on the sessions that wait for it |
 | [many-machines](many-machines.md) | Bottlenecks, growth and failures on separate machines |

@@ -56,8 +56,10 @@ PostgreSQL waits for LOCK TABLE before its snapshot, and a SELECT does not. The 
 shard's query. The guess was that this cost 17 µs a shard. Moving it to one call on one shard, together with the agents' merge below, gained nothing:
 1,019 and 740 µs before, 1,012 and 741 after. The extra round trip takes what they save.
 
-Two differences remain, both for a transaction that commits between the two steps. A row that it deleted and inserted again under the same
-key counts as updated. And if it locked the table, the write does not see its new rows, although it ran later.
+Two wrong results remained, both for a transaction that committed between the two steps. A row that it had deleted and inserted again was
+updated without its other new rows. And if it had locked the table, the write missed its rows, although it ran later. The write now runs in a
+transaction, reads the candidates again once it has its locks, and starts again if there is a new one. That costs a second scatter and the shared
+commit; the figures for `order_number_update` in this entry precede it.
 
 ## Unsorted lookups
 

@@ -12,6 +12,8 @@ import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.proxy.engine.merge.Results;
 import io.kiloshard.proxy.routing.ShardGateway;
 import io.kiloshard.sql.plan.LocateRowsNode;
+import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Runs a {@link LocateRowsNode}. */
@@ -37,24 +39,13 @@ record LocateRowsOperator(
     }
     return gateway
         .executeOnAnyShard(new ShardCall(node.tableLock(), Parameters.EMPTY))
+        .thenCompose(_ -> readCandidates(context, parameters))
         .thenCompose(
-            _ ->
-                candidateRows.readRange(
-                    context,
-                    parameters.withResultFormats(candidates.getResultFormats()),
-                    0,
-                    MAX_CANDIDATE_COUNT + 1))
-        .thenCompose(result -> Results.collectRows(result, maxBytes))
-        .thenCompose(
-            result -> {
+            rows -> {
               gateway.supersedeReads();
-              RowBatch rows = result.rows();
-              if (rows.rowCount() > MAX_CANDIDATE_COUNT) {
-                return allShards.execute(context, parameters);
-              }
-              return rows.rowCount() > (node.hasTriggers() ? 0 : 1)
-                  ? executeOnRows(context, parameters, rows)
-                  : executeOnRow(context, parameters, rows);
+              return rows.rowCount() > MAX_CANDIDATE_COUNT
+                  ? allShards.execute(context, parameters)
+                  : executeOnRows(context, parameters, rows);
             });
   }
 
@@ -67,29 +58,28 @@ record LocateRowsOperator(
         severalRows.getOperator(context).explain(context, candidates.bindUnknownRows(parameters)));
   }
 
-  /** Without a candidate the keys are NULL, and the statement only checks its privileges. */
-  private CompletableFuture<Result> executeOnRow(
-      QueryContext context, Parameters parameters, RowBatch rows) {
-    short[] formats = candidates.getResultFormats();
-    byte[][] key = rows.rowCount() == 0 ? new byte[formats.length][] : rows.decodeRows().getFirst();
-    Parameters arguments = parameters.appendValues(formats, key);
-    return oneRow
-        .loadOperator(context)
-        .thenCompose(operator -> operator.execute(context, arguments))
-        .thenApply(
-            result ->
-                result.continuation() != null ? result : requireRowCount(result, rows.rowCount()));
+  private CompletableFuture<RowBatch> readCandidates(QueryContext context, Parameters parameters) {
+    return candidateRows
+        .readRange(
+            context,
+            parameters.withResultFormats(candidates.getResultFormats()),
+            0,
+            MAX_CANDIDATE_COUNT + 1)
+        .thenCompose(result -> Results.collectRows(result, maxBytes))
+        .thenApply(Result::rows);
   }
 
   private CompletableFuture<Result> executeOnRows(
       QueryContext context, Parameters parameters, RowBatch rows) {
-    var arrays = new ColumnArrays(candidates.node().columns());
-    arrays.appendRows(rows);
-    Parameters arguments = candidates.bindRows(parameters, arrays);
-    return severalRows
+    boolean isOneRow = rows.rowCount() <= (node.hasTriggers() ? 0 : 1);
+    Parameters arguments = isOneRow ? bindRow(parameters, rows) : bindRows(parameters, rows);
+    return (isOneRow ? oneRow : severalRows)
         .loadOperator(context)
         .thenCompose(
             operator -> {
+              if (rows.rowCount() == 0) {
+                return operator.execute(context, arguments);
+              }
               context.getGateway().makeWritesUndoable();
               return SubstatementContext.runAtomically(
                   context,
@@ -97,7 +87,42 @@ record LocateRowsOperator(
                       operator
                           .execute(transaction, arguments)
                           .thenCompose(this::collectRows)
-                          .thenApply(result -> requireRowCount(result, rows.rowCount())));
+                          .thenApply(result -> requireRowCount(result, rows.rowCount()))
+                          .thenCompose(
+                              result ->
+                                  requireNoNewCandidate(transaction, parameters, rows)
+                                      .thenApply(_ -> result)));
+            });
+  }
+
+  /** Without a candidate the keys are NULL, and the statement only checks its privileges. */
+  private Parameters bindRow(Parameters parameters, RowBatch rows) {
+    short[] formats = candidates.getResultFormats();
+    return parameters.appendValues(
+        formats, rows.rowCount() == 0 ? new byte[formats.length][] : rows.decodeRows().getFirst());
+  }
+
+  private Parameters bindRows(Parameters parameters, RowBatch rows) {
+    var arrays = new ColumnArrays(candidates.node().columns());
+    arrays.appendRows(rows);
+    return candidates.bindRows(parameters, arrays);
+  }
+
+  /**
+   * The write can have seen a transaction that committed after the first read, or waited for its
+   * table lock. It must then see that transaction's other rows too.
+   */
+  private CompletableFuture<Void> requireNoNewCandidate(
+      QueryContext context, Parameters parameters, RowBatch writtenRows) {
+    List<byte[][]> writtenKeys = writtenRows.decodeRows();
+    return readCandidates(context, parameters)
+        .thenAccept(
+            rows -> {
+              for (byte[][] key : rows.decodeRows()) {
+                if (writtenKeys.stream().noneMatch(written -> Arrays.deepEquals(written, key))) {
+                  throw new ReadConflictException();
+                }
+              }
             });
   }
 

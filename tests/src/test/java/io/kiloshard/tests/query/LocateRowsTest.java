@@ -53,7 +53,7 @@ class LocateRowsTest {
     Sql.executeSql(first, "BEGIN", sql);
     assertThat(
             cluster.queryShards(
-                "SELECT count(*) FROM pg_locks WHERE relation = 'public.located'::regclass"))
+                "SELECT count(DISTINCT pid) FROM pg_locks WHERE relation = 'public.located'::regclass"))
         .containsOnlyOnce(List.of("1"))
         .containsOnly(List.of("1"), List.of("0"));
   }
@@ -83,6 +83,29 @@ class LocateRowsTest {
             Sql.queryRows(
                 first, "SELECT owner, amount FROM located WHERE owner IN (2, 3, 4) ORDER BY 1"))
         .containsExactly(List.of("2", "11"), List.of("3", "7"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void updatesAllMatchingRowsOfTransactionThatCommitsBeforeItsWrite(boolean isInBlock)
+      throws Exception {
+    Sql.executeSql(first, "BEGIN", "UPDATE located SET amount = 0 WHERE owner = 1");
+    second.setAutoCommit(!isInBlock);
+    try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      Future<Integer> update =
+          executor.submit(
+              () ->
+                  Sql.executeUpdate(
+                      second, "UPDATE located SET amount = amount + 1 WHERE tag = 'one'"));
+      Polling.waitUntil("the update waits", cluster::hasLockWaiter);
+      Sql.executeSql(
+          first,
+          "INSERT INTO located SELECT n, 1, 'one' FROM generate_series(300, 308) n",
+          "COMMIT");
+      assertThat(update.get()).isEqualTo(10);
+    }
+    second.setAutoCommit(true);
+    assertThat(Sql.queryLong(first, "SELECT sum(amount) FROM located")).isEqualTo(10);
   }
 
   /** The expected counts are those of one PostgreSQL. */
