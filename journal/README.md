@@ -91,4 +91,5 @@ time. The [manual](../README.md#manual) describes today's.
 | [proxy-footprint](proxy-footprint.md) | A proxy within 150 MB |
 | [operation-timings](operation-timings.md) | COPY, long statements and the command line against one PostgreSQL |
 | [failure-at-peak](failure-at-peak.md) | Faster failover, and a limit on the sessions that wait for it |
+| [release-scale](release-scale.md) | The first release's figures on one host and on many |
 | [many-machines](many-machines.md) | Bottlenecks, growth and failures on separate machines |

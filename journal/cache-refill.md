@@ -1,6 +1,6 @@
 # An empty page cache on 64 machines
 
-Every figure is one run on 64 shard machines with 300 proxies. `many-machines.md` has the set-up.
+Every figure is one run on 64 shard machines with 300 proxies. `docs/scale.md` has the set-up.
 
 ## Problem
 

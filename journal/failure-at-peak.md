@@ -51,3 +51,14 @@ A switchover causes no such error, because the old primary's agent keeps answeri
 The lost machine also caches listings, and writes to them wait on **every** shard until its page leases end. That wait used to hold all reads of the write's bucket, and 70% of the buckets
 within a second (calculated). It now holds reads of the write's shard key. Those writes and the hot buyers still wait for up to 0.55 s, which is more than 1% of the requests.
 Only a cache that writes never wait for would remove that.
+
+## Result
+
+| Cluster | Write pause of the lost primary, s |
+|---|--:|
+| One host, light load, paused primary and agent | 1.3 |
+| 16 machines at 80,000 ops/s: pause, partition | 1.6, 2.3 |
+| 64 machines, overloaded, nine faults | 1.6 to 3.1 |
+
+On 64 machines the election came 0.9 to 1.0 s after the fault in the one run whose log was kept. The rest of the miss is the new primary's host, which is then the busiest of the cluster.
+The limit on waiting sessions kept the other requests' rate during the outage itself, but not after the promotion; see `many-machines.md`.

@@ -1,6 +1,6 @@
 # Bottlenecks on many machines
 
-`docs/scale.md` has the set-up and the current results. Every figure here is one run. The first series (sections 1 to 4)
+`release-scale.md` has the set-up and the results of sections 1 to 9. Every figure here is one run. The first series (sections 1 to 4)
 had 6-core shard VMs and 40 proxy VMs, and sustained 300,000 ops/s.
 
 ## 1. A scatter runs at the pace of the slowest machine
@@ -134,3 +134,32 @@ These are reasoned from the runs, not measured.
    shared cache, each miss would be 640 queries, and each agent would hold 640 leases.
 4. **1,024 buckets.** On 640 shards some would own twice as many as others.
 5. **Connections.** 3,000 proxies and 640 agents make 1.9 million, with almost no shared system calls.
+
+## 10. The second series
+
+Sections 1 to 9 describe the first release, whose figures are in `release-scale.md`. `docs/scale.md` has this series. Its build was 1d850bc with the four commits that end at
+"Share one limiter for the page cache's reads", before they were rebased. That predates the fix of a stale read on a cut.
+
+| Step | Shards | What it found |
+|---|--:|---|
+| 17 VMs | 8 | A write pause of 6.0 s (`failure-at-peak.md`). A wide read beside 3,000 transfers a second, at a 5 ms round trip, completed 228 times of 228 with the right sum: p50 62 ms, p99 114 ms |
+| 28 VMs | 16 | Pauses of 1.6 and 2.3 s. Errors on stalls of 300 ms. A first attempt was lost to a table without a primary key, which a local run would have shown |
+| 123 VMs | 64 | Everything in `cache-refill.md`. Neither smaller cluster showed it, because a miss costs 64 queries only here |
+
+**Placement by load works, but slowly.** The first `rebalance` moved 49 buckets in 67 s. The slowest VM still had 1.28 times its share by the probe, and rejected 1,500 statements a second. It ran
+105 batches a second with runnable backends waiting for a CPU, and the probe rated it 0.82. A second `rebalance` during the ten-minute run moved 28 buckets; the cluster served
+about 310,000 operations a second during the next four minutes, and 430,000 to 540,000 afterwards. Other tenants' load also changed in that time, so the gain is not isolated. Capacities moved between the two plans,
+and steal time wandered between VMs within minutes, so choosing the best VMs helped little.
+
+Placement did not see the shared cache. Pages and changes now count toward the bucket that places their listing; that was not measured alone.
+
+**The fault runs were spoiled twice, probably by the checker.** Its timing is inferred from its late end. `bench verify` creates its tables with dozens of DDL statements. With standbys and 18,000 to 27,000 connections that took about a minute, at a tenth of the
+throughput and 13 to 15 packets per operation. The second run started it 28 s before the load, on the wrong guess that this was enough. The third ran without it.
+
+| Left open | Evidence | Next step |
+|---|---|---|
+| Throughput falls for 12 s or more after a failover | 10 packets per operation instead of 5; the host with two primaries is the busiest. Probably the lost agent's listings refill while their cursors scatter | Spread a host's standbys over many hosts. Repeat with a global index |
+| A series of DDL collapses the throughput | As above | Find which statements empty the cache, and keep the listings of other tables |
+| TLS handshakes at a cold start | One agent logged failed handshakes for 64 s, and proxies gave up after 3 s. Probably each is finished too late and repeated | Back off between attempts, and handshake off the event loop |
+| ID latency | 300 proxies batch almost nothing, and saturate three VMs' tunnels | More ID servers; the limit is 8 |
+| Growth in three complete runs | One was cut short, and two were dropped for the repeated fault runs | |
