@@ -131,7 +131,10 @@ public final class PendingStatement extends PendingRequest {
     Access access = getAccess();
     boolean usesRows =
         !describeOnly
-            && (access == Access.READ || access == Access.WRITE || access == Access.BATCHED_WRITE);
+            && switch (access) {
+              case READ, WRITE, BATCHED_WRITE, MAINTENANCE -> true;
+              case DDL, MEMBERSHIP, TRANSACTION_CONTROL -> false;
+            };
     return Footprint.ofRequest(request, usesRows ? profile.accessedTables : TableSet.EMPTY);
   }
 
