@@ -112,13 +112,17 @@ record ClaimFirstOperator(ClaimFirstNode node, Operator insert, ClaimKeysOperato
                     null)));
   }
 
-  /** The claims of a row whose outcome is unknown must stay. */
+  /**
+   * The claims of a row whose outcome is unknown must stay. A duplicate may be the outdated copy of
+   * a moving row, which only a transaction can tell.
+   */
   private static CompletableFuture<Optional<Result>> handleFailure(
       ShardGateway gateway, List<PendingClaim> claims, SqlException error) {
     return deleteClaims(gateway, isOutcomeUnknown(error) ? List.of() : claims)
         .thenCompose(
             nothing ->
                 error.hasSqlState(ClaimFirstNode.INVALID_TOKEN)
+                        || error.hasSqlState(SqlState.UNIQUE_VIOLATION)
                     ? completedFuture(nothing)
                     : failedFuture(error));
   }
