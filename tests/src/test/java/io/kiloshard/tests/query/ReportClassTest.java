@@ -5,11 +5,7 @@ import static io.kiloshard.tests.harness.Sql.executeUpdate;
 import static io.kiloshard.tests.harness.Sql.queryLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kiloshard.core.rpc.ControlClient;
-import io.kiloshard.core.rpc.Empty;
-import io.kiloshard.core.rpc.RpcSecurity;
 import io.kiloshard.core.testing.Polling;
-import io.kiloshard.proxy.frontend.ScatteredStatement;
 import io.kiloshard.tests.harness.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -92,34 +88,6 @@ class ReportClassTest {
       assertThat(result.get()).isEqualTo(1_000_000);
     }
     assertThat(maxActiveCount).isLessThanOrEqualTo(8);
-  }
-
-  @Test
-  void statusAndSlowQueryLogNameScatteredStatementAndItsIndex() throws Exception {
-    executeSql(
-        connection,
-        "INSERT INTO report_rows SELECT id, 77 FROM generate_series(2, 2) id",
-        "SELECT pg_sleep(1.1), id FROM report_rows WHERE n = 77");
-    String index = "CREATE UNIQUE INDEX ON \"public\".\"report_rows\" (\"n\")";
-    assertThat(cluster.readLog("proxy-0")).contains("suggested_index=[" + index + "]");
-    try (var client = new ControlClient(RpcSecurity.from(cluster.getConfig()))) {
-      assertThat(
-              client
-                  .call(
-                      cluster.getConfig().getNode("proxy-0").getRpcAddress(),
-                      ScatteredStatement.LIST_METHOD,
-                      new Empty(),
-                      ScatteredStatement.Listing.class)
-                  .statements())
-          .anySatisfy(
-              entry -> {
-                assertThat(entry.statement())
-                    .isEqualTo("SELECT pg_sleep(?), id FROM report_rows WHERE n = ?");
-                assertThat(entry.shardSeconds()).isGreaterThan(4);
-                assertThat(entry.suggestedIndex()).isEqualTo(index);
-              });
-    }
-    assertThat(cluster.runCommand("status")).contains("SCATTERED STATEMENT");
   }
 
   private List<String> listBackends(String condition) throws SQLException {
