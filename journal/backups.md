@@ -50,3 +50,15 @@ to an old disk, or whose WAL is gone, thereby starts a new chain with a new base
 The ceilings in the archive do not cover IDs that the original issued after its last point, or still issues while someone
 inspects the restored copy. The restored cluster therefore uses other server numbers. The last ceiling is
 also its floor, which covers a later generation whose numbers wrap around.
+
+## Measurement
+
+One run on a shared host: 8 shards, 1 million orders, 5,000 operations a second, 15 s for each row. There was no error.
+
+| State | p99 of `get_order`, ms | `place_order` | `transfer` |
+|---|--:|--:|--:|
+| No backup | 6.9 | 9.2 | 19.2 |
+| During `backup create`, which took 7.7 s | 6.6 | 24.0 | 30.5 |
+| Archiving, with a restore point every 5 s | 5.6 | 7.5 | 14.0 |
+
+The base backups miss the 25 ms target for writes. They probably compete with the WAL for the one disk, and are not throttled.

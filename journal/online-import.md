@@ -35,3 +35,9 @@ They must not act on imported rows.
 
 A child's bucket is the low bits of its parent's ID, and an existing ID's low bits are unrelated to its row's bucket. Storing the child with its parent would need a
 hidden column or a lookup for every row. The child is therefore sharded by a hash, and the check lists the foreign key that this loses.
+
+## Measurement
+
+One run on a shared host: 2.1 million rows of the benchmark into 8 shards, with an idle source. The copy ran at 915,000 rows a second. All of `import start`, with the
+schema, the indexes and the checksums, took 35 s, which is 60,000 rows a second and below the target of 200,000. The other phases were not timed separately.
+The cutover paused writes for 34 ms.
