@@ -10,17 +10,21 @@ CREATE OR REPLACE FUNCTION kiloshard.get_claim_token(age_seconds int4) RETURNS i
 RETURN (date_part('epoch', clock_timestamp())::int8 - age_seconds) * 1000 << 20;
 
 -- Must be volatile: the test for a revocation needs a snapshot from after the lock.
-CREATE OR REPLACE FUNCTION kiloshard.check_claim(claim_token int8, is_claimed_row boolean)
+CREATE OR REPLACE FUNCTION kiloshard.check_claim(claim_token int8, is_claimed_row boolean, catalog_version int8)
 RETURNS boolean LANGUAGE plpgsql AS $$
 BEGIN
   IF is_claimed_row
      AND pg_catalog.current_setting('transaction_isolation') = 'read committed'
      AND pg_catalog.pg_try_advisory_xact_lock_shared(kiloshard.get_claim_lock(claim_token)) THEN
     PERFORM FROM kiloshard_claims.revocations WHERE token = claim_token;
-    IF NOT FOUND AND claim_token > kiloshard.get_claim_token(3600) THEN
+    IF NOT FOUND AND claim_token > kiloshard.get_claim_token(3600)
+       -- REINDEX or TRUNCATE may have deleted the claim while the INSERT waited for its table lock.
+       AND (SELECT version FROM kiloshard.catalog) <= catalog_version THEN
       RETURN true;
     END IF;
   END IF;
   RAISE USING ERRCODE = 'KS001', MESSAGE = format('claim token %s is not valid', claim_token);
 END
 $$;
+
+GRANT SELECT (version) ON kiloshard.catalog TO PUBLIC;

@@ -7,9 +7,10 @@ import java.util.List;
  * and the row can share commits with other clients. See journal/global-unique-keys.md.
  *
  * @param keyValues one entry for each key of {@code general}
- * @param insert returns one more column. Its added parameters are the claims' token, the shard key
- *     and the texts of {@code keyValues}. It fails with {@link #INVALID_TOKEN} if the row has other
- *     values, or if another writer has revoked the token
+ * @param insert returns one more column. Its added parameters are the claims' token, the shard key,
+ *     the texts of {@code keyValues} and the catalog version. It fails with {@link #INVALID_TOKEN}
+ *     if the row has other values, if another writer has revoked the token, or if the catalog is
+ *     newer
  * @param general the plan for a transaction block, and for a key that already has a claim
  */
 public record ClaimFirstNode(

@@ -60,12 +60,13 @@ final class ClaimFirstPlanner {
                 general.keys().stream().flatMap(key -> KeyMatcher.listColumnNames(key).stream()))
             .toList();
     int tokenNumber = general.parameterTypes().length + 1;
-    int[] types = Arrays.copyOf(general.parameterTypes(), tokenNumber + columnNames.size());
+    int[] types = Arrays.copyOf(general.parameterTypes(), tokenNumber + columnNames.size() + 1);
     Arrays.fill(types, tokenNumber, types.length, TypeOids.TEXT);
     types[tokenNumber - 1] = TypeOids.INT8;
+    types[types.length - 1] = TypeOids.INT8;
     String qualifier = analysis.root().getSources().getFirst().getQualifier();
     String sql =
-        "%s%skiloshard.check_claim($%d, %s)"
+        "%s%skiloshard.check_claim($%d, %s, $%d)"
             .formatted(
                 analysis.sql().substring(0, insert.span().end()),
                 insert.returning().isEmpty() ? " RETURNING " : ", ",
@@ -78,7 +79,8 @@ final class ClaimFirstPlanner {
                                     qualifier,
                                     quoteIdentifier(columnNames.get(index)),
                                     tokenNumber + 1 + index))
-                    .collect(joining(" AND ")));
+                    .collect(joining(" AND ")),
+                types.length);
     return new ClaimFirstNode(
         shardKey, keyValues, planner.planUnclaimedWrite(sql, types).root(), general);
   }

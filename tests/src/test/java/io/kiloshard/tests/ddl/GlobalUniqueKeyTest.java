@@ -59,6 +59,40 @@ class GlobalUniqueKeyTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"truncated, TRUNCATE truncated", "reindexed, REINDEX INDEX reindexed_code"})
+  void insertThatWaitsForRefillOfClaimsKeepsItsKey(String table, String refill) throws Exception {
+    try (Connection first = cluster.openConnection(0);
+        Connection second = cluster.openConnection(1)) {
+      Sql.executeSql(
+          first,
+          "CREATE TABLE %s (id int PRIMARY KEY, code int) WITH (shard_key = 'id')".formatted(table),
+          "CREATE UNIQUE INDEX %1$s_code ON %1$s (code)".formatted(table));
+      String insert = "INSERT INTO " + table + " VALUES (?, ?)";
+      Sql.executeUpdate(second, insert, 0, 0);
+      var refills =
+          CompletableFuture.runAsync(
+              () -> {
+                for (int round = 0; round < 5; round++) {
+                  assertThat(trySql(first, refill)).isEqualTo("success");
+                }
+              });
+      int lastId = 0;
+      while (!refills.isDone()) {
+        lastId++;
+        if (trySql(second, "INSERT INTO %s VALUES (%d, %2$d)".formatted(table, lastId))
+            .equals("success")) {
+          long countByKey =
+              Sql.queryLong(second, "SELECT count(*) FROM " + table + " WHERE code = ?", lastId);
+          assertThat(countByKey)
+              .isGreaterThanOrEqualTo(
+                  Sql.queryLong(second, "SELECT count(*) FROM " + table + " WHERE id = ?", lastId));
+        }
+      }
+      refills.get();
+    }
+  }
+
   /**
    * The delayed INSERT has committed its claim, and waits at an index that precedes that of the
    * key.

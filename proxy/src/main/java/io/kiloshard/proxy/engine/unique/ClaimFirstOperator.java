@@ -63,7 +63,9 @@ record ClaimFirstOperator(ClaimFirstNode node, Operator insert, ClaimKeysOperato
     }
     return insertRow(
             context,
-            arguments.withBinaryColumns(general.getVisibleCount(), general.getVisibleCount() + 1),
+            arguments
+                .appendBigint(context.getGateway().getCatalog().version())
+                .withBinaryColumns(general.getVisibleCount(), general.getVisibleCount() + 1),
             claims)
         .thenCompose(
             result ->
