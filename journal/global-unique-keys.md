@@ -71,3 +71,9 @@ that step was not timed by itself. An order inside a transaction still pays for 
 
 `bench verify` with kills, stops, pauses, partitions, restarts and moves checked 258,499 operations of all workloads under 32 faults, and found no
 violation. `GlobalUniqueKeyTest` delays a row behind a lock, and lets other writers take, reassign and delete its claim.
+
+## A refill under a waiting INSERT
+
+The design assumed that the agent's check of the catalog version stops an INSERT whose claim a REINDEX or TRUNCATE has deleted. But that check comes
+before the INSERT waits for the table's lock. The [independent check](independent-check.md) found a permanent duplicate, and then 12 of 440 rows without a claim beside REINDEX INDEX and 48 of
+213 beside TRUNCATE. `check_claim` runs after that wait, and now compares the version too: 0 of 509, and 0 of 247.
