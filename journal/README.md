@@ -64,6 +64,7 @@ time. The [manual](../README.md#manual) describes today's.
 | Entry | Conclusion |
 |---|---|
 | [baseline](baseline.md) | The figures of earlier commits |
+| [shapes](shapes.md) | 28 statement shapes reach 0.32 of one PostgreSQL |
 | [benchmark-method](benchmark-method.md) | Every answer is checked, and peers get their best configuration |
 | [ablation](ablation.md) | What each default gains by itself |
 | [agent-tier](agent-tier.md) | One more hop buys batching and a constant backend count |
