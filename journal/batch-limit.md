@@ -41,12 +41,12 @@ that state, the `transfer` p99 was 35 ms.
 
 Wrong guesses, in order:
 
-1. Host noise. The state had nearly the same CPU figures on five machines.
+1. Host noise. The state had nearly the same CPU figures on four machines.
 2. Page cache misses. A cold cache, at 20,000 shard queries a second, still served 60,000 to 76,000.
 3. Statements that left their batches after a timeout. That counter was 0 in every sample, although no sample caught the full state.
 4. The controller raising the limit beside a backlog. "Keep batches large while shards have a backlog" prevented that, and the state returned.
 
-The explanation that fits is that backends starve the proxies. Each pinned proxy loop ran 53% of the time in that state and 78% outside it, which
+The explanation that fits is that backends starve the proxies. By calculation from its CPU time, each pinned proxy loop ran 53% of the time in that state and 78% outside it, which
 is a fair share beside one runnable backend. Requests then queue in front of the proxies, the agent sees a trickle, and its small batches keep every
 CPU occupied. The loops' waiting time was not measured directly. A limit needs a way to give the loops priority: a lower nice value for them needs a
 privilege, and a higher one for backends would let any other program on the host starve PostgreSQL.

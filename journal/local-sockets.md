@@ -10,7 +10,7 @@ loopback `send` also runs the receiver's TCP code.
 | Option | Verdict |
 |---|---|
 | Rings in shared memory, with the socket for wake-ups | Not built. By calculation from that profile, removing these calls saves at most 13 of 310 µs per operation, and only while the receiver is awake |
-| Proxy and agent in one process | Not built. A request would still change threads to reach its shard's loop, so the bound is the same plus encoding, about 15% of a proxy |
+| Proxy and agent in one process | Not built. A request would still change threads to reach its shard's loop, so the bound is the same plus encoding, 11% of a proxy |
 | **An abstract Unix socket** | Chosen, for 40 lines. It needs no file, and ends with the process |
 
 The socket's name is a hash of the agent's host and port. A proxy tries it first and falls back to TCP, so nothing has to know which nodes share a host. The
