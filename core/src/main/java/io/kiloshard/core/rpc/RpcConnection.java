@@ -2,6 +2,7 @@ package io.kiloshard.core.rpc;
 
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.net.TlsHandshakes;
 import io.kiloshard.core.net.Transport;
 import io.kiloshard.core.routing.Address;
 import io.kiloshard.core.routing.LoopAddress;
@@ -89,7 +90,11 @@ public final class RpcConnection {
               socket
                   .pipeline()
                   .addLast(
-                      tls.newHandler(socket.alloc(), address.getHostString(), address.getPort()));
+                      tls.newHandler(
+                          socket.alloc(),
+                          address.getHostString(),
+                          address.getPort(),
+                          TlsHandshakes.SHARED.createExecutor(socket)));
             }
             socket
                 .pipeline()

@@ -2,6 +2,7 @@ package io.kiloshard.core.rpc;
 
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.net.TlsHandshakes;
 import io.kiloshard.core.net.Transport;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
@@ -82,7 +83,10 @@ public final class RpcServer implements AutoCloseable {
         socket -> {
           SslContext tls = security.serverTls();
           if (tls != null) {
-            socket.pipeline().addLast(tls.newHandler(socket.alloc()));
+            socket
+                .pipeline()
+                .addLast(
+                    tls.newHandler(socket.alloc(), TlsHandshakes.SHARED.createExecutor(socket)));
           }
           socket
               .pipeline()

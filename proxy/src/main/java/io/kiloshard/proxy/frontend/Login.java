@@ -9,6 +9,7 @@ import static java.util.Objects.requireNonNull;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.net.TlsHandshakes;
 import io.kiloshard.pgwire.ScramKeys;
 import io.kiloshard.pgwire.server.BackendMessages;
 import io.kiloshard.pgwire.server.ScramServer;
@@ -81,7 +82,9 @@ final class Login {
     output.getBuffer().writeByte(tls == null ? 'N' : 'S');
     output.flush();
     if (tls != null) {
-      channel.pipeline().addFirst(tls.newHandler(channel.alloc()));
+      channel
+          .pipeline()
+          .addFirst(tls.newHandler(channel.alloc(), TlsHandshakes.SHARED.createExecutor(channel)));
     }
   }
 
