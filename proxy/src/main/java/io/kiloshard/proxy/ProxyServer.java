@@ -24,6 +24,7 @@ import io.kiloshard.proxy.session.SessionServices;
 import io.kiloshard.proxy.session.setting.SettingResolver;
 import io.kiloshard.proxy.transport.ClusterView;
 import io.kiloshard.proxy.transport.ShardClient;
+import io.micrometer.core.instrument.FunctionCounter;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.EventExecutor;
@@ -49,6 +50,9 @@ public final class ProxyServer implements AutoCloseable {
     group.forEach(loop -> BusyPoller.install(loop, config));
     group.forEach(loop -> LoopPinner.start(loop, config.getBoolean(Setting.PIN_BUSY_EVENT_LOOPS)));
     var view = new ClusterView(config);
+    FunctionCounter.builder(
+            "kiloshard.proxy.page.fallbacks", view, ClusterView::getPageFallbackCount)
+        .register(metrics.getRegistry());
     metadata = MetadataStore.connect(config);
     metadata.watchRoutingTable(view::updateRouting);
 

@@ -1,6 +1,7 @@
 package io.kiloshard.agent.admission;
 
 import io.kiloshard.agent.backend.BackendPool;
+import io.kiloshard.agent.cache.PageCache;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.agent.schema.ShardSchema;
 import io.kiloshard.core.catalog.Catalog;
@@ -38,13 +39,15 @@ public final class CatalogBarrier {
 
   private final ShardRuntime runtime;
   private final BackendPool pool;
+  private final PageCache pageCache;
   private final Queue<HeldAction> heldActions = new ArrayDeque<>();
   private final Queue<CompletableFuture<Void>> drainWaiters = new ArrayDeque<>();
   private int changeCount;
   private int schemaChangeCount;
   private int activeBatchCount;
 
-  public CatalogBarrier(ShardRuntime runtime, BackendPool pool) {
+  public CatalogBarrier(ShardRuntime runtime, BackendPool pool, PageCache pageCache) {
+    this.pageCache = pageCache;
     this.runtime = runtime;
     this.pool = pool;
   }
@@ -165,7 +168,8 @@ public final class CatalogBarrier {
       runtime.setCatalog(catalog);
     }
     if (catalog.schemaVersion() > previous.schemaVersion()) {
-      pool.invalidateStatements();
+      pool.invalidateStatements(sql -> catalog.mayAffectStatement(sql, previous.schemaVersion()));
+      pageCache.adoptCatalog(catalog);
     }
     changeCount--;
     schemaChangeCount -= changesSchema ? 1 : 0;

@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -139,7 +140,7 @@ public final class Backend {
 
   /** Discards all session state, such as settings and advisory locks. */
   public CompletableFuture<Void> resetSession() {
-    invalidateStatements();
+    invalidateStatements(_ -> true);
     settings = new SessionSettings(settings.getUser(), Map.of());
     return runCommands(List.of(Command.ofUnprepared("DISCARD ALL")));
   }
@@ -185,8 +186,8 @@ public final class Backend {
     return nowNanos - idleSinceNanos > idleTimeoutNanos;
   }
 
-  void invalidateStatements() {
-    encoder.invalidateStatements();
+  void invalidateStatements(Predicate<String> isAffected) {
+    encoder.invalidateStatements(isAffected);
   }
 
   void close() {

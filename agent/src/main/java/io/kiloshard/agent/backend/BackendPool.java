@@ -8,6 +8,7 @@ import io.kiloshard.core.shard.SessionSettings;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -257,9 +258,15 @@ public final class BackendPool {
         .exceptionally(_ -> false);
   }
 
-  /** Makes every backend prepare its statements again, as their result types may have changed. */
-  public void invalidateStatements() {
-    openBackends.forEach(Backend::invalidateStatements);
+  /**
+   * Makes every backend prepare the affected texts again, as their result types may have changed.
+   */
+  public void invalidateStatements(Predicate<String> isAffected) {
+    var resultsBySql = new HashMap<String, Boolean>();
+    openBackends.forEach(
+        backend ->
+            backend.invalidateStatements(
+                sql -> resultsBySql.computeIfAbsent(sql, isAffected::test)));
   }
 
   /** Closes the backends that have been idle for too long, and forgets withdrawn requests. */

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes the exchanges of one backend, and tracks which statements it has prepared. */
@@ -78,9 +79,13 @@ final class CommandEncoder {
     obsoletePortalNames.add(formatPortalName(portalId));
   }
 
-  void invalidateStatements() {
-    obsoleteStatementNames.addAll(preparedNames.values());
-    preparedNames.clear();
+  void invalidateStatements(Predicate<String> isAffected) {
+    preparedNames
+        .entrySet()
+        .removeIf(
+            entry ->
+                isAffected.test(Objects.requireNonNull(entry.getKey().statement()).sql())
+                    && obsoleteStatementNames.add(entry.getValue()));
   }
 
   private void encodeCommand(ByteBuf output, Command command) {

@@ -33,7 +33,9 @@ final class ChangeSubscriber {
   /** Without reads for this long, writes should no longer wait for this agent. */
   private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
 
-  private static final long FORMAT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+  /** Outlasts a failover, during which no read succeeds. */
+  private static final long FORMAT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   private static final long DISCOVERY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final int MAX_FORMAT_COUNT = 16;
   private static final long WATCH_TIMEOUT_MILLIS = 100;

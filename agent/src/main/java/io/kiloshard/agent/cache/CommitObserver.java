@@ -34,6 +34,7 @@ public final class CommitObserver {
   private final ShardPublisher publisher;
   private final LongSupplier schemaVersion;
   private final Supplier<CompletableFuture<List<TableName>>> lockedTables;
+  private final SchemaLocks schemaLocks;
   private final RecentWrites recentWrites = new RecentWrites();
   private final Map<TransactionId, ObservedTransaction> transactions = new HashMap<>();
 
@@ -46,6 +47,7 @@ public final class CommitObserver {
       LongSupplier schemaVersion,
       Supplier<CompletableFuture<List<TableName>>> lockedTables) {
     this.cache = cache;
+    schemaLocks = new SchemaLocks(cache.loop);
     this.publisher = publisher;
     this.schemaVersion = schemaVersion;
     this.lockedTables = lockedTables;
@@ -102,6 +104,11 @@ public final class CommitObserver {
         reply -> observeReply(write, reply, replySink));
   }
 
+  /** Completes when an autocommit statement should go to PostgreSQL. See {@link SchemaLocks}. */
+  public CompletableFuture<Void> awaitSchemaLocks(Execute request) {
+    return schemaLocks.awaitRelease(request);
+  }
+
   /**
    * Returns the sink for a portal's next rows, which are newer than its snapshot if it locks them.
    */
@@ -144,10 +151,15 @@ public final class CommitObserver {
     return publisher.awaitPendingWrites();
   }
 
-  /** Registers a prepared transaction whose statements are unknown. */
-  public void inheritTransaction(TransactionId id) {
+  /**
+   * Registers a prepared transaction whose statements are unknown.
+   *
+   * @param writtenTables null for any table
+   */
+  public void inheritTransaction(TransactionId id, @Nullable List<TableName> writtenTables) {
     ObservedTransaction transaction = getTransaction(id);
-    transaction.changesAnyTable = true;
+    transaction.changesAnyTable = writtenTables == null;
+    transaction.inheritedTables = Objects.requireNonNullElse(writtenTables, List.of());
     transaction.buckets = BucketSet.ALL;
     markPending(id, _ -> true);
   }
@@ -166,9 +178,14 @@ public final class CommitObserver {
       if (transaction.changesAnyTable) {
         invalidateShard();
       }
+      for (TableName table : transaction.inheritedTables) {
+        publisher.getIndexBacklog().recordChange(table, null);
+        invalidateTable(publisher.findReachableBuckets(), table);
+      }
       transaction.changes.forEach(this::applyChange);
       transaction.commitMarks.forEach(publisher::removePendingWrite);
       transaction.lockMarks.values().forEach(publisher::removePendingWrite);
+      transaction.lockMarks.keySet().forEach(schemaLocks::removeLock);
       if (transaction.changesCatalog) {
         widenOutdatedMarks();
       }
@@ -218,7 +235,8 @@ public final class CommitObserver {
     transaction.buckets = transaction.buckets.union(buckets);
     transaction.changesCatalog |= write.changesCatalog();
     ShardReply clientReply = write.extractChanges(reply, cache.captures, transaction::addChange);
-    if (mayLockTables(request.call().statement()) && publisher.hasCachedRows()) {
+    if (mayLockTables(request.call().statement())
+        && (write.changesCatalog() || publisher.hasCachedRows())) {
       lockedTables
           .get()
           .thenAccept(
@@ -236,6 +254,7 @@ public final class CommitObserver {
    */
   private static boolean mayLockTables(ShardStatement statement) {
     return statement.access() == Access.DDL
+            && !List.of().equals(statement.effects().writtenTables())
         || statement.effects().hasFlag(Effects.Flag.LOCKS_TABLES)
             && WriteScope.EMPTY.equals(statement.writeScope());
   }
@@ -245,6 +264,9 @@ public final class CommitObserver {
     ObservedTransaction transaction = transactions.get(id);
     if (transaction != null) {
       for (TableName table : tables) {
+        if (transaction.changesCatalog && !transaction.lockMarks.containsKey(table)) {
+          schemaLocks.addLock(table);
+        }
         transaction.lockMarks.computeIfAbsent(
             table,
             _ ->
@@ -262,6 +284,11 @@ public final class CommitObserver {
     if (transaction.changesAnyTable || hasOutdatedPlan(transaction)) {
       addShardMark(transaction);
       return;
+    }
+    for (TableName table : transaction.inheritedTables) {
+      transaction.commitMarks.add(
+          publisher.addPendingWrite(
+              publisher.findMarkedBuckets(), Invalidations.getTableSlot(table), null, true));
     }
     for (Change change : transaction.changes) {
       TableName table = Objects.requireNonNull(change.table());
@@ -282,7 +309,10 @@ public final class CommitObserver {
 
   private void widenOutdatedMarks() {
     for (ObservedTransaction transaction : transactions.values()) {
-      if (transaction.isSpannedTable != null && hasOutdatedPlan(transaction)) {
+      // Renaming a schema waits for no lock, and changes the names of the inherited tables.
+      boolean isInherited = !transaction.inheritedTables.isEmpty();
+      transaction.changesAnyTable |= isInherited;
+      if (transaction.isSpannedTable != null && (isInherited || hasOutdatedPlan(transaction))) {
         addShardMark(transaction);
       }
     }
@@ -313,13 +343,16 @@ public final class CommitObserver {
     if (change.partitionHash() != null) {
       recordWrite(write, change.partitionHash(), change.row());
     } else {
-      BucketSet buckets = getWrittenBuckets(write.request());
-      cache.invalidateTable(buckets, table);
-      publisher.publishTableChange(buckets, table);
+      invalidateTable(getWrittenBuckets(write.request()), table);
       if (write.changesCatalog()) {
         recordSchemaChange(Invalidations.getTableSlot(table));
       }
     }
+  }
+
+  private void invalidateTable(BucketSet buckets, TableName table) {
+    cache.invalidateTable(buckets, table);
+    publisher.publishTableChange(buckets, table);
   }
 
   private void invalidateShard() {

@@ -37,6 +37,9 @@ final class ObservedTransaction {
   /** Whether it may have changed any row of the shard. */
   boolean changesAnyTable;
 
+  /** The tables that it may have written in an earlier agent epoch. */
+  List<TableName> inheritedTables = List.of();
+
   boolean changesCatalog;
 
   /** The marks of a two-phase commit make pages wait, so replies need not. */

@@ -3,6 +3,7 @@ package io.kiloshard.agent.cache;
 import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Interner;
+import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.concurrent.ReadLimiter;
 import io.kiloshard.core.routing.BucketSet;
@@ -31,6 +32,7 @@ public final class PageCache {
     void visitPartition(long partitionHash, int tableSlot);
   }
 
+  final EventLoop loop;
   final RowCaptures captures = new RowCaptures();
   final PendingWrites pendingWrites;
   private static final long REFILL_PERMIT_MILLIS = 50;
@@ -53,9 +55,15 @@ public final class PageCache {
   private long clock;
 
   PageCache(EventLoop loop, long maxBytes) {
+    this.loop = loop;
     pendingWrites = new PendingWrites(loop);
     refills = new ReadLimiter(loop, REFILL_PERMIT_MILLIS);
     this.maxBytes = maxBytes;
+  }
+
+  /** Must be called when a shard has committed a schema change. */
+  public void adoptCatalog(Catalog catalog) {
+    captures.adoptCatalog(catalog);
   }
 
   boolean isEnabled() {

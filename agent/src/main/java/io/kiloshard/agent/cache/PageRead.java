@@ -55,6 +55,9 @@ final class PageRead {
   /** The listing's versions when the request arrived, if it has waited for another refresh. */
   private long @Nullable [] arrivalVersions;
 
+  /** The listing whose refresh the request has started or has waited for. */
+  private @Nullable Listing awaitedListing;
+
   private int refreshWaitCount;
   private boolean hasRefillPermit;
 
@@ -75,6 +78,15 @@ final class PageRead {
 
   int getQueryCount() {
     return queries.queryCount;
+  }
+
+  /** Names the shards of a slow refresh, so that the proxy waits for those and queries no other. */
+  ShardReply createTimeoutReply() {
+    if (awaitedListing == null || !policy.isShared() || needsAllShards(awaitedListing)) {
+      return DECLINED;
+    }
+    return new ShardReply.PageDeclined(
+        findStaleBuckets(awaitedListing, cache.readVersions(awaitedListing)));
   }
 
   /** The future never fails. */
@@ -198,12 +210,13 @@ final class PageRead {
       return slicePage(snapshot.rows(), start);
     }
     if (found != null && found.refreshCount > 0 && (policy.isShared() || snapshot == null)) {
+      awaitedListing = found;
       // The pending writes of a new listing arrive with its first rows.
       return refreshWaitCount++ < MAX_REFRESH_WAIT_COUNT
           ? awaitRefresh(found)
               .thenCompose(
                   _ -> snapshot == null ? readAfterPendingWrites(lookup) : readThroughCache(lookup))
-          : readFromShards();
+          : policy.isShared() ? queries.refusePage(createTimeoutReply()) : readFromShards();
     }
     if (found != null && !found.key.group().equals(request.group())) {
       arrivalVersions = null;
@@ -234,6 +247,7 @@ final class PageRead {
           });
     }
     Listing listing = found != null ? found : cache.createListing(lookup, Listing.Key.of(request));
+    awaitedListing = listing;
     BitSet staleIndexes =
         queries.findIndexes(findStaleBuckets(listing, cache.readVersions(listing)));
     CompletableFuture<SortedRows> current =

@@ -1,5 +1,6 @@
 package io.kiloshard.agent.cache;
 
+import io.kiloshard.core.shard.PageCall;
 import io.kiloshard.core.shard.PageQuery;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardRequest.ReadPage;
@@ -41,18 +42,33 @@ public final class PageService {
     return cache;
   }
 
-  public void readPage(PageSource source, ReadPage request, Consumer<ShardReply> replySink) {
+  /**
+   * Applies the written rows to the listing of a request that must wait. A busy listing would
+   * otherwise be evicted as unread during one shard's outage.
+   */
+  void retainListing(ReadPage request) {
+    PageCall.Lookup lookup = request.call().lookup();
+    if (lookup != null) {
+      cache.findListing(lookup, Listing.Key.of(request), getPlan(request).getComparator());
+    }
+  }
+
+  private PagePlan getPlan(ReadPage request) {
     if (plans.size() == MAX_PLAN_COUNT) {
       plans.clear();
     }
-    PagePlan plan =
-        plans.computeIfAbsent(request.call().query(), query -> new PagePlan(query.sortKeys()));
-    var read = new PageRead(cache, source, plan, request);
+    return plans.computeIfAbsent(request.call().query(), query -> new PagePlan(query.sortKeys()));
+  }
+
+  public void readPage(PageSource source, ReadPage request, Consumer<ShardReply> replySink) {
+    var read = new PageRead(cache, source, getPlan(request), request);
     CompletableFuture<ShardReply> page = read.readPage();
     if (!page.isDone()) {
       var timeout =
           loop.schedule(
-              () -> page.complete(PageRead.DECLINED), READ_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+              () -> page.complete(read.createTimeoutReply()),
+              READ_TIMEOUT_MILLIS,
+              TimeUnit.MILLISECONDS);
       page.thenRun(() -> timeout.cancel(false));
     }
     page.thenAccept(

@@ -2,6 +2,7 @@ package io.kiloshard.agent.cache;
 
 import static java.util.stream.Collectors.joining;
 
+import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.shard.RowFormat;
@@ -45,8 +46,16 @@ final class RowCaptures {
 
     boolean hasLargeRows;
 
+    /** The table is unchanged from the format's version up to this one. */
+    long maxCatalogVersion;
+
     Capture(RowFormat format) {
       this.format = format;
+      maxCatalogVersion = format.catalogVersion();
+    }
+
+    boolean coversVersion(long catalogVersion) {
+      return format.catalogVersion() <= catalogVersion && catalogVersion <= maxCatalogVersion;
     }
   }
 
@@ -56,16 +65,27 @@ final class RowCaptures {
   void recordRead(RowFormat format, int shardCount) {
     var key = new Key(format.table(), format.settings());
     Capture capture = captures.get(key);
-    if (capture == null || !capture.format.equals(format)) {
+    if (capture == null
+        || !capture.format.hasSameColumns(format)
+        || !capture.coversVersion(format.catalogVersion())) {
       if (capture != null
           && capture.credit > 0
-          && capture.format.catalogVersion() >= format.catalogVersion()) {
+          && capture.maxCatalogVersion >= format.catalogVersion()) {
         return;
       }
       capture = new Capture(format);
       limitSize(captures).put(key, capture);
     }
     capture.credit = Math.min(capture.credit + CREDIT_PER_SHARD * shardCount, MAX_CREDIT);
+  }
+
+  /** Otherwise each write would invalidate its listing until a page has renewed the format. */
+  void adoptCatalog(Catalog catalog) {
+    for (Capture capture : captures.values()) {
+      if (!catalog.mayAffectStatement(capture.format.table().toSql(), capture.maxCatalogVersion)) {
+        capture.maxCatalogVersion = Math.max(capture.maxCatalogVersion, catalog.schemaVersion());
+      }
+    }
   }
 
   /** Returns null if the write is to run unchanged. */
@@ -78,7 +98,7 @@ final class RowCaptures {
     Capture capture = captures.get(new Key(scope.tables().getFirst(), request.settings()));
     if (capture == null
         || capture.credit == 0
-        || capture.format.catalogVersion() != request.catalogVersion()) {
+        || !capture.coversVersion(request.catalogVersion())) {
       return null;
     }
     capture.credit--;

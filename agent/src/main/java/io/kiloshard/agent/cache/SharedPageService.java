@@ -158,6 +158,7 @@ public final class SharedPageService {
         return;
       }
     }
+    pages.retainListing(read.request);
     waitingReads.add(read);
     if (!isRetryScheduled) {
       isRetryScheduled = true;
@@ -210,6 +211,7 @@ public final class SharedPageService {
     BucketSet missingBuckets =
         read.request.group().getBuckets().subtract(leased.group().getBuckets());
     if (!missingBuckets.isEmpty()) {
+      pages.retainListing(read.request);
       sendReply(read, new ShardReply.PageDeclined(missingBuckets));
     } else {
       pages.readPage(read, leased, reply -> finishRead(read, leased, reply));

@@ -118,7 +118,7 @@ public final class ShardExecutor {
         new ShardResources(
             runtime,
             pool,
-            new CatalogBarrier(runtime, pool),
+            new CatalogBarrier(runtime, pool, pageCache),
             commitCounter,
             witness,
             new RequestRegistry(),
@@ -376,7 +376,9 @@ public final class ShardExecutor {
       transactions.executeStatement(statement, participation);
     } else {
       var admission = new Admission(shard, statement, null, () -> runAutocommit(statement));
-      isolationCheck.admitStatement(statement, () -> admission.admitStatement(false));
+      statement.runAfter(
+          shard.writes().awaitSchemaLocks(request),
+          () -> isolationCheck.admitStatement(statement, () -> admission.admitStatement(false)));
     }
   }
 

@@ -1,6 +1,8 @@
 package io.kiloshard.agent.transaction;
 
 import io.kiloshard.agent.runtime.Queries;
+import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.shard.PreparedName;
 import io.kiloshard.core.shard.TableSet;
@@ -8,6 +10,8 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The transactions that earlier agent epochs have left prepared on a shard.
@@ -22,6 +26,20 @@ public record InheritedTransactions(List<PreparedName> names, TableSet lockedTab
              JOIN pg_namespace n ON n.oid = c.relnamespace
        WHERE l.pid IS NULL AND l.mode <> 'AccessShareLock' AND c.relkind IN ('r', 'p')
       """;
+
+  /**
+   * Returns the user tables among {@code lockedTables}. Returns null if a page of another table may
+   * change too, as by DDL or a write to a partition.
+   */
+  static @Nullable List<TableName> findWrittenTables(TableSet lockedTables, Catalog catalog) {
+    Predicate<TableName> isLocked = name -> lockedTables.intersects(TableSet.of(List.of(name)));
+    List<Table> tables =
+        catalog.tables().stream().filter(table -> isLocked.test(table.name())).toList();
+    return isLocked.test(Catalog.STORAGE_TABLE)
+            || tables.stream().anyMatch(table -> table.hasTrait(Table.Trait.PARTITION))
+        ? null
+        : tables.stream().map(Table::name).toList();
+  }
 
   public static InheritedTransactions load(Connection connection) throws SQLException {
     List<PreparedName> names =

@@ -111,7 +111,11 @@ public final class Transaction extends TransactionPart {
   /** Adopts a transaction that an earlier epoch prepared. It may have changed anything. */
   void inheritPrepared(PreparedName name, TableSet lockedTables) {
     writes.addRows(Footprint.ofTables(lockedTables));
-    shard.writes().inheritTransaction(id);
+    shard
+        .writes()
+        .inheritTransaction(
+            id,
+            InheritedTransactions.findWrittenTables(lockedTables, shard.runtime().getCatalog()));
     changesCatalog = true;
     changesSchema = true;
     registerAtGate(false, BucketSet.ALL);

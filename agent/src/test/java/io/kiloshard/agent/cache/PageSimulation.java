@@ -322,7 +322,7 @@ class PageSimulation implements PageSource {
   /** Reports a write that may have changed any row of the shard. */
   void commitUnknownWrite(int shardId) {
     var id = new TransactionId(1, 0);
-    observers.get(shardId).inheritTransaction(id);
+    observers.get(shardId).inheritTransaction(id, null);
     observers.get(shardId).endTransaction(id, true);
   }
 

@@ -3,6 +3,7 @@ package io.kiloshard.agent.cache;
 import static io.kiloshard.agent.cache.PageSimulation.NO_CURSOR;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.shard.Isolation;
@@ -127,6 +128,67 @@ class SharedPageServiceTest {
     simulation.startWrite(0, false, false);
     simulation.runAllEvents();
     assertThat(simulation.countPendingWrites()).isZero();
+  }
+
+  @Example
+  void busyListingStaysCachedWhileAnotherAgentHasNoLease() {
+    var simulation = new SharedPageSimulation(new Random(1), 1, 4, 4, 1 << 20, 300);
+    simulation.countQueriesOfRead(0, NO_CURSOR);
+    simulation.delayRepliesFromLastAgent();
+    for (long writeCount = 0; writeCount < 1_000; writeCount++) {
+      long key = (1_000 + writeCount) * PageSimulation.PARTITION_COUNT;
+      simulation.bucketByKey.put(key, 0);
+      simulation.startWrite(key, false, false);
+      simulation.advanceTime(2);
+      simulation.countQueriesOfRead(0, NO_CURSOR);
+    }
+    assertThat(simulation.refusedReadCount).isPositive();
+
+    simulation.queriedShardIds.clear();
+    simulation.resumeConnections();
+    simulation.runAllEvents();
+
+    assertThat(simulation.pendingReadCount).isZero();
+    assertThat(simulation.queriedShardIds).containsOnly(0);
+    assertThat(simulation.violations).isEmpty();
+  }
+
+  @Example
+  void inheritedTransactionAffectsOnlyThePagesOfItsTables() {
+    SharedPageSimulation simulation = createWarmSimulation();
+    CommitObserver observer = simulation.observers.getFirst();
+    var id = new TransactionId(1, 0);
+    observer.inheritTransaction(id, List.of(new TableName("public", "other")));
+    simulation.runAllEvents();
+    assertThat(simulation.countQueriesOfRead(0, NO_CURSOR) + simulation.pendingReadCount).isZero();
+    observer.endTransaction(id, true);
+    simulation.runAllEvents();
+    assertThat(simulation.countQueriesOfRead(0, NO_CURSOR)).isZero();
+
+    observer.inheritTransaction(id, List.of(PageSimulation.TABLE));
+    simulation.runAllEvents();
+    simulation.countQueriesOfRead(0, NO_CURSOR);
+    assertThat(simulation.pendingReadCount).isOne();
+    observer.endTransaction(id, true);
+    simulation.runAllEvents();
+    assertThat(simulation.queriedShardIds).containsOnly(0);
+  }
+
+  @Example
+  void slowRefreshLeavesOnlyItsShardToTheProxy() {
+    SharedPageSimulation simulation = createWarmSimulation();
+    simulation.commitUnknownWrite(0);
+    simulation.runAllEvents();
+    simulation.queryFence = (_, _) -> {};
+    var replies = new ArrayList<ShardReply>();
+    simulation.readPage(simulation.createPageRequest(0, NO_CURSOR, 1), replies::add);
+
+    simulation.advanceTime(2_000);
+
+    assertThat(replies)
+        .containsExactly(
+            new ShardReply.PageDeclined(
+                simulation.shardPublishers.getFirst().findReachableBuckets()));
   }
 
   @Example

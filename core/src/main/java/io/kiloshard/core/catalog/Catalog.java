@@ -3,8 +3,11 @@ package io.kiloshard.core.catalog;
 import io.kiloshard.core.json.Json;
 import io.kiloshard.core.routing.BucketSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * The distributed schema. Every member shard stores it, and each change raises its version.
@@ -24,8 +27,13 @@ public record Catalog(
     List<View> views,
     List<String> timeTypeNames,
     TimeChecks timeChecks,
-    List<Routine> routines) {
+    List<Routine> routines,
+    SchemaHistory history) {
   public static final int FORMAT_VERSION = 1;
+  public static final TableName STORAGE_TABLE = new TableName("kiloshard", "catalog");
+
+  /** Selects a field of a composite value, whose type may contain any table's row type. */
+  private static final Pattern FIELD_SELECTION = Pattern.compile("\\)\\s*\\.");
 
   public Catalog {
     Json.checkFormatVersion("the catalog", formatVersion, FORMAT_VERSION);
@@ -34,6 +42,7 @@ public record Catalog(
     views = List.copyOf(views);
     routines = Objects.requireNonNullElse(routines, List.of());
     timeTypeNames = List.copyOf(timeTypeNames);
+    history = Objects.requireNonNullElse(history, SchemaHistory.startAt(version));
   }
 
   public static Catalog createInitial(List<Integer> shardIds) {
@@ -46,7 +55,8 @@ public record Catalog(
         List.of(),
         List.of(),
         TimeChecks.NONE,
-        List.of());
+        List.of(),
+        SchemaHistory.startAt(1));
   }
 
   public Catalog changeSchema(List<Table> newTables) {
@@ -59,7 +69,8 @@ public record Catalog(
         views,
         timeTypeNames,
         timeChecks,
-        routines);
+        routines,
+        SchemaHistory.startAt(version + 1));
   }
 
   /** Returns this catalog with {@code newVersion} as both its version and its schema version. */
@@ -73,7 +84,8 @@ public record Catalog(
         views,
         timeTypeNames,
         timeChecks,
-        routines);
+        routines,
+        SchemaHistory.startAt(newVersion));
   }
 
   /**
@@ -98,7 +110,8 @@ public record Catalog(
         newViews,
         timeTypeNames,
         timeChecks,
-        routines);
+        routines,
+        history);
   }
 
   public Catalog withTimeTypeNames(List<String> names) {
@@ -111,7 +124,8 @@ public record Catalog(
         views,
         names,
         timeChecks,
-        routines);
+        routines,
+        history);
   }
 
   public Catalog withTimeChecks(TimeChecks checks) {
@@ -124,7 +138,8 @@ public record Catalog(
         views,
         timeTypeNames,
         checks,
-        routines);
+        routines,
+        history);
   }
 
   public Catalog withRoutines(List<Routine> newRoutines) {
@@ -137,7 +152,43 @@ public record Catalog(
         views,
         timeTypeNames,
         timeChecks,
-        newRoutines);
+        newRoutines,
+        history);
+  }
+
+  /** Returns {@link SchemaHistory#layoutVersion}, which a change of the members also raises. */
+  public long getLayoutVersion() {
+    return version == schemaVersion ? history.layoutVersion() : version;
+  }
+
+  public Catalog withHistory(SchemaHistory newHistory) {
+    return new Catalog(
+        formatVersion,
+        version,
+        schemaVersion,
+        shardIds,
+        tables,
+        views,
+        timeTypeNames,
+        timeChecks,
+        routines,
+        newHistory);
+  }
+
+  /**
+   * Tests whether {@code sql} may have another plan or description than under the earlier,
+   * committed {@code oldSchemaVersion}. A view or a function may use any table.
+   */
+  public boolean mayAffectStatement(String sql, long oldSchemaVersion) {
+    String text = sql.toLowerCase(Locale.ROOT);
+    return history.baseVersion() > oldSchemaVersion
+        || FIELD_SELECTION.matcher(text).find()
+        || Stream.of(
+                history.listNamesChangedAfter(oldSchemaVersion),
+                views.stream().map(view -> view.name().name()),
+                routines.stream().map(Routine::name))
+            .flatMap(names -> names)
+            .anyMatch(name -> SqlText.containsName(text, name));
   }
 
   public Optional<Routine> findRoutine(String name) {
@@ -154,7 +205,8 @@ public record Catalog(
         views,
         timeTypeNames,
         timeChecks,
-        routines);
+        routines,
+        history);
   }
 
   /**

@@ -2,11 +2,28 @@ package io.kiloshard.core.catalog;
 
 import static java.util.stream.Collectors.joining;
 
+import java.nio.charset.StandardCharsets;
+import java.util.Locale;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** Quotes names and values for generated SQL. */
+/** Quotes names and values for generated SQL, and finds names in it. */
 public final class SqlText {
+  /** PostgreSQL truncates an identifier to 63 bytes, at the start of a character. */
+  private static final int MIN_TRUNCATED_NAME_BYTES = 60;
+
   private SqlText() {}
+
+  /** Errs on the side of true. {@code text} is in lower case, and may have escaped identifiers. */
+  public static boolean containsName(String text, String name) {
+    String word = name.toLowerCase(Locale.ROOT).replace("\"", "\"\"");
+    return text.contains("u&\"")
+        || text.contains(word)
+            && (name.getBytes(StandardCharsets.UTF_8).length >= MIN_TRUNCATED_NAME_BYTES
+                || Pattern.compile("(?<!\\w)" + Pattern.quote(word) + "(?!\\w)")
+                    .matcher(text)
+                    .find());
+  }
 
   public static String quoteIdentifier(String identifier) {
     return '"' + identifier.replace("\"", "\"\"") + '"';

@@ -192,6 +192,30 @@ public record Table(
         && withDefinition(next.columns, next.indexes, globalIndexes).equals(next);
   }
 
+  /** Tests whether {@code next} differs only by columns after the present ones. */
+  public boolean isExtendedBy(Table next) {
+    return next.columns.size() >= columns.size()
+        && equals(
+            next.withDefinition(
+                next.columns.subList(0, columns.size()), next.indexes, next.globalIndexes));
+  }
+
+  /**
+   * Returns the definition without defaults and non-unique indexes, which no copied row depends on.
+   */
+  public Table extractLayout() {
+    return withDefinition(
+        columns.stream()
+            .map(
+                column ->
+                    column.generation() == Column.Generation.NONE
+                        ? column.withGeneration(Column.Generation.NONE, null)
+                        : column)
+            .toList(),
+        indexes.stream().filter(Index::unique).toList(),
+        globalIndexes);
+  }
+
   private List<String> listLeadingColumns() {
     return Stream.concat(
             Stream.ofNullable(shardKey),

@@ -112,7 +112,7 @@ public record Effects(
   }
 
   /** Tests whether {@code table} is among the tables that are known. */
-  boolean listsTable(TableName table) {
+  public boolean listsTable(TableName table) {
     return Stream.of(readTables, writtenTables)
         .anyMatch(tables -> tables != null && tables.contains(table));
   }
@@ -121,6 +121,12 @@ public record Effects(
     var allFlags = new HashSet<>(flags);
     allFlags.addAll(List.of(addedFlags));
     return new Effects(readTables, writtenTables, allFlags, rowTarget);
+  }
+
+  public Effects withoutFlag(Flag flag) {
+    var keptFlags = new HashSet<>(flags);
+    keptFlags.remove(flag);
+    return new Effects(readTables, writtenTables, keptFlags, rowTarget);
   }
 
   /** Returns the tables that the statement can read, write or lock. */

@@ -2,6 +2,7 @@ package io.kiloshard.core.shard;
 
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.ForeignKey;
+import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.catalog.TypeOids;
@@ -9,7 +10,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -166,14 +166,15 @@ public record ShardStatement(
     return before.routines().stream()
             .anyMatch(
                 routine ->
-                    !after.routines().contains(routine) && containsName(text, routine.name()))
+                    !after.routines().contains(routine)
+                        && SqlText.containsName(text, routine.name()))
         || Stream.concat(before.tables().stream(), after.tables().stream())
             .map(Table::name)
             // A plan does not depend on what a trigger or a partition adds to its unknown effects.
             .filter(
                 name ->
                     effects.listsTable(name)
-                        || effects.dependsOnTable(name) && containsName(text, name.name()))
+                        || effects.dependsOnTable(name) && SqlText.containsName(text, name.name()))
             .anyMatch(
                 name ->
                     before
@@ -184,16 +185,5 @@ public record ShardStatement(
                                     .findTable(name)
                                     .filter(next -> old.isCompatibleWith(next, selectsAllColumns)))
                         .isEmpty());
-  }
-
-  /** Errs on the side of true. {@code text} is in lower case, and may have escaped identifiers. */
-  private static boolean containsName(String text, String name) {
-    return text.contains("u&\"")
-        || Pattern.compile(
-                "(?<!\\w)"
-                    + Pattern.quote(name.toLowerCase(Locale.ROOT).replace("\"", "\"\""))
-                    + "(?!\\w)")
-            .matcher(text)
-            .find();
   }
 }

@@ -27,18 +27,29 @@ import org.jspecify.annotations.Nullable;
 /** Runs statements and the shards' catalog functions inside one catalog-changing transaction. */
 record CatalogAccess(ShardGateway gateway) {
 
+  /** Tells an agent that the statement locks no user table, which saves it a query of pg_locks. */
+  private static final Effects BOOKKEEPING = new Effects(null, List.of(), Effects.UNKNOWN.flags());
+
   /** Invalidates no cached page. {@link #storeCatalog} does that for the whole transaction. */
   CompletableFuture<Result> execute(int shardId, String sql, @Nullable String... arguments) {
-    return gateway.executeOnShard(
-        shardId, ShardCall.ofText(Access.DDL, sql, arguments).withWriteScope(WriteScope.EMPTY));
+    return gateway.executeOnShard(shardId, createCall(sql, arguments));
+  }
+
+  /** As {@link #execute}, for a statement that writes and exclusively locks no user table. */
+  CompletableFuture<Result> executeBookkeeping(
+      int shardId, String sql, @Nullable String... arguments) {
+    return gateway.executeOnShard(shardId, createCall(sql, arguments).withEffects(BOOKKEEPING));
+  }
+
+  private static ShardCall createCall(String sql, @Nullable String... arguments) {
+    return ShardCall.ofText(Access.DDL, sql, arguments).withWriteScope(WriteScope.EMPTY);
   }
 
   /** Runs a client's statement. */
   CompletableFuture<Result> executeChange(int shardId, String sql) {
     return gateway.executeOnShard(
         shardId,
-        ShardCall.ofText(Access.DDL, sql)
-            .withWriteScope(WriteScope.EMPTY)
+        createCall(sql)
             .withEffects(EscrowRules.declareLocks(sql, gateway.getCatalog(), Effects.UNKNOWN)));
   }
 
@@ -63,7 +74,7 @@ record CatalogAccess(ShardGateway gateway) {
 
   /** Returns the single value of a query, as text. */
   CompletableFuture<String> queryValue(int shardId, String sql, @Nullable String... arguments) {
-    return execute(shardId, sql, arguments).thenApply(CatalogAccess::readValue);
+    return executeBookkeeping(shardId, sql, arguments).thenApply(CatalogAccess::readValue);
   }
 
   static String readValue(Result result) {
@@ -111,7 +122,8 @@ record CatalogAccess(ShardGateway gateway) {
    */
   CompletableFuture<?> lockShardCatalogs(List<Integer> shardIds) {
     return Futures.mapConcurrently(
-        shardIds, shardId -> execute(shardId, InternalCall.createSql("lock_catalog() IS NULL")));
+        shardIds,
+        shardId -> executeBookkeeping(shardId, InternalCall.createSql("lock_catalog() IS NULL")));
   }
 
   /** Returns each owner's part of {@code buckets}, which cannot move until the transaction ends. */
@@ -146,7 +158,9 @@ record CatalogAccess(ShardGateway gateway) {
   CompletableFuture<Void> storeCatalog(
       List<Integer> shardIds, Catalog catalog, @Nullable WriteScope scope) {
     return gateway
-        .executeOnShards(shardIds, createStoreCall(Access.DDL, catalog).withWriteScope(scope))
+        .executeOnShards(
+            shardIds,
+            createStoreCall(Access.DDL, catalog).withWriteScope(scope).withEffects(BOOKKEEPING))
         .thenRun(() -> gateway.stageCatalog(catalog));
   }
 
@@ -160,7 +174,7 @@ record CatalogAccess(ShardGateway gateway) {
   }
 
   CompletableFuture<Result> appendLogEntry(int shardId, DdlLogEntry entry) {
-    return execute(
+    return executeBookkeeping(
         shardId,
         InternalCall.createSql("append_ddl_log($1, $2)"),
         Long.toString(entry.catalogVersion()),

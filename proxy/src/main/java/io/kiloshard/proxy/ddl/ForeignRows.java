@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * Keeps a schema change from failing on foreign rows: a shard's possibly outdated copies of buckets
  * that it is importing or has released. PostgreSQL's validation takes no filter, so the change's
  * transaction deletes them. That loses nothing, because every bucket has an active owner in the
- * transaction, and the new catalog version ends every import. See journal/ddl-during-moves.md.
+ * transaction, and the new layout version ends every import. See journal/ddl-during-moves.md.
  */
 final class ForeignRows {
   private final CatalogAccess access;
@@ -28,6 +28,7 @@ final class ForeignRows {
   private final Set<Integer> affectedShardIds = new HashSet<>();
   private Map<Integer, BucketSet> ownedBucketsByShard = Map.of();
   private @Nullable TableName target;
+  private boolean hasDeletedRows;
 
   /** {@code catalog} is the one before the change, by which the rows were placed. */
   ForeignRows(CatalogAccess access, Catalog catalog) {
@@ -56,7 +57,7 @@ final class ForeignRows {
 
   private CompletableFuture<Void> checkShard(int shardId) {
     return access
-        .execute(shardId, OwnershipState.QUERY)
+        .executeBookkeeping(shardId, OwnershipState.QUERY)
         .thenAccept(
             result -> {
               if (OwnershipState.decodeState(result).hasForeignRows()) {
@@ -122,7 +123,12 @@ final class ForeignRows {
         .orElseGet(CompletableFuture::allOf);
   }
 
+  boolean hasDeletedRows() {
+    return hasDeletedRows;
+  }
+
   private CompletableFuture<Result> deleteRows(int shardId, Table table) {
+    hasDeletedRows = true;
     String name = table.name().toSql();
     String deleteSql =
         "DELETE FROM " + name + " t WHERE NOT " + formatOwnedCondition(shardId, table.name());

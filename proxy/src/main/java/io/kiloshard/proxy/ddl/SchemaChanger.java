@@ -233,9 +233,13 @@ final class SchemaChanger {
                 Futures.mapConcurrently(
                     loggingShardIds, shardId -> access.appendLogEntry(shardId, entry)))
         .thenCompose(
-            _ ->
-                access.storeCatalog(
-                    next.shardIds(), next, ChangeScopes.findScope(change, catalog, next)));
+            _ -> {
+              var impact = new ChangeImpact(change, catalog, next);
+              return access.storeCatalog(
+                  next.shardIds(),
+                  next.withHistory(impact.createHistory(foreignRows.hasDeletedRows())),
+                  impact.findPageScope());
+            });
   }
 
   private CompletableFuture<Void> requireRoutingIds(Table table) {

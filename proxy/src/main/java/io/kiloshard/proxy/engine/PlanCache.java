@@ -3,9 +3,11 @@ package io.kiloshard.proxy.engine;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.sql.plan.Plan;
 import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The planned statements of one proxy, by text, parameter types and schema. Thread-safe. */
@@ -15,6 +17,9 @@ final class PlanCache {
 
   /** A longer statement is seldom repeated, and would evict many others. */
   private static final int MAX_SQL_LENGTH = 32 << 10;
+
+  private static final Pattern SYSTEM_NAME =
+      Pattern.compile("(?i)pg_|information_schema|kiloshard");
 
   /** The catalog is compared by identity: uncommitted catalogs can share a version number. */
   record Key(Catalog catalog, List<String> searchPath, String sql, int[] parameterTypes) {
@@ -54,6 +59,31 @@ final class PlanCache {
 
   @Nullable Entry findPlan(Key key) {
     return plans.getIfPresent(key);
+  }
+
+  /** Also adopts a plan for one of {@code earlierCatalogs} that no later change can affect. */
+  @Nullable Entry findPlan(Key key, List<Catalog> earlierCatalogs) {
+    Entry current = findPlan(key);
+    if (current != null) {
+      return current;
+    }
+    for (Catalog earlier : earlierCatalogs) {
+      Entry entry = findPlan(new Key(earlier, key.searchPath(), key.sql(), key.parameterTypes()));
+      if (entry != null) {
+        if (mayDependOnAnyTable(key)
+            || key.catalog().mayAffectStatement(key.sql(), earlier.schemaVersion())) {
+          return null;
+        }
+        storePlan(key, entry);
+        return entry;
+      }
+    }
+    return null;
+  }
+
+  private static boolean mayDependOnAnyTable(Key key) {
+    return SYSTEM_NAME.matcher(key.sql()).find()
+        || Arrays.stream(key.parameterTypes()).anyMatch(TypeOids::isUserDefined);
   }
 
   void storePlan(Key key, Entry plan) {

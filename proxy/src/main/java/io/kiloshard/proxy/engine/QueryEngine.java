@@ -2,6 +2,7 @@ package io.kiloshard.proxy.engine;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.error.SqlException;
@@ -12,6 +13,7 @@ import io.kiloshard.proxy.engine.merge.Results;
 import io.kiloshard.sql.planner.ParsedStatement;
 import io.kiloshard.sql.planner.StatementPlanner;
 import io.kiloshard.sql.rewrite.LiteralTemplate;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -47,13 +49,16 @@ public final class QueryEngine {
   public CompletableFuture<PreparedQuery> prepare(
       QueryContext context, String sql, int[] parameterTypes) {
     PlanCache.Key key = PlanCache.createKey(context, sql, parameterTypes);
-    PlanCache.Entry cached = cache.findPlan(key);
+    List<Catalog> earlierCatalogs = context.getGateway().listEarlierCatalogs();
+    PlanCache.Entry cached = cache.findPlan(key, earlierCatalogs);
     if (cached != null) {
       return completedFuture(cached.query());
     }
     var statement = new ParsedStatement(sql, parameterTypes, key.catalog(), key.searchPath());
     PreparedQuery bound =
-        sql.length() < PlanningTasks.MIN_LENGTH ? bindCachedTemplate(key, statement) : null;
+        sql.length() < PlanningTasks.MIN_LENGTH
+            ? bindCachedTemplate(key, earlierCatalogs, statement)
+            : null;
     return bound != null
         ? completedFuture(bound)
         : runPlanner(
@@ -62,7 +67,8 @@ public final class QueryEngine {
   }
 
   /** Keeps a statement that differs from an earlier one only in its literals on the event loop. */
-  private @Nullable PreparedQuery bindCachedTemplate(PlanCache.Key key, ParsedStatement statement) {
+  private @Nullable PreparedQuery bindCachedTemplate(
+      PlanCache.Key key, List<Catalog> earlierCatalogs, ParsedStatement statement) {
     LiteralTemplate template;
     try {
       template = statement.findSharedTemplate();
@@ -77,7 +83,8 @@ public final class QueryEngine {
                     key.catalog(),
                     key.searchPath(),
                     template.getSql(),
-                    template.getParameterTypes()));
+                    template.getParameterTypes()),
+                earlierCatalogs);
     if (template == null || entry == null) {
       return null;
     }

@@ -2,6 +2,7 @@ package io.kiloshard.proxy.routing;
 
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;
+import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.PageCall;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.RowBatch;
@@ -9,6 +10,7 @@ import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardGroup;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardRequest;
+import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.pgwire.value.PartitionHashes;
 import io.kiloshard.proxy.transport.ClusterView;
 import io.kiloshard.proxy.transport.Futures;
@@ -29,7 +31,10 @@ public final class AgentPageReader {
    * A lease that has lapsed under load returns soon, and querying all shards would add to that
    * load.
    */
-  private static final int MAX_OUTAGE_ATTEMPT_COUNT = 8;
+  private static final int MAX_PROBE_COUNT = 7;
+
+  /** Each lapse of a lease rejects up to two attempts, and an attempt is only one message. */
+  private static final int MAX_SHARED_ATTEMPT_COUNT = 6;
 
   /** The margin for clocks with different rates, as for leases. */
   private static final double CLOCK_RATE_MARGIN = 1.1;
@@ -62,48 +67,65 @@ public final class AgentPageReader {
       PageCall call,
       ScatterGateway.PageMerge merge) {
     return Futures.callSafely(
-        () -> new AgentPageReader(view, dispatcher, buckets, call).runAttempt(buckets, merge, 1));
+        () ->
+            new AgentPageReader(view, dispatcher, buckets, call).runAttempt(buckets, merge, 1, 0));
   }
 
+  /**
+   * {@code attemptNumber} omits the attempts that found a shard unavailable. Otherwise every page
+   * that has waited for a failover would query all shards at its end.
+   */
   private CompletableFuture<Optional<RowBatch>> runAttempt(
-      BucketSet buckets, ScatterGateway.PageMerge merge, int attemptNumber) {
+      BucketSet buckets, ScatterGateway.PageMerge merge, int attemptNumber, int probeCount) {
     if (!isShared) {
       dispatcher.checkOverload(buckets);
     }
     return merge
         .mergeRows(sourceCount, this::readRows)
         .thenCompose(
-            rows -> {
-              if (!isRejected) {
-                return CompletableFuture.completedFuture(Optional.of(rows));
-              }
-              if (!isRetryable
-                  || attemptNumber
-                      >= (unavailableBuckets.isEmpty()
-                          ? MAX_ATTEMPT_COUNT
-                          : MAX_OUTAGE_ATTEMPT_COUNT)) {
-                return CompletableFuture.completedFuture(Optional.empty());
-              }
-              return awaitUnavailableShards()
-                  .thenCompose(
-                      _ ->
-                          new AgentPageReader(view, dispatcher, buckets, call)
-                              .runAttempt(buckets, merge, attemptNumber + 1));
-            });
+            rows ->
+                isRejected
+                    ? retryAttempt(buckets, merge, attemptNumber, probeCount)
+                    : CompletableFuture.completedFuture(Optional.of(rows)));
+  }
+
+  private CompletableFuture<Optional<RowBatch>> retryAttempt(
+      BucketSet buckets, ScatterGateway.PageMerge merge, int attemptNumber, int probeCount) {
+    if (isRetryable && unavailableBuckets.isEmpty()) {
+      if (attemptNumber < (isShared ? MAX_SHARED_ATTEMPT_COUNT : MAX_ATTEMPT_COUNT)) {
+        return createNextReader(buckets).runAttempt(buckets, merge, attemptNumber + 1, probeCount);
+      }
+    } else if (isRetryable) {
+      // The probes of all waiting pages would overload a new primary.
+      Optional<CompletableFuture<Void>> failover = dispatcher.waitForFailover(unavailableBuckets);
+      if (failover.isPresent() || probeCount < MAX_PROBE_COUNT) {
+        int nextProbeCount = probeCount + (failover.isPresent() ? 0 : 1);
+        return failover
+            .orElseGet(this::probeUnavailableShards)
+            .thenCompose(
+                _ ->
+                    createNextReader(buckets)
+                        .runAttempt(buckets, merge, attemptNumber, nextProbeCount));
+      }
+    }
+    return CompletableFuture.completedFuture(Optional.empty());
+  }
+
+  private AgentPageReader createNextReader(BucketSet buckets) {
+    return new AgentPageReader(view, dispatcher, buckets, call);
   }
 
   /** Otherwise every page would query all healthy shards during one shard's outage. */
-  private CompletableFuture<?> awaitUnavailableShards() {
-    if (unavailableBuckets.isEmpty()) {
-      return CompletableFuture.allOf();
-    }
-    // The probes of all waiting pages would overload a new primary.
-    Optional<CompletableFuture<Void>> failover = dispatcher.waitForFailover(unavailableBuckets);
-    if (failover.isPresent()) {
-      return failover.get();
-    }
-    var probe = new ShardCall(call.query().statement().appendSql(" LIMIT 0"), call.parameters());
-    return Scatter.run(view, dispatcher, unavailableBuckets, _ -> probe);
+  private CompletableFuture<Void> probeUnavailableShards() {
+    ShardStatement query = call.query().statement();
+    // A validated read conflicts with a shard's restart, and the page would be repeated on a cut.
+    var probe =
+        new ShardCall(
+            query
+                .appendSql(" LIMIT 0")
+                .withEffects(query.effects().withoutFlag(Effects.Flag.SCANS_ROWS)),
+            call.parameters());
+    return Futures.discardValue(Scatter.run(view, dispatcher, unavailableBuckets, _ -> probe));
   }
 
   /** A rejected attempt returns no further rows, which ends its merge. */

@@ -60,6 +60,14 @@ abstract class RoutingGateway implements ShardGateway {
     return findStagedCatalog(getSession().getStatement().catalogs.planning());
   }
 
+  @Override
+  public List<Catalog> listEarlierCatalogs() {
+    Transaction transaction = getTransaction();
+    return transaction != null && transaction.getStagedCatalog() != null
+        ? List.of()
+        : getSession().getStatement().catalogs.earlier();
+  }
+
   private Catalog findStagedCatalog(Catalog fallback) {
     Transaction transaction = getTransaction();
     Catalog staged = transaction == null ? null : transaction.getStagedCatalog();

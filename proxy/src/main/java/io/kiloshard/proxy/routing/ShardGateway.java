@@ -34,6 +34,12 @@ public interface ShardGateway extends ScatterGateway {
    */
   Catalog getPlanningCatalog();
 
+  /**
+   * Returns the committed planning catalogs before the present one, newest first, unless that is
+   * staged.
+   */
+  List<Catalog> listEarlierCatalogs();
+
   /** Lets a statement that commits several schema changes continue under the newest one. */
   void adoptNewestCatalog();
 

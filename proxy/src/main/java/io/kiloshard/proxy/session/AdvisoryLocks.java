@@ -10,6 +10,7 @@ import io.kiloshard.core.shard.Isolation;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.core.shard.WriteScope;
 import io.kiloshard.proxy.routing.SessionGateway;
 import io.kiloshard.proxy.routing.ShardGateway;
 import io.kiloshard.proxy.transport.Futures;
@@ -31,7 +32,8 @@ final class AdvisoryLocks {
 
   /** Also drops the preceding SELECT's snapshot, which would block CREATE INDEX CONCURRENTLY. */
   private static final ShardCall CHECK_TRANSACTION =
-      ShardCall.ofText(ShardStatement.Access.WRITE, "SHOW transaction_isolation");
+      ShardCall.ofText(ShardStatement.Access.WRITE, "SHOW transaction_isolation")
+          .withWriteScope(WriteScope.EMPTY);
 
   private static final String CHECK_TRANSACTION_LOCKS =
       """
@@ -181,8 +183,9 @@ final class AdvisoryLocks {
                 key.isShared() ? "_shared" : "",
                 key.values().size() == 1 ? "$1" : "$1, $2");
     return new ShardCall(
-        ShardStatement.of(ShardStatement.Access.WRITE, sql, new int[key.values().size()]),
-        Parameters.ofText(key.values().toArray(String[]::new)));
+            ShardStatement.of(ShardStatement.Access.WRITE, sql, new int[key.values().size()]),
+            Parameters.ofText(key.values().toArray(String[]::new)))
+        .withWriteScope(WriteScope.EMPTY);
   }
 
   /** Runs {@code statement} only once every lock is known to be still held. */

@@ -2,6 +2,8 @@ package io.kiloshard.proxy.session;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
@@ -11,7 +13,9 @@ import io.kiloshard.proxy.engine.merge.Results;
 import io.kiloshard.proxy.routing.ShardGateway;
 import io.kiloshard.proxy.session.setting.SettingValues;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +31,17 @@ final class SearchPath {
       ShardCall.ofText(
           ShardStatement.Access.READ,
           "SELECT pg_catalog.unnest(pg_catalog.current_schemas(false))");
+
+  private static final int MAX_SHARED_RESULT_COUNT = 1024;
+
+  private record Key(String user, List<String> inputs) {}
+
+  /**
+   * Otherwise every session would query a shard after each schema change. Weak keys compare
+   * catalogs by identity.
+   */
+  private static final Cache<Catalog, Map<Key, List<String>>> SCHEMAS_BY_CATALOG =
+      Caffeine.newBuilder().executor(Runnable::run).weakKeys().build();
 
   private List<String> schemas = List.of();
   private @Nullable Catalog resolvedCatalog;
@@ -52,13 +67,32 @@ final class SearchPath {
     CompletableFuture<List<String>> names =
         SINGLE_SCHEMA.matcher(value).matches()
             ? CompletableFuture.completedFuture(List.of(value))
-            : querySchemas(gateway);
+            : loadSchemas(gateway, catalog, settings);
     return names.thenAccept(
         resolved -> {
           schemas = resolved;
           resolvedCatalog = catalog;
           resolvedInputs = settings.getSearchPathInputs();
         });
+  }
+
+  private static CompletableFuture<List<String>> loadSchemas(
+      ShardGateway gateway, Catalog catalog, SettingValues settings) {
+    Map<Key, List<String>> results =
+        SCHEMAS_BY_CATALOG.get(catalog, _ -> new ConcurrentHashMap<>());
+    var key = new Key(settings.getShardSettings(false).getUser(), settings.getSearchPathInputs());
+    List<String> shared = results.get(key);
+    if (shared != null) {
+      return CompletableFuture.completedFuture(shared);
+    }
+    return querySchemas(gateway)
+        .thenApply(
+            resolved -> {
+              if (results.size() < MAX_SHARED_RESULT_COUNT) {
+                results.put(key, resolved);
+              }
+              return resolved;
+            });
   }
 
   private static CompletableFuture<List<String>> querySchemas(ShardGateway gateway) {

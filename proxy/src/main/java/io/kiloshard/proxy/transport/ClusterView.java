@@ -1,6 +1,7 @@
 package io.kiloshard.proxy.transport;
 
 import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.catalog.SchemaHistory;
 import io.kiloshard.core.catalog.TimeChecks;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.Role;
@@ -14,6 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
 
 /** What a proxy process knows about the cluster. All event loops read it without locking. */
 public final class ClusterView {
@@ -21,14 +24,16 @@ public final class ClusterView {
    * The newest committed catalog.
    *
    * @param planning the first catalog loaded with the same schema version, which identifies plans
+   * @param earlier the previous values of {@code planning}, newest first
    */
-  public record Catalogs(Catalog newest, Catalog planning) {}
+  public record Catalogs(Catalog newest, Catalog planning, List<Catalog> earlier) {}
 
   private final Map<Integer, AtomicLong> commitCounters = new ConcurrentHashMap<>();
   private final int sharedCacheMinAgentCount;
   private final int agentLoopCount;
   final int proxyLoopCount;
   final int outageWaitPercent;
+  final LongAdder pageFallbackCount = new LongAdder();
 
   /** Shorter stalls are common on shared hosts, and must cause no error. */
   final long lostAgentMillis;
@@ -56,8 +61,9 @@ public final class ClusterView {
             List.of(),
             List.of(),
             TimeChecks.NONE,
-            List.of());
-    catalogs = new Catalogs(empty, empty);
+            List.of(),
+            SchemaHistory.startAt(0));
+    catalogs = new Catalogs(empty, empty, List.of());
   }
 
   public RoutingTable getRoutingTable() {
@@ -75,7 +81,13 @@ public final class ClusterView {
   /** Tests whether a cacheable page over {@code buckets} is read from a single agent. */
   public boolean sharesPageCache(BucketSet buckets) {
     return buckets.size() == Buckets.COUNT
-        && routing.assignToAgents(buckets).size() >= sharedCacheMinAgentCount;
+        && Math.max(routing.assignToAgents(buckets).size(), routing.configuredLoopCount)
+            >= sharedCacheMinAgentCount;
+  }
+
+  /** Returns how many pages the agents have left to this proxy, which then queried every shard. */
+  public long getPageFallbackCount() {
+    return pageFallbackCount.sum();
   }
 
   public Catalog getCatalog() {
@@ -106,7 +118,16 @@ public final class ClusterView {
   public synchronized void updateCatalog(Catalog committed) {
     if (committed.version() > getCatalog().version()) {
       boolean hasSameSchema = committed.schemaVersion() == getCatalog().schemaVersion();
-      catalogs = new Catalogs(committed, hasSameSchema ? catalogs.planning() : committed);
+      catalogs =
+          hasSameSchema
+              ? new Catalogs(committed, catalogs.planning(), catalogs.earlier())
+              : new Catalogs(
+                  committed,
+                  committed,
+                  Stream.concat(Stream.of(catalogs.planning()), catalogs.earlier().stream())
+                      .filter(
+                          earlier -> earlier.schemaVersion() >= committed.history().baseVersion())
+                      .toList());
     }
   }
 

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,9 @@ public final class RoutingIndex {
   private final List<ShardGroup> allGroups;
   private final ShardGroup allShards;
 
+  /** The event loops of each owner's first node, a number that no failover changes. */
+  final long configuredLoopCount;
+
   RoutingIndex(RoutingTable table, int agentLoopCount) {
     this.agentLoopCount = agentLoopCount;
     this.table = table;
@@ -35,6 +39,13 @@ public final class RoutingIndex {
     allAssignments = groupByOwner(table, BucketSet.ALL);
     allGroups = groupByAgent(allAssignments);
     allShards = new ShardGroup(allAssignments);
+    configuredLoopCount =
+        allAssignments.stream()
+            .map(assignment -> findShard(assignment.shardId()))
+            .filter(Objects::nonNull)
+            .map(shard -> LoopAddress.listOwners(shard, agentLoopCount).getFirst())
+            .distinct()
+            .count();
   }
 
   RoutingTable getTable() {

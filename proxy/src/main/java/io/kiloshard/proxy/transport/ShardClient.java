@@ -127,6 +127,7 @@ public final class ShardClient implements ShardTransport {
   }
 
   public <T> CompletableFuture<T> runPageFallback(Supplier<CompletableFuture<T>> read) {
+    view.pageFallbackCount.increment();
     return pageFallbacks.runRead(ReadLimiter.computeLoopLimit(view.proxyLoopCount), read);
   }
 
@@ -141,7 +142,9 @@ public final class ShardClient implements ShardTransport {
         || loadShedder.admitsRequest(endpoint.agents.get(endpoint.agentIndex).getLoad());
   }
 
-  /** Whether a machine of a replicated shard has stopped answering. */
+  /**
+   * Whether a machine of a replicated shard has stopped answering, and no other serves the shard.
+   */
   public boolean hasLostAgent(int shardId) {
     Endpoint endpoint = findEndpoint(shardId);
     return endpoint != null && endpoint.hasLostAgent(SilenceDetector.SILENT_MILLIS);
@@ -272,6 +275,7 @@ public final class ShardClient implements ShardTransport {
     private boolean unavailable;
     private long outageStartNanos;
     private long lastFailureNanos;
+    private long lastCompletionNanos = System.nanoTime();
     private boolean agentWasSilent;
     private boolean agentHasExited;
 
@@ -314,9 +318,14 @@ public final class ShardClient implements ShardTransport {
       }
     }
 
-    /** In a switchover, the old primary's agent keeps replying. */
+    /**
+     * In a switchover, the old primary's agent keeps replying. After a failover, the shard
+     * completes requests although one agent stays lost.
+     */
     boolean hasLostAgent(long silenceMillis) {
-      return agents.size() > 1 && agents.stream().anyMatch(agent -> agent.isLost(silenceMillis));
+      return agents.size() > 1
+          && System.nanoTime() - lastCompletionNanos >= TimeUnit.MILLISECONDS.toNanos(silenceMillis)
+          && agents.stream().anyMatch(agent -> agent.isLost(silenceMillis));
     }
 
     long getOutageNanos() {
@@ -348,6 +357,7 @@ public final class ShardClient implements ShardTransport {
     private ShardReply recordReply(int usedIndex, ShardReply reply) {
       if (reply instanceof ShardReply.Completed completed) {
         unavailable = false;
+        lastCompletionNanos = agents.size() > 1 ? System.nanoTime() : 0;
         servingAgentIndex = usedIndex;
         if (completed.commitCounter() != 0) {
           commitCounter.accumulateAndGet(completed.commitCounter(), Math::max);

@@ -5,7 +5,6 @@ import static io.kiloshard.tests.harness.Sql.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.core.config.Setting;
-import io.kiloshard.core.config.UserConfig;
 import io.kiloshard.core.file.DurableFiles;
 import io.kiloshard.core.testing.Polling;
 import io.kiloshard.tests.harness.CommandResult;
@@ -14,11 +13,6 @@ import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
 import io.kiloshard.tests.harness.TransferLoad;
 import java.io.IOException;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -26,7 +20,6 @@ import java.sql.SQLException;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.Arrays;
-import java.util.Base64;
 import java.util.List;
 import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
@@ -142,14 +135,18 @@ class BackupTest {
           "status names the archive",
           () -> cluster.getStatus().at("/backup/error").asText().contains(archive.toString()));
       assertThat(cluster.runCommand("status")).contains("archiving fails");
-      Polling.waitUntil("the metric is set", () -> readMetrics().contains("backup_failing 1"));
+      Polling.waitUntil(
+          "the metric is set",
+          () -> cluster.readMetrics("controller-0").contains("backup_failing 1"));
     } finally {
       // A copy that was in progress can have created directories again.
       DurableFiles.deleteTree(archive);
       Files.move(movedArchive, archive);
     }
     waitForPoint();
-    Polling.waitUntil("the metric is reset", () -> readMetrics().contains("backup_failing 0"));
+    Polling.waitUntil(
+        "the metric is reset",
+        () -> cluster.readMetrics("controller-0").contains("backup_failing 0"));
   }
 
   @Test
@@ -268,19 +265,6 @@ class BackupTest {
           .filter(path -> path.getFileName().toString().matches(namePattern))
           .sorted()
           .toList();
-    }
-  }
-
-  private static String readMetrics() throws IOException, InterruptedException {
-    UserConfig user = cluster.getUser();
-    byte[] credentials = (user.name() + ":" + user.password()).getBytes(StandardCharsets.UTF_8);
-    int port = cluster.getConfig().getNode("controller-0").httpPort();
-    HttpRequest request =
-        HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + "/metrics"))
-            .header("Authorization", "Basic " + Base64.getEncoder().encodeToString(credentials))
-            .build();
-    try (HttpClient client = HttpClient.newHttpClient()) {
-      return client.send(request, HttpResponse.BodyHandlers.ofString()).body();
     }
   }
 }

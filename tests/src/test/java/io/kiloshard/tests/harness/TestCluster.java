@@ -17,6 +17,10 @@ import io.kiloshard.core.testing.Polling;
 import io.kiloshard.core.testing.PortBlock;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,6 +28,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Properties;
 
@@ -204,6 +209,19 @@ public final class TestCluster implements AutoCloseable {
       if (!cluster.getRunDirectory().isStopped(node.name())) {
         Polling.waitUntil(node.name() + " is ready", () -> isReady(node.name()));
       }
+    }
+  }
+
+  public String readMetrics(String nodeName) throws IOException, InterruptedException {
+    UserConfig user = getUser();
+    byte[] credentials = (user.name() + ":" + user.password()).getBytes(StandardCharsets.UTF_8);
+    int port = getConfig().getNode(nodeName).httpPort();
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + "/metrics"))
+            .header("Authorization", "Basic " + Base64.getEncoder().encodeToString(credentials))
+            .build();
+    try (HttpClient client = HttpClient.newHttpClient()) {
+      return client.send(request, HttpResponse.BodyHandlers.ofString()).body();
     }
   }
 

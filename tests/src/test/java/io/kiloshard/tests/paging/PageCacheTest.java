@@ -148,6 +148,7 @@ class PageCacheTest {
       strings = {
         "SET CONSTRAINTS ALL DEFERRED",
         "SELECT pg_advisory_xact_lock(1)",
+        "SELECT pg_advisory_lock(2); SELECT pg_advisory_unlock(2)",
         "LOCK pages.orders IN EXCLUSIVE MODE",
         "SELECT FROM pages.orders WHERE buyer = 1 FOR UPDATE"
       })
@@ -192,6 +193,23 @@ class PageCacheTest {
       schema.executeOnBoth("SET search_path = pages");
       Sql.executeSql(reader, "RESET search_path");
     }
+  }
+
+  @Test
+  void pagesStayCachedAcrossANewColumn() throws SQLException {
+    schema.executeOnBoth(
+        "CREATE TABLE events (id int PRIMARY KEY, kind int, size int) WITH (shard_key = 'id')",
+        "CREATE INDEX ON events (kind, id)",
+        "INSERT INTO events SELECT n, 1, n FROM generate_series(1, 50) n");
+    String page = "SELECT id, size FROM pages.events WHERE kind = 1 ORDER BY id LIMIT 5";
+    countRowsFromShards(page);
+
+    schema.executeOnBoth("ALTER TABLE events ADD a int, ADD COLUMN b numeric(9, 2) DEFAULT 1");
+    assertThat(countRowsFromShards(page)).isZero();
+
+    schema.executeOnBoth("ALTER TABLE events ADD c int, ALTER size TYPE int USING -size");
+    assertThat(Sql.queryRows(reader, page))
+        .isEqualTo(Sql.queryRows(schema.getOracleConnection(), page));
   }
 
   @Test

@@ -4,15 +4,22 @@ import static io.kiloshard.core.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.file.DurableFiles;
 import io.kiloshard.core.postgres.PostgresInstallation;
+import io.kiloshard.core.shard.ChangeBatch;
 import io.kiloshard.tests.harness.CommandResult;
 import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -49,6 +56,59 @@ class FailoverTest {
     waitForShard(FIRST, false);
     load.verifyProgress("switchover");
     assertThat(load.errors).isEmpty();
+  }
+
+  @Test
+  void pagesThatWaitedForAFailoverDoNotQueryEveryShard() throws Exception {
+    cluster =
+        TestCluster.builder()
+            .withShards(4)
+            .withAgents(4)
+            .withStandbys(1)
+            .withSetting(Setting.SHARED_PAGE_CACHE_MIN_AGENTS, 2)
+            .start();
+    try (var connection = cluster.openConnection()) {
+      Sql.executeSql(
+          connection,
+          "CREATE TABLE orders (id int PRIMARY KEY, merchant int) WITH (shard_key = 'id')",
+          "CREATE INDEX ON orders (merchant, id)",
+          "INSERT INTO orders SELECT n, n % 16 FROM generate_series(0, 999) n");
+    }
+    List<Callable<Long>> pageReads =
+        LongStream.range(0, 16)
+            .<Callable<Long>>mapToObj(
+                merchant ->
+                    () -> {
+                      try (var connection = cluster.openConnection(0)) {
+                        return Sql.queryLong(
+                            connection,
+                            "SELECT id FROM orders WHERE merchant = ? ORDER BY id LIMIT 1",
+                            merchant);
+                      }
+                    })
+            .toList();
+    waitForShard(FIRST, false);
+    try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      executor.invokeAll(pageReads);
+      String fallbackCount = readPageFallbackCount();
+
+      List.of(cluster.getConfig().getNode(FIRST).agent(), FIRST).forEach(cluster::pauseNode);
+      Thread.sleep(Duration.ofNanos(ChangeBatch.Lease.DURATION_NANOS));
+
+      assertThat(executor.invokeAll(pageReads))
+          .map(Future::get)
+          .isEqualTo(LongStream.range(0, 16).boxed().toList());
+      assertThat(readPageFallbackCount()).isEqualTo(fallbackCount);
+    }
+  }
+
+  private String readPageFallbackCount() throws Exception {
+    return cluster
+        .readMetrics("proxy-0")
+        .lines()
+        .filter(line -> line.startsWith("kiloshard_proxy_page_fallbacks_total"))
+        .findAny()
+        .orElseThrow();
   }
 
   @Test
