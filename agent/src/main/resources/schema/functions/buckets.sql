@@ -5,8 +5,15 @@ LANGUAGE sql STABLE SECURITY DEFINER
 RETURN (SELECT json_build_object('has_foreign_rows', has_foreign_rows, 'revision', revision)
           FROM kiloshard.ownership);
 
+-- See SchemaHistory. The first comparison avoids parsing the document.
+CREATE OR REPLACE FUNCTION kiloshard.has_layout_version(layout_version bigint) RETURNS boolean
+LANGUAGE sql STABLE
+RETURN (SELECT version = layout_version
+               OR (document::json #>> '{history,layout_version}')::bigint IS NOT DISTINCT FROM layout_version
+          FROM kiloshard.catalog);
+
 -- Ends each transaction that imports rows, so that an abandoned attempt cannot commit. Nor can one
--- of an older catalog, whose table names may now refer to tables with other shard keys.
+-- of an older layout version, whose table names may now refer to tables with other shard keys.
 CREATE OR REPLACE FUNCTION kiloshard.record_import_batch(import_attempt uuid, catalog_version bigint)
 RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
@@ -15,7 +22,7 @@ BEGIN
   IF NOT FOUND THEN
     RAISE object_not_in_prerequisite_state USING MESSAGE = 'the import was abandoned';
   END IF;
-  IF (SELECT version FROM kiloshard.catalog) <> catalog_version THEN
+  IF NOT kiloshard.has_layout_version(catalog_version) THEN
     RAISE serialization_failure USING MESSAGE = 'the schema changed during the move';
   END IF;
 END

@@ -9,13 +9,17 @@ import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.json.Json;
 import io.kiloshard.core.routing.BucketSet;
 import io.netty.buffer.ByteBuf;
+import java.nio.charset.StandardCharsets;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -34,23 +38,45 @@ final class ChangeDecoder {
 
   record Change(byte type, Relation relation, Rows rows) {}
 
-  private static final TableName CATALOG_TABLE = new TableName("kiloshard", "catalog");
+  /** Describes a table that was created after the snapshot, so that the stream has all its rows. */
+  interface TableDescriber {
+    MovingTable describeTable(Catalog catalog, Table table) throws SQLException;
+  }
 
-  private final Catalog catalog;
-  private final Map<TableName, MovingTable> movingTables;
+  private final long layoutVersion;
+  private final TableDescriber describer;
+  private final Map<TableName, MovingTable> movingTables = new HashMap<>();
   private final BucketSet buckets;
   private final Map<Integer, Relation> relations = new HashMap<>();
   private final Set<Integer> cascadingReferenceOids = new HashSet<>();
   private Map<MovingTable, ChangedRows> changedRows = new HashMap<>();
+  private @Nullable Catalog catalog;
+  private @Nullable PublishedRelation catalogRelation;
   private long referenceActionCount;
   private boolean hasRecopiedCascadingRow;
 
-  ChangeDecoder(Catalog catalog, List<MovingTable> tables, BucketSet buckets) {
-    this.catalog = catalog;
+  ChangeDecoder(long layoutVersion, BucketSet buckets, TableDescriber describer) {
+    this.layoutVersion = layoutVersion;
     this.buckets = buckets;
-    movingTables =
-        tables.stream()
-            .collect(Collectors.toMap(moving -> moving.table().name(), moving -> moving));
+    this.describer = describer;
+  }
+
+  /** Ends the attempt unless the rows that it has copied are still right under {@code next}. */
+  void adoptCatalog(Catalog next) {
+    if (next.getLayoutVersion() != layoutVersion) {
+      // Later changes use the names of that catalog, which the target may only have prepared.
+      throw Export.createSchemaChangeError();
+    }
+    catalog = next;
+  }
+
+  /** Returns the catalog at the stream's position. */
+  Catalog getCatalog() {
+    return Objects.requireNonNull(catalog);
+  }
+
+  void addTables(List<MovingTable> tables) {
+    tables.forEach(moving -> movingTables.put(moving.table().name(), moving));
   }
 
   /** Counts the changes of reference rows that may have run a foreign key action. */
@@ -59,20 +85,22 @@ final class ChangeDecoder {
   }
 
   /** Returns null unless the message changes a moving row. */
-  @Nullable Change decodeMessage(ByteBuf message) {
+  @Nullable Change decodeMessage(ByteBuf message) throws SQLException {
     byte type = message.readByte();
     if (type == 'R') {
       readRelation(message);
     } else if (type == 'I' || type == 'U' || type == 'D') {
       int oid = message.readInt();
+      if (catalogRelation != null && oid == catalogRelation.oid()) {
+        applyCatalogChange(catalogRelation.readRows(message).newRow().get("document"));
+      }
       if (type != 'I' && cascadingReferenceOids.contains(oid)) {
         referenceActionCount++;
       }
       Relation relation = relations.get(oid);
       return relation == null ? null : decodeChange(type, relation, message);
     }
-    // TRUNCATE and tables that the catalog lacks come with a catalog change, which ends the
-    // attempt.
+    // TRUNCATE comes with a new layout version, which ends the attempt.
     return null;
   }
 
@@ -125,17 +153,33 @@ final class ChangeDecoder {
     return taken;
   }
 
-  private void readRelation(ByteBuf message) {
+  /** A change that stores no newer catalog has no history, and may have done anything. */
+  private void applyCatalogChange(@Nullable String document) {
+    Catalog next =
+        document == null
+            ? getCatalog()
+            : Json.decode(document.getBytes(StandardCharsets.UTF_8), Catalog.class);
+    if (next.version() <= getCatalog().version()) {
+      throw Export.createSchemaChangeError();
+    }
+    adoptCatalog(next);
+  }
+
+  private void readRelation(ByteBuf message) throws SQLException {
     PublishedRelation published = PublishedRelation.readRelation(message);
     int oid = published.oid();
     TableName name = published.name();
-    if (name.equals(CATALOG_TABLE)) {
-      // Later changes use the names of the next catalog, which the target may only have prepared.
-      throw Export.createSchemaChangeError();
+    if (name.equals(Catalog.STORAGE_TABLE)) {
+      catalogRelation = published;
+    }
+    for (Table table : BucketRows.listTables(getCatalog(), buckets)) {
+      if (table.name().equals(name) && !movingTables.containsKey(name)) {
+        movingTables.put(name, describer.describeTable(getCatalog(), table));
+      }
     }
     MovingTable moving = movingTables.get(name);
     if (moving == null) {
-      if (catalog
+      if (getCatalog()
           .findTable(name)
           .filter(table -> table.kind() == Table.Kind.REFERENCE && table.hasCascades())
           .isPresent()) {

@@ -9,6 +9,7 @@ import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.agent.schema.ShardSchema;
 import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.move.BucketReport;
@@ -50,7 +51,7 @@ final class Export {
   private final MovePeers peers;
   private final CopyScheduler scheduler;
   private final MoveAttempt attempt;
-  private Catalog catalog;
+
   private final SnapshotCopier copier;
   private volatile Phase phase = Phase.STARTING;
   private volatile @Nullable Wait currentWait;
@@ -68,7 +69,6 @@ final class Export {
     this.peers = peers;
     this.scheduler = scheduler;
     this.attempt = attempt;
-    catalog = runtime.getCatalog();
     copier =
         new SnapshotCopier(
             attempt.buckets(),
@@ -118,33 +118,34 @@ final class Export {
     setInterruptible(true);
     beginWait("other moves or client statements use the source's capacity");
     scheduler.waitForAdmission(runtime);
-    // The schema may have changed during that wait.
-    catalog = runtime.getCatalog();
+    long layoutVersion = runtime.getCatalog().getLayoutVersion();
     beginWait("the target first deletes its old rows of these buckets");
-    while (!peers.beginImport(attempt, catalog.version())) {
+    while (!peers.beginImport(attempt, layoutVersion)) {
       Thread.sleep(50);
     }
     try (var writer =
             new ImportWriter(
-                peers.getDatabase(attempt.targetShardId()), attempt.id(), catalog.version());
+                peers.getDatabase(attempt.targetShardId()), attempt.id(), layoutVersion);
         Connection replication = runtime.openReplicationConnection();
         Connection source = runtime.openConnection();
         var _ = SnapshotWatchdog.watchConnection(runtime, source)) {
       TransferSettings.applySettings(source);
-      List<MovingTable> tables = MovingTable.describeTables(source, catalog, attempt.buckets());
-      Queries.execute(source, TransferSettings.SET_OWNER_SQL);
       source.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
       source.setAutoCommit(false);
-      var decoder = new ChangeDecoder(catalog, tables, attempt.buckets());
+      var decoder = new ChangeDecoder(layoutVersion, attempt.buckets(), this::describeNewTable);
       var changes =
           new ChangeStream(runtime, replication, source, attempt.buckets(), decoder, writer);
       beginWait("write transactions that are open or prepared on the source must end first");
       changes.createSlot();
       currentWait = null;
-      // The decoder detects only the catalog changes that follow the snapshot.
-      if (runtime.withConnection(ShardSchema::readCatalog).version() != catalog.version()) {
-        throw createSchemaChangeError();
-      }
+      // The stream has exactly the catalog changes that this snapshot lacks.
+      Catalog catalog = ShardSchema.readCatalog(source);
+      decoder.adoptCatalog(catalog);
+      List<MovingTable> tables =
+          MovingTable.describeTables(
+              source, catalog, BucketRows.listTables(catalog, attempt.buckets()));
+      decoder.addTables(tables);
+      Queries.execute(source, TransferSettings.SET_OWNER_SQL);
       phase = Phase.COPYING;
       Map<MovingTable, Long> copiedRowCounts = copier.copyTables(source, tables, "true", writer);
       phase = Phase.VERIFYING;
@@ -154,8 +155,13 @@ final class Export {
       TargetWarmer.analyzeTables(writer, copiedRowCounts);
       peers.warmTarget(attempt, TargetWarmer.describeBackends(runtime));
       phase = Phase.STREAMING;
-      Cutover.run(new CutoverSteps(changes, writer));
+      Cutover.run(new CutoverSteps(changes, decoder, writer));
     }
+  }
+
+  private MovingTable describeNewTable(Catalog catalog, Table table) throws SQLException {
+    return runtime.withConnection(
+        connection -> MovingTable.describeTables(connection, catalog, List.of(table)).getFirst());
   }
 
   private void beginWait(String reason) {
@@ -203,6 +209,7 @@ final class Export {
 
   private final class CutoverSteps implements Cutover.Steps {
     private final ChangeStream changes;
+    private final ChangeDecoder decoder;
     private final ImportWriter writer;
     private final ShardPublisher publisher = runtime.getService(ShardPublisher.class);
     private BucketGate.@Nullable Hold hold;
@@ -211,7 +218,8 @@ final class Export {
     private long lagMillis;
     private @Nullable CompletableFuture<Void> leaseReplacement;
 
-    CutoverSteps(ChangeStream changes, ImportWriter writer) {
+    CutoverSteps(ChangeStream changes, ChangeDecoder decoder, ImportWriter writer) {
+      this.decoder = decoder;
       this.changes = changes;
       this.writer = writer;
     }
@@ -274,7 +282,7 @@ final class Export {
     @Override
     public boolean sealHold() {
       // DDL writes every bucket, so the version cannot change while the drained hold is intact.
-      if (runtime.getCatalog().version() != catalog.version()) {
+      if (runtime.getCatalog().version() != decoder.getCatalog().version()) {
         throw createSchemaChangeError();
       }
       beginWait(

@@ -43,13 +43,13 @@ final class ImportWriter implements AutoCloseable {
   /** The kinds of batch that have had a violation: one for each table, and one for changes. */
   private final Set<String> violatingBatchKinds = ConcurrentHashMap.newKeySet();
 
-  ImportWriter(ShardDatabase database, UUID attemptId, long catalogVersion) throws SQLException {
+  ImportWriter(ShardDatabase database, UUID attemptId, long layoutVersion) throws SQLException {
     target = database.createDataSource();
     target.setApplicationName(ImportWatchdog.APPLICATION_NAME_PREFIX + attemptId);
     target.setPreferQueryMode(PreferQueryMode.SIMPLE);
     target.setSocketTimeout(TIMEOUT_SECONDS);
     recordBatchSql =
-        createSuperuserCall("record_import_batch('" + attemptId + "', " + catalogVersion + ")");
+        createSuperuserCall("record_import_batch('" + attemptId + "', " + layoutVersion + ")");
   }
 
   private static String createSuperuserCall(String call) {

@@ -5,7 +5,6 @@ import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.move.ExactText;
-import io.kiloshard.core.routing.BucketSet;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -69,9 +68,8 @@ record MovingTable(
       """
           .formatted(BucketRows.UPDATING_FOREIGN_KEY_CONDITION);
 
-  static List<MovingTable> describeTables(Connection source, Catalog catalog, BucketSet buckets)
+  static List<MovingTable> describeTables(Connection source, Catalog catalog, List<Table> tables)
       throws SQLException {
-    List<Table> tables = BucketRows.listTables(catalog, buckets);
     List<Table> referenceTables =
         catalog.tables().stream().filter(table -> table.kind() == Table.Kind.REFERENCE).toList();
     try (PreparedStatement statement = source.prepareStatement(DESCRIBE_SQL)) {

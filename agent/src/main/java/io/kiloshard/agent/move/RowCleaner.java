@@ -53,8 +53,10 @@ final class RowCleaner {
     }
     store.publishToGate();
     store.waitForAdmittedStatements();
-    Catalog catalog = runtime.getCatalog();
     try (Connection connection = runtime.openConnection()) {
+      // An import can have written a table that the runtime has not loaded yet.
+      Catalog catalog = ShardSchema.readCatalog(connection);
+      long layoutVersion = catalog.getLayoutVersion();
       TransferSettings.applySettings(connection);
       // The commit of the ownership record makes all of these durable.
       Queries.execute(
@@ -62,7 +64,7 @@ final class RowCleaner {
       for (Table table : BucketRows.listTables(catalog, buckets)) {
         deleteRows(
             connection,
-            catalog.version(),
+            layoutVersion,
             table,
             buckets,
             elapsedNanos -> {
@@ -71,7 +73,7 @@ final class RowCleaner {
             });
       }
       // After a schema change, the next run deletes the remaining rows.
-      if (ShardSchema.readCatalog(connection).version() != catalog.version()) {
+      if (ShardSchema.readCatalog(connection).getLayoutVersion() != layoutVersion) {
         return;
       }
     } catch (SQLException e) {
@@ -89,17 +91,16 @@ final class RowCleaner {
   }
 
   /**
-   * Deletes nothing once the shard's catalog has another version than {@code catalogVersion}: the
+   * Deletes nothing once the shard's catalog has another version than {@code layoutVersion}: the
    * name may then refer to a table with another shard key, whose matching rows the shard owns.
    */
   static void deleteRows(
-      Connection connection, long catalogVersion, Table table, BucketSet buckets, Throttle throttle)
+      Connection connection, long layoutVersion, Table table, BucketSet buckets, Throttle throttle)
       throws SQLException, InterruptedException {
     String deleteSql =
         "DELETE "
             + BucketRows.formatSelection(table, buckets)
-            + " AND (SELECT version FROM kiloshard.catalog) = "
-            + catalogVersion;
+            + " AND (SELECT kiloshard.has_layout_version(%d))".formatted(layoutVersion);
     long fileNode = queryFileNode(connection, table);
     long pageCount = BucketRows.countPages(connection, table.name());
     for (long end = PAGES_PER_STATEMENT; end < pageCount; end += PAGES_PER_STATEMENT) {
@@ -113,7 +114,7 @@ final class RowCleaner {
     Queries.execute(connection, deleteSql + " AND ctid >= '(%d,0)'".formatted(startPage));
     // A table rewrite may have moved rows to pages that were already scanned.
     if (queryFileNode(connection, table) != fileNode) {
-      deleteRows(connection, catalogVersion, table, buckets, throttle);
+      deleteRows(connection, layoutVersion, table, buckets, throttle);
     }
   }
 

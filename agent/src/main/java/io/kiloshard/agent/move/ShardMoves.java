@@ -201,10 +201,10 @@ public final class ShardMoves {
 
   private boolean beginImport(MovePeers.BeginImport request) {
     runtime.getAgent().updateRoutingTable(request.routingTable());
-    if (runtime.getCatalog().version() != request.catalogVersion()) {
+    if (runtime.getCatalog().getLayoutVersion() != request.layoutVersion()) {
       throw new SqlException(
           SqlState.SERIALIZATION_FAILURE,
-          runtime.getInfo().name() + " does not have catalog version " + request.catalogVersion());
+          runtime.getInfo().name() + " does not have layout version " + request.layoutVersion());
     }
     if (!store
         .applyTransition(ownership -> ownership.beginImport(request.attempt()))

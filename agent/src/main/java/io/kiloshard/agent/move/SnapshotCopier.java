@@ -5,6 +5,7 @@ import io.kiloshard.core.routing.BucketSet;
 import java.io.ByteArrayOutputStream;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Savepoint;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -68,7 +69,9 @@ final class SnapshotCopier {
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       for (MovingTable moving : tables) {
         long initialCount = copiedRowCount.get();
+        Savepoint start = source.setSavepoint();
         copyTable(source, moving, condition, writer, executor);
+        SnapshotWatchdog.releaseLocks(source, start);
         rowCounts.put(moving, copiedRowCount.get() - initialCount);
       }
       waitForBatches(0);

@@ -5,6 +5,7 @@ import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.concurrent.PeriodicTask;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Savepoint;
 import java.time.Duration;
 import org.postgresql.PGConnection;
 import org.slf4j.Logger;
@@ -12,8 +13,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Terminates the source's backend that reads a move's snapshot once it has blocked DDL for a
- * second. That backend keeps its table locks for the whole copy, and queries queue behind the
- * waiting DDL.
+ * second. That backend locks the table that it is copying, and queries queue behind the waiting
+ * DDL.
  */
 final class SnapshotWatchdog implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotWatchdog.class);
@@ -42,6 +43,15 @@ final class SnapshotWatchdog implements AutoCloseable {
     runtime.startThread(
         "snapshot-watchdog", new PeriodicTask(POLL_INTERVAL, watchdog::terminateIfBlocking));
     return watchdog;
+  }
+
+  /**
+   * Releases the table locks that {@code source} has taken since {@code start}, and keeps its
+   * snapshot.
+   */
+  static void releaseLocks(Connection source, Savepoint start) throws SQLException {
+    source.rollback(start);
+    source.releaseSavepoint(start);
   }
 
   private void terminateIfBlocking() throws SQLException {

@@ -4,6 +4,7 @@ import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.routing.BucketSet;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Savepoint;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
@@ -50,7 +51,11 @@ record TableChecksums(
       throws SQLException, InterruptedException {
     var checksums = new ArrayList<Checksum>();
     for (MovingTable moving : tables) {
+      Savepoint start = connection.getAutoCommit() ? null : connection.setSavepoint();
       checksums.add(computeChecksum(connection, moving));
+      if (start != null) {
+        SnapshotWatchdog.releaseLocks(connection, start);
+      }
     }
     return checksums;
   }

@@ -19,7 +19,7 @@ class RowCleanerTest {
           connection,
           """
           CREATE SCHEMA kiloshard;
-          CREATE TABLE kiloshard.catalog AS SELECT 1 AS version;
+          CREATE FUNCTION kiloshard.has_layout_version(bigint) RETURNS boolean RETURN $1 = 1;
           CREATE TABLE regions (id int PRIMARY KEY);
           INSERT INTO regions VALUES (1);
           CREATE TABLE items (region int REFERENCES regions ON DELETE SET NULL);
@@ -28,7 +28,7 @@ class RowCleanerTest {
 
       RowCleaner.deleteRows(
           connection,
-          /* catalogVersion= */ 1,
+          /* layoutVersion= */ 1,
           table,
           BucketSet.of(0),
           _ -> {

@@ -119,6 +119,53 @@ class SchemaChangeDuringMoveTest {
   }
 
   @Test
+  void attemptOutlastsChangesThatPreserveItsRows() throws SQLException {
+    createInvalidRows("items");
+    moveUntilImportOf("z.last");
+    String copyQuery = "SELECT DISTINCT xmin::text FROM m.items WHERE line < 3";
+    Sql.executeSql(target, "SAVEPOINT unlocked");
+    List<List<String>> copyTransactionIds = Sql.queryRows(target, copyQuery);
+    Sql.executeSql(target, "ROLLBACK TO unlocked");
+
+    Sql.executeSql(
+        connection,
+        "ALTER TABLE items ALTER amount SET DEFAULT 7",
+        "CREATE INDEX ON items (amount, line)",
+        "INSERT INTO items (id, line) SELECT n, 3 FROM " + MOVING_KEYS,
+        "ALTER TABLE items ALTER COLUMN amount DROP DEFAULT",
+        "COMMENT ON TABLE items IS 'moving'",
+        "BEGIN",
+        "CREATE TABLE added (id int PRIMARY KEY, code int UNIQUE) WITH (shard_key = 'id')",
+        "INSERT INTO added SELECT n, n FROM generate_series(1, 20000) n",
+        "COMMIT",
+        "DELETE FROM added WHERE id % 2 = 0",
+        "CREATE TABLE unsharded (id int); INSERT INTO unsharded VALUES (1)");
+    finishMove();
+
+    assertThat(Sql.queryRows(target, copyQuery)).isNotEmpty().isEqualTo(copyTransactionIds);
+    assertThat(countRows("items WHERE amount = 7")).isEqualTo(countRows(MOVING_KEYS));
+    assertThat(countRows("added")).isEqualTo(10_000);
+    assertThat(cluster.queryShards("SELECT FROM m.added")).hasSize(10_000);
+    assertThat(countRows("unsharded")).isOne();
+  }
+
+  @Test
+  void attemptRestartsAfterAnIndexBuildHasDeletedItsRows() throws SQLException {
+    createInvalidRows("items");
+    moveUntilImportOf("z.last");
+    correctRows("items");
+
+    Sql.executeSql(
+        connection,
+        "CREATE UNIQUE INDEX exact ON items (id, amount)",
+        "DROP INDEX exact",
+        "COMMENT ON TABLE items IS 'moving'");
+    finishMove();
+
+    assertThat(countRows("items")).isEqualTo(2 * countRows(MOVING_KEYS));
+  }
+
+  @Test
   void rolledBackChangeKeepsTheImportedRows() throws SQLException {
     createInvalidRows("items");
     moveUntilImportOf("z.last");
