@@ -42,6 +42,12 @@ public final class PendingStatement extends PendingRequest {
   /** Whether the statement is a read that has recently needed much CPU time. */
   public final boolean isReport;
 
+  /** The CPU time from which this execution is a report. A scatter uses it on each local shard. */
+  public final long reportCpuNanos;
+
+  private final boolean isProbe;
+  private final boolean isScatter;
+
   /** Null if the catalog version check does not apply. */
   @Nullable Catalog admittedCatalog;
 
@@ -93,7 +99,13 @@ public final class PendingStatement extends PendingRequest {
     this.request = request;
     this.profile = profile;
     this.describeOnly = describeOnly;
-    isReport = !describeOnly && profile.isReport();
+    isReport = !describeOnly && profile.reportClassifier.isReport();
+    isProbe = !describeOnly && profile.reportClassifier.startProbe();
+    isScatter =
+        !mayWrite() && request.buckets().containsAll(shard.runtime().getGate().getOwnedBuckets());
+    reportCpuNanos =
+        ReportClassifier.computeReportCpuNanos(
+            isScatter ? shard.runtime().getAgent().countShards() : 1);
     inputBytes = ShardConnection.getInputBytes(request);
   }
 
@@ -229,6 +241,7 @@ public final class PendingStatement extends PendingRequest {
         && getSnapshotName() == null
         && !profile.isSlow()
         && !isReport
+        && !isProbe
         && !isCopy();
   }
 
@@ -273,7 +286,10 @@ public final class PendingStatement extends PendingRequest {
   @Override
   void releaseResources() {
     if (!describeOnly) {
-      profile.recordRun();
+      profile.reportClassifier.recordRun();
+      if (isScatter && System.nanoTime() - receivedNanos >= reportCpuNanos) {
+        profile.reportClassifier.recordSlowScatter(receivedNanos);
+      }
     }
     finishBatchedCommit();
     if (ticket != null) {

@@ -20,8 +20,6 @@ public final class StatementProfile {
   /** A write gets a savepoint while more than one execution in this many violates a constraint. */
   private static final int VIOLATION_WEIGHT = 64;
 
-  private static final int MAX_RUN_COUNT = 16;
-
   public final ShardStatement statement;
 
   /** The variant with the bucket filter, whose last parameter has an explicit cast. */
@@ -54,10 +52,7 @@ public final class StatementProfile {
   /** Rises with each constraint violation, and falls by one with each success. */
   private int violationScore;
 
-  /** The recently finished executions, and how many of them used the CPU time of a report. */
-  private int runCount;
-
-  private int reportRunCount;
+  public final ReportClassifier reportClassifier = new ReportClassifier(System.nanoTime());
 
   public StatementProfile(ShardStatement statement) {
     this.statement = statement;
@@ -117,21 +112,6 @@ public final class StatementProfile {
   public void recordIsolatedRun(long durationNanos) {
     boolean slow = TimeUnit.NANOSECONDS.toMillis(durationNanos) >= BATCH_TIMEOUT_MILLIS / 2;
     slowCount = slow && slowCount > 0 ? 2 : 0;
-  }
-
-  boolean isReport() {
-    return reportRunCount > 0 && 2 * reportRunCount >= runCount;
-  }
-
-  void recordRun() {
-    if (++runCount == MAX_RUN_COUNT) {
-      runCount /= 2;
-      reportRunCount /= 2;
-    }
-  }
-
-  public void recordReportRun() {
-    reportRunCount++;
   }
 
   public boolean isWorthPreparing() {

@@ -307,13 +307,7 @@ public final class BackendPool {
     }
     quota.overloadDetector.recordCompletion(quota.waiters.size(), System.nanoTime());
     backend.hasBeenLeased = true;
-    if (backend.getProcess().hasIdlePriority()) {
-      openBackends.remove(backend);
-      backend.close();
-      serveWaiters();
-    } else {
-      addIdle(backend);
-    }
+    addIdle(backend);
   }
 
   private void addIdle(Backend backend) {
@@ -330,7 +324,7 @@ public final class BackendPool {
           quota.waiters.remove();
           continue;
         }
-        int index = findIdleIndex(waiter.settings());
+        int index = findIdleIndex(waiter.settings(), quota.equals(quotas[Purpose.REPORT.ordinal()]));
         if (index < 0) {
           if (connectingCount < quota.waiters.size() && !defersGrowth(quota)) {
             openBackend(waiter.settings().getUser());
@@ -360,17 +354,20 @@ public final class BackendPool {
   }
 
   /**
-   * Skips backends that define a custom parameter which the session must see as undefined. Prefers
+   * Skips backends that define a custom parameter which the session must see as undefined. Only a
+   * report gets a backend with idle priority, and takes no other if it can. Prefers
    * the most recent backend with equal settings, then the user's least recent one with the most
    * custom parameters.
    */
-  private int findIdleIndex(SessionSettings settings) {
+  private int findIdleIndex(SessionSettings settings, boolean isReport) {
     int sameUserIndex = -1;
     int maxNameCount = 0;
     for (int index = idleBackends.size() - 1; index >= 0; index--) {
-      SessionSettings candidate = idleBackends.get(index).getSettings();
-      Set<String> names = idleBackends.get(index).getCustomParameterNames();
-      if (!names.isEmpty() && !settings.getValues().keySet().containsAll(names)) {
+      Backend backend = idleBackends.get(index);
+      SessionSettings candidate = backend.getSettings();
+      Set<String> names = backend.getCustomParameterNames();
+      if (backend.getProcess().hasIdlePriority() != isReport
+          || (!names.isEmpty() && !settings.getValues().keySet().containsAll(names))) {
         continue;
       }
       if (candidate.equals(settings)) {
@@ -381,7 +378,7 @@ public final class BackendPool {
         maxNameCount = names.size();
       }
     }
-    return sameUserIndex;
+    return sameUserIndex < 0 && isReport ? findIdleIndex(settings, false) : sameUserIndex;
   }
 
   private void grantLease(Quota quota, Waiter waiter, Backend backend) {

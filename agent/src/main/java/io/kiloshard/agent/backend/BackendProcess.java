@@ -14,7 +14,8 @@ public final class BackendProcess {
   private final Channel channel;
   private final int pid;
   private int serverPid = UNKNOWN_PID;
-  private boolean hasIdlePriority;
+  private boolean hasIdlePolicy;
+  private boolean hasIdleAutogroup;
 
   BackendProcess(Channel channel, int pid) {
     this.channel = channel;
@@ -26,19 +27,26 @@ public final class BackendProcess {
     return findServerPid().isPresent() ? ProcessScheduling.readCpuNanos(pid) : System.nanoTime();
   }
 
-  public void lowerPriority() {
-    hasIdlePriority =
-        hasIdlePriority
-            || (findServerPid().isPresent() && ProcessScheduling.setIdlePolicy(pid, true));
+  /** Returns false if a later call may lower it further. */
+  public boolean lowerPriority() {
+    if (findServerPid().isEmpty()) {
+      return true;
+    }
+    hasIdlePolicy = hasIdlePolicy || ProcessScheduling.setIdlePolicy(pid, true);
+    // Each backend starts a session, and so has an autogroup of its own.
+    hasIdleAutogroup = hasIdleAutogroup || ProcessScheduling.setIdleAutogroup(pid, true);
+    return hasIdleAutogroup;
   }
 
-  /** Has no effect if the agent lacks the privilege. The pool then closes the backend. */
+  /** Has no effect if the agent lacks the privilege. The backend then serves only reports. */
   public void restorePriority() {
-    hasIdlePriority = hasIdlePriority && !ProcessScheduling.setIdlePolicy(pid, false);
+    hasIdlePolicy = hasIdlePolicy && !ProcessScheduling.setIdlePolicy(pid, false);
+    hasIdleAutogroup =
+        hasIdleAutogroup && (hasIdlePolicy || !ProcessScheduling.setIdleAutogroup(pid, false));
   }
 
   boolean hasIdlePriority() {
-    return hasIdlePriority;
+    return hasIdlePolicy || hasIdleAutogroup;
   }
 
   /** Is empty unless the backend's PID is valid here, and not one of another host or namespace. */

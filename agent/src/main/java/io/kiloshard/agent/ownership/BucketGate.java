@@ -349,4 +349,8 @@ public final class BucketGate {
   public List<BucketOwner> getKnownOwners() {
     return knownOwners;
   }
+
+  public BucketSet getOwnedBuckets() {
+    return owned;
+  }
 }

@@ -136,6 +136,10 @@ public final class AgentContext {
     return runtime != null && runtime.isOpen() ? runtime : null;
   }
 
+  public int countShards() {
+    return activeShards.size();
+  }
+
   public List<ShardRuntime> listShards() {
     return activeShards.values().stream().filter(ShardRuntime::isOpen).toList();
   }

@@ -119,8 +119,7 @@ final class PinnedBackend {
                     new ReportMonitor(
                         shard.runtime().getEventLoop(),
                         backend.getProcess(),
-                        statement.profile,
-                        statement.isReport);
+statement);
               }
               return sendStatement(acquired, statement, command, commands);
             })

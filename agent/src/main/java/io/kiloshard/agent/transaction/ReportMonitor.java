@@ -1,6 +1,6 @@
 package io.kiloshard.agent.transaction;
 
-import io.kiloshard.agent.admission.StatementProfile;
+import io.kiloshard.agent.admission.PendingStatement;
 import io.kiloshard.agent.backend.BackendProcess;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
@@ -13,29 +13,25 @@ import org.jspecify.annotations.Nullable;
  * statements into reports. See journal/report-class.md. Confined to the event loop.
  */
 final class ReportMonitor {
-  private static final long REPORT_CPU_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
   private static final long MAX_CHECK_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final ScheduledExecutorService loop;
   private final BackendProcess process;
-  private final StatementProfile profile;
+  private final PendingStatement statement;
   private final long startCpuNanos;
   private @Nullable Future<?> check;
 
-  /** {@code profile} belongs to the transaction's first statement. */
+  /** {@code statement} is the transaction's first. */
   ReportMonitor(
       ScheduledExecutorService loop,
       BackendProcess process,
-      StatementProfile profile,
-      boolean isKnownReport) {
+PendingStatement statement) {
     this.loop = loop;
     this.process = process;
-    this.profile = profile;
+    this.statement = statement;
     startCpuNanos = process.readCpuNanos();
-    if (isKnownReport) {
-      process.lowerPriority();
-    } else {
-      scheduleCheck(REPORT_CPU_NANOS);
+    if (!statement.isReport || !process.lowerPriority()) {
+      scheduleCheck(statement.reportCpuNanos);
     }
   }
 
@@ -45,7 +41,7 @@ final class ReportMonitor {
       check.cancel(false);
     }
     if (hasUsedReportTime()) {
-      profile.recordReportRun();
+      statement.profile.reportClassifier.recordReportRun();
     }
     process.restorePriority();
   }
@@ -54,9 +50,8 @@ final class ReportMonitor {
     check =
         loop.schedule(
             () -> {
-              if (hasUsedReportTime()) {
-                process.lowerPriority();
-              } else if (process.readCpuNanos() != 0) {
+              boolean isLowered = hasUsedReportTime() && process.lowerPriority();
+              if (!isLowered && process.readCpuNanos() != 0) {
                 scheduleCheck(Math.min(delayNanos * 5 / 4, MAX_CHECK_DELAY_NANOS));
               }
             },
@@ -65,6 +60,6 @@ final class ReportMonitor {
   }
 
   private boolean hasUsedReportTime() {
-    return process.readCpuNanos() - startCpuNanos >= REPORT_CPU_NANOS;
+    return process.readCpuNanos() - startCpuNanos >= statement.reportCpuNanos;
   }
 }

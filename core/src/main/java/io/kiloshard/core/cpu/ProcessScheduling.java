@@ -4,9 +4,14 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.concurrent.TimeUnit;
 
 /** The CPU time and the Linux scheduling policy of another single-threaded process. */
@@ -47,6 +52,23 @@ public final class ProcessScheduling {
       return (int) SET_SCHEDULER.invokeExact(pid, policy, arena.allocate(JAVA_INT)) == 0;
     } catch (Throwable e) {
       throw new IllegalStateException("cannot set the scheduling policy of process " + pid, e);
+    }
+  }
+
+  /**
+   * Gives the autogroup of a session leader the lowest weight, or the normal one. Autogroups share
+   * the CPUs by weight, whatever the policies of their processes. Returns false if Linux refuses:
+   * without CAP_SYS_ADMIN, it accepts one change in 100 ms on the whole host.
+   */
+  public static boolean setIdleAutogroup(int pid, boolean isIdle) {
+    try {
+      Files.writeString(
+          Path.of("/proc/" + pid + "/autogroup"), isIdle ? "19" : "0", StandardOpenOption.WRITE);
+      return true;
+    } catch (NoSuchFileException hasNoAutogroup) {
+      return true;
+    } catch (IOException refused) {
+      return false;
     }
   }
 }

@@ -33,8 +33,14 @@ public final class MergeHeap {
 
   /** Removes the row that sorts first, and returns whether its batch has more rows. */
   public boolean removeRow() {
-    RowCursor cursor = cursors.remove();
-    return cursor.advanceRow() && cursors.add(cursor);
+    RowCursor cursor = cursors.element();
+    boolean hasRow = cursor.advanceRow();
+    // Without keys, a source stays first until its batch ends.
+    if (hasRow && comparator.getKeyCount() == 0) {
+      return true;
+    }
+    cursors.remove();
+    return hasRow && cursors.add(cursor);
   }
 
   private static int compareCursors(RowCursor left, RowCursor right) {

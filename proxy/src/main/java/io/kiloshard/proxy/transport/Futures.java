@@ -1,9 +1,12 @@
 package io.kiloshard.proxy.transport;
 
+import io.netty.util.concurrent.EventExecutor;
+import io.netty.util.internal.ThreadExecutorMap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -39,6 +42,18 @@ public final class Futures {
       chain = chain.thenCompose(_ -> discardValue(action.apply(input)));
     }
     return chain;
+  }
+
+  /** Completes once the calling event loop has served its ready sockets, or at once without one. */
+  public static CompletableFuture<Void> yieldEventLoop() {
+    EventExecutor loop = ThreadExecutorMap.currentExecutor();
+    if (loop == null) {
+      return CompletableFuture.allOf();
+    }
+    var resumed = new CompletableFuture<Void>();
+    // A plain task would run before the next poll.
+    loop.schedule(() -> resumed.complete(null), 0, TimeUnit.NANOSECONDS);
+    return resumed;
   }
 
   public static CompletableFuture<Void> discardValue(CompletableFuture<?> future) {

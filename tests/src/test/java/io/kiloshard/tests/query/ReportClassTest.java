@@ -29,6 +29,8 @@ class ReportClassTest {
   private static final String REPORT =
       "SELECT count(*) FROM report_rows, generate_series(1, ?) WHERE id = 1";
 
+  private static final String REPORT_PATTERN = "report_rows, generate";
+
   private final TestCluster cluster = TestCluster.getShared();
   private Connection connection;
 
@@ -48,19 +50,30 @@ class ReportClassTest {
   }
 
   @Test
-  void readingTransactionHasIdlePriorityOnlyWhileItRuns() throws Exception {
+  void readingTransactionHasIdlePriorityAndTheNextWriterDoesNot() throws Exception {
     executeSql(connection, "BEGIN ISOLATION LEVEL SERIALIZABLE");
     assertThat(queryLong(connection, REPORT, 1_000_000)).isEqualTo(1_000_000);
     List<Path> statusFiles =
-        listBackends("state = 'idle in transaction'").stream()
+        listBackends(REPORT_PATTERN, "state = 'idle in transaction'").stream()
             .map(pid -> Path.of("/proc", pid, "stat"))
             .toList();
     assertThat(statusFiles).hasSize(1);
     Polling.waitUntil("the priority is lowered", () -> hasIdlePolicy(statusFiles.getFirst()));
+    Path autogroupFile = statusFiles.getFirst().resolveSibling("autogroup");
+    if (Files.exists(autogroupFile)) {
+      Polling.waitUntil(
+          "the autogroup is lowered", () -> Files.readString(autogroupFile).contains("nice 19"));
+    }
 
     executeSql(connection, "COMMIT");
-    Polling.waitUntil(
-        "the backend is normal or gone", () -> !hasIdlePolicy(statusFiles.getFirst()));
+    executeSql(connection, "BEGIN", "UPDATE report_rows SET n = 1 WHERE id = 1");
+    List<String> writers = listBackends("UPDATE%report_rows", "state = 'idle in transaction'");
+    assertThat(writers).hasSize(1);
+    Path writer = Path.of("/proc", writers.getFirst());
+    assertThat(hasIdlePolicy(writer.resolve("stat"))).isFalse();
+    if (Files.exists(autogroupFile)) {
+      assertThat(Files.readString(writer.resolve("autogroup"))).contains("nice 0");
+    }
   }
 
   @Test
@@ -81,7 +94,7 @@ class ReportClassTest {
       while (!results.stream().allMatch(Future::isDone)) {
         assertThat(executeUpdate(connection, "UPDATE report_rows SET n = n + 1 WHERE id = 1"))
             .isOne();
-        maxActiveCount = Math.max(maxActiveCount, listBackends("state = 'active'").size());
+        maxActiveCount = Math.max(maxActiveCount, listBackends(REPORT_PATTERN, "state = 'active'").size());
       }
     }
     for (Future<Long> result : results) {
@@ -90,10 +103,10 @@ class ReportClassTest {
     assertThat(maxActiveCount).isLessThanOrEqualTo(8);
   }
 
-  private List<String> listBackends(String condition) throws SQLException {
+  private List<String> listBackends(String queryPattern, String condition) throws SQLException {
     return cluster
         .queryShards(
-            "SELECT pid FROM pg_stat_activity WHERE query LIKE '%report_rows, generate%'"
+            "SELECT pid FROM pg_stat_activity WHERE query LIKE '%" + queryPattern + "%'"
                 + " AND pid <> pg_backend_pid() AND "
                 + condition)
         .stream()

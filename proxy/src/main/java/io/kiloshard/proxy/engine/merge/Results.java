@@ -5,6 +5,7 @@ import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.pgwire.value.RowBatchBuilder;
+import io.kiloshard.proxy.transport.Futures;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 /** Combines and consumes results that arrive in batches. Each method takes over its arguments. */
 public final class Results {
   private static final CompletableFuture<Void> DONE = CompletableFuture.allOf();
+
+  /** The batches of many shards can be ready at once, and would delay the loop's other sessions. */
+  private static final int YIELD_BYTES = 64 * 1024;
 
   private Results() {}
 
@@ -125,6 +129,8 @@ public final class Results {
         continuation == null
             ? consumed.thenRun(() -> commandTag.complete(result.commandTag()))
             : consumed
+                .thenCompose(
+                    _ -> result.rows().length() < YIELD_BYTES ? DONE : Futures.yieldEventLoop())
                 .thenCompose(_ -> continuation.fetchNext())
                 .thenAccept(next -> consumeNextBatch(next, consumer, commandTag));
     step.whenComplete(
