@@ -28,9 +28,6 @@ import java.util.concurrent.TimeUnit;
  * agent share statements. Confined to the event loop.
  */
 final class EntrySender {
-  /** The shards' rounds begin together, and their reads end within about this time. */
-  private static final long FLUSH_DELAY_MILLIS = 3;
-
   private static final int MAX_STATEMENT_CHARACTERS = 48 * 1024;
 
   private record Destination(int shardId, ShardStatement statement, long catalogVersion) {}
@@ -68,16 +65,13 @@ final class EntrySender {
    */
   CompletableFuture<Void> sendEntry(
       ShardStatement statement, long catalogVersion, int bucket, String entry) {
-    if (batches.isEmpty()) {
-      loop.schedule(this::flushBatches, FLUSH_DELAY_MILLIS, TimeUnit.MILLISECONDS);
-    }
     var destination = new Destination(findOwner(bucket), statement, catalogVersion);
-    Batch batch = batches.computeIfAbsent(destination, _ -> new Batch());
+    Batch batch = batches.computeIfAbsent(destination, this::scheduleBatch);
     batch.entries.add(entry);
     batch.buckets.set(bucket);
     batch.characterCount += entry.length();
     if (batch.characterCount > MAX_STATEMENT_CHARACTERS) {
-      sendBatch(destination, batches.remove(destination));
+      sendBatch(destination, batch);
     }
     return batch.result;
   }
@@ -88,13 +82,21 @@ final class EntrySender {
     return (redirected.epoch() > routed.epoch() ? redirected : routed).shardId();
   }
 
-  private void flushBatches() {
-    var flushed = Map.copyOf(batches);
-    batches.clear();
-    flushed.forEach(this::sendBatch);
+  private Batch scheduleBatch(Destination destination) {
+    var batch = new Batch();
+    loop.schedule(
+        () -> sendBatch(destination, batch),
+        FeedSlots.computeDelayMillis(
+            destination.shardId(), agent.countShards(), System.currentTimeMillis()),
+        TimeUnit.MILLISECONDS);
+    return batch;
   }
 
+  /** Does nothing if {@code batch} has been sent. */
   private void sendBatch(Destination destination, Batch batch) {
+    if (!batches.remove(destination, batch)) {
+      return;
+    }
     int shardId = destination.shardId();
     var request =
         new Execute(

@@ -146,9 +146,11 @@ public final class IndexFeed {
     }
   }
 
-  /** All shards start together, so that their entries share statements and commits. */
+  /** All shards start within one cycle of slots, so that their entries share statements. */
   private CompletableFuture<Boolean> awaitRoundStart() {
-    long nowMillis = System.currentTimeMillis();
+    long nowMillis =
+        System.currentTimeMillis()
+            - FeedSlots.computeOffsetMillis(runtime.getShardId(), runtime.getAgent().countShards());
     long intervalNumber = nowMillis / ROUND_INTERVAL_MILLIS + 1;
     var start = new CompletableFuture<Boolean>();
     runtime
