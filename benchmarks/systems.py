@@ -1,5 +1,6 @@
 """Starts and stops the compared systems. Each start_* function is a context manager."""
 
+import argparse
 import contextlib
 import dataclasses
 import json
@@ -10,6 +11,7 @@ import signal
 import socket
 import subprocess
 import time
+from collections.abc import Iterator
 from pathlib import Path
 
 BENCHMARKS_DIRECTORY = Path(__file__).resolve().parent
@@ -141,7 +143,7 @@ def compute_postgres_settings(server_count):
 
 
 @contextlib.contextmanager
-def start_postgresql(directory, options, server_count=1):
+def start_postgresql(directory, options, server_count=1, extra_settings=None):
     """Starts `server_count` independent servers on the ports after options.port."""
     password = secrets.token_hex(16)
     (directory / "password").write_text(password)
@@ -151,7 +153,7 @@ def start_postgresql(directory, options, server_count=1):
     run_command(find_postgres_program("initdb"), "template", "--username=bench", "--no-sync",
                 "--pwfile=password", "--auth=scram-sha-256", "--locale=C", "--encoding=UTF8",
                 **as_postgres)
-    settings = compute_postgres_settings(server_count)
+    settings = compute_postgres_settings(server_count) | (extra_settings or {})
     command = [find_postgres_program("postgres")]
     command += [f"--{name}={value}" for name, value in settings.items()]
     urls, pids = [], []
@@ -167,6 +169,31 @@ def start_postgresql(directory, options, server_count=1):
             urls.append(f"postgresql://bench:{password}@{HOST}:{port}/postgres")
             pids.append(server.pid)
         yield System(urls, {"shard": pids}, format_url_arguments(urls))
+
+
+@contextlib.contextmanager
+def start_citus(directory: Path, options: argparse.Namespace) -> Iterator[System]:
+    """Starts a coordinator, and a worker for each shard. The extension must be installed."""
+    settings = {
+        "shared_preload_libraries": "citus",
+        "citus.shard_count": options.shards,
+        "citus.max_adaptive_executor_pool_size": 1,
+        "citus.enable_metadata_sync": "off",
+        "citus.node_conninfo": "sslmode=disable",
+    }
+    with start_postgresql(directory, options, options.shards + 1, settings) as servers:
+        coordinator_url = servers.urls[0]
+        coordinator_pid, *worker_pids = servers.pids_by_role["shard"]
+        password = (directory / "password").read_text()
+        psql = [find_postgres_program("psql"), "--no-psqlrc", "--set=ON_ERROR_STOP=1"]
+        for url in servers.urls:
+            run_command(*psql, url, input=f"""CREATE EXTENSION citus;
+                INSERT INTO pg_dist_authinfo VALUES (0, 'bench', 'password={password}')""")
+        run_command(*psql, coordinator_url, input=f"""
+            SELECT citus_add_node('{HOST}', {options.port + 1} + worker_number)
+              FROM generate_series(1, {options.shards}) worker_number""")
+        yield System([coordinator_url], {"proxy": [coordinator_pid], "shard": worker_pids},
+                     format_url_arguments([coordinator_url]), connection_count=2 * CORE_COUNT)
 
 
 def create_shardingsphere_server_config(password):

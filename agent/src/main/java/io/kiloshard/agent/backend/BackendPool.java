@@ -324,7 +324,8 @@ public final class BackendPool {
           quota.waiters.remove();
           continue;
         }
-        int index = findIdleIndex(waiter.settings(), quota.equals(quotas[Purpose.REPORT.ordinal()]));
+        int index =
+            findIdleIndex(waiter.settings(), quota.equals(quotas[Purpose.REPORT.ordinal()]));
         if (index < 0) {
           if (connectingCount < quota.waiters.size() && !defersGrowth(quota)) {
             openBackend(waiter.settings().getUser());
@@ -355,9 +356,8 @@ public final class BackendPool {
 
   /**
    * Skips backends that define a custom parameter which the session must see as undefined. Only a
-   * report gets a backend with idle priority, and takes no other if it can. Prefers
-   * the most recent backend with equal settings, then the user's least recent one with the most
-   * custom parameters.
+   * report gets a backend with idle priority, and takes no other if it can. Prefers the most recent
+   * backend with equal settings, then the user's least recent one with the most custom parameters.
    */
   private int findIdleIndex(SessionSettings settings, boolean isReport) {
     int sameUserIndex = -1;

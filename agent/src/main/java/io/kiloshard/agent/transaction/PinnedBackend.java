@@ -117,9 +117,7 @@ final class PinnedBackend {
               if (!statement.mayWrite()) {
                 reportMonitor =
                     new ReportMonitor(
-                        shard.runtime().getEventLoop(),
-                        backend.getProcess(),
-statement);
+                        shard.runtime().getEventLoop(), backend.getProcess(), statement);
               }
               return sendStatement(acquired, statement, command, commands);
             })

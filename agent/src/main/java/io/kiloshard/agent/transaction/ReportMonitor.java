@@ -22,10 +22,7 @@ final class ReportMonitor {
   private @Nullable Future<?> check;
 
   /** {@code statement} is the transaction's first. */
-  ReportMonitor(
-      ScheduledExecutorService loop,
-      BackendProcess process,
-PendingStatement statement) {
+  ReportMonitor(ScheduledExecutorService loop, BackendProcess process, PendingStatement statement) {
     this.loop = loop;
     this.process = process;
     this.statement = statement;

@@ -44,6 +44,9 @@ public final class Loader {
     try (Connection connection = endpoints.getFirst().openConnection()) {
       // With a sequence option, Kiloshard would use the sequence instead of global IDs.
       createTables(connection, sharded, sharded ? "" : "(START " + Dataset.MIN_GENERATED_ID + ")");
+      if (isCitus()) {
+        distributeOnCitus(connection);
+      }
       runWorkers(
           connectionCount,
           (workerConnection, workerIndex) -> {
@@ -93,6 +96,24 @@ public final class Loader {
   /** Catalog listings hide the internal schema, but name lookups find it. */
   private boolean isKiloshard() throws SQLException {
     return hasRows("SELECT 1 WHERE to_regnamespace('kiloshard') IS NOT NULL");
+  }
+
+  private boolean isCitus() throws SQLException {
+    return hasRows("SELECT 1 WHERE to_regnamespace('citus') IS NOT NULL");
+  }
+
+  /** Citus needs the distribution column in every unique key. */
+  private void distributeOnCitus(Connection connection) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute(
+          "ALTER TABLE orders DROP CONSTRAINT orders_pkey, ADD PRIMARY KEY (order_id, buyer_id)");
+      statement.execute("SELECT create_distributed_table('orders', 'buyer_id')");
+      statement.execute("SELECT create_distributed_table('accounts', 'account_id')");
+      if (dataset.getVariant().hasCheckout()) {
+        statement.execute("SELECT create_distributed_table('order_items', 'order_id')");
+        statement.execute("SELECT create_distributed_table('stock', 'product_id')");
+      }
+    }
   }
 
   /** Whether {@link #loadDataset} would drop a table. */
@@ -164,7 +185,10 @@ public final class Loader {
                   ? " INCLUDE (buyer_id, status, amount_cents, note) WITH (global = true)"
                   : ""));
       if (hasLongTail) {
-        statement.execute("ALTER TABLE orders ADD UNIQUE (order_number)");
+        statement.execute(
+            isCitus()
+                ? "CREATE INDEX ON orders (order_number)"
+                : "ALTER TABLE orders ADD UNIQUE (order_number)");
       }
       // Empty statistics of order_items would be misleading.
       statement.execute(

@@ -94,7 +94,8 @@ class ReportClassTest {
       while (!results.stream().allMatch(Future::isDone)) {
         assertThat(executeUpdate(connection, "UPDATE report_rows SET n = n + 1 WHERE id = 1"))
             .isOne();
-        maxActiveCount = Math.max(maxActiveCount, listBackends(REPORT_PATTERN, "state = 'active'").size());
+        maxActiveCount =
+            Math.max(maxActiveCount, listBackends(REPORT_PATTERN, "state = 'active'").size());
       }
     }
     for (Future<Long> result : results) {
@@ -106,7 +107,9 @@ class ReportClassTest {
   private List<String> listBackends(String queryPattern, String condition) throws SQLException {
     return cluster
         .queryShards(
-            "SELECT pid FROM pg_stat_activity WHERE query LIKE '%" + queryPattern + "%'"
+            "SELECT pid FROM pg_stat_activity WHERE query LIKE '%"
+                + queryPattern
+                + "%'"
                 + " AND pid <> pg_backend_pid() AND "
                 + condition)
         .stream()
