@@ -49,10 +49,10 @@ public final class ChangePublisher {
   /** The outcomes of the shard's pending writes will not be observed. */
   void removeShard(ShardPublisher shard) {
     shards.remove(shard);
+    shard.isRemoved = true;
     for (PendingWrites.Entry entry : List.copyOf(pendingWrites.keySet())) {
       if (shard.equals(pendingWrites.get(entry))) {
-        shard.invalidateBuckets(entry.write.buckets());
-        removePendingWrite(entry);
+        abandonPendingWrite(shard, entry);
       }
     }
     shard.getIndexBacklog().close();
@@ -70,7 +70,16 @@ public final class ChangePublisher {
             new ChangeBatch.PendingWrite(
                 ++lastPendingWriteId, buckets, tableSlot, partitionHash, spansShards));
     pendingWrites.put(entry, shard);
+    if (shard.isRemoved) {
+      // It would never end, and every page of the cluster would query the shard's next primary.
+      abandonPendingWrite(shard, entry);
+    }
     return entry;
+  }
+
+  private void abandonPendingWrite(ShardPublisher shard, PendingWrites.Entry entry) {
+    shard.invalidateBuckets(entry.write.buckets());
+    removePendingWrite(entry);
   }
 
   /** Must follow the publication of the write's changes. */

@@ -50,6 +50,11 @@ final class ChangeSubscriber {
     /** Attributes one page or change of a listing to the bucket that places the listing here. */
     default void recordLoad(long partitionHash) {}
 
+    /** Tests whether the routing sends the partition's pages to this agent. */
+    default boolean receivesPages(long partitionHash) {
+      return true;
+    }
+
     CompletableFuture<PublisherConnection> connect(LoopAddress agent);
   }
 
@@ -209,6 +214,10 @@ final class ChangeSubscriber {
 
   /** Must follow a successful query, which proves that writes may return the same columns. */
   void recordRead(RowFormat format) {
+    if (readNanosByFormat.replace(format, lastUseNanos) != null) {
+      return;
+    }
+    readNanosByFormat.keySet().removeIf(format::hasSameColumns);
     if (readNanosByFormat.size() < MAX_FORMAT_COUNT) {
       readNanosByFormat.put(format, lastUseNanos);
     }
@@ -327,6 +336,10 @@ final class ChangeSubscriber {
                   var row) -> {
             network.recordLoad(partitionHash);
             cache.recordWrite(buckets, partitionHash, isOrdered(shardId, buckets) ? row : null);
+            // While a former caching agent watches too, the present one gets no rows.
+            if (row == null && !network.receivesPages(partitionHash)) {
+              cache.evictPartition(partitionHash);
+            }
             if (cache.evictUnreadListings(partitionHash)) {
               uncachedHashes.add(partitionHash);
             }

@@ -217,6 +217,13 @@ public final class PageCache {
     return listings.isEmpty();
   }
 
+  void evictPartition(long partitionHash) {
+    List<Listing> listings = listingsByPartition.remove(partitionHash);
+    if (listings != null) {
+      listings.forEach(this::evictListing);
+    }
+  }
+
   void invalidateTable(BucketSet buckets, TableName table) {
     invalidations.recordWrite(Invalidations.getTableSlot(table), buckets, ++clock);
   }

@@ -41,6 +41,9 @@ public final class ShardPublisher {
   private BucketSet ownedBuckets = BucketSet.EMPTY;
   private List<MoveAttempt> imports = List.of();
 
+  /** Set once the runtime has closed. Its timers can still run. */
+  boolean isRemoved;
+
   /** {@code grantsLeases} is false while the shard does not serve reads. */
   ShardPublisher(
       ChangePublisher publisher,

@@ -4,6 +4,7 @@ import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.routing.LoopAddress;
+import io.kiloshard.core.routing.RoutingTable;
 import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.core.rpc.RpcConnection;
 import io.kiloshard.core.rpc.RpcSecurity;
@@ -11,6 +12,7 @@ import io.kiloshard.core.shard.PageCall;
 import io.kiloshard.core.shard.RowFormat;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardRequest;
+import io.kiloshard.pgwire.value.PartitionHashes;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.EventLoop;
@@ -25,6 +27,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -98,6 +101,15 @@ public final class SharedPageService {
           @Override
           public void recordLoad(long partitionHash) {
             agent.getCacheRequestCounts().incrementAndGet(Buckets.hashInteger(partitionHash));
+          }
+
+          @Override
+          public boolean receivesPages(long partitionHash) {
+            RoutingTable routing = agent.getRoutingTable();
+            return IntStream.of(
+                    Buckets.hashInteger(partitionHash),
+                    PartitionHashes.getEntryBucket(partitionHash))
+                .anyMatch(bucket -> agent.findShard(routing.owners()[bucket]) != null);
           }
 
           private List<LoopAddress> listOwners(ShardInfo shard) {

@@ -14,6 +14,7 @@ import io.kiloshard.core.shard.ShardRequest;
 import io.kiloshard.core.shard.TransactionId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -189,6 +190,38 @@ class SharedPageServiceTest {
         .containsExactly(
             new ShardReply.PageDeclined(
                 simulation.shardPublishers.getFirst().findReachableBuckets()));
+  }
+
+  @Example
+  void unfinishedCommitOfAClosedShardCostsOneQuery() {
+    SharedPageSimulation simulation = createWarmSimulation();
+    ChangePublisher publisher = simulation.publishers.getFirst();
+    var deposed = new ShardPublisher(publisher, 0, 0, () -> 0, Map::of, () -> false);
+    deposed.setOwnership(BucketSet.of(0), List.of());
+    var _ = deposed.beginCommit(BucketSet.of(0));
+    deposed.sendAfterDelivery(BucketSet.of(0), ShardReply.Completed.ofCommand("", 0), _ -> {});
+    publisher.removeShard(deposed);
+    for (int step = 0; step < 2; step++) {
+      simulation.advanceTime(100);
+      simulation.runAllEvents();
+    }
+
+    assertThat(simulation.countQueriesOfRead(0, NO_CURSOR)).isOne();
+    assertThat(simulation.countQueriesOfRead(0, NO_CURSOR)).isZero();
+  }
+
+  @Example
+  void formerCachingAgentStopsWatchingAtTheFirstInvalidation() {
+    SharedPageSimulation simulation = createWarmSimulation();
+    simulation.receivesPages = false;
+    simulation.startWrite(0, true, false);
+    simulation.runAllEvents();
+
+    simulation.partitionConnection();
+    simulation.startWrite(0, false, false);
+    simulation.runAllEvents();
+
+    assertThat(simulation.countPendingWrites()).isZero();
   }
 
   @Example

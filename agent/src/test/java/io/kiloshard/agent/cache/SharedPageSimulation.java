@@ -29,6 +29,7 @@ final class SharedPageSimulation extends PageSimulation implements ChangeSubscri
   private final List<SharedPageService> services;
   private final List<FakeConnection> connections = new ArrayList<>();
   private int readCount;
+  boolean receivesPages = true;
 
   SharedPageSimulation(
       Random random, int subscriberCount, int shardCount, int maxCacheBytes, int rowCount) {
@@ -109,6 +110,11 @@ final class SharedPageSimulation extends PageSimulation implements ChangeSubscri
   @Override
   public List<LoopAddress> listAgents(int shardId) {
     return List.of(new LoopAddress(new Address("agent", 1), shardId % publishers.size()));
+  }
+
+  @Override
+  public boolean receivesPages(long partitionHash) {
+    return receivesPages;
   }
 
   @Override
