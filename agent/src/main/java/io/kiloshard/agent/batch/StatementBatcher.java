@@ -207,7 +207,7 @@ final class StatementBatcher {
     lastSendNanos = sendNanos;
     shard.metrics().batches.increment();
     shard.barrier().beginBatch();
-    ReplyFence.Commit commit = shard.writes().beginCommit(writtenBuckets);
+    ReplyFence.Commit commit = shard.writes().beginBatch(writtenBuckets);
     shard.restartOnFailure(
         batch
             .runCommands(backend)

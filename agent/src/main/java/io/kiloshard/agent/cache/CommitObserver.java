@@ -126,6 +126,11 @@ public final class CommitObserver {
     return publisher.beginCommit(buckets);
   }
 
+  /** The same for a batch. */
+  public ReplyFence.Commit beginBatch(BucketSet buckets) {
+    return publisher.beginBatch(buckets);
+  }
+
   /** The same for a transaction. */
   public ReplyFence.Commit beginCommit(TransactionId id) {
     ObservedTransaction transaction = transactions.get(id);

@@ -26,6 +26,12 @@ public final class ReplyFence {
    */
   private static final long COMMIT_TIMEOUT_MILLIS = 100;
 
+  /**
+   * A batch waits for no lock, so it is slow only on a slow shard, and a pending write would send
+   * that shard a query for every page of the cluster.
+   */
+  private static final long BATCH_TIMEOUT_MILLIS = 1_000;
+
   private final EventLoop loop;
   private final Function<BucketSet, Runnable> overdueCommitMarker;
   private final List<Commit> commits = new ArrayList<>();
@@ -43,11 +49,12 @@ public final class ReplyFence {
   /** Writes that PostgreSQL may already show, although the agent has not published them. */
   public final class Commit {
     private final BucketSet buckets;
-    private final long startNanos = loop.ticker().nanoTime();
+    private final long deadlineNanos;
     private @Nullable CompletableFuture<Void> publication;
     private @Nullable Runnable markRemoval;
 
-    private Commit(BucketSet buckets) {
+    private Commit(BucketSet buckets, long timeoutMillis) {
+      deadlineNanos = loop.ticker().nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
       this.buckets = buckets;
     }
 
@@ -83,8 +90,8 @@ public final class ReplyFence {
     this.overdueCommitMarker = overdueCommitMarker;
   }
 
-  Commit beginCommit(BucketSet buckets) {
-    var commit = new Commit(buckets);
+  Commit beginCommit(BucketSet buckets, boolean isBatch) {
+    var commit = new Commit(buckets, isBatch ? BATCH_TIMEOUT_MILLIS : COMMIT_TIMEOUT_MILLIS);
     if (!buckets.isEmpty()) {
       commits.add(commit);
     }
@@ -152,13 +159,12 @@ public final class ReplyFence {
 
   private void markOverdueCommits() {
     isCheckScheduled = false;
-    long deadlineNanos =
-        loop.ticker().nanoTime() - TimeUnit.MILLISECONDS.toNanos(COMMIT_TIMEOUT_MILLIS);
+    long nowNanos = loop.ticker().nanoTime();
     for (Commit commit : List.copyOf(commits)) {
       if (commit.publication == null || commit.publication.isDone()) {
         continue;
       }
-      if (commit.startNanos - deadlineNanos > 0) {
+      if (commit.deadlineNanos - nowNanos > 0) {
         scheduleCheck();
       } else {
         commit.markRemoval = overdueCommitMarker.apply(commit.buckets);

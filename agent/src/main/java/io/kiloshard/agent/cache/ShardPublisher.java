@@ -162,7 +162,11 @@ public final class ShardPublisher {
   }
 
   ReplyFence.Commit beginCommit(BucketSet buckets) {
-    return fence.beginCommit(buckets);
+    return fence.beginCommit(buckets, /* isBatch= */ false);
+  }
+
+  ReplyFence.Commit beginBatch(BucketSet buckets) {
+    return fence.beginCommit(buckets, /* isBatch= */ true);
   }
 
   boolean hasCachedRows() {

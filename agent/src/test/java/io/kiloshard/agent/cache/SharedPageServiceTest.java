@@ -225,6 +225,27 @@ class SharedPageServiceTest {
   }
 
   @Example
+  void slowBatchSendsPagesToItsShardOnlyAfterASecond() {
+    SharedPageSimulation simulation = createWarmSimulation();
+    ShardPublisher shard = simulation.shardPublishers.getFirst();
+    var _ = shard.beginBatch(BucketSet.of(0));
+    var replies = new ArrayList<ShardReply>();
+    shard.sendAfterDelivery(BucketSet.of(0), ShardReply.Completed.ofCommand("", 0), replies::add);
+    for (int step = 0; step < 9; step++) {
+      simulation.advanceTime(100);
+      assertThat(simulation.countQueriesOfRead(0, NO_CURSOR)).isZero();
+    }
+    assertThat(replies).isEmpty();
+
+    simulation.advanceTime(100);
+    simulation.runAllEvents();
+    simulation.advanceTime(100);
+
+    assertThat(replies).hasSize(1);
+    assertThat(simulation.countQueriesOfRead(0, NO_CURSOR)).isOne();
+  }
+
+  @Example
   void moveNeitherDelaysPagesNorInvalidatesRows() {
     SharedPageSimulation simulation = createWarmSimulation();
     simulation.addShard();
