@@ -43,6 +43,7 @@ public final class StatementCodec {
             .setAccess(ACCESSES.encodeValue(statement.access()))
             .setEffects(encodeEffects(statement.effects()));
     ifPresent(statement.filteredSql(), builder::setFilteredSql);
+    ifPresent(statement.lateralSql(), builder::setLateralSql);
     ifPresent(statement.writeScope(), scope -> builder.setWriteScope(encodeScope(scope)));
     return builder.build();
   }
@@ -54,7 +55,8 @@ public final class StatementCodec {
         ValueCodec.unboxInts(statement.getParameterTypesList()),
         ACCESSES.decodeValue(statement.getAccess()),
         statement.hasWriteScope() ? decodeScope(statement.getWriteScope()) : null,
-        decodeEffects(statement.getEffects()));
+        decodeEffects(statement.getEffects()),
+ statement.hasLateralSql() ? statement.getLateralSql() : null);
   }
 
   private static Values.Effects encodeEffects(Effects effects) {

@@ -266,14 +266,25 @@ public final class PendingStatement extends PendingRequest {
     if (describeOnly) {
       return command.withDescribeOnly();
     }
-    if (profile.hasStringLiteral) {
-      command.withParseSettings(request.settings());
-    }
+    applyParseSettings(command);
     if (!profile.isWorthPreparing()
         || (request.startTimes() != null && profile.hasContainerLiteral)) {
       command.withUnnamedStatement();
     }
     return command.withCopyData(request.call().copyData());
+  }
+
+  public Command applyParseSettings(Command command) {
+    return profile.hasStringLiteral ? command.withParseSettings(request.settings()) : command;
+  }
+
+  /** Whether a batch may run this and other executions of the statement as one command. */
+  public boolean isCombinable() {
+    return profile.statement.lateralSql() != null
+        && !describeOnly
+        && (!needsFilter || profile.filteredStatement == null)
+        && request.startTimes() == null
+        && request.call().parameters().values().length == profile.statement.parameterTypes().length;
   }
 
   public ShardReply createReply(Command command, long commitCounter) {

@@ -14,13 +14,11 @@ public final class StatementProfile {
   /** A statement that runs longer leaves its batch. */
   public static final long BATCH_TIMEOUT_MILLIS = 50;
 
-  /** A longer text usually has inlined values and runs once. */
-  private static final int MAX_PREPARED_LENGTH = 16 * 1024;
-
   /** A write gets a savepoint while more than one execution in this many violates a constraint. */
   private static final int VIOLATION_WEIGHT = 64;
 
   public final ShardStatement statement;
+  public final CombinationPolicy combinationPolicy;
 
   /** The variant with the bucket filter, whose last parameter has an explicit cast. */
   final @Nullable ShardStatement filteredStatement;
@@ -56,6 +54,7 @@ public final class StatementProfile {
 
   public StatementProfile(ShardStatement statement) {
     this.statement = statement;
+    combinationPolicy = new CombinationPolicy(statement);
     TableSet written = TableSet.of(statement.effects().writtenTables());
     writtenTables =
         statement.access() == Access.READ
@@ -115,6 +114,6 @@ public final class StatementProfile {
   }
 
   public boolean isWorthPreparing() {
-    return statement.sql().length() <= MAX_PREPARED_LENGTH;
+    return statement.isWorthPreparing();
   }
 }

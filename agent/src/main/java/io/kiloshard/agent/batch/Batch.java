@@ -31,9 +31,15 @@ final class Batch {
   private static final ShardStatement ROLLBACK_TO_SAVEPOINT =
       Command.createStatement("ROLLBACK TO batch");
 
+  /** Their commands come first. Their reads are not in {@code statements}. */
+  private final List<ReadGroup> groups;
+
   private final List<PendingStatement> statements;
   private final List<Command> commands;
   private final int readCount;
+
+  /** The index in {@code commands} of the first group's command. */
+  private final int firstGroupIndex;
 
   /**
    * The index in {@code commands} of each statement's own command, which follows its start times.
@@ -46,6 +52,7 @@ final class Batch {
   private final Command mark = CommitCounter.createMarkCommand();
 
   Batch(List<PendingStatement> reads, List<PendingStatement> writes) {
+    groups = ReadGroup.extractGroups(reads);
     readCount = reads.size();
     statements = reads;
     var guardedWrites = new ArrayList<PendingStatement>(0);
@@ -60,6 +67,8 @@ final class Batch {
     if (hasGuardedWrites()) {
       commands.add(new Command(BEGIN));
     }
+    firstGroupIndex = commands.size();
+    groups.forEach(group -> commands.add(group.command()));
     for (int index = 0; index < statements.size(); index++) {
       if (index >= guardedIndex) {
         appendSavepoint(/* followsGuardedWrite= */ index > guardedIndex);
@@ -76,7 +85,7 @@ final class Batch {
   }
 
   boolean isEmpty() {
-    return statements.isEmpty();
+    return commands.isEmpty();
   }
 
   /** Runs the commands, and leaves {@code backend} outside a transaction block. */
@@ -133,6 +142,9 @@ final class Batch {
   }
 
   void recordLatencies(ShardMetrics metrics, long nowNanos) {
+    for (ReadGroup group : groups) {
+      group.reads().forEach(read -> metrics.recordLatency(nowNanos - read.receivedNanos));
+    }
     for (PendingStatement statement : statements) {
       metrics.recordLatency(nowNanos - statement.receivedNanos);
     }
@@ -144,7 +156,25 @@ final class Batch {
     return failedIndex < statements.size() ? Math.max(0, failedIndex - readCount) : 0;
   }
 
-  /** Replies to the statements that have a result, and returns those to queue again. */
+  /** Replies to the combined reads that have a result, and returns those to queue again. */
+  List<PendingStatement> finishGroups(Outcome outcome, ShardMetrics metrics) {
+    var retries = new ArrayList<PendingStatement>();
+    int completedCount = outcome.completedCount() - firstGroupIndex;
+    for (int index = 0; index < groups.size(); index++) {
+      ReadGroup group = groups.get(index);
+      if (index == completedCount) {
+        group.policy().recordFailure();
+      }
+      if (index < completedCount && group.completeReads()) {
+        metrics.combinedReads.increment(group.reads().size());
+      } else {
+        retries.addAll(group.reads());
+      }
+    }
+    return retries;
+  }
+
+  /** Replies to the other statements that have a result, and returns those to queue again. */
   List<PendingStatement> finishStatements(
       Outcome outcome, CommitCounter commitCounter, Consumer<PendingStatement> isolatedRunner) {
     SqlException error = outcome.error();
@@ -156,6 +186,8 @@ final class Batch {
       statement.running = false;
       if (error == null) {
         finishCommitted(index, counter, isolatedRunner);
+      } else if (!groups.isEmpty() && outcome.completedCount() < firstGroupIndex + groups.size()) {
+        retries.add(statement);
       } else if (failedIndex >= statements.size()) {
         isolatedRunner.accept(statement);
       } else if (index == failedIndex) {

@@ -1,5 +1,6 @@
 package io.kiloshard.agent.batch;
 
+import java.util.List;
 import io.kiloshard.agent.admission.CatalogBarrier;
 import io.kiloshard.agent.admission.PendingRequest;
 import io.kiloshard.agent.admission.PendingStatement;
@@ -220,10 +221,12 @@ final class StatementBatcher {
                   busyBuckets =
                       runningCount == 0 ? BucketSet.EMPTY : busyBuckets.subtract(writtenBuckets);
                   shard.pool().releaseBackend(BackendPool.Purpose.SHARED, backend);
+                  List<PendingStatement> groupRetries = batch.finishGroups(outcome, shard.metrics());
                   batch
                       .finishStatements(outcome, shard.commitCounter(), isolatedRunner)
                       .reversed()
                       .forEach(queue::addFirst);
+                  groupRetries.reversed().forEach(queue::addFirst);
                   commit.finish();
                   if (batch.countUndoneWrites(outcome) > 0) {
                     // These writes replay by themselves, so that later failures cannot starve them.

@@ -17,6 +17,7 @@ import java.util.function.Supplier;
 /** The request metrics of one shard. The counters continue across runtimes. */
 public final class ShardMetrics {
   public final Counter batches;
+  public final Counter combinedReads;
   public final Counter isolatedStatements;
   public final Counter rejectedStatements;
 
@@ -38,6 +39,7 @@ public final class ShardMetrics {
         TimeUnit.MILLISECONDS.toNanos(
             runtime.getAgent().getConfig().getLong(Setting.MOVE_TARGET_LATENCY_MILLIS));
     batches = registry.counter("kiloshard.agent.batches", tags);
+    combinedReads = registry.counter("kiloshard.agent.combined.reads", tags);
     isolatedStatements = registry.counter("kiloshard.agent.isolated.statements", tags);
     rejectedStatements = registry.counter("kiloshard.agent.rejected.statements", tags);
   }

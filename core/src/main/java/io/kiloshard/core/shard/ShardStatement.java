@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  *     is null when the statement cannot touch rows outside the request's buckets
  * @param parameterTypes one OID for each parameter of {@code sql}; 0 lets the shard infer the type
  * @param writeScope null if a write may change any row of any table
+ * @param lateralSql {@code sql} with {@link CombinedReads#formatArgument} for each parameter, or null
+ *     unless its executions may run as one statement
  */
 public record ShardStatement(
     String sql,
@@ -29,7 +31,11 @@ public record ShardStatement(
     int[] parameterTypes,
     Access access,
     @Nullable WriteScope writeScope,
-    Effects effects) {
+    Effects effects,
+    @Nullable String lateralSql) {
+
+  /** A longer text usually has inlined values and runs once. */
+  private static final int MAX_PREPARED_LENGTH = 16 * 1024;
 
   /** What the statement does, which decides how the agent runs it. */
   public enum Access {
@@ -85,6 +91,20 @@ public record ShardStatement(
     this(sql, filteredSql, parameterTypes, access, writeScope, Effects.UNKNOWN);
   }
 
+  public ShardStatement(
+      String sql,
+      @Nullable String filteredSql,
+      int[] parameterTypes,
+      Access access,
+      @Nullable WriteScope writeScope,
+      Effects effects) {
+    this(sql, filteredSql, parameterTypes, access, writeScope, effects, null);
+  }
+
+  public ShardStatement withLateralSql(String text) {
+    return new ShardStatement(sql, filteredSql, parameterTypes, access, writeScope, effects, text);
+  }
+
   public ShardStatement withEffects(Effects newEffects) {
     return new ShardStatement(sql, filteredSql, parameterTypes, access, writeScope, newEffects);
   }
@@ -109,7 +129,7 @@ public record ShardStatement(
             Effects.UNKNOWN.flags()));
   }
 
-  /** Returns the statement with {@code suffix} at the end of both texts. */
+  /** Returns the statement with {@code suffix} at the end of each text. */
   public ShardStatement appendSql(String suffix) {
     return new ShardStatement(
         sql + suffix,
@@ -117,12 +137,17 @@ public record ShardStatement(
         parameterTypes,
         access,
         writeScope,
-        effects);
+        effects,
+        lateralSql == null ? null : lateralSql + suffix);
   }
 
   /** Creates a statement that needs no bucket filter. */
   public static ShardStatement of(Access access, String sql, int... parameterTypes) {
     return new ShardStatement(sql, null, parameterTypes, access);
+  }
+
+  public boolean isWorthPreparing() {
+    return sql.length() <= MAX_PREPARED_LENGTH;
   }
 
   /** Tests whether a request for this statement must carry the client's {@link StartTimes}. */
@@ -148,6 +173,7 @@ public record ShardStatement(
             && access == statement.access
             && sql.equals(statement.sql)
             && Objects.equals(filteredSql, statement.filteredSql)
+            && Objects.equals(lateralSql, statement.lateralSql)
             && Objects.equals(writeScope, statement.writeScope)
             && effects.equals(statement.effects)
             && Arrays.equals(parameterTypes, statement.parameterTypes);

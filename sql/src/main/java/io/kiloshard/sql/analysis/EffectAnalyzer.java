@@ -1,5 +1,11 @@
 package io.kiloshard.sql.analysis;
 
+import java.util.Arrays;
+import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.core.shard.CombinedReads;
+import io.kiloshard.core.catalog.TypeOids;
+import io.kiloshard.sql.syntax.Splicer;
+import io.kiloshard.sql.syntax.Span;
 import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TableName;
@@ -27,6 +33,10 @@ public final class EffectAnalyzer {
   private static final Pattern UNBATCHABLE_NAMES =
       Pattern.compile(
           "current_setting|pg_settings|pg_sleep\\w*|pg_\\w*advisory_\\w+|\\w*advisory_lock\\w*|txid_\\w+|pg_current_(xact_id\\w*|snapshot)|pg_xact_status");
+
+  /** Besides the volatile functions, these can differ between two executions in one snapshot. */
+  private static final Set<String> EXECUTION_NAMES =
+      Set.of("tablesample", "current_query", "statement_timestamp");
 
   private static final Pattern CONTAINER_START = Pattern.compile("\\s*[{(\\[\\\\]");
 
@@ -109,6 +119,44 @@ public final class EffectAnalyzer {
             reach.hasUnknownChecks ? null : listTables(sources, reach.checkedTables),
             findWrittenTables(),
             flags);
+  }
+
+  /**
+   * Adds {@link ShardStatement#lateralSql} to a read whose result depends only on its arguments and
+   * its snapshot.
+   */
+  public ShardStatement addLateralSql(ShardStatement statement) {
+    int[] types = statement.parameterTypes();
+    if (statement.access() != ShardStatement.Access.READ
+        || !analysis.features().isEmpty()
+        || !statement.isWorthPreparing()
+        || types.length == 0
+        || types.length > CombinedReads.MAX_PARAMETER_COUNT
+        || Arrays.stream(types)
+            .anyMatch(type -> type == TypeOids.UNSPECIFIED || type == TypeOids.UNKNOWN)) {
+      return statement;
+    }
+    var splicer = new Splicer(statement.sql());
+    int end = 0;
+    for (Token token : Lexer.tokenize(statement.sql())) {
+ if (variesByExecution(token)) {
+ return statement;
+}
+      if (token.kind() == TokenKind.PARAMETER) {
+        splicer.replaceSpan(
+            new Span(token.start(), token.end()),
+            CombinedReads.formatArgument(Integer.parseInt(token.value())));
+      }
+      if (token.end() > token.start() && statement.sql().charAt(token.start()) != ';') {
+        end = token.end();
+      }
+    }
+    return statement.withLateralSql(splicer.renderSpan(new Span(0, end)));
+  }
+
+  private static boolean variesByExecution(Token token) {
+    return token.isIdentifier()
+        && (Functions.isVolatileName(token.value()) || EXECUTION_NAMES.contains(token.value()));
   }
 
   /**

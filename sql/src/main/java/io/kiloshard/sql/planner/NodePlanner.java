@@ -133,16 +133,17 @@ record NodePlanner(StatementPlanner planner) {
             ? analysis.sql()
             : analysis.sql().substring(0, analysis.root().getStatement().span().end());
     int[] types = description.parameterTypes();
+    var effects = new EffectAnalyzer(analysis);
     var query =
         new ShardQuery(
-            invalidation.createStatement(routing.access(), sql, types),
+            effects.addLateralSql(invalidation.createStatement(routing.access(), sql, types)),
             routing.buckets(),
             types,
             null);
     return new ChooseRouteNode(
         new RouteNode(
             query,
-            new EffectAnalyzer(analysis).findSingleKey(),
+            effects.findSingleKey(),
             invalidation,
             analysis.readsNoState()),
         context -> DistributedPlanner.planStatement(analysis, description, context),
