@@ -53,15 +53,27 @@ public final class CoalescingWriter {
     return tail;
   }
 
+  /** Appends {@code bytes} without a copy, and releases them. Must follow {@link #getBuffer}. */
+  public void appendBuffer(ByteBuf bytes) {
+    queueBuffer();
+    buffer = bytes;
+    queueBuffer();
+  }
+
   /** Writes the collected bytes now. They are discarded if the channel is closed. */
   public void flush() {
+    queueBuffer();
+    channel.flush();
+  }
+
+  private void queueBuffer() {
     ByteBuf collected = buffer;
     if (collected == null) {
       return;
     }
     buffer = null;
     if (channel.isActive() && collected.isReadable()) {
-      channel.writeAndFlush(collected, channel.voidPromise());
+      channel.write(collected, channel.voidPromise());
     } else {
       collected.release();
     }

@@ -45,13 +45,11 @@ final class FragmentSender {
       credit--;
       Stream stream = streams.remove();
       ByteBuf payload = stream.payload();
-      channel.writeFrame(
+      channel.writeFrameWithTail(
           RpcChannel.FRAGMENT,
           stream.requestId(),
-          out ->
-              out.writeByte(stream.type())
-                  .writeInt(stream.length())
-                  .writeBytes(payload, Math.min(FRAGMENT_BYTES, payload.readableBytes())));
+          out -> out.writeByte(stream.type()).writeInt(stream.length()),
+          payload.readRetainedSlice(Math.min(FRAGMENT_BYTES, payload.readableBytes())));
       if (payload.isReadable()) {
         streams.add(stream);
       } else {

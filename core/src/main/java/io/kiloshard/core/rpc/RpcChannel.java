@@ -1,5 +1,6 @@
 package io.kiloshard.core.rpc;
 
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.net.CoalescingWriter;
@@ -41,6 +42,8 @@ final class RpcChannel extends ByteToMessageDecoder {
   private static final int HEADER_BYTES = 9;
 
   private static final int MAX_HANDSHAKE_BYTES = 256;
+  private static final int MIN_READ_BYTES = 2048;
+  private static final int MAX_READ_BYTES = 4 * FragmentSender.FRAGMENT_BYTES;
   private static final WriteBufferWaterMark WATER_MARK =
       new WriteBufferWaterMark(8 << 20, 16 << 20);
 
@@ -79,11 +82,21 @@ final class RpcChannel extends ByteToMessageDecoder {
     this.listener = listener;
     this.fragmentAssembler = new FragmentAssembler(listener);
     channel.config().setWriteBufferWaterMark(WATER_MARK);
+    channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, MIN_READ_BYTES, MAX_READ_BYTES));
   }
 
   /** Appends one frame. If {@code encoder} throws or exceeds the size limit, nothing is sent. */
   void writeFrame(byte type, int requestId, Consumer<ByteBuf> encoder) {
     appendFrame(writer.getBuffer(), type, requestId, encoder);
+  }
+
+  /** As {@link #writeFrame}, for a payload that ends with {@code tail}. Takes ownership of it. */
+  void writeFrameWithTail(byte type, int requestId, Consumer<ByteBuf> encoder, ByteBuf tail) {
+    ByteBuf out = writer.getBuffer();
+    int startIndex = out.writerIndex();
+    appendFrame(out, type, requestId, encoder);
+    out.setInt(startIndex, out.getInt(startIndex) + tail.readableBytes());
+    writer.appendBuffer(tail);
   }
 
   /**
@@ -172,6 +185,26 @@ final class RpcChannel extends ByteToMessageDecoder {
     if (handshake != null) {
       handshake.sendHello(this);
     }
+  }
+
+  /** The superclass would copy all of the input to complete a frame that needs only its start. */
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
+    ByteBuf partial = internalBuffer();
+    if (message instanceof ByteBuf input && partial.readableBytes() >= HEADER_BYTES) {
+      int missingBytes =
+          HEADER_BYTES + partial.getInt(partial.readerIndex()) - partial.readableBytes();
+      if (missingBytes > 0 && missingBytes < input.readableBytes()) {
+        discardSomeReadBytes();
+        try {
+super.channelRead(context, input.readRetainedSlice(missingBytes));
+} catch (RuntimeException e) {
+input.release();
+throw e;
+}
+      }
+    }
+    super.channelRead(context, message);
   }
 
   @Override
