@@ -1,5 +1,6 @@
 package io.kiloshard.agent.admission;
 
+import io.kiloshard.core.shard.CombinedReads;
 import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.backend.Command;
 import io.kiloshard.agent.backend.SettingCommands;
@@ -281,6 +282,7 @@ public final class PendingStatement extends PendingRequest {
   /** Whether a batch may run this and other executions of the statement as one command. */
   public boolean isCombinable() {
     return profile.statement.lateralSql() != null
+        && profile.statement.parameterTypes().length <= CombinedReads.MAX_PARAMETER_COUNT
         && !describeOnly
         && (!needsFilter || profile.filteredStatement == null)
         && request.startTimes() == null

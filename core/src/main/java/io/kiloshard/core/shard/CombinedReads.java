@@ -15,7 +15,7 @@ import java.util.StringJoiner;
  */
 public final class CombinedReads {
   /** Evaluating more arguments costs as much as starting the executor. */
-  public static final int MAX_PARAMETER_COUNT = 32;
+  public static final int MAX_PARAMETER_COUNT = 8;
 
   private static final int NUMBER_COLUMN_BYTES = Integer.BYTES + 1;
   private static final int COLUMN_COUNT_OFFSET = 1 + Integer.BYTES;

@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.engine;
 
+import io.kiloshard.sql.plan.ShortKeyList;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.kiloshard.core.routing.BucketSet;
@@ -51,7 +52,8 @@ final class ScatterOperator implements Operator {
             sortKeys,
             range.withTies(),
             scatter.locking(),
-            node instanceof MergeSortNode sort ? sort.cacheable() : null);
+            node instanceof MergeSortNode sort ? sort.cacheable() : null,
+ ShortKeyList.findList(query));
   }
 
   @Override

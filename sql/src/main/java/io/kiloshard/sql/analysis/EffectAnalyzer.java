@@ -34,10 +34,6 @@ public final class EffectAnalyzer {
       Pattern.compile(
           "current_setting|pg_settings|pg_sleep\\w*|pg_\\w*advisory_\\w+|\\w*advisory_lock\\w*|txid_\\w+|pg_current_(xact_id\\w*|snapshot)|pg_xact_status");
 
-  /** Besides the volatile functions, these can differ between two executions in one snapshot. */
-  private static final Set<String> EXECUTION_NAMES =
-      Set.of("tablesample", "current_query", "statement_timestamp");
-
   private static final Pattern CONTAINER_START = Pattern.compile("\\s*[{(\\[\\\\]");
 
   private final Analysis analysis;
@@ -121,42 +117,9 @@ public final class EffectAnalyzer {
             flags);
   }
 
-  /**
-   * Adds {@link ShardStatement#lateralSql} to a read whose result depends only on its arguments and
-   * its snapshot.
-   */
+  /** Adds {@link ShardStatement#lateralSql} to the statement, or a part of it, if that is exact. */
   public ShardStatement addLateralSql(ShardStatement statement) {
-    int[] types = statement.parameterTypes();
-    if (statement.access() != ShardStatement.Access.READ
-        || !analysis.features().isEmpty()
-        || !statement.isWorthPreparing()
-        || types.length == 0
-        || types.length > CombinedReads.MAX_PARAMETER_COUNT
-        || Arrays.stream(types)
-            .anyMatch(type -> type == TypeOids.UNSPECIFIED || type == TypeOids.UNKNOWN)) {
-      return statement;
-    }
-    var splicer = new Splicer(statement.sql());
-    int end = 0;
-    for (Token token : Lexer.tokenize(statement.sql())) {
- if (variesByExecution(token)) {
- return statement;
-}
-      if (token.kind() == TokenKind.PARAMETER) {
-        splicer.replaceSpan(
-            new Span(token.start(), token.end()),
-            CombinedReads.formatArgument(Integer.parseInt(token.value())));
-      }
-      if (token.end() > token.start() && statement.sql().charAt(token.start()) != ';') {
-        end = token.end();
-      }
-    }
-    return statement.withLateralSql(splicer.renderSpan(new Span(0, end)));
-  }
-
-  private static boolean variesByExecution(Token token) {
-    return token.isIdentifier()
-        && (Functions.isVolatileName(token.value()) || EXECUTION_NAMES.contains(token.value()));
+    return analysis.features().isEmpty() ? LateralQueries.addLateralSql(statement) : statement;
   }
 
   /**

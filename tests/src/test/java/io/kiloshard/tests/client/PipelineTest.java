@@ -116,6 +116,15 @@ class PipelineTest {
           (Object) Arrays.copyOf(names, 7));
     }
     schema.assertSameRows("SELECT * FROM tags ORDER BY name");
+    var random = new Random(21);
+    for (int index = 0; index < 100; index++) {
+      // Some shards get the short list and others the whole one.
+      Object[] arguments = random.longs(14, 0, 60).boxed().toArray();
+      arguments[1 + index % 12] = index % 5 == 0 ? null : arguments[1];
+      schema.assertSameRows(
+          "SELECT id + ? FROM numbers WHERE id IN (?" + ", ?".repeat(11) + ") AND id <> ? ORDER BY id",
+          arguments);
+    }
     schema.assertSameRows(
         "SELECT * FROM tags WHERE name = ANY (?) ORDER BY name", (Object) Arrays.copyOf(names, 9));
     schema.assertSameRows(

@@ -1,5 +1,6 @@
 package io.kiloshard.tests.harness;
 
+import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.core.testing.TestPostgres;
@@ -68,7 +69,7 @@ public final class MirroredSchema implements AutoCloseable {
   public List<List<String>> assertSameRows(String sql, Object... parameters) throws SQLException {
     List<List<String>> expected = Sql.queryRows(oracleConnection, sql, parameters);
     assertThat(Sql.queryRows(clusterConnection, sql, parameters))
-        .as("%s %s", sql, List.of(parameters))
+        .as("%s %s", sql, Arrays.asList(parameters))
         .isEqualTo(expected);
     return expected;
   }

@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.engine.paging;
 
+import io.kiloshard.sql.plan.ShortKeyList;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.FetchSizes;
 import io.kiloshard.core.shard.PageCall;
@@ -33,6 +34,8 @@ public final class ScatterPlan {
   private static final long MAX_SEARCH_OFFSET = Long.MAX_VALUE >> 16;
 
   private final PageStatements statements;
+  private final @Nullable ShortKeyList shortList;
+  private final PageStatements shortListStatements;
   private final int visibleColumnCount;
   private final int columnCount;
   private final boolean isSorted;
@@ -52,9 +55,12 @@ public final class ScatterPlan {
       List<SortKey> sortKeys,
       boolean withTies,
       String lockingClause,
-      @Nullable CacheablePage cacheable) {
+      @Nullable CacheablePage cacheable,
+      @Nullable ShortKeyList shortList) {
     String locking = lockingClause.strip();
     this.statements = new PageStatements(query, sortKeys, withTies, locking, cacheable);
+    this.shortList = shortList;
+    shortListStatements = shortList == null ? statements : new PageStatements(shortList.statement(), sortKeys, withTies, locking, null);
     this.visibleColumnCount = visibleColumnCount;
     this.withTies = withTies;
     columnCount =
@@ -173,10 +179,16 @@ public final class ScatterPlan {
       Parameters parameters,
       KeyPruner pruner,
       long rowCount) {
-    ShardStatement statement = statements.getLimitedStatement(rowCount);
     return gateway
         .scatterCall(
-            buckets, share -> new ShardCall(statement, pruner.pruneKeys(parameters, share)))
+            buckets, share -> createCall(pruner.pruneKeys(parameters, share), rowCount))
         .thenApply(replies -> replies.stream().map(ShardResult::result).toList());
+  }
+
+  private ShardCall createCall(Parameters arguments, long rowCount) {
+    Parameters shortened = shortList == null ? null : shortList.shortenArguments(arguments);
+    return shortened == null
+        ? new ShardCall(statements.getLimitedStatement(rowCount), arguments)
+        : new ShardCall(shortListStatements.getLimitedStatement(rowCount), shortened);
   }
 }

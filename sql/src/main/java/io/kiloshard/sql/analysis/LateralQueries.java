@@ -1,0 +1,55 @@
+package io.kiloshard.sql.analysis;
+
+import io.kiloshard.core.catalog.TypeOids;
+import io.kiloshard.core.shard.CombinedReads;
+import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.sql.syntax.Lexer;
+import io.kiloshard.sql.syntax.Span;
+import io.kiloshard.sql.syntax.Splicer;
+import io.kiloshard.sql.syntax.Token;
+import io.kiloshard.sql.syntax.TokenKind;
+import java.util.Arrays;
+import java.util.Set;
+
+/** Renders the text that {@link CombinedReads} joins to a list of arguments. */
+public final class LateralQueries {
+  /** Besides the volatile functions, these can differ between two executions in one snapshot. */
+  private static final Set<String> EXECUTION_NAMES =
+      Set.of("tablesample", "current_query", "statement_timestamp");
+
+  private LateralQueries() {}
+
+  /** Returns {@code statement} unchanged unless it is a deterministic read with typed parameters. */
+  public static ShardStatement addLateralSql(ShardStatement statement) {
+    int[] types = statement.parameterTypes();
+    if (statement.access() != ShardStatement.Access.READ
+        || !statement.isWorthPreparing()
+        || types.length == 0
+        || Arrays.stream(types)
+            .anyMatch(type -> type == TypeOids.UNSPECIFIED || type == TypeOids.UNKNOWN)) {
+      return statement;
+    }
+    var splicer = new Splicer(statement.sql());
+    int end = 0;
+    for (Token token : Lexer.tokenize(statement.sql())) {
+ if (variesByExecution(token)) {
+ return statement;
+}
+      if (token.kind() == TokenKind.PARAMETER) {
+        splicer.replaceSpan(
+            new Span(token.start(), token.end()),
+            CombinedReads.formatArgument(Integer.parseInt(token.value())));
+      }
+      if (token.end() > token.start() && statement.sql().charAt(token.start()) != ';') {
+        end = token.end();
+      }
+    }
+    return statement.withLateralSql(splicer.renderSpan(new Span(0, end)));
+  }
+
+  private static boolean variesByExecution(Token token) {
+    return token.isIdentifier()
+        && (Functions.isVolatileName(token.value()) || EXECUTION_NAMES.contains(token.value()));
+  }
+
+}
