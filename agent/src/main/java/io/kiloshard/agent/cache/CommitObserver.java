@@ -13,6 +13,7 @@ import io.kiloshard.core.shard.ShardStatement.Access;
 import io.kiloshard.core.shard.TransactionId;
 import io.kiloshard.core.shard.WriteScope;
 import io.kiloshard.core.shard.WrittenRow;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -187,6 +188,11 @@ public final class CommitObserver {
         publisher.getIndexBacklog().recordChange(table, null);
         invalidateTable(publisher.findReachableBuckets(), table);
       }
+      // Its DDL comes last, because that makes none of its own writes outdated.
+      transaction.changes.sort(Comparator.comparing(change -> change.write().changesCatalog()));
+      if (transaction.changesCatalog && hasOutdatedPlan(transaction)) {
+        invalidateShard();
+      }
       transaction.changes.forEach(this::applyChange);
       transaction.commitMarks.forEach(publisher::removePendingWrite);
       transaction.lockMarks.values().forEach(publisher::removePendingWrite);
@@ -340,13 +346,15 @@ public final class CommitObserver {
   private void applyChange(Change change) {
     ObservedWrite write = change.write();
     TableName table = change.table();
-    if (table == null || isPlanOutdated(write)) {
+    boolean isOutdated = isPlanOutdated(write);
+    if (table == null || isOutdated && mayHaveOtherName(write)) {
       invalidateShard();
       return;
     }
-    publisher.getIndexBacklog().recordChange(table, change.partitionHash());
-    if (change.partitionHash() != null) {
-      recordWrite(write, change.partitionHash(), change.row());
+    Long partitionHash = isOutdated ? null : change.partitionHash();
+    publisher.getIndexBacklog().recordChange(table, partitionHash);
+    if (partitionHash != null) {
+      recordWrite(write, partitionHash, change.row());
     } else {
       invalidateTable(getWrittenBuckets(write.request()), table);
       if (write.changesCatalog()) {
@@ -396,6 +404,12 @@ public final class CommitObserver {
                 table ->
                     schemaChanges.getLastTime(Invalidations.getTableSlot(table))
                         > write.startTime());
+  }
+
+  /** Only a change that affects all tables can rename one without waiting for its writers. */
+  private boolean mayHaveOtherName(ObservedWrite write) {
+    return write.startSchemaVersion() > write.request().catalogVersion()
+        || schemaChanges.getLastTime(Invalidations.ALL_TABLES) > write.startTime();
   }
 
   private void recordSchemaChange(int tableSlot) {

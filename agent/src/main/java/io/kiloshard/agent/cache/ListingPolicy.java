@@ -26,7 +26,7 @@ public record ListingPolicy(
     return new ListingPolicy(
         4 * scale,
         MAX_READ_ROW_COUNT * scale,
-        Math.max(MAX_REFILLS_PER_SHARD / Math.max(cacheCount, 1), 4),
+        Math.max(MAX_REFILLS_PER_SHARD / Math.clamp(cacheCount, 1, shardCount), 4),
         true);
   }
 }

@@ -59,6 +59,7 @@ final class PageRead {
   private @Nullable Listing awaitedListing;
 
   private int refreshWaitCount;
+  private boolean awaitsRefillPermit;
   private boolean hasRefillPermit;
 
   /** Set at the request's timeout, after which nothing waits for its rows. */
@@ -82,6 +83,11 @@ final class PageRead {
 
   /** Names the shards of a slow refresh, so that the proxy waits for those and queries no other. */
   ShardReply createTimeoutReply() {
+    if (awaitsRefillPermit) {
+      // The proxy's own queries would cost as much as the refill, and fill nothing.
+      return new ShardReply.PageDeclined(
+          assignments.get(Math.floorMod(request.queryId(), assignments.size())).buckets());
+    }
     if (awaitedListing == null || !policy.isShared() || needsAllShards(awaitedListing)) {
       return DECLINED;
     }
@@ -238,10 +244,12 @@ final class PageRead {
       return readFromShards();
     }
     if (!hasRefillPermit && (found == null || found.refreshCount == 0 && needsAllShards(found))) {
+      awaitsRefillPermit = policy.isShared();
       // Another read may fill the listing meanwhile.
       return cache.refills.runRead(
           policy.maxRefillCount(),
           () -> {
+            awaitsRefillPermit = false;
             hasRefillPermit = true;
             return isAnswered ? queries.refusePage(DECLINED) : readAfterPendingWrites(lookup);
           });

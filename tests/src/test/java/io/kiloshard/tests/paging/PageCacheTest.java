@@ -105,6 +105,7 @@ class PageCacheTest {
         "CREATE VIEW recent AS SELECT * FROM orders; COMMENT ON TABLE orders IS 'x'; DROP VIEW recent",
         "CREATE SEQUENCE numbers; ALTER SEQUENCE numbers INCREMENT 2; DROP SEQUENCE numbers",
         "TRUNCATE accounts",
+        "BEGIN; ALTER TABLE accounts ALTER id SET DEFAULT 1; INSERT INTO accounts (id) VALUES (-1); COMMIT",
         "VACUUM ANALYZE orders"
       })
   void pagesStayCachedAcrossUnrelatedSchemaChanges(String change) throws SQLException {
