@@ -114,7 +114,10 @@ public final class EffectAnalyzer {
 
   /** Adds {@link ShardStatement#lateralSql} to the statement, or a part of it, if that is exact. */
   public ShardStatement addLateralSql(ShardStatement statement) {
-    return analysis.features().isEmpty() ? LateralQueries.addLateralSql(statement) : statement;
+    return analysis.features().isEmpty()
+            && LateralQueries.preservesColumnNames(analysis.sql(), analysis.root())
+        ? LateralQueries.addLateralSql(statement)
+        : statement;
   }
 
   /**

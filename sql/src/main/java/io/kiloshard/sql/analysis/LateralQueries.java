@@ -3,7 +3,9 @@ package io.kiloshard.sql.analysis;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.shard.CombinedReads;
 import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.sql.syntax.Expression;
 import io.kiloshard.sql.syntax.Lexer;
+import io.kiloshard.sql.syntax.SelectItem;
 import io.kiloshard.sql.syntax.Span;
 import io.kiloshard.sql.syntax.Splicer;
 import io.kiloshard.sql.syntax.Token;
@@ -47,6 +49,30 @@ public final class LateralQueries {
       }
     }
     return statement.withLateralSql(splicer.renderSpan(new Span(0, end)));
+  }
+
+  /**
+   * A column without an alias can take its name from the reference that replaces a parameter, which
+   * ORDER BY and row_to_json would observe. So can a CAST in FROM.
+   */
+  static boolean preservesColumnNames(String sql, Block block) {
+    for (SelectItem item : block.getItems()) {
+      if (item.alias() == null
+          && item.expression().containsMatch(Expression.Parameter.class::isInstance)) {
+        return false;
+      }
+    }
+    for (Source source : block.getSources()) {
+      Block subquery = source.getSubquery();
+      if (subquery != null
+          ? !preservesColumnNames(sql, subquery)
+          : source.getTable() == null
+              && sql.regionMatches(true, source.getItem().span().start(), "cast", 0, 4)) {
+        return false;
+      }
+    }
+    return block.getNestedBlocks().stream()
+        .allMatch(nested -> preservesColumnNames(sql, nested.block()));
   }
 
   private static boolean variesByExecution(Token token) {

@@ -58,6 +58,7 @@ class CombinedReadsTest {
   @ValueSource(
       strings = {
         "SELECT *, id, '$1 %s;', NULL FROM items WHERE id = ? -- $1",
+        "WITH RECURSIVE t AS (SELECT ? AS n UNION ALL SELECT n - 7 FROM t WHERE n > 0) SELECT n FROM t, categories WHERE id = 1 ORDER BY n",
         "SELECT FROM items WHERE category = ?",
         "SELECT items FROM items WHERE price = ?",
         "SELECT id, upper(name) FROM items WHERE category = ? ORDER BY price DESC LIMIT 7",
@@ -74,12 +75,14 @@ class CombinedReadsTest {
     assertThat(countCombinedReads()).isGreaterThan(previousCount);
   }
 
-  /** In a lateral join, the subquery would run once, and the aggregate is invalid. */
+  /** In a lateral join, random() would run once, sum is invalid, and columns get other names. */
   @ParameterizedTest
   @ValueSource(
       strings = {
         "SELECT (SELECT random()) < 1 FROM items WHERE id = ?",
-        "SELECT sum(?) FROM categories"
+        "SELECT sum(?) AS total FROM categories",
+        "SELECT to_json(t) FROM (SELECT ?) t, categories WHERE id = 1",
+        "SELECT to_json(t) FROM (SELECT * FROM CAST(? AS int)) t, categories WHERE id = 1"
       })
   void queriesWithoutEquivalentJoinRunSeparately(String sql) throws Exception {
     double previousCount = countCombinedReads();
