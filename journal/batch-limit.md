@@ -73,6 +73,18 @@ never delayed, and a busy open loop gets the full interval as before. One closed
 **The rate still dips at 256 connections, and option 1 shows that a third more is possible there.** The median at the score also stays above 5 ms. An agent cannot tell a
 closed loop from an open one. A proxy can, from its idle sessions; that hint and option 1 with CPUs reserved for starved loops are the next things to build.
 
+## Option 4: an interval proportional to utilization
+
+A closed loop of 1,024 connections waits a whole 15 ms interval for each statement, and leaves 2.7 of 16 cores idle. A proportional controller cannot oscillate as option 2 did. Three alternating trials each:
+
+| Interval | Closed loop, ops/s | Median at 55,000 ops/s, ms | `transfer` p99 at 60,000, ms |
+|---|--:|--:|---|
+| **Option 3** | 75,800 | 10.7 | 366 (the first trial after a pause), 18, 26 |
+| From none at 55% to all at 95% | 78,600 | 7.6 | 46, 31, 43 |
+| From none at 50% to all at 120% | 82,800 | 6.6 | 47, 27, 54 |
+
+The p99 over all operations favoured the last row at 55,000, with 14 ms against 21. Only the p99 by class showed that transfers, which wait for a CPU five times, pay for it. The score counts them, so it was not adopted.
+
 ## No gain
 
 Variants alternated every second within one run, three or four times each.

@@ -108,6 +108,18 @@ Storing an entry takes 14 µs more. The 140 µs that the cluster showed are ther
 each shard, which at 5,000 writes a second served 30 records. A shard with fewer than 48 lags now skips three rounds in four, and the feed
 uses generic plans. The table above predates both, and neither was measured alone.
 
+## Rounds on a shared host
+
+All 64 shards of a host started their rounds at once. At 20,000 operations a second, a separate client's transfers were grouped by their start within the 400 ms cycle:
+
+| Median and p95 in ms, one run each on a busy host | 0 to 20 ms | 20 to 40 | 40 to 60 | The rest |
+|---|---|---|---|---|
+| All at once | 30, 64 | 25, 66 | 18, 44 | 7 to 12, 16 to 40 |
+| **A slot of 3 ms for each local shard** | 12, 28 | 11, 26 | 11, 32 | 10 to 14, 25 to 42 |
+
+A source reads in its own slot, and all senders store in the target's slot, so entries still share batches. The price is a lag that lasts up to 192 ms longer with 64 local shards, and
+no longer with one. The closed loop had 41,370 operations a second before and 41,647 after. Idle priority for the feed was not tried, because a saturated host would never empty its outboxes.
+
 ## Size, and packing
 
 One PostgreSQL, 1 million entries with a 60-byte note, inserted in time order. A packed row holds an array of 12 adjacent entries. Buffers include

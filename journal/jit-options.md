@@ -15,6 +15,19 @@ of a proxy's. The cause was `-XX:PerMethodTrapLimit=0`, adopted to [avoid recomp
 No option stopped only the pruning of branches, so the trap limits are removed. The agent keeps its inlining limits. The price is more recompilation at the first
 move or fault, which was not measured again.
 
+## Other options, side by side
+
+Four agents of one cluster had different options, rotated over three runs at 35,000 operations a second. CPU time of the event loop after 30 s, against the agent with the defaults:
+
+| Options | Loop | Verdict |
+|---|--:|---|
+| The first release's trap limits | 1.05 to 1.09 | Stay removed |
+| The JVM's own inlining limits | 0.93 to 0.94 | The other threads use twice the CPU time for the first 40 s |
+| Generational Shenandoah with huge pages | 0.93 to 1.02 | Its own threads use the gain |
+
+A profile with 11% of all samples in a C2 thread suggested repeated recompilation in the agent. That was a wrong guess: the thread belonged to no node of the cluster. The agent's own profile is flat.
+Its Java code needs about 40% more time than the first release's, for three loops instead of two, fences and Protocol Buffers, which were not timed apart. A cold cluster reached its full rate after about 14 s instead of 6.
+
 ## A cold process on a small host
 
 A new cluster of four shards on 2 CPUs never caught up with 4,000 operations a second. The proxies used 474 µs per operation and the agent 270, against

@@ -41,6 +41,27 @@ compare the rows only with each other.
 The median returns to that without a report, at the cost of 30% of the reports. The p99 does not: beside the runs without a report, it was 37 and 17 ms with one.
 The likely cause, not confirmed, is a preempted report that holds a buffer lock. Disk bandwidth is not limited.
 
+## 64 shards on one host
+
+`marketplace` had no score at all: 4,000 operations a second on 16 cores gave a `get_order` p99 above 50 ms. Trials of 5 s with 4 million orders, while other clusters used
+the host's other cores:
+
+| State | `get_order` p99, ms | `place_order` p99, ms |
+|---|---|---|
+| As above | 47, 52, 61, 56, 59 | 91, 91, 124, 112, 96 |
+| The same, with all shards in one CPU cgroup | 25, 22 | 60, 59 |
+| Instead, nice 19 for a report's autogroup | 56, 64 | 120, 152 |
+| And a lower threshold for scatters, and a proxy that yields | 18, 17 | 54, 56 |
+
+There were three causes, and the first fix alone gained nothing. The last two were not timed apart.
+
+1. **`SCHED_IDLE` has no effect between autogroups**, and every backend calls `setsid`. That is a likelier cause of the p99 above than buffer locks. The agent now lowers the group
+   too. Without CAP_SYS_ADMIN, Linux allows ten such changes a second, so a backend that cannot be restored stays in the pool for later reports instead of being closed.
+2. **This report was not classified.** It needs 11 ms on each shard, so it ran in the batches, and took all 16 CPUs for 50 ms. A scatter's threshold is now divided by the agent's shard count,
+   down to 5 ms. A batch hides a statement's CPU time, so a scatter that took that long in elapsed time runs alone once in 10 s.
+3. **The proxy's loop merged 259,000 partial groups in one task of 40 ms.** It now polls its sockets after each large batch. An unsorted merge also removed and added
+   its heap entry for every row, which was 44% of the proxy's samples.
+
 ## Finding scatters
 
 A proxy samples statements that reach over two shards, in proportion to duration times shard count, so that parsing one for `status` costs

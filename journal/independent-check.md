@@ -1,0 +1,68 @@
+# Independent check
+
+A model reviewer that wrote none of the code listed the promises from the design and the manual, and checked them with a program
+of its own. That program is Python on libpq, shares nothing with [`bench verify`](history-checker.md), and is not in the repository.
+It found two new defects, both in global unique keys, and reproduced a third. All three are fixed.
+
+## Method
+
+Forty clients use all proxies, in rounds of 60 or 90 s on new tables. Each records its statements' results and their start and end on one
+monotonic clock. Every write carries a unique token. They send autocommit statements, transactions statement by statement, pipelines with one
+Sync and multi-statement queries, with savepoints, rollbacks and deliberate errors. `REINDEX` or `ALTER TABLE` runs once or twice in a round.
+After a round, all tables are read, which decides the unknown outcomes.
+
+One rule covers every read. It must contain a transaction that was acknowledged before it began, that any finished read has shown, or
+of which it or an earlier statement of its transaction shows a part.
+
+| Promise | Check |
+|---|---|
+| P1 | A round's IDs from `next_id`, `next_ids` and identity columns differ. Calls to one server get increasing IDs |
+| P2 | Transactions append their token to lists in sharded, reference and unsharded tables. Each read is a prefix of the final list, and no token repeats. Every fifth round's tables are unchanged at the end of the run |
+| Errors | After an error outside class `08`, no part is ever seen. A valid statement gets only classes `08`, `40`, `53` and `57` |
+| P3 | The final state has all parts of a transaction or none, and the lists' orders form no cycle |
+| P4, P5 | Each keyset page, OFFSET page and cursor fits the possible states of every row, beside inserts, deletes and changes of the sort key. One table has cached pages, one a covering global index, one a global index of keys |
+| P6 | All of these under faults. All tables can be read after each round |
+| P7, statements and pipelines | The rule above, also for UNION ALL over several tables |
+| P7, locks | A read-modify-write loses nothing when only `FOR UPDATE` or an UPDATE of another row, or an advisory lock, protects it |
+| P7, REPEATABLE READ | The rule above for the whole transaction. Snapshots are totally ordered, and contain whatever preceded a transaction that they contain |
+| Global unique keys | No two rows hold a key at once. A conflict needs a possible holder, and a lookup finds a certain one |
+| Escrow | A quantity is never negative and equals its ledger, in one statement and in one snapshot. `UPDATE 0` needs a possible value below the guard |
+| Backups | A restored point from the middle of a round has whole transactions only, and all that were acknowledged 0.5 s before it. Its indexes equal their tables |
+
+**The checker can fail.** On 635fd07, which did not promise P7, 20 s without faults gave 9 lost updates under locks and 233 partial reads. It also
+rejected each of ten alterations of a passing record, such as a removed part, a repeated ID or a skipped row.
+
+## Runs
+
+| Build | Cluster | Length | Faults | Result |
+|---|---|---|--:|---|
+| `7a74cdcd` | One host, with and without standbys, side by side | 32 minutes in all | 336 | The first two findings |
+| `7a74cdcd` | Ten machines, with power loss, partitions and clock steps | 450 s | 46 | No violation |
+| `b5f1a706`, after the fixes | One host, with standbys | 7 rounds, 195,909 acknowledged operations | 82 | No violation |
+| `b5f1a706` | One host, without standbys | 7 rounds, 201,492 | 79 | No violation |
+
+Two more runs on the ten machines were started, but their results were lost.
+
+## Findings
+
+| Defect | Seen | Fix |
+|---|---|---|
+| **A permanent duplicate of a global unique key.** A claim-first INSERT waited for the table lock while `REINDEX INDEX` or TRUNCATE deleted its claim. Lookups missed the row, and the key could be inserted again | Once in the recorded run. Without faults, 12 of 440 rows beside REINDEX and 48 of 213 beside TRUNCATE had no claim | "Reject a claim-first INSERT that waited for a refill of the claims" |
+| **`23505` for a free key** during a bucket move. A claim-first INSERT met the outdated copy of a deleted row | Once in a trial and once in the recorded run. With a throttled move, 6 of 809 INSERTs; after the fix none of 930, and 13 got `40001` | "Check a duplicate of a claim-first INSERT again in a transaction" |
+| **A stale read.** A statement on several shards missed an acknowledged cross-shard commit. `bench verify` had found it first | 27 times in a trial of 5 minutes before the fix, and never after it | "Let a statement's cut wait for every decided part on its tables" |
+
+Two observations break no promise:
+
+- By mistake, the fault injector emptied the disk of a shard without a standby while `shard add` created it. Although it owned no bucket, no shard
+  could be removed and no restore point was stored for 11 minutes, until `node accept-data-loss`. `status` named that command.
+- Plain INSERTs beside TRUNCATE or `REINDEX INDEX` of a table with a global unique key can get `40P01`.
+
+## Not covered
+
+- Time bounds, such as 2 s for a write during a move or for a deadlock. Clients waited up to 25 s, and then counted a commit as unknown.
+- High load and many shards: the rounds ran at most about 1,000 transactions a second, on 4 to 8 shards, with PostgreSQL 15 and without TLS.
+- Backups, and old or empty disks, on separate machines. Full disks. An old disk of a shard without a standby.
+- IDs across rounds, beyond their order within each round.
+- Joins, aggregates, COPY, MERGE, triggers, foreign keys, partitions, sequences, SERIALIZABLE, session-level advisory locks and import. UPDATE
+  predicates never depend on a column that other transactions change.
+- The READ COMMITTED order of independent transactions within one statement, which the manual excludes.
