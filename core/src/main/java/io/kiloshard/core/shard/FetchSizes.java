@@ -19,12 +19,6 @@ public final class FetchSizes {
     return Math.min((int) Math.ceil(bound) + 1, totalCount);
   }
 
-  /** As {@link #estimateFetchCount}, for rows whose bytes cost more than a second request. */
-  public static int estimateWideFetchCount(int totalCount, double share) {
-    double mean = totalCount * share;
-    return Math.min((int) Math.ceil(mean + Math.sqrt(mean * (1 - share))) + 1, totalCount);
-  }
-
   /** Rounds up to two significant bits, so that a backend prepares few variants of a query. */
   public static long roundLimit(long rowCount) {
     long step = Math.max(Long.highestOneBit(rowCount) / 2, 1);

@@ -31,7 +31,6 @@ final class PageSearch {
   private static final int MAX_STEP_COUNT = 32;
   private static final int BACKOFF_FACTOR = 4;
   private static final int MAX_BACKOFF_ROWS = 256;
-  private static final int WIDE_PAGE_BYTES = 32 * 1024;
 
   private final ScatterGateway gateway;
   private final PageStatements statements;
@@ -93,14 +92,7 @@ final class PageSearch {
                   statements.getRowComparator(),
                   window -> reader.apply(window.buckets, window.requestedCount),
                   new Goal((int) range.offset(), (int) range.getEnd(), outputColumnCount));
-          return (statements.lastPageBytes < WIDE_PAGE_BYTES
-                  ? merge.mergeWindows(1)
-                  : merge.mergeWideRows())
-              .thenApply(
-                  _ -> {
-                    statements.lastPageBytes = merge.getOutput().length();
-                    return merge.getOutput();
-                  });
+          return merge.mergeWindows(1).thenApply(_ -> merge.getOutput());
         });
   }
 

@@ -33,9 +33,6 @@ final class PageStatements {
   /** Keyed by rounded limits, of which there are fewer than 128. */
   private final Map<Long, ShardStatement> limitedStatements = new ConcurrentHashMap<>();
 
-  /** The size of the last page that agents returned. */
-  volatile int lastPageBytes;
-
   private volatile @Nullable ShardStatement offsetStatement;
   private volatile @Nullable ShardStatement sampleStatement;
 

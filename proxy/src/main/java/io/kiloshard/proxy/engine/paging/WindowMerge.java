@@ -73,14 +73,6 @@ final class WindowMerge {
     return fetchAndMerge(List.copyOf(windows));
   }
 
-  /** As {@link #mergeWindows}, with fewer surplus rows and more refills. */
-  CompletableFuture<Outcome> mergeWideRows() {
-    for (Window window : windows) {
-      window.requestedCount = FetchSizes.estimateWideFetchCount(goal.rowCount(), window.share);
-    }
-    return fetchAndMerge(List.copyOf(windows));
-  }
-
   RowBatch getOutput() {
     return output;
   }
