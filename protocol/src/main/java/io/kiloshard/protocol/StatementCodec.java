@@ -56,7 +56,7 @@ public final class StatementCodec {
         ACCESSES.decodeValue(statement.getAccess()),
         statement.hasWriteScope() ? decodeScope(statement.getWriteScope()) : null,
         decodeEffects(statement.getEffects()),
- statement.hasLateralSql() ? statement.getLateralSql() : null);
+        statement.hasLateralSql() ? statement.getLateralSql() : null);
   }
 
   private static Values.Effects encodeEffects(Effects effects) {

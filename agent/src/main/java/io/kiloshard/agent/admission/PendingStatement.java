@@ -1,6 +1,5 @@
 package io.kiloshard.agent.admission;
 
-import io.kiloshard.core.shard.CombinedReads;
 import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.backend.Command;
 import io.kiloshard.agent.backend.SettingCommands;
@@ -12,6 +11,7 @@ import io.kiloshard.agent.ownership.BucketGate;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.shard.CombinedReads;
 import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.ReadScope;

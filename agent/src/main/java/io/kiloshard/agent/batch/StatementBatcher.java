@@ -1,6 +1,5 @@
 package io.kiloshard.agent.batch;
 
-import java.util.List;
 import io.kiloshard.agent.admission.CatalogBarrier;
 import io.kiloshard.agent.admission.PendingRequest;
 import io.kiloshard.agent.admission.PendingStatement;
@@ -21,6 +20,7 @@ import io.netty.util.concurrent.ScheduledFuture;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -221,7 +221,8 @@ final class StatementBatcher {
                   busyBuckets =
                       runningCount == 0 ? BucketSet.EMPTY : busyBuckets.subtract(writtenBuckets);
                   shard.pool().releaseBackend(BackendPool.Purpose.SHARED, backend);
-                  List<PendingStatement> groupRetries = batch.finishGroups(outcome, shard.metrics());
+                  List<PendingStatement> groupRetries =
+                      batch.finishGroups(outcome, shard.metrics());
                   batch
                       .finishStatements(outcome, shard.commitCounter(), isolatedRunner)
                       .reversed()

@@ -69,7 +69,8 @@ class ReadGroupTest extends AgentFixture {
     proxy.runWrite(holder, "INSERT INTO items VALUES (1)");
 
     var replies = sendReads(query, _ -> "1");
-    agent.waitForBackends(1, "pid = (SELECT min(pid) FROM pg_stat_activity WHERE " + WAITS_FOR_LOCK + ")");
+    agent.waitForBackends(
+        1, "pid = (SELECT min(pid) FROM pg_stat_activity WHERE " + WAITS_FOR_LOCK + ")");
     proxy.runStep(holder, Step.COMMIT);
 
     assertThat(replies).map(TestProxy::awaitText).containsOnly("2");

@@ -1,10 +1,10 @@
 package io.kiloshard.core.rpc;
 
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.net.CoalescingWriter;
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.WriteBufferWaterMark;
@@ -82,7 +82,10 @@ final class RpcChannel extends ByteToMessageDecoder {
     this.listener = listener;
     this.fragmentAssembler = new FragmentAssembler(listener);
     channel.config().setWriteBufferWaterMark(WATER_MARK);
-    channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, MIN_READ_BYTES, MAX_READ_BYTES));
+    channel
+        .config()
+        .setRecvByteBufAllocator(
+            new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, MIN_READ_BYTES, MAX_READ_BYTES));
   }
 
   /** Appends one frame. If {@code encoder} throws or exceeds the size limit, nothing is sent. */
@@ -197,11 +200,11 @@ final class RpcChannel extends ByteToMessageDecoder {
       if (missingBytes > 0 && missingBytes < input.readableBytes()) {
         discardSomeReadBytes();
         try {
-super.channelRead(context, input.readRetainedSlice(missingBytes));
-} catch (RuntimeException e) {
-input.release();
-throw e;
-}
+          super.channelRead(context, input.readRetainedSlice(missingBytes));
+        } catch (RuntimeException e) {
+          input.release();
+          throw e;
+        }
       }
     }
     super.channelRead(context, message);

@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  *     is null when the statement cannot touch rows outside the request's buckets
  * @param parameterTypes one OID for each parameter of {@code sql}; 0 lets the shard infer the type
  * @param writeScope null if a write may change any row of any table
- * @param lateralSql {@code sql} with {@link CombinedReads#formatArgument} for each parameter, or null
- *     unless its executions may run as one statement
+ * @param lateralSql {@code sql} with {@link CombinedReads#formatArgument} for each parameter, or
+ *     null unless its executions may run as one statement
  */
 public record ShardStatement(
     String sql,

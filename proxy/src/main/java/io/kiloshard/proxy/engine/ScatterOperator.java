@@ -1,6 +1,5 @@
 package io.kiloshard.proxy.engine;
 
-import io.kiloshard.sql.plan.ShortKeyList;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.kiloshard.core.routing.BucketSet;
@@ -19,6 +18,7 @@ import io.kiloshard.sql.plan.MergeSortNode;
 import io.kiloshard.sql.plan.RowSourceNode;
 import io.kiloshard.sql.plan.ScatterNode;
 import io.kiloshard.sql.plan.ShardQuery;
+import io.kiloshard.sql.plan.ShortKeyList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -53,7 +53,7 @@ final class ScatterOperator implements Operator {
             range.withTies(),
             scatter.locking(),
             node instanceof MergeSortNode sort ? sort.cacheable() : null,
- ShortKeyList.findList(query));
+            ShortKeyList.findList(query));
   }
 
   @Override

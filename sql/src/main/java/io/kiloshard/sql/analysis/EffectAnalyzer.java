@@ -1,15 +1,10 @@
 package io.kiloshard.sql.analysis;
 
-import java.util.Arrays;
-import io.kiloshard.core.shard.ShardStatement;
-import io.kiloshard.core.shard.CombinedReads;
-import io.kiloshard.core.catalog.TypeOids;
-import io.kiloshard.sql.syntax.Splicer;
-import io.kiloshard.sql.syntax.Span;
 import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.shard.Effects;
+import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.sql.syntax.Insert;
 import io.kiloshard.sql.syntax.Lexer;
 import io.kiloshard.sql.syntax.QueryBody;

@@ -21,7 +21,9 @@ public final class LateralQueries {
 
   private LateralQueries() {}
 
-  /** Returns {@code statement} unchanged unless it is a deterministic read with typed parameters. */
+  /**
+   * Returns {@code statement} unchanged unless it is a deterministic read with typed parameters.
+   */
   public static ShardStatement addLateralSql(ShardStatement statement) {
     int[] types = statement.parameterTypes();
     if (statement.access() != ShardStatement.Access.READ
@@ -34,9 +36,9 @@ public final class LateralQueries {
     var splicer = new Splicer(statement.sql());
     int end = 0;
     for (Token token : Lexer.tokenize(statement.sql())) {
- if (variesByExecution(token)) {
- return statement;
-}
+      if (variesByExecution(token)) {
+        return statement;
+      }
       if (token.kind() == TokenKind.PARAMETER) {
         splicer.replaceSpan(
             new Span(token.start(), token.end()),
@@ -77,5 +79,4 @@ public final class LateralQueries {
     return token.isIdentifier()
         && (Functions.isVolatileName(token.value()) || EXECUTION_NAMES.contains(token.value()));
   }
-
 }

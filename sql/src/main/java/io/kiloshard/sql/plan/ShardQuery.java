@@ -56,13 +56,14 @@ public record ShardQuery(
     Arrays.setAll(
         types, index -> usedParameters.get(index) ? parameterTypes[index] : TypeOids.TEXT);
     return new ShardQuery(
-        effects.addLateralSql(new ShardStatement(
-            sql,
-            filteredSql,
-            types,
-            access,
-            writeScope,
-            effects.findEffects(tokens, access == ShardStatement.Access.READ))),
+        effects.addLateralSql(
+            new ShardStatement(
+                sql,
+                filteredSql,
+                types,
+                access,
+                writeScope,
+                effects.findEffects(tokens, access == ShardStatement.Access.READ))),
         buckets,
         parameterTypes,
         usedParameters);

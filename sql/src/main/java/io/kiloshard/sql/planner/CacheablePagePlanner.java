@@ -139,13 +139,14 @@ final class CacheablePagePlanner {
         prefix.sql() + " AND " + table.formatBucketFilter(source.getQualifier(), types.length + 1);
     return new CacheablePage(
         table,
-        effects.addLateralSql(new ShardStatement(
-            prefix.sql(),
-            filteredSql,
-            types,
-            ShardStatement.Access.READ,
-            null,
-            effects.findEffects(Lexer.tokenize(prefix.sql()), true))),
+        effects.addLateralSql(
+            new ShardStatement(
+                prefix.sql(),
+                filteredSql,
+                types,
+                ShardStatement.Access.READ,
+                null,
+                effects.findEffects(Lexer.tokenize(prefix.sql()), true))),
         prefix,
         WriteScope.PartitionColumn.of(table, partitionColumn),
         partitionValue,

@@ -141,11 +141,7 @@ record NodePlanner(StatementPlanner planner) {
             types,
             null);
     return new ChooseRouteNode(
-        new RouteNode(
-            query,
-            effects.findSingleKey(),
-            invalidation,
-            analysis.readsNoState()),
+        new RouteNode(query, effects.findSingleKey(), invalidation, analysis.readsNoState()),
         context -> DistributedPlanner.planStatement(analysis, description, context),
         isQuery && routing.access() != Access.READ);
   }

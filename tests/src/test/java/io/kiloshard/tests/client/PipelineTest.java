@@ -122,7 +122,9 @@ class PipelineTest {
       Object[] arguments = random.longs(14, 0, 60).boxed().toArray();
       arguments[1 + index % 12] = index % 5 == 0 ? null : arguments[1];
       schema.assertSameRows(
-          "SELECT id + ? FROM numbers WHERE id IN (?" + ", ?".repeat(11) + ") AND id <> ? ORDER BY id",
+          "SELECT id + ? FROM numbers WHERE id IN (?"
+              + ", ?".repeat(11)
+              + ") AND id <> ? ORDER BY id",
           arguments);
     }
     schema.assertSameRows(

@@ -1,6 +1,5 @@
 package io.kiloshard.tests.harness;
 
-import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.core.testing.TestPostgres;
@@ -8,6 +7,7 @@ import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** A schema in a cluster and in a plain PostgreSQL, which both receive every committed change. */

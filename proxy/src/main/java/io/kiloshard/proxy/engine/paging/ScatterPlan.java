@@ -1,6 +1,5 @@
 package io.kiloshard.proxy.engine.paging;
 
-import io.kiloshard.sql.plan.ShortKeyList;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.FetchSizes;
 import io.kiloshard.core.shard.PageCall;
@@ -15,6 +14,7 @@ import io.kiloshard.proxy.engine.merge.RowRange;
 import io.kiloshard.proxy.routing.ScatterGateway;
 import io.kiloshard.proxy.routing.ShardResult;
 import io.kiloshard.sql.plan.CacheablePage;
+import io.kiloshard.sql.plan.ShortKeyList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -60,7 +60,10 @@ public final class ScatterPlan {
     String locking = lockingClause.strip();
     this.statements = new PageStatements(query, sortKeys, withTies, locking, cacheable);
     this.shortList = shortList;
-    shortListStatements = shortList == null ? statements : new PageStatements(shortList.statement(), sortKeys, withTies, locking, null);
+    shortListStatements =
+        shortList == null
+            ? statements
+            : new PageStatements(shortList.statement(), sortKeys, withTies, locking, null);
     this.visibleColumnCount = visibleColumnCount;
     this.withTies = withTies;
     columnCount =
@@ -180,8 +183,7 @@ public final class ScatterPlan {
       KeyPruner pruner,
       long rowCount) {
     return gateway
-        .scatterCall(
-            buckets, share -> createCall(pruner.pruneKeys(parameters, share), rowCount))
+        .scatterCall(buckets, share -> createCall(pruner.pruneKeys(parameters, share), rowCount))
         .thenApply(replies -> replies.stream().map(ShardResult::result).toList());
   }
 

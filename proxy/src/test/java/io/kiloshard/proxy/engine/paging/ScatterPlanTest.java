@@ -122,7 +122,13 @@ class ScatterPlanTest {
     var query = ShardStatement.of(ShardStatement.Access.READ, "SELECT k, k FROM t");
     var plan =
         new ScatterPlan(
-            query, 1, List.of(new SortKey(1, TypeOids.INT8, false, false)), withTies, "", null, null);
+            query,
+            1,
+            List.of(new SortKey(1, TypeOids.INT8, false, false)),
+            withTies,
+            "",
+            null,
+            null);
     Result result =
         plan.execute(shards, BucketSet.ALL, Parameters.EMPTY, offset, limit)
             .thenCompose(first -> Results.collectRows(first, Integer.MAX_VALUE))
