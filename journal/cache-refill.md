@@ -49,3 +49,23 @@ pauses for 100 µs per gathered wait.
 
 Sampling scattered statements for index advice was a smaller loop of this kind. A cached page counted as 64 shards' time, so slow pages were parsed
 again: 21% of a proxy's Java samples. It now counts by its requests.
+
+## After a failover
+
+Throughput stayed low for 12 s or more. The guess was that the cache dropped everything. A new lease had always invalidated only its own shard; the queries came from elsewhere.
+
+| Cause | Found by | Change |
+|---|---|---|
+| **A resumed old primary marked its unfinished commit as a pending write after it had closed.** That never ended, so every page of the cluster queried the new primary | 16 machines kept four times their cache queries for 40 s. With 4 agents on one host: 2,833 refreshes in 9 s, long after the fault | A closed shard invalidates once instead. 181 refreshes in 6 s |
+| Attempts that waited for the shard counted toward the limit of three, and a new lease rejects one more. So each waiting page queried all shards | Reading | They are counted apart, and a shared page has six |
+| A page's probe was validated as a second read, conflicted with the restart, and made the page read a cut | The test for the previous row: 13 of 16 pages | The probe is not validated. 0 of 16 |
+| No page is read during the outage, so the busiest listings were evicted as unread | Reading | A waiting page counts as a read |
+| An inherited prepared transfer was a pending write to all tables | Reading | It covers the tables that it has locked |
+| The old caching agent watched its listings again, and with two watchers a write only invalidates | 1,640 such writes in 10 s on one host | It evicts a listing that the routing places elsewhere. At most 176 in 8 s |
+| A refresh of one shard that took 2 s made its pages query all shards | Reading | They probe that shard |
+| With exactly 8 agents, a failover left 7 and switched to the local caches | Reading | The configured count decides |
+
+The first row does not occur in every failover, and was missed until the others were fixed. Only rows with numbers were measured alone.
+
+The same kind of mark made a slow machine slower. A batch of over 100 ms sent every page to its shard, and a VM that lost 63% of its CPU time got 2,388 statements a second where the median one got 1,350.
+A batch waits for no lock, so it now has 1 s. The price is that reads of its buckets wait that long for a stalled disk. That gain was not measured alone.

@@ -48,6 +48,10 @@ A mass failover had another cause; see `cache-refill.md`.
 
 A switchover causes no such error, because the old primary's agent keeps answering. The limit counts busy sessions, not waiting ones, so it also covers those that wait elsewhere.
 
+`53000` within a failover of 2 s was questioned again, and kept. At 68,000 ops/s on 16 shards, the requests for two shards and the pages would occupy all 2,700 connections in 0.2 s (calculated).
+The choice is between a retryable error for those and no service for all, and `failover_wait_percent = 100` selects the latter. One case was wrong: a shard that served again still gave `53000`
+on any retry while its other machine was down. The error now also requires that the shard has completed nothing for the failover timeout.
+
 The lost machine also caches listings, and writes to them wait on **every** shard until its page leases end. That wait used to hold all reads of the write's bucket, and 70% of the buckets
 within a second (calculated). It now holds reads of the write's shard key. Those writes and the hot buyers still wait for up to 0.55 s, which is more than 1% of the requests.
 Only a cache that writes never wait for would remove that.

@@ -137,7 +137,7 @@ These are reasoned from the runs, not measured.
 
 ## 10. The second series
 
-Sections 1 to 9 describe the first release, whose figures are in `release-scale.md`. `docs/scale.md` has this series. Its build was 1d850bc with the four commits that end at
+Sections 1 to 9 describe the first release, whose figures are in `release-scale.md`. `docs/scale.md` has its scaling. Its build was 1d850bc with the four commits that end at
 "Share one limiter for the page cache's reads", before they were rebased. That predates the fix of a stale read on a cut.
 
 | Step | Shards | What it found |
@@ -163,3 +163,63 @@ throughput and 13 to 15 packets per operation. The second run started it 28 s be
 | TLS handshakes at a cold start | One agent logged failed handshakes for 64 s, and proxies gave up after 3 s. Probably each is finished too late and repeated | Back off between attempts, and handshake off the event loop |
 | ID latency | 300 proxies batch almost nothing, and saturate three VMs' tunnels | More ID servers; the limit is 8 |
 | Growth in three complete runs | One was cut short, and two were dropped for the repeated fault runs | |
+
+### Growth and DDL
+
+At 303,000 ops/s on about 50 million orders, with 14,400 connections. The echo's p99 was 26 ms.
+
+| Second | Event | p99 of each second | Errors |
+|--:|---|---|--:|
+| Before 0 | `bench verify` creates its tables, with dozens of DDL statements | A backlog of 6 s, which ends at second 13 | 781 |
+| 8 | `CREATE TABLE`, 1.1 s | No visible effect on the backlog | 0 |
+| 16 | `ALTER TABLE orders ADD COLUMN`, 1.1 s | Up to 2.6 s, and back to 80 ms after 15 s | 6 |
+| 31 to 37 | Nothing | 80 to 127 ms | 0 |
+| 38 to 124 | `shard add` of 8 shards | 51 to 203 ms, median 83 | 0 |
+
+![Latency and throughput through DDL and a growth](../docs/images/growth.svg)
+
+The run ended with 117 buckets left, and before `bench verify` had reported. With standbys, throughput fell to about a tenth for the first minute of both runs beside `bench verify`, probably from the same DDL.
+
+### Faults
+
+With standbys, at 170,000 to 192,000 ops/s. Each fault hit one machine for 4 to 6 s. The pause is the longest time between two acknowledged writes of one client. All three runs were
+overloaded during most faults. Their audits passed, and `bench verify` found no violation in the one run in which it reported (68,838 operations). It probably began after that run's first faults.
+
+| Fault | Runs | Write pause of its primary, s | Of the shard whose standby it has, s |
+|---|--:|--:|--:|
+| Partition of a shard's machine | 3 | 1.6 to 3.1 | 1.3 to 1.9 |
+| Pause | 3 | 2.0 to 2.5 | 1.1 to 1.9 |
+| Power loss | 3 | 2.0 to 2.2 | 1.2 |
+
+The next table is the run with TLS, at 170,000 ops/s. Affected requests are the merchant pages and those for eight shards.
+
+| Second | Fault | Unaffected requests |
+|--:|---|---|
+| 10 | A shard's machine pauses | For 2 s their rate holds, at a p99 of 307 ms instead of 68. 23,000 affected requests fail with `53000`. **After the promotion, their rate falls by up to 75% for 12 s** |
+| 25, 40 | Partition and power loss of two more | The same fall, and the backlog grows to 28 s |
+| 55 | A shard's machine gets 50 ms of delay | No error |
+| 64, 72 | A proxy's machine and then a control machine pause | No error. The paused machine's own generator is left out |
+
+In another run, 2 s of almost no throughput and 10,000 errors followed a noisy network and a power loss at the control machines. The cause is unknown.
+
+## 11. The third series
+
+It was to confirm the fixes in `cache-refill.md`, `ddl-under-load.md` and `tls-handshakes.md`, with standbys and TLS, in 145 core-hours. It found three more defects, and confirmed less than planned.
+
+| Step | Build | Result |
+|---|---|---|
+| 16 shards on 4-core VMs, 42,000 ops/s | 6d40c621 | Reproduced the collapses after a failover with ADD COLUMN, and beside `bench verify` |
+| The same VMs | 23bb2a8a | Two generators missed their start, so the rates differ. Found the pending write that never ends |
+| 32 shards on 4-core VMs | 4989ff9f | 23,000 ops/s and 131,000 errors in a closed loop. Eleven shard VMs lost 30 to 63% of their CPU time. Found that a slow batch attracts all pages. Abandoned |
+| 16 shards on the best 30 of 40 6-core VMs | 676c4ac4 | The DDL and fault tables in `docs/scale.md`. The cold start had 27,000 errors in 20 s, while the home shard's VM lost 60% of its CPU time. Found the write after DDL |
+| The same VMs at 85,000 ops/s | With 77436dbf | Overloaded before the first event: a shard's VM lost 47% and a proxy's 54%. `bench verify` was still creating tables at the faults, and ended with that error |
+| At 56,000 ops/s, without that proxy VM | The same | Other VMs lost as much. Two growths, three faults and 83,636 checked operations |
+
+- **Selecting VMs by a probe did not work**, as in the second series. The home shard's VM had no steal time in the probe and 60% two minutes later.
+- **An open loop with equal shares measures its slowest generator.** One VM's backlog became the p99 of whole runs. Proxy machines need twice the slack of a closed loop.
+- The first growth began by accident, in a run that was then stopped. It overlapped the DDL and the faults of the last run, and the budget ended before a third.
+- Two of three switchovers were refused, because statements or transactions outlasted the 4 s drain. Their hosts kept two primaries, which throttled the second growth.
+- From those switchovers until that growth, 20 to 120 pages a second queried all shards, against 0 to 10 before. The cause is unknown.
+
+Three growths on one host, from 8 to 11 shards, were to replace the missing runs. The main job had no error and `bench verify` no violation in 42,346 operations, but the checker and the moves overloaded the six cores,
+and the load ended before the third growth. Four of the checker's DDL statements got `55P03`, as three had on the VMs. Probably a joining shard held the catalog lock for over 5 s.

@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
  * rows on many shards, and returns the (default) that each row got.
  */
 final class SchemaWorkload implements Workload {
-  /** Each schema change restarts the running bucket moves, so changes have to be rare. */
+  /** Each schema change blocks the cutovers of bucket moves, so changes have to be rare. */
   private static final long CHANGE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   private static final String INSERT_DEFAULTS =

@@ -76,9 +76,7 @@ final class VerifyCommand implements Callable<Integer> {
       description = "Clients for each workload (default ${DEFAULT-VALUE}).")
   int clientsPerWorkload;
 
-  @Option(
-      names = "--skip-schema-changes",
-      description = "Omit the periodic DDL, which restarts bucket moves and empties page caches.")
+  @Option(names = "--skip-schema-changes", description = "Omit the periodic DDL.")
   boolean skipsSchemaChanges;
 
   @Option(names = "--seed", description = "Seed of the traffic and the faults. Default: random.")
