@@ -66,3 +66,37 @@ Two observations break no promise:
 - Joins, aggregates, COPY, MERGE, triggers, foreign keys, partitions, sequences, SERIALIZABLE, session-level advisory locks and import. UPDATE
   predicates never depend on a column that other transactions change.
 - The READ COMMITTED order of independent transactions within one statement, which the manual excludes.
+
+## Second check
+
+Another model reviewer that wrote none of the code repeated the check on `241affa8`, with a new program on asyncpg and psycopg that is
+not in the repository either. **It found no violation.**
+
+In rounds of 120 s, 99 clients ran token lists, pages of the three table kinds, locks, snapshots, IDs, a global unique key and escrow,
+under the read rule above. Up to two nodes of any role failed at a time, while a fourth shard was added and removed and a backup ran. These checks are new:
+
+| Subject | Check |
+|---|---|
+| Combined reads | 48 clients run the same one of 31 prepared lookups, pages, IN lists, joins and aggregates at once, on constant rows, also with NULL and failing arguments. Rows, column names and SQLSTATEs equal a plain PostgreSQL's |
+| Large results | The same comparison for 7 scatters and aggregates, of up to 16,000 rows or 3.7 MB |
+| DDL | Transactions change every row of a cached table through type changes, swapped columns, a replaced table or TRUNCATE. Each prepared page and lookup shows one committed version, no older than any acknowledged or shown before. Other DDL alters the busy tables, and tables created during moves keep their rows |
+
+| Cluster, on one host | Length | Completed operations | Kills and pauses | Old or empty disks |
+|---|--:|--:|--:|--:|
+| 3 shards with standbys, 3 agents, shared page cache | 24 minutes | 750,184 | 225 | 20 |
+| 3 shards without standbys, 2 agents | 10 minutes | 168,187 | 46 | 9 |
+
+Of the replaced disks, 13 belonged to replicated shards, and the others to ID servers and ZooKeeper members. Shards were added or removed 30 times, and the home bucket
+was moved on request after each. There were 667 migrations, and the agents counted about 200,000 combined reads. One restored point of each cluster passed.
+The checker rejected each of 12 alterations of a passing record, and a restore point whose time was shifted by 15 s.
+
+Three observations break no promise:
+
+- Without faults, 25 of 26 unusual queries matched PostgreSQL in 1,280 concurrent executions each. The other selects `$2 + 1` and has `$2` as a grouping set.
+  PostgreSQL 15 itself answers it differently under a custom and a generic plan, and Kiloshard returned those two answers.
+- DDL got `55P03` 34 times. All 13 `40P01` errors overlapped DDL.
+- Four concurrent pages on a global index took over 25 s, on saturated CPUs during faults and `shard add`. The cause was not determined.
+
+Not covered: time bounds, more than about 900 operations a second, separate machines, partitions, clock steps, full disks, switchovers, TLS, pipelines, savepoints,
+COPY under faults, triggers, foreign keys, SERIALIZABLE, and a lost disk of a shard without a standby. The only join or aggregate over changing rows was the escrow ledger's.
+The index feed was checked through the pages' rows, not its delay.
