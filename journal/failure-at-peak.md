@@ -56,6 +56,9 @@ The lost machine also caches listings, and writes to them wait on **every** shar
 within a second (calculated). It now holds reads of the write's shard key. Those writes and the hot buyers still wait for up to 0.55 s, which is more than 1% of the requests.
 Only a cache that writes never wait for would remove that.
 
+A proxy closes its connection to an agent that has been silent for 300 ms and serves no primary. That failed three statements in a rolling restart on a busy host. The likely
+sequence is that a cold agent stalled just after its promotion, which the proxy's routing table lacked. A standby's agent now keeps its connection while the proxy is trying it instead of the primary's.
+
 ## Result
 
 | Cluster | Write pause of the lost primary, s |

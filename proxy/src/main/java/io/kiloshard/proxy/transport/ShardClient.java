@@ -16,6 +16,7 @@ import io.kiloshard.core.shard.ShardRequest.ReleaseCut;
 import io.kiloshard.core.shard.ShardRequest.TakeCut;
 import io.netty.channel.EventLoop;
 import io.netty.util.collection.IntObjectHashMap;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -227,16 +228,16 @@ public final class ShardClient implements ShardTransport {
       if (agent.checkSilence()) {
         scheduleSilenceCheck();
       }
-      if (agent.isSilent() && agent.isOpen() && !servesPrimary(agent)) {
+      if (agent.isSilent() && agent.isOpen() && !mayServePrimary(agent)) {
         agent.close();
       }
     }
   }
 
-  private boolean servesPrimary(AgentConnection agent) {
+  private boolean mayServePrimary(AgentConnection agent) {
     return view.getRoutingTable().shards().stream()
         .map(shard -> findEndpoint(shard.id()))
-        .anyMatch(endpoint -> endpoint != null && endpoint.primaryAgent.equals(agent));
+        .anyMatch(endpoint -> endpoint != null && endpoint.mayBeServedBy(agent));
   }
 
   private void applyTopology(ShardReply reply) {
@@ -272,6 +273,9 @@ public final class ShardClient implements ShardTransport {
     /** The agent that last completed a request. It has the shard's open transactions. */
     private int servingAgentIndex;
 
+    /** The standbys' agents that have been tried since the primary's last completed a request. */
+    private final BitSet triedStandbyIndexes = new BitSet();
+
     private boolean unavailable;
     private long outageStartNanos;
     private long lastFailureNanos;
@@ -297,6 +301,9 @@ public final class ShardClient implements ShardTransport {
         skipSilentAgents();
       }
       int usedIndex = continuesOpenTransaction(request) ? servingAgentIndex : agentIndex;
+      if (!agents.get(usedIndex).equals(primaryAgent)) {
+        triedStandbyIndexes.set(usedIndex);
+      }
       if (agents.size() > 1 && abortsWork(request)) {
         // These are never retried, and the work to abort may be in flight to any of the agents.
         AgentConnection usedAgent = agents.get(usedIndex);
@@ -309,6 +316,12 @@ public final class ShardClient implements ShardTransport {
       return request instanceof ShardRequest.GetTopology || request instanceof ShardRequest.Cancel
           ? reply
           : reply.thenApply(received -> recordReply(usedIndex, received));
+    }
+
+    /** A promoted standby serves requests before the routing table names it. */
+    boolean mayBeServedBy(AgentConnection agent) {
+      return primaryAgent.equals(agent)
+          || triedStandbyIndexes.stream().anyMatch(index -> agents.get(index).equals(agent));
     }
 
     /** A request that a silent agent holds cannot be taken back, whereas a standby's refuses it. */
@@ -359,6 +372,9 @@ public final class ShardClient implements ShardTransport {
         unavailable = false;
         lastCompletionNanos = agents.size() > 1 ? System.nanoTime() : 0;
         servingAgentIndex = usedIndex;
+        if (agents.get(usedIndex).equals(primaryAgent)) {
+          triedStandbyIndexes.clear();
+        }
         if (completed.commitCounter() != 0) {
           commitCounter.accumulateAndGet(completed.commitCounter(), Math::max);
         }

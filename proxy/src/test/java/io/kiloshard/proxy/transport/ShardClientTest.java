@@ -1,0 +1,118 @@
+package io.kiloshard.proxy.transport;
+
+import static io.kiloshard.core.testing.Polling.waitUntil;
+import static io.kiloshard.core.testing.TestPostgres.CLUSTER_SECRET;
+import static io.kiloshard.core.testing.TestPostgres.HOST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.config.NodeConfig;
+import io.kiloshard.core.config.Role;
+import io.kiloshard.core.net.Transport;
+import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.routing.RoutingTable;
+import io.kiloshard.core.rpc.ControlMethods;
+import io.kiloshard.core.rpc.RpcHandler;
+import io.kiloshard.core.rpc.RpcPeer;
+import io.kiloshard.core.rpc.RpcSecurity;
+import io.kiloshard.core.rpc.RpcServer;
+import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.core.shard.SessionSettings;
+import io.kiloshard.core.shard.ShardCall;
+import io.kiloshard.core.shard.ShardReply;
+import io.kiloshard.core.shard.ShardRequest;
+import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.protocol.ShardReplyCodec;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class ShardClientTest {
+  private static final RpcSecurity SECURITY = new RpcSecurity("secret", null, null);
+  private static final ShardRequest REQUEST =
+      new ShardRequest.Execute(
+          0,
+          new ShardCall(ShardStatement.of(ShardStatement.Access.READ, "SELECT"), Parameters.EMPTY),
+          new SessionSettings("shop", Map.of()),
+          null,
+          BucketSet.of(0),
+          1,
+          null,
+          0,
+          0,
+          0);
+
+  private final EventLoopGroup group = Transport.createEventLoopGroup("test", 1);
+  private final EventLoop loop = group.next();
+
+  @AfterEach
+  void stopEventLoop() {
+    Transport.stopEventLoopGroup(group);
+  }
+
+  @Test
+  void waitsForASilentStandbyAgentUntilTheRoutingTableExcludesIt() throws Exception {
+    var received = new CompletableFuture<Boolean>();
+    try (RpcServer primary = startServer(ShardClientTest::createRefusingHandler);
+        RpcServer standby = startServer(_ -> (_, _, _) -> received.complete(true))) {
+      var view =
+          new ClusterView(
+              ClusterConfig.createLocal(
+                  CLUSTER_SECRET,
+                  Path.of("."),
+                  List.of(),
+                  List.of(
+                      createAgent("agent-0", primary),
+                      createAgent("agent-1", standby),
+                      NodeConfig.createShard("shard-0", HOST, 1, "agent-0", null),
+                      NodeConfig.createShard("standby", HOST, 2, "agent-1", "shard-0"))));
+      var client = new ShardClient(loop, view, SECURITY);
+
+      CompletableFuture<ShardReply> reply = loop.submit(() -> sendUntilAccepted(client)).get();
+      received.get();
+      waitUntil("the agent is silent", () -> loop.submit(() -> client.hasLostAgent(0)).get());
+      client.scheduleDelay(2 * SilenceDetector.TICK_MILLIS).get();
+      assertThat(reply).isNotDone();
+
+      RoutingTable table = view.getRoutingTable();
+      view.updateRouting(
+          table
+              .withShard(table.shards().getFirst().withPrimary("shard-0", 2))
+              .withVersion(table.version() + 1));
+      waitUntil("the connection is closed", reply::isDone);
+      assertThat(reply.get()).isInstanceOf(ShardReply.Failed.class);
+    }
+  }
+
+  private static CompletableFuture<ShardReply> sendUntilAccepted(ShardClient client) {
+    return client
+        .sendRequest(REQUEST)
+        .thenCompose(
+            reply ->
+                reply instanceof ShardReply.NotExecuted
+                    ? client.scheduleDelay(1).thenCompose(_ -> sendUntilAccepted(client))
+                    : CompletableFuture.completedFuture(reply));
+  }
+
+  private RpcServer startServer(Function<RpcPeer, RpcHandler> handlerFactory) {
+    return RpcServer.start(
+        group, new InetSocketAddress(HOST, 0), SECURITY, new ControlMethods(), handlerFactory);
+  }
+
+  private static RpcHandler createRefusingHandler(RpcPeer peer) {
+    return (_, requestId, _) ->
+        peer.sendReply(
+            requestId, output -> ShardReplyCodec.encodeReply(output, AgentConnection.UNREACHABLE));
+  }
+
+  private static NodeConfig createAgent(String name, RpcServer server) {
+    return NodeConfig.createService(name, Role.AGENT, HOST, 0, server.getAddress().getPort());
+  }
+}
