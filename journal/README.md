@@ -51,7 +51,8 @@ time. The [manual](../README.md#manual) describes today's.
 | [move-protocol](move-protocol.md) | Logical replication, with the source's release as the commit point |
 | [exact-moves](exact-moves.md) | Text under fixed settings, with checksums before the cutover |
 | [copied-row-checks](copied-row-checks.md) | A copy suspends CHECK constraints inside its transaction |
-| [ddl-during-moves](ddl-during-moves.md) | Every step of a move checks the catalog version |
+| [ddl-during-moves](ddl-during-moves.md) | Every step of a move checks the layout version |
+| [ddl-under-load](ddl-under-load.md) | A schema change invalidates only the plans and pages of its tables |
 | [move-throttle](move-throttle.md) | Moves use spare CPU time, and yield to late statements |
 | [placement-by-load](placement-by-load.md) | Plans use measured load and capacity |
 | [backups](backups.md) | A restore point pauses commits for two round trips |
@@ -65,9 +66,11 @@ time. The [manual](../README.md#manual) describes today's.
 | Entry | Conclusion |
 |---|---|
 | [baseline](baseline.md) | The figures of earlier commits |
-| [shapes](shapes.md) | 28 statement shapes reach 0.32 of one PostgreSQL |
+| [shapes](shapes.md) | 28 statement shapes reach 0.39 of one PostgreSQL |
 | [benchmark-method](benchmark-method.md) | Every answer is checked, and peers get their best configuration |
 | [ablation](ablation.md) | What each default gains by itself |
+| [release-performance](release-performance.md) | The first release's figures on one host |
+| [combined-reads](combined-reads.md) | A batch's executions of one query run as one statement |
 | [agent-tier](agent-tier.md) | One more hop buys batching and a constant backend count |
 | [batch-pacing](batch-pacing.md) | How long a statement may wait for a larger batch |
 | [batch-limit](batch-limit.md) | Small pools are not paced. Limiting concurrent batches starved the proxies |
@@ -93,5 +96,6 @@ time. The [manual](../README.md#manual) describes today's.
 | [proxy-footprint](proxy-footprint.md) | A proxy within 150 MB |
 | [operation-timings](operation-timings.md) | COPY, long statements and the command line against one PostgreSQL |
 | [failure-at-peak](failure-at-peak.md) | Faster failover, and a limit on the sessions that wait for it |
+| [tls-handshakes](tls-handshakes.md) | Handshakes run outside the event loops, newest first |
 | [release-scale](release-scale.md) | The first release's figures on one host and on many |
 | [many-machines](many-machines.md) | Bottlenecks, growth and failures on separate machines |

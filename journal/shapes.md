@@ -1,41 +1,41 @@
 # Single statement shapes
 
-One round of 3 s for each shape at `b5f1a706`: pgbench against 16 shards and one PostgreSQL, which share 10 cores, with 2 million orders and 64 connections unless the name has
-a count. Fault tests ran on the same host, so each row is rough, and `key_lookup_1` suffered most. No shape had an error.
+Medians of three alternating rounds of 2 s at `241affa8`: pgbench against 16 shards and one PostgreSQL, which share 10 cores, with 2 million orders and 64 connections unless the name has
+a count. Fault tests ran on the host's other cores, and the last column is the highest steal time of a row. No shape had an error.
 
-The geometric mean is 0.32 of one PostgreSQL, against 0.13 for `635fd07` in an earlier run of 25 shapes and a target of 0.6. Without `page_join_grouped` it is 0.25.
-13 shapes are below 0.25. [plan-tree](plan-tree.md), [pipelines](pipelines.md), [global-index](global-index.md) and [commit-cpu](commit-cpu.md) have most causes. The schema declares no global index or key.
+The geometric mean is 0.39 of one PostgreSQL, against a target of 0.6. Single rounds gave 0.13 for `635fd07`, on 25 shapes, and 0.32 for `b5f1a706`. Without `page_join_grouped` it is 0.30.
+10 shapes are below their floor of 0.25. The [causes](#causes-of-the-remaining-gaps) are below, and in [commit-cpu](commit-cpu.md) for transactions. The schema declares no global index or key.
 
-| Shape | Kiloshard, per second | One PostgreSQL | Ratio |
-|---|--:|--:|--:|
-| `key_lookup_1` | 1,858 | 7,163 | 0.26 |
-| `key_lookup` | 73,179 | 213,671 | 0.34 |
-| `key_lookup_with_scan` | 67,114 | 240,319 | 0.28 |
-| `key_lookup_with_top_n` | 61,135 | 204,718 | 0.30 |
-| `order_number_lookup` | 15,498 | 348,739 | 0.04 |
-| `in_list` | 11,716 | 65,278 | 0.18 |
-| `pipeline_select` | 10,792 | 35,234 | 0.31 |
-| `page` | 34,487 | 92,704 | 0.37 |
-| `page_long_tail` | 28,049 | 181,578 | 0.15 |
-| `page_date_range` | 26,316 | 162,474 | 0.16 |
-| `page_status` | 32,685 | 36,575 | 0.89 |
-| `page_wide_rows` | 3,653 | 18,305 | 0.20 |
-| `page_with_updates` | 42,735 | 119,652 | 0.36 |
-| `page_join` | 8,398 | 22,565 | 0.37 |
-| `page_join_grouped` | 4,332 | 16 | 264.67 |
-| `merchant_left_join` | 17,153 | 81,711 | 0.21 |
-| `reference_left_join` | 6,834 | 43,394 | 0.16 |
-| `duplicate_insert` | 34,942 | 197,005 | 0.18 |
-| `order_number_update` | 2,715 | 20,403 | 0.13 |
-| `reference_update` | 956 | 18,431 | 0.05 |
-| `transfer` | 5,572 | 28,576 | 0.20 |
-| `tpcb` | 2,716 | 13,882 | 0.20 |
-| `checkout_one_shard` | 6,024 | 11,106 | 0.54 |
-| `checkout` | 1,890 | 7,971 | 0.24 |
-| `flash_sale_50` | 1,111 | 3,003 | 0.37 |
-| `flash_sale_500` | 1,042 | 1,465 | 0.71 |
-| `multi_row_insert` | 3,597 | 7,665 | 0.47 |
-| `pipeline_insert` | 2,484 | 5,834 | 0.43 |
+| Shape | Kiloshard, per second | One PostgreSQL | Ratio | Range | Steal, % |
+|---|--:|--:|--:|---|--:|
+| `key_lookup_1` | 2,412 | 7,282 | 0.33 | 0.32 to 0.43 | 3 |
+| `key_lookup` | 50,791 | 180,062 | 0.28 | 0.28 to 0.29 | 13 |
+| `key_lookup_with_scan` | 31,148 | 180,438 | 0.17 | 0.14 to 0.18 | 8 |
+| `key_lookup_with_top_n` | 51,119 | 192,087 | 0.27 | 0.20 to 0.28 | 6 |
+| `order_number_lookup` | 16,578 | 178,893 | 0.09 | 0.06 to 0.12 | 15 |
+| `in_list` | 9,010 | 43,612 | 0.21 | 0.20 to 0.21 | 7 |
+| `pipeline_select` | 8,587 | 23,687 | 0.36 | 0.24 to 0.43 | 13 |
+| `page` | 43,865 | 86,197 | 0.51 | 0.40 to 0.54 | 2 |
+| `page_long_tail` | 26,072 | 133,635 | 0.20 | 0.19 to 0.22 | 20 |
+| `page_date_range` | 18,612 | 95,600 | 0.19 | 0.15 to 0.33 | 18 |
+| `page_status` | 33,766 | 25,884 | 1.30 | 0.64 to 1.51 | 11 |
+| `page_wide_rows` | 1,606 | 9,418 | 0.17 | 0.15 to 0.27 | 18 |
+| `page_with_updates` | 41,449 | 70,995 | 0.58 | 0.53 to 0.60 | 7 |
+| `page_join` | 5,593 | 12,578 | 0.44 | 0.40 to 0.55 | 7 |
+| `page_join_grouped` | 4,964 | 13 | 394.55 | 325.90 to 394.55 | 3 |
+| `merchant_left_join` | 12,537 | 47,656 | 0.26 | 0.15 to 0.26 | 18 |
+| `reference_left_join` | 7,231 | 33,726 | 0.21 | 0.21 to 0.22 | 11 |
+| `duplicate_insert` | 64,313 | 234,154 | 0.27 | 0.24 to 0.30 | 11 |
+| `order_number_update` | 3,746 | 21,475 | 0.17 | 0.12 to 0.18 | 18 |
+| `reference_update` | 1,622 | 12,818 | 0.13 | 0.10 to 0.14 | 36 |
+| `transfer` | 6,020 | 22,123 | 0.27 | 0.22 to 0.30 | 8 |
+| `tpcb` | 2,477 | 10,212 | 0.24 | 0.18 to 0.31 | 20 |
+| `checkout_one_shard` | 2,965 | 5,695 | 0.52 | 0.43 to 0.74 | 29 |
+| `checkout` | 1,857 | 5,638 | 0.33 | 0.30 to 0.37 | 15 |
+| `flash_sale_50` | 863 | 1,321 | 0.65 | 0.46 to 0.65 | 23 |
+| `flash_sale_500` | 538 | 784 | 0.69 | 0.45 to 1.00 | 26 |
+| `multi_row_insert` | 1,164 | 5,306 | 0.22 | 0.20 to 0.28 | 30 |
+| `pipeline_insert` | 2,181 | 3,518 | 0.62 | 0.48 to 0.62 | 21 |
 
 ## Changes
 
