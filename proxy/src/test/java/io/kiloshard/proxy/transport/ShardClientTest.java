@@ -25,6 +25,7 @@ import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.protocol.ShardReplyCodec;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
@@ -103,7 +104,11 @@ class ShardClientTest {
 
   private RpcServer startServer(Function<RpcPeer, RpcHandler> handlerFactory) {
     return RpcServer.start(
-        group, new InetSocketAddress(HOST, 0), SECURITY, new ControlMethods(), handlerFactory);
+        group,
+        new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+        SECURITY,
+        new ControlMethods(),
+        handlerFactory);
   }
 
   private static RpcHandler createRefusingHandler(RpcPeer peer) {
