@@ -62,6 +62,9 @@ There were three causes, and the first fix alone gained nothing. The last two we
 3. **The proxy's loop merged 259,000 partial groups in one task of 40 ms.** It now polls its sockets after each large batch. An unsorted merge also removed and added
    its heap entry for every row, which was 44% of the proxy's samples.
 
+An effective idle priority can starve a statement. In the [independent check](independent-check.md), four pages and an aggregate took 21 to 30 s on saturated CPUs, possibly for that reason. A report
+that has not received its threshold of CPU time in 250 ms now gets normal priority for 25 ms, if the agent has the privilege. The table predates that.
+
 ## Finding scatters
 
 A proxy samples statements that reach over two shards, in proportion to duration times shard count, so that parsing one for `status` costs

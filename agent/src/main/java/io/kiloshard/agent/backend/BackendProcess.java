@@ -27,15 +27,14 @@ public final class BackendProcess {
     return findServerPid().isPresent() ? ProcessScheduling.readCpuNanos(pid) : System.nanoTime();
   }
 
-  /** Returns false if a later call may lower it further. */
-  public boolean lowerPriority() {
+  /** A later call repeats what Linux has refused. */
+  public void lowerPriority() {
     if (findServerPid().isEmpty()) {
-      return true;
+      return;
     }
     hasIdlePolicy = hasIdlePolicy || ProcessScheduling.setIdlePolicy(pid, true);
     // Each backend starts a session, and so has an autogroup of its own.
     hasIdleAutogroup = hasIdleAutogroup || ProcessScheduling.setIdleAutogroup(pid, true);
-    return hasIdleAutogroup;
   }
 
   /** Has no effect if the agent lacks the privilege. The backend then serves only reports. */

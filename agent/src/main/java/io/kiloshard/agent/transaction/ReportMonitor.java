@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReportMonitor {
   private static final long MAX_CHECK_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long IDLE_MILLIS = 250;
+  private static final long BOOST_MILLIS = 25;
 
   private final ScheduledExecutorService loop;
   private final BackendProcess process;
@@ -27,7 +29,9 @@ final class ReportMonitor {
     this.process = process;
     this.statement = statement;
     startCpuNanos = process.readCpuNanos();
-    if (!statement.isReport || !process.lowerPriority()) {
+    if (statement.isReport) {
+      lowerPriority();
+    } else {
       scheduleCheck(statement.reportCpuNanos);
     }
   }
@@ -47,13 +51,33 @@ final class ReportMonitor {
     check =
         loop.schedule(
             () -> {
-              boolean isLowered = hasUsedReportTime() && process.lowerPriority();
-              if (!isLowered && process.readCpuNanos() != 0) {
+              if (hasUsedReportTime()) {
+                lowerPriority();
+              } else if (process.readCpuNanos() != 0) {
                 scheduleCheck(Math.min(delayNanos * 5 / 4, MAX_CHECK_DELAY_NANOS));
               }
             },
             delayNanos,
             TimeUnit.NANOSECONDS);
+  }
+
+  private void lowerPriority() {
+    process.lowerPriority();
+    long cpuNanos = process.readCpuNanos();
+    if (cpuNanos != 0) {
+      check = loop.schedule(() -> preventStarvation(cpuNanos), IDLE_MILLIS, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  /** A saturated host leaves no idle CPU time. */
+  private void preventStarvation(long previousCpuNanos) {
+    long cpuNanos = process.readCpuNanos();
+    if (cpuNanos - previousCpuNanos >= statement.reportCpuNanos) {
+      lowerPriority();
+    } else if (cpuNanos != 0) {
+      process.restorePriority();
+      check = loop.schedule(this::lowerPriority, BOOST_MILLIS, TimeUnit.MILLISECONDS);
+    }
   }
 
   private boolean hasUsedReportTime() {
