@@ -4,6 +4,15 @@ The tag `baseline` is commit `73cb904`, the first on which `bin/kiloshard demo` 
 added shard without an error or a wrong answer, at 4 and at 64 shards. It has the final architecture (event
 loops, agents, pipelined reads, shared commits) and no page cache or PostgreSQL tuning.
 
+| Commit | Stage | Score | Closed loop | Runs |
+|---|---|--:|--:|---|
+| `73cb904` | The baseline | 3,243 | 20,619 | One, below |
+| `635fd07` | The first release | 47,672 to 64,399 | 73,254 to 85,851 | Three, alternating with the next row |
+| `241affa8` | The commit of [performance](../docs/performance.md) | 61,629 to 64,178 | 73,717 to 76,925 | Three |
+
+`6d40c621`, before [combined reads](combined-reads.md), scored 49,075, 52,692 and 45,814 against 54,536, 65,058 and 55,393 for `635fd07`. Those runs had 4 million orders and 20 s of warm-up,
+and the newer build [warms up more slowly](jit-options.md#other-options-side-by-side). The two causes were not separated.
+
 ## Figures
 
 ```sh
