@@ -35,6 +35,9 @@ final class ReadValidator {
   private static final int MAX_HOLD_MILLIS = 5000;
   private static final int NO_SAVEPOINT = -1;
 
+  /** The key of a round that is validated by itself, also after the statement's write. */
+  record FixedScope(ReadScope scope) {}
+
   /** The calls of one gateway method. Rounds with equal keys replace each other's rows. */
   static final class Round {
     final Object key;
@@ -91,7 +94,8 @@ final class ReadValidator {
 
   /** Returns the scope to send with {@code call}, or null if its reply needs no validation. */
   @Nullable CompletableFuture<ReadScope> admitCall(Round round, ShardCall call) {
-    if (round.scope != null) {
+    if (round.key instanceof FixedScope(ReadScope scope)) { return completedFuture(scope); }
+if (round.scope != null) {
       return round.isRedirected ? round.scope.thenApply(ReadValidator::repeatScope) : round.scope;
     }
     ShardStatement statement = call.statement();
@@ -125,7 +129,7 @@ final class ReadValidator {
   /** Whether the reply to a call of {@code round} is consistent with the statement's other ones. */
   boolean acceptsReply(Round round, long quietNanos) {
     boolean isOnlyCall = roundCount == 1 && round.shardIds.size() <= 1 && !round.isRedirected;
-    return isOnlyCall || ReadScope.precedesStart(quietNanos, getElapsedNanos());
+    return isOnlyCall && !(round.key instanceof FixedScope) || ReadScope.precedesStart(quietNanos, getElapsedNanos());
   }
 
   boolean isUnused() {

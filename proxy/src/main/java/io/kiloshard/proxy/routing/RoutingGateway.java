@@ -1,5 +1,8 @@
 package io.kiloshard.proxy.routing;
 
+import io.kiloshard.core.shard.TableSet;
+import io.kiloshard.core.catalog.TableName;
+import io.kiloshard.core.shard.ReadScope;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.StaleCatalogException;
@@ -258,6 +261,12 @@ abstract class RoutingGateway implements ShardGateway {
   @Override
   public void supersedeReads() {
     getSession().getStatement().reads.supersedeRounds();
+  }
+
+  @Override
+  public ScatterGateway rejectCommitsTo(TableName table) {
+    TableSet tables = TableSet.of(List.of(table));
+    return new ScopedGateway(getSession(), getTransaction(), getSettings(), new ReadValidator.FixedScope(new ReadScope(tables, tables, 0, true)));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.routing;
 
+import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.Result;
@@ -90,6 +91,12 @@ public interface ShardGateway extends ScatterGateway {
    * rows, so that the two need not agree on one shard.
    */
   void supersedeReads();
+
+  /**
+   * Returns a gateway whose reads fail with a {@link ReadConflictException} if, since the statement's
+   * start, one transaction has written both {@code table} and the read's tables in the read's buckets.
+   */
+  ScatterGateway rejectCommitsTo(TableName table);
 
   /** Lets a {@link ReadConflictException} undo the writes that the statement makes from now on. */
   void makeWritesUndoable();

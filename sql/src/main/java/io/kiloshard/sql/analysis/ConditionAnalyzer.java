@@ -161,9 +161,8 @@ final class ConditionAnalyzer {
     if (key == null) {
       return Map.of();
     }
-    if (KeyValue.stripCasts(array, key.kind(), true) instanceof Operation constructor
-        && constructor.operator() == Operator.ARRAY) {
-      return deriveFromList(tested, constructor.operands());
+    List<Expression> elements = KeyValue.findArrayElements(array, key.kind());
+ if (elements != null) { return deriveFromList(tested, elements);
     }
     KeyValue value = KeyValue.extractArray(array, key.kind());
     return value == null

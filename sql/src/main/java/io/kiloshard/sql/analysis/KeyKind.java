@@ -1,5 +1,6 @@
 package io.kiloshard.sql.analysis;
 
+import java.util.UUID;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TypeOids;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,14 @@ public enum KeyKind {
 
   public int getTypeOid() {
     return typeOid;
+  }
+
+  public int getArrayTypeOid() {
+    return switch (this) {
+      case INTEGER, ID -> TypeOids.INT8_ARRAY;
+      case TEXT -> TypeOids.TEXT_ARRAY;
+      case UUID -> TypeOids.UUID_ARRAY;
+    };
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.kiloshard.sql.analysis;
 
+import java.util.List;
 import io.kiloshard.sql.syntax.Expression;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,12 @@ public sealed interface KeyValue {
   /** As {@link #extractValue}, for an array of keys. */
   static @Nullable KeyValue extractArray(Expression expression, KeyKind kind) {
     return convertOperand(stripCasts(expression, kind, true), kind);
+  }
+
+  /** Returns the elements of {@code ARRAY[...]}, or null for another expression. */
+  static @Nullable List<Expression> findArrayElements(Expression expression, KeyKind kind) {
+    return stripCasts(expression, kind, true) instanceof Expression.Operation constructor
+        && constructor.operator() == Expression.Operator.ARRAY ? constructor.operands() : null;
   }
 
   private static @Nullable KeyValue convertOperand(Expression operand, KeyKind kind) {

@@ -70,7 +70,7 @@ record NodePlanner(StatementPlanner planner) {
             : matchGuardedWrite(statement);
     return () ->
         checkTimeText(
-            UniqueKeyPlanner.addLookup(
+            KeyLookupPlanner.addLookup(
                 planner, analysis, LocatePlanner.addLocation(planner, statement, planning.get())),
             timeGuard.getParameterCasts());
   }

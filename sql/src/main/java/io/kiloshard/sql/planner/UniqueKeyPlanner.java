@@ -30,7 +30,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Plans the lookups by global unique keys, and the writes that change them. */
+/** Plans the writes that change global unique keys. */
 final class UniqueKeyPlanner {
   private UniqueKeyPlanner() {}
 
@@ -84,83 +84,6 @@ final class UniqueKeyPlanner {
             write.root());
     return new Plan(
         description, ClaimFirstPlanner.planInsert(planner, parsed.getAnalysis(), general));
-  }
-
-  /** Returns {@code plain} unless a global unique key can route the statement. */
-  static Plan addLookup(StatementPlanner planner, Analysis analysis, Plan plain) {
-    Match match = findMatch(analysis);
-    if (match == null) {
-      return plain;
-    }
-    Table table = requireNonNull(match.source().getTable());
-    Block root = analysis.root();
-    int[] clientTypes = plain.description().parameterTypes();
-    int[] types = Arrays.copyOf(clientTypes, clientTypes.length + 1);
-    types[clientTypes.length] = table.getShardKeyColumn().typeOid();
-    String keySql = match.source().getShardKey().getSql();
-    Plan routed =
-        planner.planStatement(
-            WhereClauses.restrictStatement(analysis, keySql + " = $" + types.length), types);
-    return plain.withRoot(
-        new IndexLookupNode(
-            table,
-            match.key(),
-            match.values(),
-            clientTypes,
-            root.getSelect() != null,
-            root.hasTrait(Block.Trait.AGGREGATED),
-            routed.root(),
-            plain.root()));
-  }
-
-  /** A table of the outermost block, and the value that its conditions give each part of a key. */
-  private record Match(Source source, GlobalUniqueKey key, KeyValues values) {}
-
-  /** Returns null unless a global unique key restricts a table that nothing else routes. */
-  private static @Nullable Match findMatch(Analysis analysis) {
-    Block root = analysis.root();
-    if (root.getStatement() instanceof Insert
-        || analysis.writes().stream().anyMatch(write -> !write.equals(root))) {
-      return null;
-    }
-    for (Source source : root.getSources()) {
-      Table table = source.getTable();
-      for (GlobalUniqueKey key :
-          table == null ? List.<GlobalUniqueKey>of() : table.globalUniqueKeys()) {
-        Match match =
-            source.getConstraint().equals(BucketConstraint.ALL) ? matchKey(source, key) : null;
-        if (match != null) {
-          return match;
-        }
-      }
-    }
-    return null;
-  }
-
-  private static @Nullable Match matchKey(Source source, GlobalUniqueKey key) {
-    KeyValues values =
-        KeyMatcher.matchKey(
-            requireNonNull(source.getTable()), key, (name, kind) -> findValue(source, name, kind));
-    return values == null ? null : new Match(source, key, values);
-  }
-
-  private static @Nullable KeyValue findValue(Source source, String columnName, KeyKind kind) {
-    for (Expression filter : source.getFilters()) {
-      if (filter instanceof Expression.Operation equality
-          && equality.operator() == Expression.Operator.EQUAL
-          && equality.operands().size() == 2) {
-        for (List<Expression> operands :
-            List.of(equality.operands(), equality.operands().reversed())) {
-          SourceColumn column = source.getBlock().findColumn(operands.getFirst());
-          Column definition = column == null ? null : column.findDefinition();
-          KeyValue value = KeyValue.extractValue(operands.getLast(), kind);
-          if (value != null && definition != null && definition.name().equals(columnName)) {
-            return value;
-          }
-        }
-      }
-    }
-    return null;
   }
 
   private static boolean isDelete(Statement statement) {

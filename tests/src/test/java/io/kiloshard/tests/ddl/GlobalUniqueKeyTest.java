@@ -1,5 +1,6 @@
 package io.kiloshard.tests.ddl;
 
+import io.kiloshard.tests.harness.MirroredSchema;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.core.testing.Polling;
@@ -211,6 +212,74 @@ class GlobalUniqueKeyTest {
             .containsAnyOf("Shards: 1", "Shards: 2");
       }
       assertThat(Sql.queryLong(connection, "SELECT count(*) FROM routed")).isEqualTo(99);
+    }
+  }
+
+  @Test
+  void keyListsGetTheAnswersOfPostgres() throws SQLException {
+    try (var schema = new MirroredSchema(cluster, "lists")) {
+      schema.executeOnBoth(
+          "CREATE TABLE t (owner text, code int PRIMARY KEY, name varchar UNIQUE, a int, b int, UNIQUE (a, b)) WITH (shard_key = 'owner')",
+          "INSERT INTO t SELECT 'o\"' || n, n, 'n ' || n, n / 9, n % 9 FROM generate_series(1, 99) n");
+      for (String condition : List.of(
+          "code IN (1, 2, 2, NULL, 1000)", "code IN (1000, 1001)", "code IN (1, 2.0, 3.5)", "code IN (1, 2, 3, 4, 5, 6, 7)",
+          "code NOT IN (1, 2)", "code IN (1, 2) OR a = 3", "code IN (1, 2, 3) AND b > 1", "code = ANY ('{}')", "code = ANY (NULL)",
+          "code = ANY ('{{1},{2}}')", "name = ANY (ARRAY['n 1', 'n 7'])", "name = ANY ('{\"n 1\",NULL,x}')", "a = 2 AND b IN (1, 5)")) {
+        schema.assertSameRows("SELECT * FROM t WHERE " + condition + " ORDER BY code");
+        schema.assertSameRows("SELECT count(*), sum(b) FROM t WHERE " + condition);
+      }
+      schema.assertSameRows("SELECT t.code, u.name FROM t LEFT JOIN t u ON u.code = t.b WHERE t.code IN (20, 27) ORDER BY 1");
+      schema.assertSameRows("SELECT * FROM t WHERE code = ANY (?) ORDER BY code FOR UPDATE", (Object) new long[] {5, 6, -1});
+      schema.assertSameRows("SELECT * FROM t WHERE name = ANY (?) ORDER BY code LIMIT 1", (Object) new String[] {"n 8", "n 9"});
+      schema.executeOnBoth(
+          "UPDATE t SET code = code + 100 WHERE code IN (1, 101, 2)",
+          "BEGIN",
+          "INSERT INTO t VALUES ('new', 500)",
+          "UPDATE t SET b = b + 10 WHERE code IN (500, 30, 31, -1)",
+          "DELETE FROM t WHERE code IN (500, 40, 41) AND code <> 40",
+          "COMMIT",
+          "DELETE FROM t WHERE name IN ('n 50', 'n 51', 'none')");
+      schema.assertSameRows("SELECT * FROM t ORDER BY code");
+      for (String statement : List.of("SELECT * FROM t", "UPDATE t SET a = 1", "DELETE FROM t")) {
+        assertThat(Sql.queryRows(schema.getClusterConnection(), "EXPLAIN " + statement + " WHERE code IN (60, 61, -1)").toString())
+            .contains("Global Unique Lookup", "buckets=2 ");
+      }
+    }
+  }
+
+  /** The amounts of keys 1 and 2 always sum to 0, while key 2 is inserted and deleted under changing owners. */
+  @Test
+  void keyListSeesEachTransactionWhole() throws Exception {
+    try (Connection reader = cluster.openConnection(0);
+        Connection writer = cluster.openConnection(1)) {
+      Sql.executeSql(writer, formatCreateTable("paired"), "INSERT INTO paired VALUES (0, 1, 0)");
+      var writes = CompletableFuture.runAsync(() -> {
+        for (int owner = 1; owner <= 100; owner++) {
+          String change = owner % 2 == 1 ? "INSERT INTO paired VALUES (%d, 2, -1)".formatted(owner) : "DELETE FROM paired WHERE code = 2";
+          assertThat(trySql(writer, "UPDATE paired SET amount = %d WHERE owner = 0; %s".formatted(owner % 2, change))).isEqualTo("success");
+        }
+      });
+      while (!writes.isDone()) {
+        assertThat(Sql.queryRows(reader, "SELECT amount FROM paired WHERE code IN (1, 2)").stream()
+            .mapToInt(row -> Integer.parseInt(row.getFirst())).sum()).isZero();
+      }
+      writes.get();
+    }
+  }
+
+  @Test
+  void keyListWriteThatWaitsForTableLockSeesTheNewKeys() throws Exception {
+    try (Connection locker = cluster.openConnection(0);
+        Connection writer = cluster.openConnection(1)) {
+      Sql.executeSql(locker, formatCreateTable("locked"), "INSERT INTO locked VALUES (1, 1, 0)");
+      String update = "UPDATE locked SET amount = amount + 1 WHERE code IN (1, 2)";
+      Sql.executeSql(writer, update);
+      Sql.executeSql(locker, "BEGIN", "LOCK locked IN EXCLUSIVE MODE");
+      var outcome = CompletableFuture.supplyAsync(() -> trySql(writer, update));
+      Polling.waitUntil("the update waits", cluster::hasLockWaiter);
+      Sql.executeSql(locker, "INSERT INTO locked VALUES (2, 2, 1)", "COMMIT");
+      assertThat(outcome.get()).isEqualTo("success");
+      assertThat(Sql.queryRows(writer, "SELECT amount FROM locked")).containsExactly(List.of("2"), List.of("2"));
     }
   }
 

@@ -1,5 +1,7 @@
 package io.kiloshard.proxy.engine.unique;
 
+import java.util.Collection;
+import io.kiloshard.proxy.routing.ScatterGateway;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -60,7 +62,8 @@ public final class ClaimStore {
   private final ShardStatement updateClaims;
   private final ShardStatement deleteClaims;
   private final ShardStatement readClaim;
-  private final ShardStatement lockRows;
+  private final ShardStatement readClaims;
+private final ShardStatement lockRows;
   private final ShardStatement findRows;
   private final ShardStatement findCommittedRow;
 
@@ -98,7 +101,9 @@ public final class ClaimStore {
     readClaim =
         createStatement(
             Access.READ, claims, "SELECT shard_key, xmin FROM " + name + " WHERE digest = $1");
-    String search =
+    readClaims = createStatement(Access.READ, claims,
+   "SELECT digest, shard_key, xmin FROM %s WHERE digest = ANY (ARRAY(SELECT pg_catalog.json_array_elements_text($1)::pg_catalog.uuid))".formatted(name));
+String search =
         "SELECT digest FROM %s WHERE EXISTS (SELECT FROM %s t WHERE %s"
             .formatted(
                 INPUT, table.name().toSql(), sql.formatMatch("t", "k.key_values::pg_catalog.json"));
@@ -267,6 +272,17 @@ public final class ClaimStore {
                     .toList());
   }
 
+  /** As {@link #readClaim}, for those of {@code digests} that have a claim. */
+  CompletableFuture<Map<UUID, List<@Nullable String>>> readClaims(ScatterGateway gateway, Collection<UUID> digests) {
+    if (digests.isEmpty()) {
+      return completedFuture(Map.of());
+    }
+    return scatterRecords(gateway, readClaims, List.copyOf(digests), Buckets::hashUuid)
+        .thenCompose(ClaimStore::collectRows)
+        .thenApply(rows -> rows.stream().collect(Collectors.toMap(ClaimStore::decodeDigest,
+            row -> Arrays.stream(row).skip(1).map(Claim::decodeText).toList())));
+  }
+
   /**
    * Runs {@code statement} on one claim. Its parameters are the digest and {@code otherArguments}.
    */
@@ -280,8 +296,7 @@ public final class ClaimStore {
   }
 
   /** Sends to each shard its share of {@code records}, as a JSON array. */
-  static <T> CompletableFuture<List<ShardResult>> scatterRecords(
-      ShardGateway gateway, ShardStatement statement, List<T> records, ToIntFunction<T> bucketOf) {
+  static <T> CompletableFuture<List<ShardResult>> scatterRecords(ScatterGateway gateway, ShardStatement statement, List<T> records, ToIntFunction<T> bucketOf) {
     var rows = new RowsByBucket(records.stream().mapToInt(bucketOf).toArray());
     return gateway.scatterCall(
         rows.getBuckets(),

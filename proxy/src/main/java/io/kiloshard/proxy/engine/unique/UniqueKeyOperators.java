@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.engine.unique;
 
+import io.kiloshard.sql.plan.KeyListLookupNode;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.proxy.engine.Operator;
 import io.kiloshard.proxy.engine.QueryEngine;
@@ -26,7 +27,8 @@ public final class UniqueKeyOperators implements UniqueKeyCompiler {
               new ClaimStore(catalog, node.table(), node.key()),
               inputCompiler.apply(node.routed()),
               inputCompiler.apply(node.plain()));
-      case ClaimFirstNode node ->
+      case KeyListLookupNode node -> new KeyListLookupOperator(node, new ClaimStore(catalog, node.table(), node.key()), inputCompiler.apply(node.routed()), inputCompiler.apply(node.plain()));
+case ClaimFirstNode node ->
           new ClaimFirstOperator(
               node,
               inputCompiler.apply(node.insert()),
