@@ -145,9 +145,27 @@ Several entry buckets for one merchant were considered. But a merchant with a sh
 therefore has none: its rows stay split over the local indexes, the cache serves it, and its writes skip the outbox. A build chooses these merchants from a
 sample of one shard. Their date ranges and filters still query every shard.
 
+## Removing tombstones
+
+Tombstones used to stay until a REINDEX. One can go once no older store of its entry can still arrive: from a connection that timed out, or from
+an agent that paused after reading the row and has since been replaced. Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| A retention period, and a deadline in each store | Exactness would depend on clocks, and pages would skip hours of tombstones |
+| A catalog change before each sweep | It needs every shard, and makes all of them lag for all merchants |
+| The highest removed version, for each pair of entry bucket and row bucket | Up to a million rows that must move with the entries, and a probe for each store |
+| **A generation in the entry shard's agent** | Chosen. It stores nothing |
+
+A feed notes the generations that it knows *before* it reads rows, and sends the target's with each store. A shard refuses any other, and replies with its own; the feed then
+reads again at once. A sweep notes the oldest running transaction, starts a generation, waits for the admitted statements, and deletes the tombstones from before that
+transaction. Every later store was therefore read after those rows were deleted. A restart or a bucket's activation also starts a generation, since another agent may have swept.
+
+A generation costs each sender one refused store. If 256 shards swept at random times, most rounds would meet one (calculated), so all sweep at the same multiples of the interval, and only if they
+have a tombstone. A partial index finds them.
+
 ## Left open
 
-- Tombstones stay until a REINDEX. Removing one safely needs proof that no older store is still on its way, which today only a catalog change gives.
 - A merchant that grows after the build is split only by a REINDEX.
 - One unreachable entry shard stops a source's whole round, so all its merchants lag until that shard is back. Pages need that shard's rows anyway.
 - While a source builds a new index it alternates with the ready ones, but a build inside a transaction makes it lag until the last entry is stored.

@@ -72,6 +72,20 @@ that step was not timed by itself. An order inside a transaction still pays for 
 `bench verify` with kills, stops, pauses, partitions, restarts and moves checked 258,499 operations of all workloads under 32 faults, and found no
 violation. `GlobalUniqueKeyTest` delays a row behind a lock, and lets other writers take, reassign and delete its claim.
 
+## Lists of keys
+
+`IN` and `= ANY` read the claims, and then run the statement with the array of their shard keys. Unlike one key, a list can show part of a transaction: one that
+commits in between, changes a listed row, and inserts another listed key under a shard key that the array lacks.
+
+| Option | Verdict |
+|---|---|
+| Validate the two reads as steps of one statement | Not built. Every transaction that inserts into one of the rows' buckets would be a conflict |
+| Read the claims again, and compare their versions | Not enough. A claim that was created and deleted meanwhile is absent both times |
+| **The same, and the shard of an absent claim reports such commits** | Chosen. Claim-first INSERTs do not count, since their transactions write no row |
+
+The versions need no second read if each claim gave a row. After a conflict a query scatters, and a write is undone and repeated. A list with more keys than there are shards
+scatters at once, because it would reach most shards twice (calculated).
+
 ## A refill under a waiting INSERT
 
 The design assumed that the agent's check of the catalog version stops an INSERT whose claim a REINDEX or TRUNCATE has deleted. But that check comes

@@ -176,7 +176,10 @@ public final class ShardReplyCodec {
   }
 
   private static Replies.NotExecuted encodeRefusal(NotExecuted refusal) {
-    var builder = Replies.NotExecuted.newBuilder().setReason(REASONS.encodeValue(refusal.reason()));
+    var builder =
+        Replies.NotExecuted.newBuilder()
+            .setReason(REASONS.encodeValue(refusal.reason()))
+            .setEntryGeneration(refusal.entryGeneration());
     for (BucketOwner owner : refusal.owners()) {
       builder
           .addOwnersBuilder()
@@ -192,6 +195,7 @@ public final class ShardReplyCodec {
         REASONS.decodeValue(refusal.getReason()),
         mapList(
             refusal.getOwnersList(),
-            owner -> new BucketOwner(owner.getBucket(), owner.getShardId(), owner.getEpoch())));
+            owner -> new BucketOwner(owner.getBucket(), owner.getShardId(), owner.getEpoch())),
+        refusal.getEntryGeneration());
   }
 }

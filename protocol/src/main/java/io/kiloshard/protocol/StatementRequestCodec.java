@@ -47,6 +47,7 @@ final class StatementRequestCodec {
         .setQueryId(execute.queryId())
         .setHoldBudgetMillis(execute.holdBudgetMillis())
         .setCommitCounter(execute.commitCounter())
+        .setEntryGeneration(execute.entryGeneration())
         .setKeyHash(call.keyHash())
         .setIsWholeStatement(call.isWholeStatement())
         .setRowLimit(call.rowLimit())
@@ -80,7 +81,8 @@ final class StatementRequestCodec {
         execute.getQueryId(),
         execute.getHoldBudgetMillis(),
         execute.getCommitCounter(),
-        execute.hasReadScope() ? decodeReadScope(execute.getReadScope()) : null);
+        execute.hasReadScope() ? decodeReadScope(execute.getReadScope()) : null,
+        execute.getEntryGeneration());
   }
 
   Requests.Describe encodeDescribe(Describe describe) {

@@ -1,5 +1,6 @@
 package io.kiloshard.agent.index;
 
+import io.kiloshard.agent.admission.EntryFence;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.routing.BucketOwner;
@@ -30,7 +31,8 @@ import java.util.concurrent.TimeUnit;
 final class EntrySender {
   private static final int MAX_STATEMENT_CHARACTERS = 48 * 1024;
 
-  private record Destination(int shardId, ShardStatement statement, long catalogVersion) {}
+  private record Destination(
+      int shardId, ShardStatement statement, long catalogVersion, long generation) {}
 
   private static final class Batch {
     final List<String> entries = new ArrayList<>();
@@ -52,6 +54,8 @@ final class EntrySender {
   /** They expose an entry shard whose disk has lost entries. */
   private final Map<Integer, Long> commitCountersByShard = new HashMap<>();
 
+  private volatile Map<Integer, Long> generationsByShard = Map.of();
+
   EntrySender(AgentContext agent, EventLoop loop, SessionSettings settings) {
     this.loop = loop;
     this.agent = agent;
@@ -60,12 +64,31 @@ final class EntrySender {
   }
 
   /**
+   * Returns the last known generation of each shard's {@link EntryFence}. Any thread may call it.
+   */
+  Map<Integer, Long> getGenerations() {
+    return generationsByShard;
+  }
+
+  /**
    * Completes once {@code statement} has durably stored {@code entry}. After a failure it may still
    * do so.
+   *
+   * @param generations the result of {@link #getGenerations} before the entry's row was read
    */
   CompletableFuture<Void> sendEntry(
-      ShardStatement statement, long catalogVersion, int bucket, String entry) {
-    var destination = new Destination(findOwner(bucket), statement, catalogVersion);
+      ShardStatement statement,
+      long catalogVersion,
+      Map<Integer, Long> generations,
+      int bucket,
+      String entry) {
+    int shardId = findOwner(bucket);
+    var destination =
+        new Destination(
+            shardId,
+            statement,
+            catalogVersion,
+            generations.getOrDefault(shardId, EntryFence.UNKNOWN_GENERATION));
     Batch batch = batches.computeIfAbsent(destination, this::scheduleBatch);
     batch.entries.add(entry);
     batch.buckets.set(bucket);
@@ -111,7 +134,9 @@ final class EntrySender {
             null,
             0,
             IndexFeed.HOLD_BUDGET_MILLIS,
-            commitCountersByShard.getOrDefault(shardId, 0L));
+            commitCountersByShard.getOrDefault(shardId, 0L),
+            null,
+            destination.generation());
     CompletableFuture.completedFuture(shardId)
         .thenCompose(
             id ->
@@ -135,6 +160,11 @@ final class EntrySender {
   private void handleReply(int shardId, ShardReply reply) {
     if (reply instanceof ShardReply.NotExecuted refusal) {
       refusal.owners().forEach(owner -> ownersByBucket.put(owner.bucket(), owner));
+      if (refusal.reason() == ShardReply.Reason.STALE_ENTRIES) {
+        var generations = new HashMap<>(generationsByShard);
+        generations.put(shardId, refusal.entryGeneration());
+        generationsByShard = generations;
+      }
     }
     // An operator may accept the loss, after which the old counter would be refused forever.
     Long counter = commitCountersByShard.remove(shardId);

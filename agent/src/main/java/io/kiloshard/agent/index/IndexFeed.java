@@ -4,7 +4,6 @@ import io.kiloshard.agent.cache.IndexBacklog;
 import io.kiloshard.agent.cache.ShardPublisher;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.ShardRuntime;
-import io.kiloshard.agent.server.ShardExecutor;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.GlobalIndexSql;
 import io.kiloshard.core.config.AccessLevel;
@@ -17,7 +16,6 @@ import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardReply;
-import io.kiloshard.core.shard.ShardRequest.Execute;
 import io.kiloshard.pgwire.value.PartitionHashes;
 import io.netty.channel.EventLoop;
 import java.util.List;
@@ -111,6 +109,7 @@ public final class IndexFeed {
                                   Objects.requireNonNull(senders.get(runtime.getEventLoop())),
                                   entrySettings)
                               ::runRounds));
+              agent.addActivationHook(runtime -> TombstoneSweeper.start(runtime, entrySettings));
             });
   }
 
@@ -226,6 +225,7 @@ public final class IndexFeed {
   private boolean drainOutbox(Outbox outbox, long timeoutNanos) {
     long startNanos = System.nanoTime();
     while (!ownedBuckets.isEmpty()) {
+      Map<Integer, Long> generations = sender.getGenerations();
       ShardReply reply = executeLocally(outbox.createReadCall(ownedBuckets), ownedBuckets);
       if (reply instanceof ShardReply.NotExecuted refusal
           && refusal.reason() == ShardReply.Reason.NEEDS_PORTAL
@@ -235,7 +235,14 @@ public final class IndexFeed {
       List<Outbox.Change> changes =
           requireCompleted(reply).rows().decodeRows().stream().map(outbox::decodeChange).toList();
       if (!changes.isEmpty()) {
-        transferChanges(outbox, changes);
+        try {
+          transferChanges(outbox, changes, generations);
+        } catch (SqlException e) {
+          if (generations.equals(sender.getGenerations())) {
+            throw e;
+          }
+          continue;
+        }
       }
       if (outbox.advancePosition(changes)) {
         break;
@@ -247,7 +254,8 @@ public final class IndexFeed {
     return true;
   }
 
-  private void transferChanges(Outbox outbox, List<Outbox.Change> changes) {
+  private void transferChanges(
+      Outbox outbox, List<Outbox.Change> changes, Map<Integer, Long> generations) {
     if ((int) ++lastVersion == -1) {
       runtime.restart("the entry versions need a new epoch");
     }
@@ -266,7 +274,7 @@ public final class IndexFeed {
               .getLease()
               .awaitValidity()
               .thenCompose(_ -> backlog.announceEntries(outbox.table, partitionHashes))
-              .thenCompose(_ -> sendEntries(outbox, changes));
+              .thenCompose(_ -> sendEntries(outbox, changes, generations));
         });
 
     requireCompleted(
@@ -275,7 +283,8 @@ public final class IndexFeed {
             BucketSet.of(changes.stream().mapToInt(Outbox.Change::rowBucket).toArray())));
   }
 
-  private CompletableFuture<Void> sendEntries(Outbox outbox, List<Outbox.Change> changes) {
+  private CompletableFuture<Void> sendEntries(
+      Outbox outbox, List<Outbox.Change> changes, Map<Integer, Long> generations) {
     return CompletableFuture.allOf(
         changes.stream()
             .map(
@@ -283,6 +292,7 @@ public final class IndexFeed {
                     sender.sendEntry(
                         outbox.store,
                         schemaVersion,
+                        generations,
                         PartitionHashes.getEntryBucket(change.partitionHash()),
                         change.formatEntry(ownerEpochs[change.rowBucket()], lastVersion)))
             .distinct()
@@ -290,28 +300,6 @@ public final class IndexFeed {
   }
 
   private ShardReply executeLocally(ShardCall call, BucketSet buckets) {
-    var request =
-        new Execute(
-            runtime.getShardId(),
-            call,
-            settings,
-            null,
-            buckets,
-            schemaVersion,
-            null,
-            0,
-            HOLD_BUDGET_MILLIS,
-            0);
-    return runtime.awaitOnLoop(
-        () -> {
-          ShardExecutor executor = runtime.getService(ShardExecutor.class);
-          if (!executor.acceptsNewWork()
-              || !runtime.equals(runtime.getAgent().findShard(runtime.getShardId()))) {
-            throw runtime.createClosedError();
-          }
-          var reply = new CompletableFuture<ShardReply>();
-          executor.handleRequest(this, request, reply::complete);
-          return reply;
-        });
+    return new LocalSession(runtime, settings).executeCall(call, buckets, schemaVersion);
   }
 }

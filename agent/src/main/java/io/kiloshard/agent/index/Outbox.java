@@ -146,7 +146,7 @@ final class Outbox {
     limitIndex = 0;
   }
 
-  private static ShardStatement createStatement(
+  static ShardStatement createStatement(
       Access access,
       String sql,
       int parameterCount,

@@ -3,6 +3,7 @@ package io.kiloshard.agent.server;
 import io.kiloshard.agent.admission.Admission;
 import io.kiloshard.agent.admission.CatalogBarrier;
 import io.kiloshard.agent.admission.DeferrableTables;
+import io.kiloshard.agent.admission.EntryFence;
 import io.kiloshard.agent.admission.IsolationCheck;
 import io.kiloshard.agent.admission.LockProbe;
 import io.kiloshard.agent.admission.PendingRequest;
@@ -83,6 +84,7 @@ public final class ShardExecutor {
 
   private final IsolationCheck isolationCheck;
 
+  private final EntryFence entryFence;
   private boolean draining;
   private long maxStartMillis = Long.MAX_VALUE;
 
@@ -91,6 +93,7 @@ public final class ShardExecutor {
     escrow = new ShardEscrow(shard);
     transactions = new TransactionTable(shard, escrow, this::runAutocommit);
     isolationCheck = new IsolationCheck(shard.isolation());
+    entryFence = new EntryFence(shard.runtime().getEpoch());
     batchQueues = new BatchQueues(shard, transactions::executeAlone);
     stallDetector = new StallDetector(shard.runtime(), shard.requests());
   }
@@ -138,6 +141,7 @@ public final class ShardExecutor {
     runtime.putService(TransactionTable.class, executor.transactions);
     runtime.putService(ShardExecutor.class, executor);
     runtime.putService(CommitCounter.class, commitCounter);
+    runtime.putService(EntryFence.class, executor.entryFence);
     CommitMarker.start(runtime, commitCounter);
     executor.stallDetector.startChecks();
   }
@@ -274,7 +278,14 @@ public final class ShardExecutor {
 
   private ShardExecutor startServing(InheritedTransactions inherited) {
     inherited.names().forEach(name -> transactions.inheritPrepared(name, inherited.lockedTables()));
-    shard.runtime().getGate().setActivationListener(shard.isolation()::recordBucketActivation);
+    shard
+        .runtime()
+        .getGate()
+        .setActivationListener(
+            () -> {
+              shard.isolation().recordBucketActivation();
+              entryFence.startGeneration();
+            });
     shard.metrics().addGauge("backends", shard.pool()::getOpenCount);
     shard.metrics().addGauge("pending.requests", shard.requests()::getRequestCount);
     var sweep =
@@ -383,6 +394,9 @@ public final class ShardExecutor {
   }
 
   private void runAutocommit(PendingStatement statement) {
+    if (!entryFence.admitStatement(statement)) {
+      return;
+    }
     if (!statement.isBatchable() || !escrow.admitToBatch(statement)) {
       transactions.executeAlone(statement);
     } else if (statement.mayWrite()) {

@@ -14,8 +14,8 @@ import java.util.stream.Stream;
  * <p>A trigger records the key of each changed row in an outbox table, in the row's bucket and
  * transaction. The bucket's agent reads each such row again, stores it as an entry with a higher
  * version, and deletes the record. The entry of a deleted row stays as a tombstone, so that a
- * delayed older version cannot return. Entry columns are named by position, so they survive a
- * rename. See journal/global-index.md.
+ * delayed older version cannot return, until a sweep removes it. Entry columns are named by
+ * position, so they survive a rename. See journal/global-index.md.
  */
 public record GlobalIndexSql(Table table, GlobalIndex index) {
   public static final String ENTRY_SHARD_KEY = "key_0";
@@ -76,6 +76,8 @@ public record GlobalIndexSql(Table table, GlobalIndex index) {
         formatDisableStatistics(index.entries().toSql(), listEntryColumns().stream()),
         formatDisableStatistics(
             getOutbox(), Stream.concat(Stream.of(OUTBOX_SHARD_KEY), listKeyColumns().stream())),
+        "CREATE INDEX %s_tombstones ON %s (version) WHERE is_deleted"
+            .formatted(name, index.entries().toSql()),
         formatCreateFunction(),
         "CREATE TRIGGER %s_rows AFTER INSERT OR UPDATE OR DELETE ON %s FOR EACH ROW EXECUTE FUNCTION %s()"
             .formatted(name, target, function),
@@ -199,6 +201,31 @@ public record GlobalIndexSql(Table table, GlobalIndex index) {
             index.entries().toSql(),
             formatKeys(""),
             columns.map(name -> name + " = excluded." + name).collect(joining(", ")));
+  }
+
+  /** Selects the oldest running transaction, if the buckets of the bitmap $1 have a tombstone. */
+  public String formatFindSweepHorizon(Catalog catalog) {
+    return "SELECT pg_catalog.pg_snapshot_xmin(pg_catalog.pg_current_snapshot())::xid FROM %s ORDER BY version LIMIT 1"
+        .formatted(formatTombstones(catalog));
+  }
+
+  /**
+   * Deletes the first tombstones from version $3 on, in the buckets of the bitmap $1, that
+   * transactions before $2 have stored. Returns their versions.
+   */
+  public String formatDeleteTombstones(Catalog catalog, int limit) {
+    return """
+        DELETE FROM %s WHERE ctid = ANY (ARRAY(
+          SELECT ctid FROM %s AND pg_catalog.age(xmin) > pg_catalog.age($2::xid) AND version >= $3
+           ORDER BY version LIMIT %s FOR UPDATE SKIP LOCKED)) RETURNING version"""
+        .formatted(index.entries().toSql(), formatTombstones(catalog), limit);
+  }
+
+  private String formatTombstones(Catalog catalog) {
+    return "%s e WHERE is_deleted AND %s"
+        .formatted(
+            index.entries().toSql(),
+            catalog.findTable(index.entries()).orElseThrow().formatBucketFilter("e", 1));
   }
 
   /** Selects the entry of each row {@code t} in the layout of the entry table. */

@@ -37,6 +37,8 @@ public enum Setting {
 
   /** The number of agents from which one of them caches each listing for all shards. */
   SHARED_PAGE_CACHE_MIN_AGENTS(8, 1, Integer.MAX_VALUE),
+  /** The time between two removals of the global indexes' tombstones. */
+  INDEX_SWEEP_INTERVAL_MILLIS(30_000, 100, Integer.MAX_VALUE),
 
   // IDs, recovery and failover
 

@@ -121,7 +121,12 @@ public sealed interface ShardReply {
    *
    * @param owners the known new owners of the buckets that the shard does not own
    */
-  record NotExecuted(Reason reason, List<BucketOwner> owners) implements ShardReply {
+  record NotExecuted(Reason reason, List<BucketOwner> owners, long entryGeneration)
+      implements ShardReply {
+    public NotExecuted(Reason reason, List<BucketOwner> owners) {
+      this(reason, owners, 0);
+    }
+
     public NotExecuted(Reason reason) {
       this(reason, List.of());
     }
@@ -152,6 +157,8 @@ public sealed interface ShardReply {
     /** The result of a request without a transaction is too large for one reply. */
     NEEDS_PORTAL,
     /** The shard does not have the request's cut, or the snapshot lacks the request's rows. */
-    SNAPSHOT_LOST
+    SNAPSHOT_LOST,
+    /** The request's {@code entryGeneration} is not the shard's, which the reply has. */
+    STALE_ENTRIES
   }
 }

@@ -37,6 +37,8 @@ public sealed interface ShardRequest {
    * @param holdBudgetMillis how much longer cutovers may hold this request
    * @param commitCounter the highest value that the proxy has had from this shard, or 0
    * @param readScope null unless the reply is combined with others
+   * @param entryGeneration 0 unless the call stores entries of a global index. It must then equal
+   *     the shard's
    */
   record Execute(
       int shardId,
@@ -49,7 +51,8 @@ public sealed interface ShardRequest {
       long queryId,
       int holdBudgetMillis,
       long commitCounter,
-      @Nullable ReadScope readScope)
+      @Nullable ReadScope readScope,
+      long entryGeneration)
       implements ShardRequest {
     public Execute(
         int shardId,
@@ -73,7 +76,8 @@ public sealed interface ShardRequest {
           queryId,
           holdBudgetMillis,
           commitCounter,
-          null);
+          null,
+          0);
     }
 
     public Execute withCall(ShardCall newCall) {
@@ -88,7 +92,8 @@ public sealed interface ShardRequest {
           queryId,
           holdBudgetMillis,
           commitCounter,
-          readScope);
+          readScope,
+          entryGeneration);
     }
   }
 

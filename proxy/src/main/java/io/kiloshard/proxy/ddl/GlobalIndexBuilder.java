@@ -105,8 +105,8 @@ record GlobalIndexBuilder(DdlEngine engine, ShardGateway gateway, SessionSetting
   }
 
   /**
-   * Builds a global index again, which also removes its tombstones and chooses its split values.
-   * Pages use the old entries meanwhile.
+   * Builds a global index again, which also chooses its split values. Pages use the old entries
+   * meanwhile.
    */
   CompletableFuture<Result> rebuildIndex(
       List<String> indexName, List<String> searchPath, Result result) {

@@ -174,7 +174,8 @@ final class Dispatcher {
                 statement.queryId,
                 retryState.getHoldBudgetMillis(),
                 client.getCommitCounter(shardId),
-                readScope));
+                readScope,
+                0));
   }
 
   ShardRequest.ReadPage createPageRequest(ShardGroup group, PageCall call, int rowCount) {

@@ -94,8 +94,10 @@ final class ReadValidator {
 
   /** Returns the scope to send with {@code call}, or null if its reply needs no validation. */
   @Nullable CompletableFuture<ReadScope> admitCall(Round round, ShardCall call) {
-    if (round.key instanceof FixedScope(ReadScope scope)) { return completedFuture(scope); }
-if (round.scope != null) {
+    if (round.key instanceof FixedScope(ReadScope scope)) {
+      return completedFuture(scope);
+    }
+    if (round.scope != null) {
       return round.isRedirected ? round.scope.thenApply(ReadValidator::repeatScope) : round.scope;
     }
     ShardStatement statement = call.statement();
@@ -129,7 +131,8 @@ if (round.scope != null) {
   /** Whether the reply to a call of {@code round} is consistent with the statement's other ones. */
   boolean acceptsReply(Round round, long quietNanos) {
     boolean isOnlyCall = roundCount == 1 && round.shardIds.size() <= 1 && !round.isRedirected;
-    return isOnlyCall && !(round.key instanceof FixedScope) || ReadScope.precedesStart(quietNanos, getElapsedNanos());
+    return isOnlyCall && !(round.key instanceof FixedScope)
+        || ReadScope.precedesStart(quietNanos, getElapsedNanos());
   }
 
   boolean isUnused() {

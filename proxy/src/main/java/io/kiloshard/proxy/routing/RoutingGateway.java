@@ -1,9 +1,7 @@
 package io.kiloshard.proxy.routing;
 
-import io.kiloshard.core.shard.TableSet;
-import io.kiloshard.core.catalog.TableName;
-import io.kiloshard.core.shard.ReadScope;
 import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.StaleCatalogException;
 import io.kiloshard.core.routing.BucketSet;
@@ -12,12 +10,14 @@ import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.Isolation;
 import io.kiloshard.core.shard.PageCall;
 import io.kiloshard.core.shard.PageQuery;
+import io.kiloshard.core.shard.ReadScope;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardGroup.Assignment;
 import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.core.shard.TableSet;
 import io.kiloshard.proxy.transaction.Transaction;
 import io.kiloshard.proxy.transport.DescribeCoalescer;
 import io.kiloshard.proxy.transport.Futures;
@@ -266,7 +266,11 @@ abstract class RoutingGateway implements ShardGateway {
   @Override
   public ScatterGateway rejectCommitsTo(TableName table) {
     TableSet tables = TableSet.of(List.of(table));
-    return new ScopedGateway(getSession(), getTransaction(), getSettings(), new ReadValidator.FixedScope(new ReadScope(tables, tables, 0, true)));
+    return new ScopedGateway(
+        getSession(),
+        getTransaction(),
+        getSettings(),
+        new ReadValidator.FixedScope(new ReadScope(tables, tables, 0, true)));
   }
 
   @Override

@@ -1,7 +1,7 @@
 package io.kiloshard.proxy.routing;
 
-import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.ShardCall;
@@ -93,8 +93,9 @@ public interface ShardGateway extends ScatterGateway {
   void supersedeReads();
 
   /**
-   * Returns a gateway whose reads fail with a {@link ReadConflictException} if, since the statement's
-   * start, one transaction has written both {@code table} and the read's tables in the read's buckets.
+   * Returns a gateway whose reads fail with a {@link ReadConflictException} if, since the
+   * statement's start, one transaction has written both {@code table} and the read's tables in the
+   * read's buckets.
    */
   ScatterGateway rejectCommitsTo(TableName table);
 

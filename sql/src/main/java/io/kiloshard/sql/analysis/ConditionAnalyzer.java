@@ -162,7 +162,8 @@ final class ConditionAnalyzer {
       return Map.of();
     }
     List<Expression> elements = KeyValue.findArrayElements(array, key.kind());
- if (elements != null) { return deriveFromList(tested, elements);
+    if (elements != null) {
+      return deriveFromList(tested, elements);
     }
     KeyValue value = KeyValue.extractArray(array, key.kind());
     return value == null

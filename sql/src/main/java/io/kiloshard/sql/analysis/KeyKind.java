@@ -1,8 +1,8 @@
 package io.kiloshard.sql.analysis;
 
-import java.util.UUID;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TypeOids;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** How a column's value gives a bucket. Equal values of one kind share a bucket across tables. */

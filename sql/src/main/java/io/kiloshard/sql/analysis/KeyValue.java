@@ -1,7 +1,7 @@
 package io.kiloshard.sql.analysis;
 
-import java.util.List;
 import io.kiloshard.sql.syntax.Expression;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A value that the proxy knows without evaluating an expression. */
@@ -27,7 +27,9 @@ public sealed interface KeyValue {
   /** Returns the elements of {@code ARRAY[...]}, or null for another expression. */
   static @Nullable List<Expression> findArrayElements(Expression expression, KeyKind kind) {
     return stripCasts(expression, kind, true) instanceof Expression.Operation constructor
-        && constructor.operator() == Expression.Operator.ARRAY ? constructor.operands() : null;
+            && constructor.operator() == Expression.Operator.ARRAY
+        ? constructor.operands()
+        : null;
   }
 
   private static @Nullable KeyValue convertOperand(Expression operand, KeyKind kind) {

@@ -1,35 +1,48 @@
 package io.kiloshard.sql.planner;
 
-import org.jspecify.annotations.Nullable;
-import io.kiloshard.sql.plan.KeyListLookupNode;
-import java.util.stream.IntStream;
-import io.kiloshard.sql.plan.PlanNode;
-import io.kiloshard.core.catalog.GlobalUniqueKey;
-import io.kiloshard.sql.plan.IndexLookupNode;
+import static java.util.Objects.requireNonNull;
+
 import io.kiloshard.core.catalog.Column;
-import io.kiloshard.sql.plan.Plan;
-import io.kiloshard.sql.analysis.KeyKind;
-import java.util.List;
-import io.kiloshard.sql.analysis.KeyValue;
-import io.kiloshard.sql.plan.KeyValues;
-import io.kiloshard.sql.analysis.Source;
-import io.kiloshard.sql.analysis.SourceColumn;
-import java.util.stream.Stream;
-import io.kiloshard.sql.analysis.Analysis;
-import java.util.Objects;
-import java.util.ArrayList;
-import java.util.Arrays;
-import io.kiloshard.sql.syntax.Insert;
-import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.core.catalog.GlobalUniqueKey;
 import io.kiloshard.core.catalog.Table;
-import io.kiloshard.sql.rewrite.WhereClauses;
+import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.sql.analysis.Analysis;
 import io.kiloshard.sql.analysis.Block;
 import io.kiloshard.sql.analysis.BucketConstraint;
-import static java.util.Objects.requireNonNull;
+import io.kiloshard.sql.analysis.KeyKind;
+import io.kiloshard.sql.analysis.KeyValue;
+import io.kiloshard.sql.analysis.Source;
+import io.kiloshard.sql.analysis.SourceColumn;
+import io.kiloshard.sql.plan.IndexLookupNode;
+import io.kiloshard.sql.plan.KeyListLookupNode;
+import io.kiloshard.sql.plan.KeyValues;
+import io.kiloshard.sql.plan.Plan;
+import io.kiloshard.sql.plan.PlanNode;
+import io.kiloshard.sql.rewrite.WhereClauses;
 import io.kiloshard.sql.syntax.Expression;
-/** Routes a statement through the claims of the global unique key by which it selects {@code source}. */
-record KeyLookupPlanner(StatementPlanner planner, Analysis analysis, Plan plain, Source source, Table table, GlobalUniqueKey key) {
-  /** Returns {@code plain} unless a global unique key restricts a table that nothing else routes. */
+import io.kiloshard.sql.syntax.Insert;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Routes a statement through the claims of the global unique key by which it selects {@code
+ * source}.
+ */
+record KeyLookupPlanner(
+    StatementPlanner planner,
+    Analysis analysis,
+    Plan plain,
+    Source source,
+    Table table,
+    GlobalUniqueKey key) {
+  /**
+   * Returns {@code plain} unless a global unique key restricts a table that nothing else routes.
+   */
   static Plan addLookup(StatementPlanner planner, Analysis analysis, Plan plain) {
     Block root = analysis.root();
     if (root.getStatement() instanceof Insert
@@ -58,7 +71,11 @@ record KeyLookupPlanner(StatementPlanner planner, Analysis analysis, Plan plain,
     KeyValues values = KeyMatcher.matchKey(table, key, this::findEqualValue);
     return values == null
         ? null
-        : new IndexLookupNode(table, key, values, plain.description().parameterTypes(),
+        : new IndexLookupNode(
+            table,
+            key,
+            values,
+            plain.description().parameterTypes(),
             analysis.root().getSelect() != null,
             analysis.root().hasTrait(Block.Trait.AGGREGATED),
             planRouted(" = $%d", table.getShardKeyColumn().typeOid()),
@@ -81,13 +98,20 @@ record KeyLookupPlanner(StatementPlanner planner, Analysis analysis, Plan plain,
       return null;
     }
     Expression tested = test.operands().getFirst();
-    int[] partIndexes = IntStream.range(0, key.parts().size())
-            .filter(index -> refersTo(tested, key.parts().get(index).column())).toArray();
+    int[] partIndexes =
+        IntStream.range(0, key.parts().size())
+            .filter(index -> refersTo(tested, key.parts().get(index).column()))
+            .toArray();
     KeyValues template =
-        KeyMatcher.matchKey(table, key,
-            (name, kind) -> refersTo(tested, name) ? new KeyValue.Constant(null) : findEqualValue(name, kind));
-    if (partIndexes.length != 1 || template == null) { return null; }
-int partIndex = partIndexes[0];
+        KeyMatcher.matchKey(
+            table,
+            key,
+            (name, kind) ->
+                refersTo(tested, name) ? new KeyValue.Constant(null) : findEqualValue(name, kind));
+    if (partIndexes.length != 1 || template == null) {
+      return null;
+    }
+    int partIndex = partIndexes[0];
     KeyKind kind = template.kinds().get(partIndex);
     List<Expression> elements =
         isList
@@ -95,7 +119,9 @@ int partIndex = partIndexes[0];
             : KeyValue.findArrayElements(test.operands().getLast(), kind);
     if (elements == null) {
       KeyValue array = KeyValue.extractArray(test.operands().getLast(), kind);
-      return array == null ? null : createListNode(List.of(template.withValue(partIndex, array)), partIndex);
+      return array == null
+          ? null
+          : createListNode(List.of(template.withValue(partIndex, array)), partIndex);
     }
     var keys = new ArrayList<KeyValues>();
     for (Expression element : elements) {
@@ -111,21 +137,30 @@ int partIndex = partIndexes[0];
   private PlanNode createListNode(List<KeyValues> keys, int arrayPartIndex) {
     Block root = analysis.root();
     boolean isQuery = analysis.writes().isEmpty();
-    return new KeyListLookupNode(table, key, keys, arrayPartIndex, plain.description().parameterTypes(),
+    return new KeyListLookupNode(
+        table,
+        key,
+        keys,
+        arrayPartIndex,
+        plain.description().parameterTypes(),
         isQuery,
         Routing.analyzeRouting(analysis).access() != ShardStatement.Access.READ,
         root.getSources().size() == 1
             && (!isQuery
                 || !root.hasTrait(Block.Trait.AGGREGATED)
                     && !root.hasTrait(Block.Trait.UNKNOWN_OUTPUTS)
-                    && Stream.of(root.getOutputTerms(), root.getSortTerms(), root.getDistinctTerms())
+                    && Stream.of(
+                            root.getOutputTerms(), root.getSortTerms(), root.getDistinctTerms())
                         .flatMap(List::stream)
                         .allMatch(term -> term.column() != null)),
-        planRouted(" = ANY ($%d)", requireNonNull(source.getShardKey().getKey()).kind().getArrayTypeOid()),
+        planRouted(
+            " = ANY ($%d)", requireNonNull(source.getShardKey().getKey()).kind().getArrayTypeOid()),
         plain.root());
   }
 
-  /** Plans the statement with {@code comparisonFormat} between the shard key and an added parameter. */
+  /**
+   * Plans the statement with {@code comparisonFormat} between the shard key and an added parameter.
+   */
   private PlanNode planRouted(String comparisonFormat, int parameterType) {
     int[] clientTypes = plain.description().parameterTypes();
     int[] types = Arrays.copyOf(clientTypes, clientTypes.length + 1);
@@ -137,9 +172,11 @@ int partIndex = partIndexes[0];
   private @Nullable KeyValue findEqualValue(String columnName, KeyKind kind) {
     for (Expression filter : source.getFilters()) {
       if (filter instanceof Expression.Operation equality
-          && (equality.operator() == Expression.Operator.EQUAL || equality.operator() == Expression.Operator.IN_LIST)
+          && (equality.operator() == Expression.Operator.EQUAL
+              || equality.operator() == Expression.Operator.IN_LIST)
           && equality.operands().size() == 2) {
-        for (List<Expression> operands : List.of(equality.operands(), equality.operands().reversed())) {
+        for (List<Expression> operands :
+            List.of(equality.operands(), equality.operands().reversed())) {
           KeyValue value = KeyValue.extractValue(operands.getLast(), kind);
           if (value != null && refersTo(operands.getFirst(), columnName)) {
             return value;

@@ -3,32 +3,20 @@ package io.kiloshard.sql.planner;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
-import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.catalog.GlobalUniqueKey;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.shard.Description;
 import io.kiloshard.sql.analysis.Analysis;
 import io.kiloshard.sql.analysis.Block;
-import io.kiloshard.sql.analysis.BucketConstraint;
-import io.kiloshard.sql.analysis.KeyKind;
-import io.kiloshard.sql.analysis.KeyValue;
-import io.kiloshard.sql.analysis.Source;
-import io.kiloshard.sql.analysis.SourceColumn;
 import io.kiloshard.sql.plan.ClaimKeysNode;
-import io.kiloshard.sql.plan.IndexLookupNode;
 import io.kiloshard.sql.plan.KeySql;
-import io.kiloshard.sql.plan.KeyValues;
 import io.kiloshard.sql.plan.Plan;
 import io.kiloshard.sql.rewrite.InsertDefaults;
-import io.kiloshard.sql.rewrite.WhereClauses;
-import io.kiloshard.sql.syntax.Expression;
 import io.kiloshard.sql.syntax.Insert;
 import io.kiloshard.sql.syntax.Modification;
 import io.kiloshard.sql.syntax.Statement;
-import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Plans the writes that change global unique keys. */
 final class UniqueKeyPlanner {

@@ -1,9 +1,9 @@
 package io.kiloshard.tests.ddl;
 
-import io.kiloshard.tests.harness.MirroredSchema;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.core.testing.Polling;
+import io.kiloshard.tests.harness.MirroredSchema;
 import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
 import java.sql.Connection;
@@ -221,16 +221,32 @@ class GlobalUniqueKeyTest {
       schema.executeOnBoth(
           "CREATE TABLE t (owner text, code int PRIMARY KEY, name varchar UNIQUE, a int, b int, UNIQUE (a, b)) WITH (shard_key = 'owner')",
           "INSERT INTO t SELECT 'o\"' || n, n, 'n ' || n, n / 9, n % 9 FROM generate_series(1, 99) n");
-      for (String condition : List.of(
-          "code IN (1, 2, 2, NULL, 1000)", "code IN (1000, 1001)", "code IN (1, 2.0, 3.5)", "code IN (1, 2, 3, 4, 5, 6, 7)",
-          "code NOT IN (1, 2)", "code IN (1, 2) OR a = 3", "code IN (1, 2, 3) AND b > 1", "code = ANY ('{}')", "code = ANY (NULL)",
-          "code = ANY ('{{1},{2}}')", "name = ANY (ARRAY['n 1', 'n 7'])", "name = ANY ('{\"n 1\",NULL,x}')", "a = 2 AND b IN (1, 5)")) {
+      for (String condition :
+          List.of(
+              "code IN (1, 2, 2, NULL, 1000)",
+              "code IN (1000, 1001)",
+              "code IN (1, 2.0, 3.5)",
+              "code IN (1, 2, 3, 4, 5, 6, 7)",
+              "code NOT IN (1, 2)",
+              "code IN (1, 2) OR a = 3",
+              "code IN (1, 2, 3) AND b > 1",
+              "code = ANY ('{}')",
+              "code = ANY (NULL)",
+              "code = ANY ('{{1},{2}}')",
+              "name = ANY (ARRAY['n 1', 'n 7'])",
+              "name = ANY ('{\"n 1\",NULL,x}')",
+              "a = 2 AND b IN (1, 5)")) {
         schema.assertSameRows("SELECT * FROM t WHERE " + condition + " ORDER BY code");
         schema.assertSameRows("SELECT count(*), sum(b) FROM t WHERE " + condition);
       }
-      schema.assertSameRows("SELECT t.code, u.name FROM t LEFT JOIN t u ON u.code = t.b WHERE t.code IN (20, 27) ORDER BY 1");
-      schema.assertSameRows("SELECT * FROM t WHERE code = ANY (?) ORDER BY code FOR UPDATE", (Object) new long[] {5, 6, -1});
-      schema.assertSameRows("SELECT * FROM t WHERE name = ANY (?) ORDER BY code LIMIT 1", (Object) new String[] {"n 8", "n 9"});
+      schema.assertSameRows(
+          "SELECT t.code, u.name FROM t LEFT JOIN t u ON u.code = t.b WHERE t.code IN (20, 27) ORDER BY 1");
+      schema.assertSameRows(
+          "SELECT * FROM t WHERE code = ANY (?) ORDER BY code FOR UPDATE",
+          (Object) new long[] {5, 6, -1});
+      schema.assertSameRows(
+          "SELECT * FROM t WHERE name = ANY (?) ORDER BY code LIMIT 1",
+          (Object) new String[] {"n 8", "n 9"});
       schema.executeOnBoth(
           "UPDATE t SET code = code + 100 WHERE code IN (1, 101, 2)",
           "BEGIN",
@@ -241,27 +257,47 @@ class GlobalUniqueKeyTest {
           "DELETE FROM t WHERE name IN ('n 50', 'n 51', 'none')");
       schema.assertSameRows("SELECT * FROM t ORDER BY code");
       for (String statement : List.of("SELECT * FROM t", "UPDATE t SET a = 1", "DELETE FROM t")) {
-        assertThat(Sql.queryRows(schema.getClusterConnection(), "EXPLAIN " + statement + " WHERE code IN (60, 61, -1)").toString())
+        assertThat(
+                Sql.queryRows(
+                        schema.getClusterConnection(),
+                        "EXPLAIN " + statement + " WHERE code IN (60, 61, -1)")
+                    .toString())
             .contains("Global Unique Lookup", "buckets=2 ");
       }
     }
   }
 
-  /** The amounts of keys 1 and 2 always sum to 0, while key 2 is inserted and deleted under changing owners. */
+  /**
+   * The amounts of keys 1 and 2 always sum to 0, while key 2 is inserted and deleted under changing
+   * owners.
+   */
   @Test
   void keyListSeesEachTransactionWhole() throws Exception {
     try (Connection reader = cluster.openConnection(0);
         Connection writer = cluster.openConnection(1)) {
       Sql.executeSql(writer, formatCreateTable("paired"), "INSERT INTO paired VALUES (0, 1, 0)");
-      var writes = CompletableFuture.runAsync(() -> {
-        for (int owner = 1; owner <= 100; owner++) {
-          String change = owner % 2 == 1 ? "INSERT INTO paired VALUES (%d, 2, -1)".formatted(owner) : "DELETE FROM paired WHERE code = 2";
-          assertThat(trySql(writer, "UPDATE paired SET amount = %d WHERE owner = 0; %s".formatted(owner % 2, change))).isEqualTo("success");
-        }
-      });
+      var writes =
+          CompletableFuture.runAsync(
+              () -> {
+                for (int owner = 1; owner <= 100; owner++) {
+                  String change =
+                      owner % 2 == 1
+                          ? "INSERT INTO paired VALUES (%d, 2, -1)".formatted(owner)
+                          : "DELETE FROM paired WHERE code = 2";
+                  assertThat(
+                          trySql(
+                              writer,
+                              "UPDATE paired SET amount = %d WHERE owner = 0; %s"
+                                  .formatted(owner % 2, change)))
+                      .isEqualTo("success");
+                }
+              });
       while (!writes.isDone()) {
-        assertThat(Sql.queryRows(reader, "SELECT amount FROM paired WHERE code IN (1, 2)").stream()
-            .mapToInt(row -> Integer.parseInt(row.getFirst())).sum()).isZero();
+        assertThat(
+                Sql.queryRows(reader, "SELECT amount FROM paired WHERE code IN (1, 2)").stream()
+                    .mapToInt(row -> Integer.parseInt(row.getFirst()))
+                    .sum())
+            .isZero();
       }
       writes.get();
     }
@@ -279,7 +315,8 @@ class GlobalUniqueKeyTest {
       Polling.waitUntil("the update waits", cluster::hasLockWaiter);
       Sql.executeSql(locker, "INSERT INTO locked VALUES (2, 2, 1)", "COMMIT");
       assertThat(outcome.get()).isEqualTo("success");
-      assertThat(Sql.queryRows(writer, "SELECT amount FROM locked")).containsExactly(List.of("2"), List.of("2"));
+      assertThat(Sql.queryRows(writer, "SELECT amount FROM locked"))
+          .containsExactly(List.of("2"), List.of("2"));
     }
   }
 

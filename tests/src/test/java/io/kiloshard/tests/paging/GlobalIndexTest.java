@@ -3,6 +3,7 @@ package io.kiloshard.tests.paging;
 import static io.kiloshard.core.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kiloshard.core.config.Setting;
 import io.kiloshard.tests.harness.CommandResult;
 import io.kiloshard.tests.harness.MirroredSchema;
 import io.kiloshard.tests.harness.Sql;
@@ -28,7 +29,12 @@ class GlobalIndexTest {
   private static final String PAGE =
       "SELECT * FROM orders WHERE %s ORDER BY at DESC, id DESC LIMIT %d";
 
-  private final TestCluster cluster = TestCluster.builder().withShards(3).withProxies(2).start();
+  private final TestCluster cluster =
+      TestCluster.builder()
+          .withShards(3)
+          .withProxies(2)
+          .withSetting(Setting.INDEX_SWEEP_INTERVAL_MILLIS, 300)
+          .start();
   private final MirroredSchema schema;
   private final Connection connection;
 
@@ -67,6 +73,25 @@ class GlobalIndexTest {
   void pagesEqualThoseOfPostgresAfterAWrite(String write) throws SQLException {
     schema.executeOnBoth(write);
 
+    assertPagesAreExact();
+  }
+
+  @Test
+  void tombstonesAreRemovedInTheBackground() throws SQLException {
+    schema.executeOnBoth(
+        "INSERT INTO orders SELECT n, 9 FROM generate_series(10001, 12500) n",
+        "DELETE FROM orders WHERE id > 10001");
+    String entries = listEntryTables().getFirst();
+    waitUntil(
+        "the outbox is empty",
+        () -> cluster.queryShards("SELECT 1 FROM " + entries + "_outbox").isEmpty());
+
+    waitUntil(
+        "no tombstone remains",
+        () -> cluster.queryShards("SELECT 1 FROM " + entries + " WHERE is_deleted").isEmpty());
+
+    assertThat(cluster.queryShards("SELECT key_2 FROM " + entries + " WHERE key_2 > 10000"))
+        .containsExactly(List.of("10001"));
     assertPagesAreExact();
   }
 
@@ -211,10 +236,7 @@ class GlobalIndexTest {
     assertThat(cluster.runCommand("index", "verify", "By_Topic"))
         .contains(
             "consistent: 497 rows, 497 entries, 0 rows without an entry, 0 entries without a row");
-    cluster.queryShards(
-        "UPDATE "
-            + entries
-            + " SET is_deleted = NOT is_deleted WHERE key_1 IN (1, 77) RETURNING 1");
+    cluster.queryShards("UPDATE " + entries + " SET key_1 = -1 WHERE key_1 = 77 RETURNING 1");
     CommandResult result = cluster.tryCommand("index", "verify", "by_topic");
     assertThat(result.exitCode()).isOne();
     assertThat(result.output())

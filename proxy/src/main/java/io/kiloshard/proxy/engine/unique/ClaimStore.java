@@ -1,7 +1,5 @@
 package io.kiloshard.proxy.engine.unique;
 
-import java.util.Collection;
-import io.kiloshard.proxy.routing.ScatterGateway;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -26,10 +24,12 @@ import io.kiloshard.pgwire.value.ShardKeys;
 import io.kiloshard.proxy.engine.bucket.RowRouter;
 import io.kiloshard.proxy.engine.bucket.RowsByBucket;
 import io.kiloshard.proxy.engine.merge.Results;
+import io.kiloshard.proxy.routing.ScatterGateway;
 import io.kiloshard.proxy.routing.ShardGateway;
 import io.kiloshard.proxy.routing.ShardResult;
 import io.kiloshard.sql.plan.KeySql;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -63,7 +63,7 @@ public final class ClaimStore {
   private final ShardStatement deleteClaims;
   private final ShardStatement readClaim;
   private final ShardStatement readClaims;
-private final ShardStatement lockRows;
+  private final ShardStatement lockRows;
   private final ShardStatement findRows;
   private final ShardStatement findCommittedRow;
 
@@ -101,9 +101,13 @@ private final ShardStatement lockRows;
     readClaim =
         createStatement(
             Access.READ, claims, "SELECT shard_key, xmin FROM " + name + " WHERE digest = $1");
-    readClaims = createStatement(Access.READ, claims,
-   "SELECT digest, shard_key, xmin FROM %s WHERE digest = ANY (ARRAY(SELECT pg_catalog.json_array_elements_text($1)::pg_catalog.uuid))".formatted(name));
-String search =
+    readClaims =
+        createStatement(
+            Access.READ,
+            claims,
+            "SELECT digest, shard_key, xmin FROM %s WHERE digest = ANY (ARRAY(SELECT pg_catalog.json_array_elements_text($1)::pg_catalog.uuid))"
+                .formatted(name));
+    String search =
         "SELECT digest FROM %s WHERE EXISTS (SELECT FROM %s t WHERE %s"
             .formatted(
                 INPUT, table.name().toSql(), sql.formatMatch("t", "k.key_values::pg_catalog.json"));
@@ -273,14 +277,20 @@ String search =
   }
 
   /** As {@link #readClaim}, for those of {@code digests} that have a claim. */
-  CompletableFuture<Map<UUID, List<@Nullable String>>> readClaims(ScatterGateway gateway, Collection<UUID> digests) {
+  CompletableFuture<Map<UUID, List<@Nullable String>>> readClaims(
+      ScatterGateway gateway, Collection<UUID> digests) {
     if (digests.isEmpty()) {
       return completedFuture(Map.of());
     }
     return scatterRecords(gateway, readClaims, List.copyOf(digests), Buckets::hashUuid)
         .thenCompose(ClaimStore::collectRows)
-        .thenApply(rows -> rows.stream().collect(Collectors.toMap(ClaimStore::decodeDigest,
-            row -> Arrays.stream(row).skip(1).map(Claim::decodeText).toList())));
+        .thenApply(
+            rows ->
+                rows.stream()
+                    .collect(
+                        Collectors.toMap(
+                            ClaimStore::decodeDigest,
+                            row -> Arrays.stream(row).skip(1).map(Claim::decodeText).toList())));
   }
 
   /**
@@ -296,7 +306,11 @@ String search =
   }
 
   /** Sends to each shard its share of {@code records}, as a JSON array. */
-  static <T> CompletableFuture<List<ShardResult>> scatterRecords(ScatterGateway gateway, ShardStatement statement, List<T> records, ToIntFunction<T> bucketOf) {
+  static <T> CompletableFuture<List<ShardResult>> scatterRecords(
+      ScatterGateway gateway,
+      ShardStatement statement,
+      List<T> records,
+      ToIntFunction<T> bucketOf) {
     var rows = new RowsByBucket(records.stream().mapToInt(bucketOf).toArray());
     return gateway.scatterCall(
         rows.getBuckets(),

@@ -1,9 +1,9 @@
 package io.kiloshard.proxy.engine.unique;
 
-import io.kiloshard.core.catalog.GlobalUniqueKey;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.kiloshard.core.catalog.GlobalUniqueKey;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.proxy.engine.ExplainContext;
@@ -43,13 +43,14 @@ record IndexLookupOperator(IndexLookupNode node, ClaimStore store, Operator rout
             .querySession(session -> store.readClaim(session.getGateway(), digest))
             .orElse(List.of());
     return Explanation.ofParent(
-        formatTitle(node.key()),
-        routed.explain(context, appendShardKey(parameters, claim)));
+        formatTitle(node.key()), routed.explain(context, appendShardKey(parameters, claim)));
   }
 
-  static String formatTitle(GlobalUniqueKey key) { return "Global Unique Lookup (" + key.name() + ")"; }
+  static String formatTitle(GlobalUniqueKey key) {
+    return "Global Unique Lookup (" + key.name() + ")";
+  }
 
-/**
+  /**
    * Between the two reads, one transaction may have given the key to a row of another shard key.
    */
   private CompletableFuture<Result> executeRouted(

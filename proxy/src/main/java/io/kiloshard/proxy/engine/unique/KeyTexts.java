@@ -1,26 +1,26 @@
 package io.kiloshard.proxy.engine.unique;
 
-import io.kiloshard.sql.plan.KeyListLookupNode;
-import java.util.HashSet;
-import io.kiloshard.sql.plan.KeySql;
-import io.kiloshard.pgwire.value.ArrayValues;
-import java.util.function.IntFunction;
-import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.pgwire.value.ArrayValues;
 import io.kiloshard.pgwire.value.ShardKeys;
 import io.kiloshard.pgwire.value.ValueDecoder;
 import io.kiloshard.proxy.engine.bucket.BucketResolver;
 import io.kiloshard.sql.analysis.KeyKind;
 import io.kiloshard.sql.analysis.KeyValue;
+import io.kiloshard.sql.plan.KeyListLookupNode;
+import io.kiloshard.sql.plan.KeySql;
 import io.kiloshard.sql.plan.KeyValues;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the values of a key to the texts from which its digest is computed. */
@@ -35,23 +35,26 @@ final class KeyTexts {
   }
 
   /**
-   * Returns the digests of the listed keys that can equal a row's, or null if only a shard can interpret
-   * one of them or there are more than {@code maxKeyCount}.
+   * Returns the digests of the listed keys that can equal a row's, or null if only a shard can
+   * interpret one of them or there are more than {@code maxKeyCount}.
    */
-  static @Nullable Set<UUID> computeDigests(KeyListLookupNode node, Parameters parameters, int maxKeyCount) {
+  static @Nullable Set<UUID> computeDigests(
+      KeyListLookupNode node, Parameters parameters, int maxKeyCount) {
     var resolver = new BucketResolver(node.parameterTypes(), parameters);
     var digests = new HashSet<UUID>();
     for (KeyValues key : node.keys()) {
       if (key.values().stream().anyMatch(value -> resolver.getBytes(value) == null)) {
         continue;
       }
-      List<IntFunction<@Nullable String>> decoders = listDecoders(key, node.arrayPartIndex(), resolver);
+      List<IntFunction<@Nullable String>> decoders =
+          listDecoders(key, node.arrayPartIndex(), resolver);
       if (decoders == null) {
         return null;
       }
       for (IntFunction<@Nullable String> decoder : decoders) {
         List<String> texts = collectTexts(key, decoder);
-        if (texts == null || digests.add(KeySql.computeDigest(texts)) && digests.size() > maxKeyCount) {
+        if (texts == null
+            || digests.add(KeySql.computeDigest(texts)) && digests.size() > maxKeyCount) {
           return null;
         }
       }
@@ -59,8 +62,12 @@ final class KeyTexts {
     return digests;
   }
 
-  /** Returns a decoder of the parts of {@code key} for each element of its array, or null for an unreadable array. */
-  private static @Nullable List<IntFunction<@Nullable String>> listDecoders(KeyValues key, int arrayPartIndex, BucketResolver resolver) {
+  /**
+   * Returns a decoder of the parts of {@code key} for each element of its array, or null for an
+   * unreadable array.
+   */
+  private static @Nullable List<IntFunction<@Nullable String>> listDecoders(
+      KeyValues key, int arrayPartIndex, BucketResolver resolver) {
     var decoders = new ArrayList<IntFunction<@Nullable String>>();
     if (arrayPartIndex == KeyListLookupNode.NO_ARRAY) {
       decoders.add(index -> decodePart(key, index, resolver));
@@ -69,19 +76,23 @@ final class KeyTexts {
     KeyValue array = key.values().get(arrayPartIndex);
     boolean isBinary = resolver.isBinary(array);
     int elementType = ArrayValues.getElementType(getType(array, resolver));
-    List<byte[]> elements = ArrayValues.decodeElements(isBinary, requireNonNull(resolver.getBytes(array)));
+    List<byte[]> elements =
+        ArrayValues.decodeElements(isBinary, requireNonNull(resolver.getBytes(array)));
     if (elements == null || elementType == TypeOids.UNSPECIFIED) {
       return null;
     }
     for (byte[] element : elements) {
-      decoders.add(index -> index == arrayPartIndex
-          ? decodeValue(key.kinds().get(index), elementType, isBinary, element)
-          : decodePart(key, index, resolver));
+      decoders.add(
+          index ->
+              index == arrayPartIndex
+                  ? decodeValue(key.kinds().get(index), elementType, isBinary, element)
+                  : decodePart(key, index, resolver));
     }
     return decoders;
   }
 
-  private static @Nullable List<String> collectTexts(KeyValues key, IntFunction<@Nullable String> decoder) {
+  private static @Nullable List<String> collectTexts(
+      KeyValues key, IntFunction<@Nullable String> decoder) {
     var texts = new ArrayList<String>();
     for (int index = 0; index < key.values().size(); index++) {
       String text = decoder.apply(index);
@@ -95,7 +106,11 @@ final class KeyTexts {
 
   private static @Nullable String decodePart(KeyValues key, int index, BucketResolver resolver) {
     KeyValue value = key.values().get(index);
-    return decodeValue(key.kinds().get(index), getType(value, resolver), resolver.isBinary(value), resolver.getBytes(value));
+    return decodeValue(
+        key.kinds().get(index),
+        getType(value, resolver),
+        resolver.isBinary(value),
+        resolver.getBytes(value));
   }
 
   private static int getType(KeyValue value, BucketResolver resolver) {

@@ -1,6 +1,5 @@
 package io.kiloshard.proxy.engine.unique;
 
-import io.kiloshard.sql.plan.KeyListLookupNode;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.proxy.engine.Operator;
 import io.kiloshard.proxy.engine.QueryEngine;
@@ -8,6 +7,7 @@ import io.kiloshard.proxy.engine.UniqueKeyCompiler;
 import io.kiloshard.sql.plan.ClaimFirstNode;
 import io.kiloshard.sql.plan.ClaimKeysNode;
 import io.kiloshard.sql.plan.IndexLookupNode;
+import io.kiloshard.sql.plan.KeyListLookupNode;
 import io.kiloshard.sql.plan.PlanNode;
 import io.kiloshard.sql.plan.UniqueKeyNode;
 import java.util.function.Function;
@@ -27,8 +27,13 @@ public final class UniqueKeyOperators implements UniqueKeyCompiler {
               new ClaimStore(catalog, node.table(), node.key()),
               inputCompiler.apply(node.routed()),
               inputCompiler.apply(node.plain()));
-      case KeyListLookupNode node -> new KeyListLookupOperator(node, new ClaimStore(catalog, node.table(), node.key()), inputCompiler.apply(node.routed()), inputCompiler.apply(node.plain()));
-case ClaimFirstNode node ->
+      case KeyListLookupNode node ->
+          new KeyListLookupOperator(
+              node,
+              new ClaimStore(catalog, node.table(), node.key()),
+              inputCompiler.apply(node.routed()),
+              inputCompiler.apply(node.plain()));
+      case ClaimFirstNode node ->
           new ClaimFirstOperator(
               node,
               inputCompiler.apply(node.insert()),
