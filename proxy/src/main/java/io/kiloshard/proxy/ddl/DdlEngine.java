@@ -141,15 +141,13 @@ public final class DdlEngine {
             new SchemaChanger(access, context, catalog).applyChange(change, replayStatements));
   }
 
-  /** Runs {@code body} atomically, with the catalog locked. */
+  /** Runs {@code body} atomically, with the catalog locked. No query waits behind a request for that lock, so only the client's own {@code lock_timeout} applies to it. */
   CompletableFuture<Result> changeCatalog(
       ShardGateway gateway,
       SessionSettings settings,
       BiFunction<CatalogAccess, Catalog, CompletableFuture<Result>> body) {
-    return runCatalogTransaction(
-        gateway,
-        settings,
-        access -> access.lockCatalog().thenCompose(catalog -> body.apply(access, catalog)));
+    return gateway.withSettings(settings.getValues()).runAtomically(transaction -> new CatalogAccess(transaction).lockCatalog()
+.thenCompose(catalog -> runCatalogTransaction(transaction, settings, access -> body.apply(access, catalog))));
   }
 
   /** As {@link #changeCatalog}, for a {@code body} that locks the catalog itself. */

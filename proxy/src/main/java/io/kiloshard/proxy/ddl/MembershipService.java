@@ -1,5 +1,7 @@
 package io.kiloshard.proxy.ddl;
 
+import io.kiloshard.core.shard.SessionSettings;
+import io.kiloshard.proxy.routing.ShardGateway;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.MembershipChange;
 import io.kiloshard.core.config.ClusterConfig;
@@ -50,6 +52,7 @@ public final class MembershipService {
 
   private MembershipChange.Reply setMembership(MembershipChange change, boolean member) {
     client.getView().updateRouting(change.routingTable());
+if (member) { session.runAction((gateway, settings) -> prepareJoin(gateway, settings, change)); }
     session.runAction(
         (gateway, settings) ->
             engine.changeCatalog(
@@ -61,7 +64,18 @@ public final class MembershipService {
     return new MembershipChange.Reply(client.getView().getCatalog().version());
   }
 
-  /** Each step finds its remaining work in the shards' catalogs, so a repeated call resumes. */
+  /** Copies the schema without the catalog lock, so that DDL waits only for the later entries. */
+private CompletableFuture<Void> prepareJoin(ShardGateway gateway, SessionSettings settings, MembershipChange change) {
+var catalog = new CompletableFuture<Catalog>();
+return engine.changeCatalog(gateway, settings, (_, locked) -> { catalog.complete(locked); return CompletableFuture.completedFuture(Result.ofCommand("")); })
+ .thenCompose(_ -> Futures.discardValue(copySchemas(new CatalogAccess(gateway), catalog.join(), change)));
+}
+
+private static CompletableFuture<?> copySchemas(CatalogAccess access, Catalog catalog, MembershipChange change) {
+return runByAgent(change.routingTable(), change.shardIds().stream().filter(id -> !catalog.shardIds().contains(id)).toList(), id -> ShardJoiner.copySchema(access, catalog, id));
+}
+
+/** Each step finds its remaining work in the shards' catalogs, so a repeated call resumes. */
   private AcceptDataLoss.RepairReply repairDataLoss(AcceptDataLoss request) {
     session.runAction(
         (gateway, settings) ->
@@ -106,12 +120,7 @@ public final class MembershipService {
         access
             .createStoreCall(ShardStatement.Access.MEMBERSHIP, next)
             .withWriteScope(WriteScope.EMPTY);
-    return runByAgent(
-            table,
-            joiningIds,
-            id ->
-                LocaleCheck.checkShard(access, catalog.shardIds().getFirst(), id)
-                    .thenCompose(_ -> ShardJoiner.copySchema(access, catalog, id)))
+    return (member ? copySchemas(access, catalog, change) : CompletableFuture.allOf())
         // Writes to reference tables wait from here on, so all shards copy them at once.
         .thenCompose(
             _ ->

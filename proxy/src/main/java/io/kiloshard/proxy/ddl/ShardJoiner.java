@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.ddl;
 
+import java.util.ArrayList;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.Table;
@@ -14,7 +15,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Gives a new shard the schema and the reference rows, while the catalog is locked. */
+/** Gives a new shard the schema and the reference rows. */
 final class ShardJoiner {
   private static final int BYTES_PER_INSERT = 256 * 1024;
 
@@ -30,10 +31,18 @@ final class ShardJoiner {
     this.sourceShardId = sourceShardId;
   }
 
-  static CompletableFuture<Void> copySchema(CatalogAccess access, Catalog catalog, int newShardId) {
-    var joiner = new ShardJoiner(access, catalog, catalog.shardIds().getFirst(), newShardId);
-    return joiner.copyRoles().thenCompose(_ -> joiner.replayLog());
-  }
+  /** Replays the log entries that the shard lacks. {@code access} need not have a transaction. */
+static CompletableFuture<Void> copySchema(CatalogAccess access, Catalog catalog, int newShardId) {
+int sourceShardId = catalog.shardIds().getFirst();
+var entries = new ArrayList<DdlLogEntry>();
+return access.gateway().runAtomically(transaction -> {
+  var reader = new ShardJoiner(new CatalogAccess(transaction), catalog, sourceShardId, newShardId);
+  return LocaleCheck.checkShard(reader.access, sourceShardId, newShardId)
+    .thenCompose(_ -> reader.copyRoles())
+    .thenCompose(_ -> reader.readMissingEntries(entries))
+    .thenApply(_ -> Result.ofCommand(""));
+}).thenCompose(_ -> Futures.runSequentially(entries, new ShardJoiner(access, catalog, sourceShardId, newShardId)::replayEntry));
+}
 
   static CompletableFuture<Void> copyReferenceRows(
       CatalogAccess access, Catalog catalog, int newShardId) {
@@ -102,15 +111,14 @@ final class ShardJoiner {
                                 new String(name, StandardCharsets.UTF_8))));
   }
 
-  private CompletableFuture<Void> replayLog() {
-    CompletableFuture<Result> entries =
+  private CompletableFuture<Void> readMissingEntries(List<DdlLogEntry> entries) { CompletableFuture<Result> rows =
         access
             .readLogVersion(newShardId)
             .thenCompose(
                 lastVersion ->
                     access.execute(
                         sourceShardId, InternalCall.createSql("read_ddl_log($1)"), lastVersion));
-    return access.visitValues(entries, json -> replayEntry(Json.decode(json, DdlLogEntry.class)));
+    return access.visitValues(rows, json -> { entries.add(Json.decode(json, DdlLogEntry.class)); return CompletableFuture.allOf(); });
   }
 
   /** Each entry commits by itself, because a new enum value is unusable until it is committed. */
