@@ -98,7 +98,7 @@ WITH RECURSIVE user_check AS MATERIALIZED (
             FROM index_key GROUP BY indexrelid) k ON k.key_index = i.indexrelid
    WHERE NOT starts_with(c.relname, $3)
 ), relation AS (
-  SELECT c.oid::int8,
+  SELECT c.oid::int8, c.relfilenode::int8 AS file_node,
          json_build_object('schema', n.nspname, 'name', c.relname) AS name,
          CASE WHEN c.relkind = 'm' THEN 'a materialized view'
               WHEN c.relkind = 'f' THEN 'a foreign table'
@@ -284,5 +284,13 @@ SELECT json_build_object('relations', coalesce(json_agg(relation), '[]'),
                             WHERE t.oid >= 16384 AND typdefaultbin IS NOT NULL),
                          'target_oid', coalesce(to_regclass($1)::oid::int8, 0),
                          'parent_oid', coalesce(to_regclass($2)::oid::int8, 0),
+                         'is_owner', current_user = 'kiloshard',
+                         'uses_row_types', EXISTS (
+                           SELECT FROM pg_catalog.pg_class c
+                           JOIN pg_catalog.pg_type t ON t.oid = reltype
+                           JOIN pg_catalog.pg_depend ON refclassid = 'pg_catalog.pg_type'::regclass
+                                                    AND refobjid = ANY (ARRAY[t.oid, typarray])
+                           WHERE c.oid >= 16384 AND relkind IN ('r', 'p') AND deptype = 'n'
+                             AND relnamespace <> 'kiloshard'::regnamespace),
                          'is_restoring_dump', NOT current_setting('check_function_bodies')::boolean)
   FROM relation

@@ -264,8 +264,7 @@ public final class CommitObserver {
    * The lock that precedes a write to a reference table has that write's scope, and allows reads.
    */
   private static boolean mayLockTables(ShardStatement statement) {
-    return statement.access() == Access.DDL
-            && !List.of().equals(statement.effects().writtenTables())
+    return statement.access() == Access.DDL && !statement.isBookkeeping()
         || statement.effects().hasFlag(Effects.Flag.LOCKS_TABLES)
             && WriteScope.EMPTY.equals(statement.writeScope());
   }

@@ -43,7 +43,16 @@ public final class BucketRows {
     return Queries.queryValue(
         connection,
         Long.class,
-        "SELECT pg_catalog.pg_relation_size(?::regclass) / current_setting('block_size')::int",
+        "SELECT coalesce(pg_catalog.pg_relation_size(?::regclass), 0) / current_setting('block_size')::int",
+        table.toSql());
+  }
+
+  /** The result changes when a rewrite gives the rows of {@code table} other pages. */
+  static long queryFileNode(Connection connection, TableName table) throws SQLException {
+    return Queries.queryValue(
+        connection,
+        Long.class,
+        "SELECT coalesce(pg_catalog.pg_relation_filenode(?::regclass)::int8, 0)",
         table.toSql());
   }
 

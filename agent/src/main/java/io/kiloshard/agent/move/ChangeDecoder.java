@@ -17,6 +17,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -38,41 +39,49 @@ final class ChangeDecoder {
 
   record Change(byte type, Relation relation, Rows rows) {}
 
-  /** Describes a table that was created after the snapshot, so that the stream has all its rows. */
+  /** Describes tables that were created, extended or truncated after the snapshot. */
   interface TableDescriber {
-    MovingTable describeTable(Catalog catalog, Table table) throws SQLException;
+    List<MovingTable> describeTables(Catalog catalog, List<Table> tables) throws SQLException;
   }
 
-  private final long layoutVersion;
+  private final long baseVersion;
   private final TableDescriber describer;
-  private final Map<TableName, MovingTable> movingTables = new HashMap<>();
+  private final Map<TableName, MovingTable> movingTables = new LinkedHashMap<>();
   private final BucketSet buckets;
-  private final Map<Integer, Relation> relations = new HashMap<>();
-  private final Set<Integer> cascadingReferenceOids = new HashSet<>();
-  private Map<MovingTable, ChangedRows> changedRows = new HashMap<>();
+  private final Map<Integer, PublishedRelation> relations = new HashMap<>();
+  private final Set<TableName> cascadingReferenceTables = new HashSet<>();
+  private final Map<TableName, ChangedRows> changedRows = new HashMap<>();
   private @Nullable Catalog catalog;
-  private @Nullable PublishedRelation catalogRelation;
+
   private long referenceActionCount;
   private boolean hasRecopiedCascadingRow;
 
-  ChangeDecoder(long layoutVersion, BucketSet buckets, TableDescriber describer) {
-    this.layoutVersion = layoutVersion;
+  ChangeDecoder(long baseVersion, BucketSet buckets, TableDescriber describer) {
+    this.baseVersion = baseVersion;
     this.buckets = buckets;
     this.describer = describer;
   }
 
   /** Ends the attempt unless the rows that it has copied are still right under {@code next}. */
   void adoptCatalog(Catalog next) {
-    if (next.getLayoutVersion() != layoutVersion) {
+    if (next.getRowHistory().baseVersion() != baseVersion) {
       // Later changes use the names of that catalog, which the target may only have prepared.
       throw Export.createSchemaChangeError();
     }
     catalog = next;
+    next.tables().stream()
+        .filter(table -> table.kind() == Table.Kind.REFERENCE && table.hasCascades())
+        .forEach(table -> cascadingReferenceTables.add(table.name()));
   }
 
   /** Returns the catalog at the stream's position. */
   Catalog getCatalog() {
     return Objects.requireNonNull(catalog);
+  }
+
+  /** Returns the tables at the stream's position. */
+  List<MovingTable> listTables() {
+    return List.copyOf(movingTables.values());
   }
 
   void addTables(List<MovingTable> tables) {
@@ -88,19 +97,20 @@ final class ChangeDecoder {
   @Nullable Change decodeMessage(ByteBuf message) throws SQLException {
     byte type = message.readByte();
     if (type == 'R') {
-      readRelation(message);
+      PublishedRelation published = PublishedRelation.readRelation(message);
+      relations.put(published.oid(), published);
     } else if (type == 'I' || type == 'U' || type == 'D') {
-      int oid = message.readInt();
-      if (catalogRelation != null && oid == catalogRelation.oid()) {
-        applyCatalogChange(catalogRelation.readRows(message).newRow().get("document"));
+      PublishedRelation published = Objects.requireNonNull(relations.get(message.readInt()));
+      if (published.name().equals(Catalog.STORAGE_TABLE)) {
+        applyCatalogChange(published.readRows(message).newRow().get("document"));
       }
-      if (type != 'I' && cascadingReferenceOids.contains(oid)) {
+      if (type != 'I' && cascadingReferenceTables.contains(published.name())) {
         referenceActionCount++;
       }
-      Relation relation = relations.get(oid);
-      return relation == null ? null : decodeChange(type, relation, message);
+      MovingTable moving = movingTables.get(published.name());
+      return moving == null ? null : decodeChange(type, new Relation(moving, published), message);
     }
-    // TRUNCATE comes with a new layout version, which ends the attempt.
+    // The target runs a TRUNCATE itself, and the catalog records it.
     return null;
   }
 
@@ -108,12 +118,16 @@ final class ChangeDecoder {
   @Nullable String translateChange(Change change) {
     Relation relation = change.relation;
     MovingTable moving = relation.moving;
+    if (moving.isObsolete(getCatalog())) {
+      return null;
+    }
     // An insert could conflict with an outdated row that is about to be copied again.
     if (!moving.inexactColumns().isEmpty()
         || relation.published.hasFullIdentity()
-            && (change.type != 'I' || changedRows.containsKey(moving))) {
+            && (change.type != 'I' || changedRows.containsKey(moving.table().name()))) {
       changedRows
-          .computeIfAbsent(moving, _ -> moving.createChangedRows(relation.published.identity()))
+          .computeIfAbsent(
+              moving.table().name(), _ -> moving.createChangedRows(relation.published.identity()))
           .addRows(change.rows);
       hasRecopiedCascadingRow |=
           change.type == 'U' && moving.followsReferenceTable() && moving.table().hasCascades();
@@ -148,13 +162,15 @@ final class ChangeDecoder {
           SqlState.SERIALIZATION_FAILURE,
           "a foreign key action of a reference table overlapped the update of a moving row");
     }
-    Map<MovingTable, ChangedRows> taken = changedRows;
-    changedRows = new HashMap<>();
+    Map<MovingTable, ChangedRows> taken = new HashMap<>();
+    changedRows.forEach(
+        (name, rows) -> taken.put(Objects.requireNonNull(movingTables.get(name)), rows));
+    changedRows.clear();
     return taken;
   }
 
   /** A change that stores no newer catalog has no history, and may have done anything. */
-  private void applyCatalogChange(@Nullable String document) {
+  private void applyCatalogChange(@Nullable String document) throws SQLException {
     Catalog next =
         document == null
             ? getCatalog()
@@ -163,32 +179,18 @@ final class ChangeDecoder {
       throw Export.createSchemaChangeError();
     }
     adoptCatalog(next);
+    movingTables.values().removeIf(moving -> moving.isObsolete(next));
+    changedRows.keySet().retainAll(movingTables.keySet());
+    List<Table> changedTables =
+        BucketRows.listTables(next, buckets).stream().filter(this::needsDescription).toList();
+    if (!changedTables.isEmpty()) {
+      addTables(describer.describeTables(next, changedTables));
+    }
   }
 
-  private void readRelation(ByteBuf message) throws SQLException {
-    PublishedRelation published = PublishedRelation.readRelation(message);
-    int oid = published.oid();
-    TableName name = published.name();
-    if (name.equals(Catalog.STORAGE_TABLE)) {
-      catalogRelation = published;
-    }
-    for (Table table : BucketRows.listTables(getCatalog(), buckets)) {
-      if (table.name().equals(name) && !movingTables.containsKey(name)) {
-        movingTables.put(name, describer.describeTable(getCatalog(), table));
-      }
-    }
-    MovingTable moving = movingTables.get(name);
-    if (moving == null) {
-      if (getCatalog()
-          .findTable(name)
-          .filter(table -> table.kind() == Table.Kind.REFERENCE && table.hasCascades())
-          .isPresent()) {
-        cascadingReferenceOids.add(oid);
-      }
-      relations.remove(oid);
-      return;
-    }
-    relations.put(oid, new Relation(moving, published));
+  private boolean needsDescription(Table table) {
+    MovingTable known = movingTables.get(table.name());
+    return known == null || known.table().columns().size() != table.columns().size();
   }
 
   private @Nullable Change decodeChange(byte type, Relation relation, ByteBuf message) {

@@ -48,7 +48,7 @@ final class ChangeStream {
   private final ImportWriter writer;
   private final SnapshotCopier recopier;
   private final String slotName = "kiloshard_move_" + UUID.randomUUID().toString().replace("-", "");
-  private final List<String> batch = new ArrayList<>();
+  private final List<ImportWriter.RowChange> batch = new ArrayList<>();
 
   /**
    * The changes of transactions that committed between the snapshot and its marker. No change that
@@ -77,7 +77,7 @@ final class ChangeStream {
     this.writer = writer;
     connection = replicationConnection;
     // Writes may be held, so this copy is not throttled.
-    recopier = new SnapshotCopier(buckets, () -> 1);
+    recopier = new SnapshotCopier(runtime, buckets, () -> 1);
   }
 
   /** Waits for open write transactions, and starts one on the source with the slot's snapshot. */
@@ -180,7 +180,7 @@ final class ChangeStream {
   private void applyChange(Change change) throws SQLException {
     String statement = decoder.translateChange(change);
     if (statement != null) {
-      batch.add(statement);
+      batch.add(new ImportWriter.RowChange(change.relation().moving(), statement));
       batchCharacters += statement.length();
     }
     if (batchCharacters >= MAX_BATCH_CHARACTERS) {
@@ -217,7 +217,7 @@ final class ChangeStream {
 
   private void flushBatch() throws SQLException {
     if (!batch.isEmpty()) {
-      writer.applyStatements(batch);
+      writer.applyChanges(batch);
       batch.clear();
       batchCharacters = 0;
     }

@@ -25,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -71,6 +72,7 @@ final class Export {
     this.attempt = attempt;
     copier =
         new SnapshotCopier(
+            runtime,
             attempt.buckets(),
             () -> {
               CopyScheduler.yieldToClients(runtime);
@@ -118,21 +120,22 @@ final class Export {
     setInterruptible(true);
     beginWait("other moves or client statements use the source's capacity");
     scheduler.waitForAdmission(runtime);
-    long layoutVersion = runtime.getCatalog().getLayoutVersion();
+    Catalog initialCatalog = runtime.getCatalog();
+    long baseVersion = initialCatalog.getRowHistory().baseVersion();
     beginWait("the target first deletes its old rows of these buckets");
-    while (!peers.beginImport(attempt, layoutVersion)) {
+    while (!peers.beginImport(attempt, baseVersion)) {
       Thread.sleep(50);
     }
     try (var writer =
             new ImportWriter(
-                peers.getDatabase(attempt.targetShardId()), attempt.id(), layoutVersion);
+                peers.getDatabase(attempt.targetShardId()), attempt.id(), initialCatalog);
         Connection replication = runtime.openReplicationConnection();
         Connection source = runtime.openConnection();
         var _ = SnapshotWatchdog.watchConnection(runtime, source)) {
       TransferSettings.applySettings(source);
       source.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
       source.setAutoCommit(false);
-      var decoder = new ChangeDecoder(layoutVersion, attempt.buckets(), this::describeNewTable);
+      var decoder = new ChangeDecoder(baseVersion, attempt.buckets(), this::describeChangedTables);
       var changes =
           new ChangeStream(runtime, replication, source, attempt.buckets(), decoder, writer);
       beginWait("write transactions that are open or prepared on the source must end first");
@@ -147,10 +150,18 @@ final class Export {
       decoder.addTables(tables);
       Queries.execute(source, TransferSettings.SET_OWNER_SQL);
       phase = Phase.COPYING;
-      Map<MovingTable, Long> copiedRowCounts = copier.copyTables(source, tables, "true", writer);
+      Map<MovingTable, Long> copiedRowCounts = copier.copyTables(source, tables, null, writer);
       phase = Phase.VERIFYING;
-      var checksums = new TableChecksums(tables, attempt.buckets(), copier::sampleStreamCount);
-      verifyCopy(changes, decoder, () -> checksums.findDifferences(source, writer));
+      verifyCopy(
+          changes,
+          decoder,
+          () ->
+              new TableChecksums(
+                      decoder.listTables(),
+                      attempt.buckets(),
+                      copier::sampleStreamCount,
+                      new ObsoleteTables(runtime, writer))
+                  .findDifferences(source, writer));
       phase = Phase.WARMING;
       TargetWarmer.analyzeTables(writer, copiedRowCounts);
       peers.warmTarget(attempt, TargetWarmer.describeBackends(runtime));
@@ -159,9 +170,17 @@ final class Export {
     }
   }
 
-  private MovingTable describeNewTable(Catalog catalog, Table table) throws SQLException {
+  /** Waits until {@code catalog} is visible, which can be after its commit was decoded. */
+  private List<MovingTable> describeChangedTables(Catalog catalog, List<Table> tables)
+      throws SQLException {
+    while (runtime.getCatalog().version() < catalog.version()) {
+      if (!runtime.isOpen() || isCancelled()) {
+        throw createSchemaChangeError();
+      }
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1));
+    }
     return runtime.withConnection(
-        connection -> MovingTable.describeTables(connection, catalog, List.of(table)).getFirst());
+        connection -> MovingTable.describeTables(connection, catalog, tables));
   }
 
   private void beginWait(String reason) {
@@ -274,7 +293,7 @@ final class Export {
               ? runtime.withConnection(Export::listSequenceStatements)
               : List.of();
       if (!statements.isEmpty()) {
-        writer.applyStatements(statements);
+        writer.runQueries(statements);
       }
       peers.checkImport(attempt, writer.getBatchCount());
     }

@@ -2,6 +2,8 @@ package io.kiloshard.agent.move;
 
 import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.ShardDatabase;
+import io.kiloshard.agent.schema.ShardSchema;
+import io.kiloshard.core.catalog.Catalog;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.sql.Connection;
@@ -14,9 +16,11 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 import org.postgresql.ds.PGSimpleDataSource;
 import org.postgresql.jdbc.PreferQueryMode;
+import org.postgresql.util.PSQLException;
 
 /**
  * Commits batches of an attempt's rows in the target's PostgreSQL. The rows bypass the target's
@@ -36,20 +40,33 @@ final class ImportWriter implements AutoCloseable {
   static final int SCAN_TIMEOUT_MILLIS = 600_000;
 
   private final PGSimpleDataSource target;
-  private final String recordBatchSql;
+  private final UUID attemptId;
+  private final long baseVersion;
   private final Queue<Connection> idleConnections = new ConcurrentLinkedQueue<>();
   private final AtomicLong batchCount = new AtomicLong();
 
   /** The kinds of batch that have had a violation: one for each table, and one for changes. */
   private final Set<String> violatingBatchKinds = ConcurrentHashMap.newKeySet();
 
-  ImportWriter(ShardDatabase database, UUID attemptId, long layoutVersion) throws SQLException {
+  /** What the target is assumed to have. A batch fails if its layout version is another. */
+  private volatile Catalog targetCatalog;
+
+  /** A statement that must affect exactly one row of {@code moving}, unless it has a result set. */
+  record RowChange(MovingTable moving, String sql) {}
+
+  ImportWriter(ShardDatabase database, UUID attemptId, Catalog catalog) throws SQLException {
     target = database.createDataSource();
     target.setApplicationName(ImportWatchdog.APPLICATION_NAME_PREFIX + attemptId);
     target.setPreferQueryMode(PreferQueryMode.SIMPLE);
     target.setSocketTimeout(TIMEOUT_SECONDS);
-    recordBatchSql =
-        createSuperuserCall("record_import_batch('" + attemptId + "', " + layoutVersion + ")");
+    this.attemptId = attemptId;
+    baseVersion = catalog.getRowHistory().baseVersion();
+    targetCatalog = catalog;
+  }
+
+  private String formatRecordBatch(Catalog catalog) {
+    return createSuperuserCall(
+        "record_import_batch('" + attemptId + "', " + catalog.getLayoutVersion() + ")");
   }
 
   private static String createSuperuserCall(String call) {
@@ -76,13 +93,17 @@ final class ImportWriter implements AutoCloseable {
   }
 
   /** Deletes the rows of a {@link BucketRows#formatSelection}. */
-  void deleteRows(String selection) throws SQLException {
+  void deleteRows(MovingTable moving, String selection) throws SQLException {
     writeBatch(
-        statement -> {
+        moving,
+        (statement, catalog) -> {
           Connection connection = statement.getConnection();
           connection.setNetworkTimeout(Runnable::run, SCAN_TIMEOUT_MILLIS);
           statement.execute(
-              "SET LOCAL synchronous_commit = off; DELETE " + selection + ";" + recordBatchSql);
+              "SET LOCAL synchronous_commit = off; DELETE "
+                  + selection
+                  + ";"
+                  + formatRecordBatch(catalog));
           connection.setNetworkTimeout(Runnable::run, TIMEOUT_SECONDS * 1000);
         });
   }
@@ -92,10 +113,11 @@ final class ImportWriter implements AutoCloseable {
   }
 
   /** The rows are durable only after {@link #flushCommits}. */
-  void copyRows(String copySql, byte[] rows) throws SQLException {
+  void copyRows(MovingTable moving, String copySql, byte[] rows) throws SQLException {
     writeRows(
+        moving,
         copySql,
-        statement -> {
+        (statement, catalog) -> {
           statement.getConnection().setAutoCommit(false);
           statement.execute("SET LOCAL synchronous_commit = off");
           try {
@@ -107,24 +129,39 @@ final class ImportWriter implements AutoCloseable {
           } catch (IOException e) {
             throw new SQLException(e);
           }
-          statement.execute(recordBatchSql);
+          statement.execute(formatRecordBatch(catalog));
         });
   }
 
   /** Makes all earlier batches durable, and replicated if the target has a standby. */
   void flushCommits() throws SQLException {
-    writeBatch(statement -> statement.execute(recordBatchSql));
+    runQueries(List.of());
+  }
+
+  /** Runs {@code queries} in one round trip and one durable transaction. */
+  void runQueries(List<String> queries) throws SQLException {
+    writeBatch(
+        null,
+        (statement, catalog) ->
+            statement.execute(String.join(";", queries) + ";" + formatRecordBatch(catalog)));
   }
 
   /**
-   * Runs statements in one round trip and one transaction. Each that has no result set must affect
-   * exactly one row.
+   * Applies the {@code changes} of tables that are not obsolete, in one round trip and one
+   * transaction.
    */
-  void applyStatements(List<String> statements) throws SQLException {
+  void applyChanges(List<RowChange> changes) throws SQLException {
     writeRows(
+        null,
         CHANGE_BATCH_KIND,
-        statement -> {
-          boolean isQuery = statement.execute(String.join(";", statements) + ";" + recordBatchSql);
+        (statement, catalog) -> {
+          List<String> statements =
+              changes.stream()
+                  .filter(change -> !change.moving().isObsolete(catalog))
+                  .map(RowChange::sql)
+                  .toList();
+          boolean isQuery =
+              statement.execute(String.join(";", statements) + ";" + formatRecordBatch(catalog));
           for (int index = 0; index < statements.size(); index++) {
             if (!isQuery && statement.getUpdateCount() != 1) {
               throw new SQLException(
@@ -138,17 +175,18 @@ final class ImportWriter implements AutoCloseable {
   }
 
   private interface Batch {
-    void write(Statement statement) throws SQLException;
+    void write(Statement statement, Catalog catalog) throws SQLException;
   }
 
   /**
    * Suspends checks only after a violation in a batch of {@code batchKind}, because such batches
    * run one at a time and invalidate the target's cached plans.
    */
-  private void writeRows(String batchKind, Batch batch) throws SQLException {
+  private void writeRows(@Nullable MovingTable moving, String batchKind, Batch batch)
+      throws SQLException {
     if (!violatingBatchKinds.contains(batchKind)) {
       try {
-        writeBatch(batch);
+        writeBatch(moving, batch);
         return;
       } catch (SQLException e) {
         if (!VIOLATION_SQL_STATES.contains(String.valueOf(e.getSQLState()))) {
@@ -158,19 +196,57 @@ final class ImportWriter implements AutoCloseable {
       }
     }
     writeBatch(
-        statement -> {
+        moving,
+        (statement, catalog) -> {
           statement.getConnection().setAutoCommit(false);
           statement.execute(SUSPEND_CHECKS_SQL);
-          batch.write(statement);
+          batch.write(statement, catalog);
         });
   }
 
-  private void writeBatch(Batch batch) throws SQLException {
+  /** Skips {@code batch} if its only table, {@code moving}, has been dropped or truncated. */
+  private void writeBatch(@Nullable MovingTable moving, Batch batch) throws SQLException {
+    Catalog assumed = targetCatalog;
+    while (moving == null || !moving.isObsolete(assumed)) {
+      try {
+        commitBatch(batch, assumed);
+        return;
+      } catch (SQLException e) {
+        if (!isServerError(e)) {
+          throw e;
+        }
+        Catalog actual = readTargetCatalog();
+        if (actual.getLayoutVersion() == assumed.getLayoutVersion()) {
+          throw e;
+        }
+        assumed = actual;
+      }
+    }
+  }
+
+  /** After any other error, the batch may have committed. */
+  private static boolean isServerError(SQLException error) {
+    return error instanceof PSQLException reported && reported.getServerErrorMessage() != null;
+  }
+
+  /** Ends the attempt if the catalog has a change that it cannot follow. */
+  Catalog readTargetCatalog() throws SQLException {
+    try (Connection connection = target.getConnection()) {
+      Catalog catalog = ShardSchema.readCatalog(connection);
+      if (catalog.getRowHistory().baseVersion() != baseVersion) {
+        throw Export.createSchemaChangeError();
+      }
+      targetCatalog = catalog;
+      return catalog;
+    }
+  }
+
+  private void commitBatch(Batch batch, Catalog catalog) throws SQLException {
     Connection idle = idleConnections.poll();
     Connection connection = idle != null ? idle : openConnection();
     try (Statement statement = connection.createStatement()) {
       statement.setEscapeProcessing(false);
-      batch.write(statement);
+      batch.write(statement, catalog);
       // Commits the transaction of a batch that has turned autocommit off.
       connection.setAutoCommit(true);
     } catch (SQLException | RuntimeException e) {

@@ -30,7 +30,7 @@ final class MovePeers {
   /** For calls that are made while requests are held, or that are repeated anyway. */
   private static final Duration SHORT_TIMEOUT = Duration.ofMillis(300);
 
-  record BeginImport(MoveAttempt attempt, long layoutVersion, RoutingTable routingTable) {}
+  record BeginImport(MoveAttempt attempt, long baseVersion, RoutingTable routingTable) {}
 
   record CheckImport(MoveAttempt attempt, long batchCount) {}
 
@@ -47,11 +47,11 @@ final class MovePeers {
   }
 
   /** Returns false while the target is not ready for rows. */
-  boolean beginImport(MoveAttempt attempt, long layoutVersion) {
+  boolean beginImport(MoveAttempt attempt, long baseVersion) {
     return callAgent(
         attempt.targetShardId(),
         BEGIN_IMPORT,
-        new BeginImport(attempt, layoutVersion, agent.getRoutingTable()),
+        new BeginImport(attempt, baseVersion, agent.getRoutingTable()),
         TIMEOUT);
   }
 

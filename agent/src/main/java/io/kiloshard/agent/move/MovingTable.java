@@ -1,6 +1,7 @@
 package io.kiloshard.agent.move;
 
 import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.catalog.RowHistory;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TypeOids;
@@ -17,6 +18,7 @@ import java.util.stream.Collectors;
 /**
  * A table with rows in an attempt's buckets, and what the source's system catalogs say about it.
  *
+ * @param resetVersion see {@link RowHistory#getResetVersion}
  * @param inexactColumns those whose values logical decoding does not deliver exactly
  * @param compositeColumns those that cannot be compared with an untyped literal
  * @param actionColumns those that a foreign key action can assign
@@ -27,6 +29,7 @@ import java.util.stream.Collectors;
  */
 record MovingTable(
     Table table,
+    long resetVersion,
     Set<String> inexactColumns,
     Set<String> compositeColumns,
     Set<String> actionColumns,
@@ -64,7 +67,9 @@ record MovingTable(
                     WHERE conrelid = t.oid AND %1$s),
              t.oid IN (SELECT table_oid FROM follower),
              t.oid IN (SELECT table_oid FROM follower WHERE is_delete_only)
-        FROM unnest(?::text[]::regclass[]::oid[]) WITH ORDINALITY t(oid, number) ORDER BY number
+        FROM (SELECT to_regclass(name)::oid, number
+            FROM unnest(?::text[]) WITH ORDINALITY n(name, number)) t(oid, number)
+      ORDER BY number
       """
           .formatted(BucketRows.UPDATING_FOREIGN_KEY_CONDITION);
 
@@ -78,9 +83,11 @@ record MovingTable(
       ResultSet row = statement.executeQuery();
       var described = new ArrayList<MovingTable>();
       while (row.next()) {
+        Table table = tables.get(described.size());
         described.add(
             new MovingTable(
-                tables.get(described.size()),
+                table,
+                catalog.getRowHistory().getResetVersion(table.name()),
                 readNames(row, 1),
                 readNames(row, 2),
                 readNames(row, 3),
@@ -89,6 +96,11 @@ record MovingTable(
       }
       return described;
     }
+  }
+
+  /** Tests whether the table has been dropped or truncated since its description. */
+  boolean isObsolete(Catalog catalog) {
+    return catalog.getRowHistory().getResetVersion(table.name()) > resetVersion;
   }
 
   /** Returns expressions whose text reads back as the values of {@code columnNames}. */

@@ -101,7 +101,7 @@ final class RowCleaner {
         "DELETE "
             + BucketRows.formatSelection(table, buckets)
             + " AND (SELECT kiloshard.has_layout_version(%d))".formatted(layoutVersion);
-    long fileNode = queryFileNode(connection, table);
+    long fileNode = BucketRows.queryFileNode(connection, table.name());
     long pageCount = BucketRows.countPages(connection, table.name());
     for (long end = PAGES_PER_STATEMENT; end < pageCount; end += PAGES_PER_STATEMENT) {
       long startNanos = System.nanoTime();
@@ -113,7 +113,7 @@ final class RowCleaner {
         hasUpdatingForeignKey(connection, table) ? 0 : Math.max(0, pageCount - PAGES_PER_STATEMENT);
     Queries.execute(connection, deleteSql + " AND ctid >= '(%d,0)'".formatted(startPage));
     // A table rewrite may have moved rows to pages that were already scanned.
-    if (queryFileNode(connection, table) != fileNode) {
+    if (BucketRows.queryFileNode(connection, table.name()) != fileNode) {
       deleteRows(connection, layoutVersion, table, buckets, throttle);
     }
   }
@@ -127,14 +127,6 @@ final class RowCleaner {
         "SELECT EXISTS (SELECT FROM pg_constraint WHERE conrelid = ?::regclass AND "
             + BucketRows.UPDATING_FOREIGN_KEY_CONDITION
             + ")",
-        table.name().toSql());
-  }
-
-  private static long queryFileNode(Connection connection, Table table) throws SQLException {
-    return Queries.queryValue(
-        connection,
-        Long.class,
-        "SELECT pg_relation_filenode(?::regclass)::int8",
         table.name().toSql());
   }
 }

@@ -201,10 +201,12 @@ public final class ShardMoves {
 
   private boolean beginImport(MovePeers.BeginImport request) {
     runtime.getAgent().updateRoutingTable(request.routingTable());
-    if (runtime.getCatalog().getLayoutVersion() != request.layoutVersion()) {
+    if (runtime.getCatalog().getRowHistory().baseVersion() != request.baseVersion()) {
       throw new SqlException(
           SqlState.SERIALIZATION_FAILURE,
-          runtime.getInfo().name() + " does not have layout version " + request.layoutVersion());
+          runtime.getInfo().name()
+              + " does not have the row history of catalog version "
+              + request.baseVersion());
     }
     if (!store
         .applyTransition(ownership -> ownership.beginImport(request.attempt()))

@@ -1,14 +1,18 @@
 package io.kiloshard.agent.move;
 
+import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.catalog.Table;
+import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.routing.BucketSet;
 import java.io.ByteArrayOutputStream;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Savepoint;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ExecutionException;
@@ -18,12 +22,19 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyOut;
 
 /** Copies the rows of an attempt's buckets as of one snapshot, with one scan for each table. */
 final class SnapshotCopier {
   private static final int BATCH_BYTES = 512 * 1024;
+
+  /** Each range is one statement, so that DDL does not wait for a throttled copy's table lock. */
+  private static final int PAGES_PER_STATEMENT = 256;
+
+  /** A range whose rows are larger, as with TOAST values, is written while it is read. */
+  private static final int MAX_BUFFERED_BYTES = 8 << 20;
 
   /** Index maintenance on the target is slower than the scan, so several batches load at once. */
   private static final int MAX_CONCURRENT_BATCHES = 6;
@@ -33,6 +44,7 @@ final class SnapshotCopier {
     double awaitStreamCount() throws InterruptedException;
   }
 
+  private final ShardRuntime runtime;
   private final BucketSet buckets;
   private final StreamLimit streamLimit;
   private final BlockingQueue<Future<Integer>> completedBatches =
@@ -43,8 +55,11 @@ final class SnapshotCopier {
   private long nextLimitNanos = System.nanoTime();
   private double sampledStreamCount;
   private int pendingBatchCount;
+  private final Queue<byte[]> bufferedRows = new ArrayDeque<>();
+  private long bufferedBytes;
 
-  SnapshotCopier(BucketSet buckets, StreamLimit streamLimit) {
+  SnapshotCopier(ShardRuntime runtime, BucketSet buckets, StreamLimit streamLimit) {
+    this.runtime = runtime;
     this.buckets = buckets;
     this.streamLimit = streamLimit;
   }
@@ -61,16 +76,27 @@ final class SnapshotCopier {
     this.maxRowsPerSecond = maxRowsPerSecond;
   }
 
-  /** Copies the rows that the transaction on {@code source} sees, and returns their counts. */
+  /**
+   * Copies the rows that the transaction on {@code source} sees, and returns their counts. A null
+   * {@code condition} selects all.
+   */
   Map<MovingTable, Long> copyTables(
-      Connection source, List<MovingTable> tables, String condition, ImportWriter writer)
+      Connection source, List<MovingTable> tables, @Nullable String condition, ImportWriter writer)
       throws SQLException, InterruptedException, ExecutionException {
     Map<MovingTable, Long> rowCounts = new HashMap<>();
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       for (MovingTable moving : tables) {
         long initialCount = copiedRowCount.get();
         Savepoint start = source.setSavepoint();
-        copyTable(source, moving, condition, writer, executor);
+        try {
+          copyTable(source, start, moving, condition, writer, executor);
+        } catch (SQLException e) {
+          if (!new ObsoleteTables(runtime, writer).contains(moving)) {
+            throw e;
+          }
+          bufferedRows.clear();
+          bufferedBytes = 0;
+        }
         SnapshotWatchdog.releaseLocks(source, start);
         rowCounts.put(moving, copiedRowCount.get() - initialCount);
       }
@@ -83,47 +109,89 @@ final class SnapshotCopier {
   /** Replaces the target's rows that match {@code condition} by those of the source. */
   void replaceRows(Connection source, MovingTable moving, String condition, ImportWriter writer)
       throws SQLException, InterruptedException, ExecutionException {
-    writer.deleteRows(BucketRows.formatSelection(moving.table(), buckets) + " AND " + condition);
+    writer.deleteRows(
+        moving, BucketRows.formatSelection(moving.table(), buckets) + " AND " + condition);
     copyTables(source, List.of(moving), condition, writer);
   }
 
   private void copyTable(
       Connection source,
+      Savepoint start,
       MovingTable moving,
-      String condition,
+      @Nullable String condition,
+      ImportWriter writer,
+      ExecutorService executor)
+      throws SQLException, InterruptedException, ExecutionException {
+    if (condition != null) {
+      readRows(source, moving, " AND " + condition, writer, executor);
+      source.rollback(start);
+    } else {
+      TableName name = moving.table().name();
+      long fileNode = BucketRows.queryFileNode(source, name);
+      long pageCount = BucketRows.countPages(source, name);
+      for (long page = 0; page < pageCount; page += PAGES_PER_STATEMENT) {
+        readRows(
+            source,
+            moving,
+            BucketRows.formatPageRange(page, page + PAGES_PER_STATEMENT),
+            writer,
+            executor);
+        source.rollback(start);
+        writeBatches(moving, BATCH_BYTES, writer, executor);
+      }
+      if (BucketRows.queryFileNode(source, name) != fileNode) {
+        throw new SQLException("table " + name + " was rewritten during its copy");
+      }
+    }
+    writeBatches(moving, 0, writer, executor);
+  }
+
+  /** Buffers the rows of the buckets that also match {@code conditionSuffix}. */
+  private void readRows(
+      Connection source,
+      MovingTable moving,
+      String conditionSuffix,
       ImportWriter writer,
       ExecutorService executor)
       throws SQLException, InterruptedException, ExecutionException {
     Table table = moving.table();
-    String columns = table.formatStoredColumns();
-    String copyInSql =
-        "COPY "
-            + table.name().toSql()
-            + (columns.isEmpty() ? "" : " (" + columns + ")")
-            + " FROM STDIN";
     CopyOut rows =
         source
             .unwrap(PGConnection.class)
             .getCopyAPI()
             .copyOut(
-                "COPY (SELECT %s %s AND %s) TO STDOUT"
+                "COPY (SELECT %s %s%s) TO STDOUT"
                     .formatted(
                         moving.formatExactValues(table.listStoredColumnNames()),
                         BucketRows.formatSelection(table, buckets),
-                        condition));
-    var batch = new ByteArrayOutputStream();
-    byte[] row = rows.readFromCopy();
-    while (row != null) {
+                        conditionSuffix));
+    for (byte[] row = rows.readFromCopy(); row != null; row = rows.readFromCopy()) {
+      bufferedRows.add(row);
+      bufferedBytes += row.length;
+      writeBatches(moving, MAX_BUFFERED_BYTES, writer, executor);
+    }
+  }
+
+  /** Starts batches until at most {@code maxRemainingBytes} are buffered. */
+  private void writeBatches(
+      MovingTable moving, int maxRemainingBytes, ImportWriter writer, ExecutorService executor)
+      throws InterruptedException, ExecutionException {
+    while (bufferedBytes > maxRemainingBytes) {
+      String columns = moving.table().formatStoredColumns();
+      String copyInSql =
+          "COPY "
+              + moving.table().name().toSql()
+              + (columns.isEmpty() ? "" : " (" + columns + ")")
+              + " FROM STDIN";
       double streamCount = sampleStreamCount();
       int concurrency = (int) Math.ceil(streamCount);
       double dutyCycle = streamCount / concurrency;
       int rowCount = 0;
-      for (batch.reset();
-          row != null && batch.size() < BATCH_BYTES * dutyCycle;
-          row = rows.readFromCopy()) {
-        batch.writeBytes(row);
-        rowCount++;
+      var batch = new ByteArrayOutputStream();
+      for (; !bufferedRows.isEmpty() && batch.size() < BATCH_BYTES * dutyCycle; rowCount++) {
+        batch.writeBytes(bufferedRows.remove());
       }
+      bufferedBytes -= batch.size();
       waitForBatches(concurrency - 1);
       byte[] data = batch.toByteArray();
       pendingBatchCount++;
@@ -131,7 +199,7 @@ final class SnapshotCopier {
           .submit(
               () -> {
                 long startNanos = System.nanoTime();
-                writer.copyRows(copyInSql, data);
+                writer.copyRows(moving, copyInSql, data);
                 long busyNanos =
                     Math.min(System.nanoTime() - startNanos, CopyBudget.MAX_BUSY_NANOS);
                 TimeUnit.NANOSECONDS.sleep((long) (busyNanos * (1 / dutyCycle - 1)));

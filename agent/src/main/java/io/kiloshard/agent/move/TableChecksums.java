@@ -12,11 +12,15 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Compares the rows of an attempt's buckets on the source and on the target. */
 record TableChecksums(
-    List<MovingTable> tables, BucketSet buckets, SnapshotCopier.StreamLimit streamLimit) {
-  /** Each range is one statement, so the target's table locks are brief. */
+    List<MovingTable> tables,
+    BucketSet buckets,
+    SnapshotCopier.StreamLimit streamLimit,
+    ObsoleteTables obsoleteTables) {
+  /** Each range is one statement, so the table locks are brief. */
   private static final int PAGES_PER_STATEMENT = 512;
 
   record Difference(MovingTable moving, Checksum source, Checksum target) {
@@ -36,7 +40,8 @@ record TableChecksums(
         var differences = new ArrayList<Difference>();
         for (int index = 0; index < tables.size(); index++) {
           Checksum actual = targetChecksums.get().get(index);
-          if (!actual.equals(sourceChecksums.get(index))) {
+          if (!actual.equals(sourceChecksums.get(index))
+              && !obsoleteTables.contains(tables.get(index))) {
             differences.add(new Difference(tables.get(index), sourceChecksums.get(index), actual));
           }
         }
@@ -52,7 +57,14 @@ record TableChecksums(
     var checksums = new ArrayList<Checksum>();
     for (MovingTable moving : tables) {
       Savepoint start = connection.getAutoCommit() ? null : connection.setSavepoint();
-      checksums.add(computeChecksum(connection, moving));
+      try {
+        checksums.add(computeChecksum(connection, start, moving));
+      } catch (SQLException e) {
+        if (!obsoleteTables.contains(moving)) {
+          throw e;
+        }
+        checksums.add(Checksum.EMPTY);
+      }
       if (start != null) {
         SnapshotWatchdog.releaseLocks(connection, start);
       }
@@ -60,7 +72,8 @@ record TableChecksums(
     return checksums;
   }
 
-  private Checksum computeChecksum(Connection connection, MovingTable moving)
+  private Checksum computeChecksum(
+      Connection connection, @Nullable Savepoint start, MovingTable moving)
       throws SQLException, InterruptedException {
     String values =
         moving.formatExactValues(moving.table().columns().stream().map(Column::name).toList());
@@ -72,6 +85,9 @@ record TableChecksums(
       String range = BucketRows.formatPageRange(startPage, startPage + PAGES_PER_STATEMENT);
       total = total.add(Checksum.queryChecksum(connection, values, selection + range));
       if (pageCount > PAGES_PER_STATEMENT) {
+        if (start != null) {
+          connection.rollback(start);
+        }
         long busyNanos = Math.min(System.nanoTime() - startNanos, CopyBudget.MAX_BUSY_NANOS);
         TimeUnit.NANOSECONDS.sleep((long) (busyNanos * (1 / streamLimit.awaitStreamCount() - 1)));
       }

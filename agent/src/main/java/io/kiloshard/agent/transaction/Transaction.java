@@ -432,7 +432,7 @@ public final class Transaction extends TransactionPart {
     statementCount++;
     recordWrites(statement);
     Command command = statement.createCommand();
-    if (changesCatalog) {
+    if (changesCatalog && !statement.profile.statement.isBookkeeping()) {
       // A prepared statement would keep the result type of another schema version.
       command.withUnnamedStatement();
     }

@@ -44,6 +44,8 @@ public final class MoveScheduler {
    */
   private static final Duration SHARED_CACHE_START_INTERVAL = Duration.ofSeconds(1);
 
+  private static final int STARTS_PER_INTERVAL = 4;
+
   private final ClusterState state;
   private final AgentClient agents;
   private final LoadMonitor loadMonitor;
@@ -167,7 +169,7 @@ public final class MoveScheduler {
       return 0;
     }
     nextStartNanos = System.nanoTime() + SHARED_CACHE_START_INTERVAL.toNanos();
-    return 1;
+    return STARTS_PER_INTERVAL;
   }
 
   private void sendCommand(RoutingTable table, int shardId, String method, Object request) {

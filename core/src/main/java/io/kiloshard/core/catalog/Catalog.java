@@ -161,6 +161,11 @@ public record Catalog(
     return version == schemaVersion ? history.layoutVersion() : version;
   }
 
+  /** Returns {@link SchemaHistory#rows}, which a change of the members also restarts. */
+  public RowHistory getRowHistory() {
+    return version == schemaVersion ? history.rows() : RowHistory.startAt(version);
+  }
+
   public Catalog withHistory(SchemaHistory newHistory) {
     return new Catalog(
         formatVersion,

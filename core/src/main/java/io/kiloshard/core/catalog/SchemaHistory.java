@@ -3,6 +3,7 @@ package io.kiloshard.core.catalog;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -15,19 +16,21 @@ import java.util.stream.Stream;
  *     the last such version of each
  * @param layoutVersion the last version after which rows that a move had copied may be wrong. Later
  *     versions can add tables, which start empty
+ * @param rows which of those rows are still right
  */
 public record SchemaHistory(
-    long baseVersion, Map<String, Long> versionsByName, long layoutVersion) {
+    long baseVersion, Map<String, Long> versionsByName, long layoutVersion, RowHistory rows) {
   /** A statement that has not run for this many versions is planned again. */
   private static final int MAX_VERSION_COUNT = 16;
 
   public SchemaHistory {
     versionsByName = Collections.unmodifiableMap(new TreeMap<>(versionsByName));
+    rows = Objects.requireNonNullElse(rows, RowHistory.startAt(layoutVersion));
   }
 
   /** Returns the history of a {@code version} that may have changed anything. */
   public static SchemaHistory startAt(long version) {
-    return new SchemaHistory(version, Map.of(), version);
+    return new SchemaHistory(version, Map.of(), version, RowHistory.startAt(version));
   }
 
   /** Adds a {@code version} that affects only the statements which contain one of {@code names}. */
@@ -36,11 +39,11 @@ public record SchemaHistory(
     var versions = new TreeMap<>(versionsByName);
     versions.values().removeIf(changeVersion -> changeVersion <= newBaseVersion);
     names.forEach(name -> versions.put(name, version));
-    return new SchemaHistory(newBaseVersion, versions, version);
+    return new SchemaHistory(newBaseVersion, versions, version, RowHistory.startAt(version));
   }
 
-  public SchemaHistory withLayoutVersion(long newLayoutVersion) {
-    return new SchemaHistory(baseVersion, versionsByName, newLayoutVersion);
+  public SchemaHistory withLayout(long newLayoutVersion, RowHistory newRows) {
+    return new SchemaHistory(baseVersion, versionsByName, newLayoutVersion, newRows);
   }
 
   Stream<String> listNamesChangedAfter(long version) {

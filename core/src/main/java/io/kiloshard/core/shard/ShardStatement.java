@@ -146,6 +146,14 @@ public record ShardStatement(
     return new ShardStatement(sql, null, parameterTypes, access);
   }
 
+  /**
+   * Tests for a step of a schema change that has a fixed result type, and writes and exclusively
+   * locks no user table.
+   */
+  public boolean isBookkeeping() {
+    return access == Access.DDL && List.of().equals(effects.writtenTables());
+  }
+
   public boolean isWorthPreparing() {
     return sql.length() <= MAX_PREPARED_LENGTH;
   }

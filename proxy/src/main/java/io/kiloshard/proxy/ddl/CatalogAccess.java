@@ -157,10 +157,25 @@ record CatalogAccess(ShardGateway gateway) {
   /** Invalidates the cached pages of {@code scope}, or all if that is null. */
   CompletableFuture<Void> storeCatalog(
       List<Integer> shardIds, Catalog catalog, @Nullable WriteScope scope) {
+    return storeCatalog(shardIds, catalog, scope, null);
+  }
+
+  /** Also appends {@code entry} to the log, in the same round trip, because tables are locked. */
+  CompletableFuture<Void> storeCatalog(
+      List<Integer> shardIds,
+      Catalog catalog,
+      @Nullable WriteScope scope,
+      @Nullable DdlLogEntry entry) {
+    ShardCall call =
+        entry == null
+            ? createStoreCall(Access.DDL, catalog)
+            : createCall(
+                InternalCall.createSql("store_catalog($1, $2), kiloshard.append_ddl_log($1, $3)"),
+                Long.toString(catalog.version()),
+                formatJson(catalog),
+                formatJson(entry));
     return gateway
-        .executeOnShards(
-            shardIds,
-            createStoreCall(Access.DDL, catalog).withWriteScope(scope).withEffects(BOOKKEEPING))
+        .executeOnShards(shardIds, call.withWriteScope(scope).withEffects(BOOKKEEPING))
         .thenRun(() -> gateway.stageCatalog(catalog));
   }
 

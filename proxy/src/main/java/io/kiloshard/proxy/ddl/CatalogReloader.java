@@ -3,8 +3,8 @@ package io.kiloshard.proxy.ddl;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.proxy.engine.QueryContext;
+import io.kiloshard.sql.ddl.ChangeKind;
 import io.kiloshard.sql.ddl.DdlStatement;
-import io.kiloshard.sql.ddl.ObjectKind;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -49,7 +49,7 @@ public final class CatalogReloader {
             (access, catalog) ->
                 new SchemaChanger(access, context, catalog)
                     .applyChange(
-                        new DdlStatement.SchemaChange("SELECT", ObjectKind.OTHER), List.of()))
+                        new DdlStatement.SchemaChange("SELECT", ChangeKind.OTHER), List.of()))
         .handle((_, failure) -> failure);
   }
 

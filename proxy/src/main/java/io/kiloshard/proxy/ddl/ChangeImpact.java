@@ -1,5 +1,21 @@
 package io.kiloshard.proxy.ddl;
 
+import static io.kiloshard.sql.ddl.ChangeKind.ALTER_INDEX;
+import static io.kiloshard.sql.ddl.ChangeKind.ALTER_OBJECT;
+import static io.kiloshard.sql.ddl.ChangeKind.ALTER_TABLE;
+import static io.kiloshard.sql.ddl.ChangeKind.CHANGE_DEFAULT;
+import static io.kiloshard.sql.ddl.ChangeKind.COMMENT;
+import static io.kiloshard.sql.ddl.ChangeKind.CREATE_INDEX;
+import static io.kiloshard.sql.ddl.ChangeKind.CREATE_OBJECT;
+import static io.kiloshard.sql.ddl.ChangeKind.CREATE_TABLE;
+import static io.kiloshard.sql.ddl.ChangeKind.CREATE_UNIQUE_INDEX;
+import static io.kiloshard.sql.ddl.ChangeKind.CREATE_VIEW;
+import static io.kiloshard.sql.ddl.ChangeKind.DROP_TABLE;
+import static io.kiloshard.sql.ddl.ChangeKind.EXTEND_TABLE;
+import static io.kiloshard.sql.ddl.ChangeKind.GRANT;
+import static io.kiloshard.sql.ddl.ChangeKind.TRUNCATE;
+import static io.kiloshard.sql.ddl.ChangeKind.TRUNCATE_CASCADE;
+
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.ForeignKey;
 import io.kiloshard.core.catalog.SchemaHistory;
@@ -7,74 +23,67 @@ import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.shard.WriteScope;
+import io.kiloshard.sql.ddl.ChangeKind;
 import io.kiloshard.sql.ddl.DdlStatement.SchemaChange;
-import io.kiloshard.sql.ddl.ObjectKind;
 import io.kiloshard.sql.syntax.Lexer;
 import io.kiloshard.sql.syntax.Token;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
-import java.util.StringJoiner;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides which cached pages, plans and bucket moves one schema change invalidates. See
+ * Decides which cached pages and plans one schema change invalidates. See
  * journal/ddl-under-load.md.
  */
 final class ChangeImpact {
   /** These affect a cached page only by changing its table's definition. */
-  private static final Pattern INDEPENDENT_COMMAND =
-      Pattern.compile(
-          "((comment|grant) |create (?!extension )|(alter|drop) (view|sequence|statistics|function|trigger) )[^;]*");
+  private static final Set<ChangeKind> INDEPENDENT_KINDS =
+      Set.of(COMMENT, GRANT, CREATE_VIEW, CREATE_OBJECT, ALTER_OBJECT);
 
   /** These change no schema, type or function. */
-  private static final Pattern TABLE_COMMAND =
-      Pattern.compile(
-          "(?!.*drop .* cascade)((create|alter|drop) (table|(unique )?index)|truncate|comment) [^;]*");
+  private static final Set<ChangeKind> TABLE_KINDS =
+      Set.of(
+          CREATE_TABLE,
+          EXTEND_TABLE,
+          CHANGE_DEFAULT,
+          ALTER_TABLE,
+          DROP_TABLE,
+          CREATE_INDEX,
+          CREATE_UNIQUE_INDEX,
+          ALTER_INDEX,
+          TRUNCATE,
+          TRUNCATE_CASCADE,
+          COMMENT);
 
-  private static final String ALTER_TABLE = "alter table (if exists )?+(only )?+\\S+ (\\. \\S+ )?";
-
-  /** Each action begins with ADD. */
-  private static final Pattern ADDITION =
-      Pattern.compile(ALTER_TABLE + "(?!.*, (?!add ))add [^;]*");
-
-  /** These neither write, rewrite nor rename rows. */
-  private static final Pattern ROW_PRESERVING_COMMAND =
-      Pattern.compile(
-          "(comment|grant|(create|alter|drop) index|create view|create table(?!.* (as|partition of) )) [^;]*|"
-              + ALTER_TABLE
-              + "alter (column )?\\S+ (set|drop) default[^,;]*");
+  /** These change neither a row type nor the rows of a partition. */
+  private static final Set<ChangeKind> CREATING_KINDS =
+      Set.of(CREATE_TABLE, CREATE_INDEX, CREATE_UNIQUE_INDEX, CREATE_VIEW, CREATE_OBJECT);
 
   private final Catalog before;
   private final Catalog after;
-  private final boolean changesRelation;
+  private final ChangeKind kind;
   private final Set<String> identifiers;
-
-  /** The tokens outside parentheses and brackets, with "?" for each literal and quoted name. */
-  private final String outline;
 
   ChangeImpact(SchemaChange change, Catalog before, Catalog after) {
     this.before = before;
     this.after = after;
-    changesRelation =
-        change.objectKind() == ObjectKind.TABLE || change.objectKind() == ObjectKind.INDEX;
-    List<Token> tokens = Lexer.tokenize(change.sql());
+    kind = change.kind();
     identifiers =
-        tokens.stream().filter(Token::isIdentifier).map(Token::value).collect(Collectors.toSet());
-    outline = formatOutline(tokens);
+        Lexer.tokenize(change.extractStatement()).stream()
+            .filter(Token::isIdentifier)
+            .map(Token::value)
+            .collect(Collectors.toSet());
   }
 
   /** Returns null if the change may affect any table's rows, output or privileges. */
   @Nullable WriteScope findPageScope() {
-    if (!changesRelation
-        && !matchesCommand(INDEPENDENT_COMMAND)
-        && (!outline.startsWith("truncate ")
-            || identifiers.contains("cascade")
+    if (!kind.definesRelation()
+        && !INDEPENDENT_KINDS.contains(kind)
+        && (kind != TRUNCATE
             || before.tables().stream().anyMatch(table -> table.hasTrait(Table.Trait.TRIGGERS)))) {
       return null;
     }
@@ -85,26 +94,19 @@ final class ChangeImpact {
         null);
   }
 
-  /** {@code hasDeletedRows} tells whether the change has deleted {@link ForeignRows}. */
-  SchemaHistory createHistory(boolean hasDeletedRows) {
-    SchemaHistory history =
-        matchesCommand(TABLE_COMMAND)
-                && before.views().equals(after.views())
-                && before.routines().equals(after.routines())
-                && before.timeChecks().equals(after.timeChecks())
-            ? before.history().addVersion(after.version(), findAffectedNames())
-            : SchemaHistory.startAt(after.version());
-    return !hasDeletedRows && preservesLayout()
-        ? history.withLayoutVersion(before.getLayoutVersion())
-        : history;
+  /** Returns a history that restarts all moves. {@link MoveImpact} refines that. */
+  SchemaHistory createHistory() {
+    return TABLE_KINDS.contains(kind)
+            && before.views().equals(after.views())
+            && before.routines().equals(after.routines())
+            && before.timeChecks().equals(after.timeChecks())
+        ? before.history().addVersion(after.version(), findAffectedNames())
+        : SchemaHistory.startAt(after.version());
   }
 
   private Stream<TableName> listAffectedTables() {
-    boolean affectsNamedTables = changesRelation || !matchesCommand(INDEPENDENT_COMMAND);
-    boolean mayChangeOtherTables =
-        !outline.startsWith("create ")
-            || identifiers.contains("replace")
-            || identifiers.contains("partition");
+    boolean affectsNamedTables = !INDEPENDENT_KINDS.contains(kind);
+    boolean mayChangeOtherTables = !CREATING_KINDS.contains(kind);
     return listTables()
         .filter(
             table ->
@@ -125,7 +127,7 @@ final class ChangeImpact {
   /** A listing names its columns, so it is unaffected by new ones. */
   private boolean hasOnlyNewColumns(TableName name) {
     Table old = before.findTable(name).orElse(null);
-    return matchesCommand(ADDITION)
+    return kind == EXTEND_TABLE
         && old != null
         && after
             .findTable(name)
@@ -161,35 +163,7 @@ final class ChangeImpact {
         .toList();
   }
 
-  private boolean preservesLayout() {
-    return matchesCommand(ROW_PRESERVING_COMMAND)
-        && before.tables().stream()
-            .allMatch(
-                old ->
-                    after
-                        .findTable(old.name())
-                        .map(Table::extractLayout)
-                        .equals(Optional.of(old.extractLayout())));
-  }
-
   private Stream<Table> listTables() {
     return Stream.concat(before.tables().stream(), after.tables().stream());
-  }
-
-  private boolean matchesCommand(Pattern command) {
-    return command.matcher(outline).matches();
-  }
-
-  private static String formatOutline(List<Token> tokens) {
-    var outline = new StringJoiner(" ");
-    int depth = 0;
-    for (Token token : tokens) {
-      depth += token.is("(") || token.is("[") ? 1 : 0;
-      if (depth == 0) {
-        outline.add(token.is(token.value()) ? token.value() : "?");
-      }
-      depth -= token.is(")") || token.is("]") ? 1 : 0;
-    }
-    return outline.toString().replaceFirst("( ;)*$", " ");
   }
 }

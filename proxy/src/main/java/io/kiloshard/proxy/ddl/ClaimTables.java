@@ -8,8 +8,8 @@ import io.kiloshard.core.shard.Result;
 import io.kiloshard.proxy.engine.unique.ClaimStore;
 import io.kiloshard.proxy.engine.unique.Revocations;
 import io.kiloshard.proxy.transport.Futures;
+import io.kiloshard.sql.ddl.ChangeKind;
 import io.kiloshard.sql.ddl.DdlStatement;
-import io.kiloshard.sql.ddl.ObjectKind;
 import io.kiloshard.sql.ddl.Placement;
 import java.util.ArrayList;
 import java.util.Set;
@@ -56,7 +56,7 @@ record ClaimTables(CatalogAccess access) {
   private static DdlStatement.SchemaChange createChange(
       String sql, TableName name, String shardKey) {
     return new DdlStatement.SchemaChange(
-        sql, ObjectKind.TABLE, name.toSql(), Placement.ofShardKey(shardKey), Set.of());
+        sql, ChangeKind.CREATE_TABLE, name.toSql(), Placement.ofShardKey(shardKey), Set.of());
   }
 
   private CompletableFuture<?> refillTable(Table table, GlobalUniqueKey key) {

@@ -20,7 +20,6 @@ import io.kiloshard.proxy.routing.ShardGateway;
 import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.sql.ddl.DdlParser;
 import io.kiloshard.sql.ddl.DdlStatement;
-import io.kiloshard.sql.ddl.ObjectKind;
 import io.kiloshard.sql.syntax.Token;
 import java.util.List;
 import java.util.Map;
@@ -62,8 +61,8 @@ public final class DdlEngine {
   CompletableFuture<Result> executeStatement(QueryContext context, DdlStatement statement) {
     return switch (statement) {
       case DdlStatement.SchemaChange change -> changeSchema(context, change, List.of(change.sql()));
-      case DdlStatement.Truncate(String sql) ->
-          changeSchema(context, new DdlStatement.SchemaChange(sql, ObjectKind.OTHER), List.of());
+      case DdlStatement.Truncate(DdlStatement.SchemaChange change) ->
+          changeSchema(context, change, List.of());
       case DdlStatement.ConcurrentDrop(DdlStatement.SchemaChange drop) -> {
         requireAutocommit(context, "DROP INDEX CONCURRENTLY");
         yield executeStatement(context, drop);
@@ -141,13 +140,24 @@ public final class DdlEngine {
             new SchemaChanger(access, context, catalog).applyChange(change, replayStatements));
   }
 
-  /** Runs {@code body} atomically, with the catalog locked. No query waits behind a request for that lock, so only the client's own {@code lock_timeout} applies to it. */
+  /**
+   * Runs {@code body} atomically, with the catalog locked. No query waits behind a request for that
+   * lock, so only the client's own {@code lock_timeout} applies to it.
+   */
   CompletableFuture<Result> changeCatalog(
       ShardGateway gateway,
       SessionSettings settings,
       BiFunction<CatalogAccess, Catalog, CompletableFuture<Result>> body) {
-    return gateway.withSettings(settings.getValues()).runAtomically(transaction -> new CatalogAccess(transaction).lockCatalog()
-.thenCompose(catalog -> runCatalogTransaction(transaction, settings, access -> body.apply(access, catalog))));
+    return gateway
+        .withSettings(settings.getValues())
+        .runAtomically(
+            transaction ->
+                new CatalogAccess(transaction)
+                    .lockCatalog()
+                    .thenCompose(
+                        catalog ->
+                            runCatalogTransaction(
+                                transaction, settings, access -> body.apply(access, catalog))));
   }
 
   /** As {@link #changeCatalog}, for a {@code body} that locks the catalog itself. */

@@ -8,7 +8,7 @@ import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.SavepointCommand.Action;
 import io.kiloshard.proxy.transport.Futures;
-import io.kiloshard.sql.ddl.ObjectKind;
+import io.kiloshard.sql.ddl.ChangeKind;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
@@ -23,6 +23,15 @@ import org.jspecify.annotations.Nullable;
  * transaction, and the new layout version ends every import. See journal/ddl-during-moves.md.
  */
 final class ForeignRows {
+  /** These can read rows although they have no target table. */
+  private static final Set<ChangeKind> SCANNING_KINDS =
+      Set.of(
+          ChangeKind.CREATE_INDEX,
+          ChangeKind.CREATE_UNIQUE_INDEX,
+          ChangeKind.ALTER_INDEX,
+          ChangeKind.OTHER_RELATION_CHANGE,
+          ChangeKind.ALTER_DOMAIN);
+
   private final CatalogAccess access;
   private final Catalog catalog;
   private final Set<Integer> affectedShardIds = new HashSet<>();
@@ -40,9 +49,9 @@ final class ForeignRows {
    * Finds the shards with foreign rows, if the change can read rows. Every member's catalog must be
    * locked: a later import then copies nothing, because its slot waits for this transaction.
    */
-  CompletableFuture<Void> findShards(ObjectKind objectKind, ShardSchema before) {
+  CompletableFuture<Void> findShards(ChangeKind kind, ShardSchema before) {
     target = before.findRelation(before.targetOid()).map(Relation::name).orElse(null);
-    if (target == null && objectKind != ObjectKind.INDEX && objectKind != ObjectKind.DOMAIN) {
+    if (target == null && !SCANNING_KINDS.contains(kind)) {
       return CompletableFuture.allOf();
     }
     return Futures.mapConcurrently(catalog.shardIds(), this::checkShard)

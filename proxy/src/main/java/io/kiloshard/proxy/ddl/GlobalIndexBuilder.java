@@ -20,8 +20,8 @@ import io.kiloshard.proxy.engine.QueryContext;
 import io.kiloshard.proxy.engine.SubstatementContext;
 import io.kiloshard.proxy.routing.ShardGateway;
 import io.kiloshard.proxy.transport.Futures;
+import io.kiloshard.sql.ddl.ChangeKind;
 import io.kiloshard.sql.ddl.DdlStatement;
-import io.kiloshard.sql.ddl.ObjectKind;
 import io.kiloshard.sql.ddl.Placement;
 import java.util.ArrayList;
 import java.util.List;
@@ -244,14 +244,14 @@ record GlobalIndexBuilder(DdlEngine engine, ShardGateway gateway, SessionSetting
     changes.add(
         new DdlStatement.SchemaChange(
             sql.formatCreateEntries(),
-            ObjectKind.TABLE,
+            ChangeKind.CREATE_TABLE,
             index.entries().toSql(),
             Placement.ofShardKey(GlobalIndexSql.ENTRY_SHARD_KEY),
             Set.of()));
     changes.add(
         new DdlStatement.SchemaChange(
             sql.formatCreateOutbox(),
-            ObjectKind.TABLE,
+            ChangeKind.CREATE_TABLE,
             index.deriveOutboxName().toSql(),
             new Placement(
                 GlobalIndexSql.OUTBOX_SHARD_KEY,
@@ -306,7 +306,7 @@ record GlobalIndexBuilder(DdlEngine engine, ShardGateway gateway, SessionSetting
 
   private static List<DdlStatement.SchemaChange> toChanges(List<String> statements) {
     return statements.stream()
-        .map(sql -> new DdlStatement.SchemaChange(sql, ObjectKind.TABLE))
+        .map(sql -> new DdlStatement.SchemaChange(sql, ChangeKind.OTHER_RELATION_CHANGE))
         .toList();
   }
 

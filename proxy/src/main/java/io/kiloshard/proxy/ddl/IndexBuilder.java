@@ -12,8 +12,8 @@ import io.kiloshard.core.shard.WriteScope;
 import io.kiloshard.proxy.engine.QueryContext;
 import io.kiloshard.proxy.routing.ShardGateway;
 import io.kiloshard.proxy.transport.Futures;
+import io.kiloshard.sql.ddl.ChangeKind;
 import io.kiloshard.sql.ddl.DdlStatement;
-import io.kiloshard.sql.ddl.ObjectKind;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
@@ -94,7 +94,7 @@ final class IndexBuilder {
     var rename =
         new DdlStatement.SchemaChange(
             "ALTER INDEX " + buildName.toSql() + " RENAME TO " + SqlText.quoteIdentifier(name),
-            ObjectKind.INDEX);
+            ChangeKind.ALTER_INDEX);
     return Futures.mapConcurrently(
             gateway.getCatalog().shardIds(), shardId -> buildOnShard(shardId, table, buildName))
         .exceptionallyCompose(

@@ -1,7 +1,5 @@
 package io.kiloshard.proxy.ddl;
 
-import io.kiloshard.core.shard.SessionSettings;
-import io.kiloshard.proxy.routing.ShardGateway;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.MembershipChange;
 import io.kiloshard.core.config.ClusterConfig;
@@ -9,10 +7,12 @@ import io.kiloshard.core.routing.RoutingTable;
 import io.kiloshard.core.rpc.ControlMethods;
 import io.kiloshard.core.shard.AcceptDataLoss;
 import io.kiloshard.core.shard.Result;
+import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.WriteScope;
 import io.kiloshard.proxy.routing.OwnerSession;
+import io.kiloshard.proxy.routing.ShardGateway;
 import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.proxy.transport.ShardClient;
 import java.util.List;
@@ -52,7 +52,9 @@ public final class MembershipService {
 
   private MembershipChange.Reply setMembership(MembershipChange change, boolean member) {
     client.getView().updateRouting(change.routingTable());
-if (member) { session.runAction((gateway, settings) -> prepareJoin(gateway, settings, change)); }
+    if (member) {
+      session.runAction((gateway, settings) -> prepareJoin(gateway, settings, change));
+    }
     session.runAction(
         (gateway, settings) ->
             engine.changeCatalog(
@@ -65,17 +67,32 @@ if (member) { session.runAction((gateway, settings) -> prepareJoin(gateway, sett
   }
 
   /** Copies the schema without the catalog lock, so that DDL waits only for the later entries. */
-private CompletableFuture<Void> prepareJoin(ShardGateway gateway, SessionSettings settings, MembershipChange change) {
-var catalog = new CompletableFuture<Catalog>();
-return engine.changeCatalog(gateway, settings, (_, locked) -> { catalog.complete(locked); return CompletableFuture.completedFuture(Result.ofCommand("")); })
- .thenCompose(_ -> Futures.discardValue(copySchemas(new CatalogAccess(gateway), catalog.join(), change)));
-}
+  private CompletableFuture<Void> prepareJoin(
+      ShardGateway gateway, SessionSettings settings, MembershipChange change) {
+    var catalog = new CompletableFuture<Catalog>();
+    return engine
+        .changeCatalog(
+            gateway,
+            settings,
+            (_, locked) -> {
+              catalog.complete(locked);
+              return CompletableFuture.completedFuture(Result.ofCommand(""));
+            })
+        .thenCompose(
+            _ ->
+                Futures.discardValue(
+                    copySchemas(new CatalogAccess(gateway), catalog.join(), change)));
+  }
 
-private static CompletableFuture<?> copySchemas(CatalogAccess access, Catalog catalog, MembershipChange change) {
-return runByAgent(change.routingTable(), change.shardIds().stream().filter(id -> !catalog.shardIds().contains(id)).toList(), id -> ShardJoiner.copySchema(access, catalog, id));
-}
+  private static CompletableFuture<?> copySchemas(
+      CatalogAccess access, Catalog catalog, MembershipChange change) {
+    return runByAgent(
+        change.routingTable(),
+        change.shardIds().stream().filter(id -> !catalog.shardIds().contains(id)).toList(),
+        id -> ShardJoiner.copySchema(access, catalog, id));
+  }
 
-/** Each step finds its remaining work in the shards' catalogs, so a repeated call resumes. */
+  /** Each step finds its remaining work in the shards' catalogs, so a repeated call resumes. */
   private AcceptDataLoss.RepairReply repairDataLoss(AcceptDataLoss request) {
     session.runAction(
         (gateway, settings) ->

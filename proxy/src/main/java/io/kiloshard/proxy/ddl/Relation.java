@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * A user relation as one shard's system catalogs describe it. OIDs and column numbers survive a
  * rename, so they connect the descriptions from before and after a statement.
  *
+ * @param fileNode changes with TRUNCATE or a table rewrite
  * @param unsupportedFeature why the relation cannot be distributed or moved, if so
  * @param rootOid the top-level table of a partition, or 0
  * @param replicaIdentity as in {@code pg_class.relreplident}
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Relation(
     long oid,
+    long fileNode,
     TableName name,
     @Nullable String unsupportedFeature,
     boolean isPartitioned,

@@ -3,6 +3,7 @@ package io.kiloshard.proxy.ddl;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.GlobalIndexSql;
 import io.kiloshard.core.catalog.GlobalUniqueKey;
+import io.kiloshard.core.catalog.SchemaHistory;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.error.SqlException;
@@ -15,9 +16,9 @@ import io.kiloshard.core.shard.StartTimes;
 import io.kiloshard.proxy.engine.QueryContext;
 import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.sql.ddl.BackfillTime;
+import io.kiloshard.sql.ddl.ChangeKind;
 import io.kiloshard.sql.ddl.CheckTime;
 import io.kiloshard.sql.ddl.DdlStatement;
-import io.kiloshard.sql.ddl.ObjectKind;
 import io.kiloshard.sql.ddl.SequenceRestarts;
 import io.kiloshard.sql.ddl.TriggerGuard;
 import io.kiloshard.sql.syntax.StatementSplitter;
@@ -31,16 +32,6 @@ import java.util.stream.Stream;
 
 /** Applies one statement to every member shard, and stores the catalog that results from it. */
 final class SchemaChanger {
-  /**
-   * A new shard replays the log as the owner, for whom another role's ineffective GRANT would work.
-   */
-  private static final RowCheck OWNER_CHECK =
-      new RowCheck(
-          "SELECT current_user",
-          "kiloshard",
-          new SqlException(
-              SqlState.INSUFFICIENT_PRIVILEGE,
-              "only a migration user, in the role kiloshard, may change the schema or its privileges"));
 
   private final CatalogAccess access;
   private final SessionSettings settings;
@@ -80,7 +71,7 @@ final class SchemaChanger {
     String guardedSql = TriggerGuard.addGuard(change.sql(), catalog, searchPath);
     if (!guardedSql.equals(change.sql())) {
       return applyChange(
-          new DdlStatement.SchemaChange(guardedSql, change.objectKind()), List.of(guardedSql));
+          new DdlStatement.SchemaChange(guardedSql, change.kind()), List.of(guardedSql));
     }
     return applyStatement(change, replayStatements, outdatedClaims)
         .thenCompose(
@@ -120,21 +111,21 @@ final class SchemaChanger {
             .thenCompose(_ -> ClockRules.refuseRelativeLiterals(access, firstShardId, change.sql()))
             .thenCompose(_ -> ShardSchema.readSchema(access, firstShardId, change))
             .thenCompose(
-                schema ->
-                    foreignRows.findShards(change.objectKind(), schema).thenApply(_ -> schema));
+                schema -> foreignRows.findShards(change.kind(), schema).thenApply(_ -> schema));
     CompletableFuture<Result> result =
         before.thenCompose(schema -> executeWithClientTime(change.sql(), schema));
-    return result
-        .thenCompose(_ -> ShardSchema.readSchema(access, firstShardId, change))
+    CompletableFuture<ShardSchema> after =
+        result.thenCompose(_ -> ShardSchema.readSchema(access, firstShardId, change));
+    return after
         .thenCompose(
-            after ->
+            schema ->
                 findTablesWithForeignIds(
-                        new CatalogBuilder(catalog, before.join(), after, change, Set.of()))
+                        new CatalogBuilder(catalog, before.join(), schema, change, Set.of()))
                     .thenApply(
-                        names -> new CatalogBuilder(catalog, before.join(), after, change, names)))
+                        names -> new CatalogBuilder(catalog, before.join(), schema, change, names)))
         .thenCompose(
             builder ->
-                storeNextCatalog(change, builder, replayStatements)
+                storeNextCatalog(change, builder, before.join(), after.join(), replayStatements)
                     .thenRun(() -> outdatedClaims.addAll(builder.getOutdatedClaims())))
         .thenApply(_ -> result.join());
   }
@@ -188,14 +179,19 @@ final class SchemaChanger {
         statements.add(current.get().formatCreateFunction());
       }
     }
+    var changes = new ArrayList<DdlStatement.SchemaChange>();
+    statements.forEach(
+        sql -> changes.add(new DdlStatement.SchemaChange(sql, ChangeKind.OTHER_RELATION_CHANGE)));
     listClaimTables(catalog)
         .filter(
             name ->
                 next.findTable(name).isPresent() && listClaimTables(next).noneMatch(name::equals))
-        .forEach(name -> statements.add("DROP TABLE " + name.toSql()));
-    return Futures.runSequentially(
-        statements,
-        sql -> applyInternalChange(new DdlStatement.SchemaChange(sql, ObjectKind.TABLE)));
+        .forEach(
+            name ->
+                changes.add(
+                    new DdlStatement.SchemaChange(
+                        "DROP TABLE " + name.toSql(), ChangeKind.DROP_TABLE)));
+    return Futures.runSequentially(changes, this::applyInternalChange);
   }
 
   private static Stream<TableName> listClaimTables(Catalog catalog) {
@@ -205,13 +201,23 @@ final class SchemaChanger {
   }
 
   private CompletableFuture<Void> storeNextCatalog(
-      DdlStatement.SchemaChange change, CatalogBuilder builder, List<String> replayStatements) {
+      DdlStatement.SchemaChange change,
+      CatalogBuilder builder,
+      ShardSchema before,
+      ShardSchema after,
+      List<String> replayStatements) {
     Catalog next = builder.buildCatalog();
     List<String> identityStatements = builder.listIdentityStatements();
     List<String> statements =
         Stream.concat(replayStatements.stream(), identityStatements.stream()).toList();
-    DdlLogEntry entry = DdlLogEntry.createEntry(next.version(), settings, statements);
-    List<Integer> loggingShardIds = statements.isEmpty() ? List.of() : next.shardIds();
+    // A new shard replays the log as the owner, for whom another role's ineffective GRANT works.
+    if (!statements.isEmpty() && !after.isOwner()) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "only a migration user, in the role kiloshard, may change the schema or its privileges");
+    }
+    DdlLogEntry entry =
+        statements.isEmpty() ? null : DdlLogEntry.createEntry(next.version(), settings, statements);
     // A row check deletes foreign rows, which requires a replica identity.
     return Futures.runSequentially(identityStatements, this::executeOnMembers)
         .thenCompose(
@@ -224,21 +230,16 @@ final class SchemaChanger {
                     builder.getRowChecks(),
                     check -> check.verifyRows(access, next.shardIds(), foreignRows)))
         .thenCompose(
-            _ ->
-                statements.isEmpty()
-                    ? CompletableFuture.allOf()
-                    : OWNER_CHECK.verifyRows(access, next.shardIds().subList(0, 1), foreignRows))
-        .thenCompose(
-            _ ->
-                Futures.mapConcurrently(
-                    loggingShardIds, shardId -> access.appendLogEntry(shardId, entry)))
-        .thenCompose(
             _ -> {
               var impact = new ChangeImpact(change, catalog, next);
+              SchemaHistory history = impact.createHistory();
+              if (!foreignRows.hasDeletedRows()) {
+                history =
+                    new MoveImpact(change.kind(), catalog, next, before, after)
+                        .addRowHistory(history, builder.getOutdatedClaims());
+              }
               return access.storeCatalog(
-                  next.shardIds(),
-                  next.withHistory(impact.createHistory(foreignRows.hasDeletedRows())),
-                  impact.findPageScope());
+                  next.shardIds(), next.withHistory(history), impact.findPageScope(), entry);
             });
   }
 

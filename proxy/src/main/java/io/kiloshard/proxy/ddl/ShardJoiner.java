@@ -1,6 +1,5 @@
 package io.kiloshard.proxy.ddl;
 
-import java.util.ArrayList;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.Table;
@@ -12,6 +11,7 @@ import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.sql.ddl.CheckTime;
 import io.kiloshard.sql.ddl.SequenceRestarts;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -32,17 +32,27 @@ final class ShardJoiner {
   }
 
   /** Replays the log entries that the shard lacks. {@code access} need not have a transaction. */
-static CompletableFuture<Void> copySchema(CatalogAccess access, Catalog catalog, int newShardId) {
-int sourceShardId = catalog.shardIds().getFirst();
-var entries = new ArrayList<DdlLogEntry>();
-return access.gateway().runAtomically(transaction -> {
-  var reader = new ShardJoiner(new CatalogAccess(transaction), catalog, sourceShardId, newShardId);
-  return LocaleCheck.checkShard(reader.access, sourceShardId, newShardId)
-    .thenCompose(_ -> reader.copyRoles())
-    .thenCompose(_ -> reader.readMissingEntries(entries))
-    .thenApply(_ -> Result.ofCommand(""));
-}).thenCompose(_ -> Futures.runSequentially(entries, new ShardJoiner(access, catalog, sourceShardId, newShardId)::replayEntry));
-}
+  static CompletableFuture<Void> copySchema(CatalogAccess access, Catalog catalog, int newShardId) {
+    int sourceShardId = catalog.shardIds().getFirst();
+    var entries = new ArrayList<DdlLogEntry>();
+    return access
+        .gateway()
+        .runAtomically(
+            transaction -> {
+              var reader =
+                  new ShardJoiner(
+                      new CatalogAccess(transaction), catalog, sourceShardId, newShardId);
+              return LocaleCheck.checkShard(reader.access, sourceShardId, newShardId)
+                  .thenCompose(_ -> reader.copyRoles())
+                  .thenCompose(_ -> reader.readMissingEntries(entries))
+                  .thenApply(_ -> Result.ofCommand(""));
+            })
+        .thenCompose(
+            _ ->
+                Futures.runSequentially(
+                    entries,
+                    new ShardJoiner(access, catalog, sourceShardId, newShardId)::replayEntry));
+  }
 
   static CompletableFuture<Void> copyReferenceRows(
       CatalogAccess access, Catalog catalog, int newShardId) {
@@ -111,14 +121,20 @@ return access.gateway().runAtomically(transaction -> {
                                 new String(name, StandardCharsets.UTF_8))));
   }
 
-  private CompletableFuture<Void> readMissingEntries(List<DdlLogEntry> entries) { CompletableFuture<Result> rows =
+  private CompletableFuture<Void> readMissingEntries(List<DdlLogEntry> entries) {
+    CompletableFuture<Result> rows =
         access
             .readLogVersion(newShardId)
             .thenCompose(
                 lastVersion ->
                     access.execute(
                         sourceShardId, InternalCall.createSql("read_ddl_log($1)"), lastVersion));
-    return access.visitValues(rows, json -> { entries.add(Json.decode(json, DdlLogEntry.class)); return CompletableFuture.allOf(); });
+    return access.visitValues(
+        rows,
+        json -> {
+          entries.add(Json.decode(json, DdlLogEntry.class));
+          return CompletableFuture.allOf();
+        });
   }
 
   /** Each entry commits by itself, because a new enum value is unusable until it is committed. */

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -25,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * @param targetOid the table that the statement names, or 0
  * @param parentOid the table that its parent option names, or 0
  * @param isRestoringDump whether {@code check_function_bodies} is off, as pg_dump sets it
+ * @param isOwner whether the current role owns the schema
+ * @param usesRowTypes whether a column, type or function depends on the row type of a table
  */
 record ShardSchema(
     List<Relation> relations,
@@ -39,7 +42,9 @@ record ShardSchema(
     Set<String> sequenceNames,
     long targetOid,
     long parentOid,
-    boolean isRestoringDump) {
+    boolean isRestoringDump,
+    boolean isOwner,
+    boolean usesRowTypes) {
   /**
    * A call of function {@code name} in a stored expression.
    *
@@ -53,7 +58,9 @@ record ShardSchema(
   static CompletableFuture<ShardSchema> readSchema(
       CatalogAccess access, int shardId, DdlStatement.SchemaChange change) {
     Placement placement = change.placement();
-    return access
+    // Planning takes as long as the execution, and the second read of a change holds its locks.
+    return new CatalogAccess(
+            access.gateway().withSettings(Map.of("plan_cache_mode", "force_generic_plan")))
         .queryValue(
             shardId,
             QUERY,
@@ -78,7 +85,8 @@ record ShardSchema(
   private static String loadQuery() {
     try (var input =
         Objects.requireNonNull(ShardSchema.class.getResourceAsStream("/ddl/schema.sql"))) {
-      return new String(input.readAllBytes(), StandardCharsets.UTF_8);
+      // With its indentation, the text is too long for an agent to prepare it.
+      return new String(input.readAllBytes(), StandardCharsets.UTF_8).replaceAll("(?m)^ +", "");
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -9,6 +9,7 @@ import io.kiloshard.sql.syntax.Token;
 import io.kiloshard.sql.syntax.TokenCursor;
 import io.kiloshard.sql.syntax.TokenKind;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -74,13 +75,17 @@ public final class DdlParser {
       case "DROP" -> parseDrop();
       case "COMMENT" ->
           Objects.requireNonNullElse(
-              PlacementComment.parseComment(cursor), new SchemaChange(sql, ObjectKind.OTHER));
-      case "TRUNCATE" -> new DdlStatement.Truncate(sql);
+              PlacementComment.parseComment(cursor), new SchemaChange(sql, ChangeKind.COMMENT));
+      case "GRANT" -> new SchemaChange(sql, ChangeKind.GRANT);
+      case "TRUNCATE" ->
+          new DdlStatement.Truncate(
+              new SchemaChange(
+                  sql, hasTokens("cascade") ? ChangeKind.TRUNCATE_CASCADE : ChangeKind.TRUNCATE));
       case "LOCK" -> parseLock(command + sql.substring(cursor.getPreviousEnd()));
       case "REINDEX" -> parseReindex();
       case "VACUUM" -> new DdlStatement.Maintenance(sql, command);
       case "ANALYZE", "ANALYSE" -> new DdlStatement.Maintenance(sql, "ANALYZE");
-      default -> new SchemaChange(sql, ObjectKind.OTHER);
+      default -> new SchemaChange(sql, ChangeKind.OTHER);
     };
   }
 
@@ -93,8 +98,11 @@ public final class DdlParser {
     if (globalIndex != null) {
       return globalIndex;
     }
-    return cursor.acceptTokens("index", "concurrently")
-        ? parseConcurrentIndex(unique)
+    if (cursor.acceptTokens("index", "concurrently")) {
+      return parseConcurrentIndex(unique);
+    }
+    return cursor.isAt("index")
+        ? new SchemaChange(sql, unique ? ChangeKind.CREATE_UNIQUE_INDEX : ChangeKind.CREATE_INDEX)
         : parseOtherObject("CREATE");
   }
 
@@ -141,7 +149,8 @@ public final class DdlParser {
       return parseOtherObject("DROP");
     }
     var drop =
-        new SchemaChange("DROP INDEX" + sql.substring(cursor.getPreviousEnd()), ObjectKind.INDEX);
+        new SchemaChange(
+            "DROP INDEX" + sql.substring(cursor.getPreviousEnd()), ChangeKind.ALTER_INDEX);
     cursor.acceptTokens("if", "exists");
     cursor.expectQualifiedName();
     if (cursor.isAtAny(",", "cascade")) {
@@ -153,7 +162,7 @@ public final class DdlParser {
   }
 
   private DdlStatement parseOtherObject(String command) {
-    cursor.acceptTokens("or", "replace");
+    boolean replaces = cursor.acceptTokens("or", "replace");
     if (cursor.isAtAny(
             "table",
             "view",
@@ -174,26 +183,50 @@ public final class DdlParser {
         || cursor.isAt("default", "privileges")) {
       return new SchemaChange(
           sql,
-          switch (cursor.peek().value()) {
-            case "table" -> ObjectKind.TABLE;
-            case "index" -> ObjectKind.INDEX;
-            case "domain" -> ObjectKind.DOMAIN;
-            default -> ObjectKind.OTHER;
-          });
+          replaces ? ChangeKind.ALTER_OBJECT : classifyCommand(command, cursor.peek().value()));
     }
-    String objectKind = cursor.expectIdentifier();
+    String objectType = cursor.expectIdentifier();
     if (cursor.isAtAny("table", "view", "sequence", "trigger")) {
-      objectKind += " " + cursor.next().value();
+      objectType += " " + cursor.next().value();
     }
     throw SqlException.unsupported(
-        command + " " + objectKind.toUpperCase(Locale.ROOT) + " is not supported across shards",
+        command + " " + objectType.toUpperCase(Locale.ROOT) + " is not supported across shards",
         "Use permanent tables, views, indexes, sequences, schemas, types, domains, functions and row triggers.");
+  }
+
+  private ChangeKind classifyCommand(String command, String objectType) {
+    if (command.equals("CREATE")) {
+      return switch (objectType) {
+        case "view" -> ChangeKind.CREATE_VIEW;
+        case "extension" -> ChangeKind.OTHER;
+        default -> ChangeKind.CREATE_OBJECT;
+      };
+    }
+    return switch (objectType) {
+      case "table" -> hasTokens("cascade") ? ChangeKind.DROP_TABLE_CASCADE : ChangeKind.DROP_TABLE;
+      case "index" ->
+          hasTokens("cascade") ? ChangeKind.OTHER_RELATION_CHANGE : ChangeKind.ALTER_INDEX;
+      case "view", "sequence", "statistics", "function", "trigger" -> ChangeKind.ALTER_OBJECT;
+      case "domain" -> ChangeKind.ALTER_DOMAIN;
+      default -> ChangeKind.OTHER;
+    };
+  }
+
+  /** Tests whether the statement contains {@code sequence}. */
+  private boolean hasTokens(String... sequence) {
+    var scan = new TokenCursor(sql);
+    while (!scan.isAtEnd() && !scan.isAt(sequence)) {
+      scan.next();
+    }
+    return !scan.isAtEnd();
   }
 
   private DdlStatement parseCreateTable() {
     cursor.acceptTokens("if", "not", "exists");
     String table = parseTableName();
-    var change = new SchemaChange(sql, ObjectKind.TABLE, table, null, Set.of());
+    ChangeKind kind =
+        cursor.isAt("partition", "of") ? ChangeKind.ALTER_TABLE : ChangeKind.CREATE_TABLE;
+    var change = new SchemaChange(sql, kind, table, null, Set.of());
     while (!cursor.isAtEnd()) {
       if (cursor.isAt("as")) {
         throw SqlException.unsupported(
@@ -210,9 +243,7 @@ public final class DdlParser {
             sql.substring(0, clauseStart)
                 + options.formatRemainingClause()
                 + sql.substring(cursor.getPreviousEnd());
-        change =
-            new SchemaChange(
-                shardSql, ObjectKind.TABLE, table, createPlacement(options, false), Set.of());
+        change = new SchemaChange(shardSql, kind, table, createPlacement(options, false), Set.of());
       } else {
         cursor.skipBalanced();
       }
@@ -229,8 +260,10 @@ public final class DdlParser {
     var escrowOptions = new HashMap<String, Boolean>();
     Placement placement = null;
     var convertedColumns = new HashSet<String>();
+    var actionKinds = EnumSet.noneOf(ChangeKind.class);
     do {
       int actionStart = cursor.peek().start();
+      ChangeKind actionKind = cursor.isAt("add") ? ChangeKind.EXTEND_TABLE : ChangeKind.ALTER_TABLE;
       if (placement == null && cursor.isAt("set", "(")) {
         cursor.next();
         StorageOptions options = StorageOptions.parse(cursor, TABLE_OPTIONS);
@@ -252,6 +285,8 @@ public final class DdlParser {
                 new Span(actionStart, cursor.getPreviousEnd()),
                 formatLockingAction(action, options));
           }
+        } else if (cursor.isAt("set", "default") || cursor.isAt("drop", "default")) {
+          actionKind = ChangeKind.CHANGE_DEFAULT;
         } else if (skipToUsingClause()) {
           convertedColumns.add(column);
         }
@@ -259,10 +294,13 @@ public final class DdlParser {
       while (skipToUsingClause()) {
         cursor.next();
       }
+      actionKinds.add(actionKind);
     } while (cursor.acceptTokens(","));
+    ChangeKind kind =
+        actionKinds.size() == 1 ? actionKinds.iterator().next() : ChangeKind.ALTER_TABLE;
     return new SchemaChange(
         splicer.renderSpan(new Span(0, sql.length())),
-        ObjectKind.TABLE,
+        hasTokens("drop") && hasTokens("cascade") ? ChangeKind.OTHER_RELATION_CHANGE : kind,
         table,
         placement,
         convertedColumns,

@@ -20,30 +20,33 @@ public sealed interface DdlStatement {
    */
   record SchemaChange(
       String sql,
-      ObjectKind objectKind,
+      ChangeKind kind,
       @Nullable String table,
       @Nullable Placement placement,
       Set<String> convertedColumns,
       Map<String, Boolean> escrowOptions)
       implements DdlStatement {
-    public SchemaChange(String sql, ObjectKind objectKind) {
-      this(sql, objectKind, null, null, Set.of());
+    public SchemaChange(String sql, ChangeKind kind) {
+      this(sql, kind, null, null, Set.of());
     }
 
     public SchemaChange(
         String sql,
-        ObjectKind objectKind,
+        ChangeKind kind,
         @Nullable String table,
         @Nullable Placement placement,
         Set<String> convertedColumns) {
-      this(sql, objectKind, table, placement, convertedColumns, Map.of());
+      this(sql, kind, table, placement, convertedColumns, Map.of());
+    }
+
+    /** Returns {@code sql} or, if that is a DO block, its statement. */
+    public String extractStatement() {
+      return DoBlockParser.extractStatement(sql);
     }
   }
 
-  /**
-   * Like a schema change, since a move in progress must restart, but new shards need not run it.
-   */
-  record Truncate(String sql) implements DdlStatement {}
+  /** A schema change, because moves in progress must know of it. New shards need not run it. */
+  record Truncate(SchemaChange change) implements DdlStatement {}
 
   /** {@code CREATE INDEX ... WITH (global = true)}, where {@code localIndex} lacks that option. */
   record GlobalIndex(DdlStatement localIndex, List<String> table, boolean ifNotExists)

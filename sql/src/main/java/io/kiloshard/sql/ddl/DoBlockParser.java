@@ -41,7 +41,7 @@ final class DoBlockParser {
         && change.placement() == null
         && change.convertedColumns().isEmpty()) {
       return new DdlStatement.SchemaChange(
-          outer.getSql(), change.objectKind(), change.table(), null, Set.of());
+          outer.getSql(), change.kind(), change.table(), null, Set.of());
     }
     throw createError();
   }

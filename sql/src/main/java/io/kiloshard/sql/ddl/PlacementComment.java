@@ -36,6 +36,6 @@ final class PlacementComment {
         new DdlStatement.SchemaChange(
             "COMMENT ON TABLE %s IS %s"
                 .formatted(table, text == null ? "NULL" : SqlText.quoteLiteral(text)),
-            ObjectKind.OTHER));
+            ChangeKind.COMMENT));
   }
 }

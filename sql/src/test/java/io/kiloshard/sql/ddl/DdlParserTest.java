@@ -20,7 +20,7 @@ class DdlParserTest {
         .isEqualTo(
             new SchemaChange(
                 "CREATE TABLE s.T (a int, UNIQUE (a) WITH (fillfactor = 50)) WITH (fillfactor=90)",
-                ObjectKind.TABLE,
+                ChangeKind.CREATE_TABLE,
                 "\"s\".\"t\"",
                 new Placement("a", null, false, false, false),
                 Set.of()));
@@ -50,17 +50,22 @@ class DdlParserTest {
 
   @ParameterizedTest
   @CsvSource({
-    "/* comment */ alter table t ADD a int, TABLE",
-    "DROP TABLE t, TABLE",
-    "CREATE UNIQUE INDEX ON t (a), INDEX",
-    "DROP INDEX i, INDEX",
-    "ALTER DOMAIN d SET NOT NULL, DOMAIN",
-    "DO $$BEGIN ALTER TABLE t ADD a int; EXCEPTION WHEN duplicate_column THEN NULL; END$$, TABLE",
+    "/* comment */ alter table t ADD a int, EXTEND_TABLE",
+    "'ALTER TABLE t ADD a int, DROP b', ALTER_TABLE",
+    "ALTER TABLE t DROP b CASCADE, OTHER_RELATION_CHANGE",
+    "ALTER TABLE t ALTER a SET DEFAULT 1, CHANGE_DEFAULT",
+    "CREATE TABLE p PARTITION OF t DEFAULT, ALTER_TABLE",
+    "DROP TABLE t, DROP_TABLE",
+    "CREATE UNIQUE INDEX ON t (a), CREATE_UNIQUE_INDEX",
+    "DROP INDEX i, ALTER_INDEX",
+    "ALTER DOMAIN d SET NOT NULL, ALTER_DOMAIN",
+    "DO $$BEGIN ALTER TABLE t ADD a int; EXCEPTION WHEN duplicate_column THEN NULL; END$$, EXTEND_TABLE",
+    "CREATE OR REPLACE VIEW v AS SELECT, ALTER_OBJECT",
     "DROP SCHEMA s CASCADE, OTHER",
-    "GRANT SELECT ON TABLE t TO u, OTHER"
+    "GRANT SELECT ON TABLE t TO u, GRANT"
   })
-  void findsObjectKind(String sql, ObjectKind expectedKind) {
-    assertThat(((SchemaChange) DdlParser.parseDdl(sql)).objectKind()).isEqualTo(expectedKind);
+  void findsChangeKind(String sql, ChangeKind expectedKind) {
+    assertThat(((SchemaChange) DdlParser.parseDdl(sql)).kind()).isEqualTo(expectedKind);
   }
 
   @Test

@@ -3,19 +3,21 @@ package io.kiloshard.tests.move;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kiloshard.core.testing.Polling;
 import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
 
 class MembershipChangeTest {
   @Test
-  void keepsPlansValidAndStillWritesTheNewReferenceCopy() throws SQLException {
+  void keepsPlansValidAndStillWritesTheNewReferenceCopy() throws Exception {
     try (TestCluster cluster = TestCluster.builder().withShards(2).withProxies(2).start();
         // The controller changes the members through proxy 0, so proxy 1 is not told.
         Connection connection = cluster.openConnection(1)) {
@@ -42,6 +44,39 @@ class MembershipChangeTest {
       }
       assertCachedPagesSurviveAJoin(cluster, connection);
       assertConcurrentWritesReachAJoiningCopy(cluster, connection);
+      assertDdlWaitsForTheCatalogLock(cluster, connection);
+    }
+  }
+
+  /** The open transaction stands for a join that copies large reference tables. */
+  private static void assertDdlWaitsForTheCatalogLock(TestCluster cluster, Connection connection)
+      throws Exception {
+    try (Connection other = cluster.openConnection();
+        var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      Sql.executeSql(connection, "BEGIN", "CREATE TABLE first (id int)");
+      var addition = executor.submit(() -> cluster.runCommand("shard", "add", "--no-rebalance"));
+      var change = executor.submit(() -> Sql.executeUpdate(other, "CREATE TABLE second (id int)"));
+      try {
+        Polling.waitUntil(
+            "both have waited for longer than the timeout of table locks",
+            () ->
+                cluster
+                        .queryShards(
+                            "SELECT FROM pg_locks WHERE waitstart < now() - interval '5.2 s'")
+                        .size()
+                    == 2);
+      } finally {
+        Sql.executeSql(connection, "COMMIT");
+      }
+      change.get();
+      int commentCount = 0;
+      do {
+        Sql.executeSql(connection, "COMMENT ON TABLE second IS '" + ++commentCount + "'");
+      } while (!addition.isDone());
+      addition.get();
+      assertThat(cluster.queryShards("SELECT obj_description('public.second'::regclass)"))
+          .hasSize(7)
+          .containsOnly(List.of(Integer.toString(commentCount)));
     }
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kiloshard.core.testing.Polling;
 import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
+import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -147,6 +148,80 @@ class SchemaChangeDuringMoveTest {
     assertThat(countRows("added")).isEqualTo(10_000);
     assertThat(cluster.queryShards("SELECT FROM m.added")).hasSize(10_000);
     assertThat(countRows("unsharded")).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a.first", "z.last"})
+  void attemptOutlastsAddColumnDropTableAndTruncate(String lockedTable) throws Exception {
+    List<String> tables = List.of("extended", "truncated", "replaced", "dropped");
+    for (String table : tables) {
+      createInvalidRows(table);
+    }
+    Sql.executeSql(
+        connection,
+        "CREATE TABLE keyed (id int PRIMARY KEY) WITH (shard_key = 'id')",
+        "CREATE TABLE claimed (id int PRIMARY KEY, code int UNIQUE) WITH (shard_key = 'id')",
+        "INSERT INTO claimed SELECT n, n FROM generate_series(1, 10000) n",
+        "INSERT INTO keyed SELECT n FROM " + MOVING_KEYS);
+    int logOffset = cluster.readLog("agent-0").length();
+    moveUntilImportOf(lockedTable);
+
+    for (String table : tables) {
+      correctRows(table);
+    }
+    Sql.executeSql(
+        connection,
+        "ALTER TABLE extended ADD document xml",
+        "UPDATE extended SET document = '<?xml version=\"1.0\"?><a/>' WHERE line = 1",
+        "ALTER TABLE keyed ADD amount bigint NOT NULL DEFAULT -1, ADD note text DEFAULT 'none'",
+        "UPDATE keyed SET amount = id WHERE id % 2 = 0",
+        "INSERT INTO claimed SELECT n, n FROM generate_series(10001, 20000) n",
+        "TRUNCATE truncated, claimed",
+        "INSERT INTO claimed SELECT -n, n FROM generate_series(1, 20000) n",
+        "INSERT INTO truncated SELECT n, 3 FROM " + MOVING_KEYS,
+        "DROP TABLE dropped, replaced",
+        "CREATE TABLE replaced (id int, line int) WITH (shard_key = 'line')",
+        "INSERT INTO replaced SELECT n, n + generate_series(0, 1) FROM " + MOVING_KEYS);
+    finishMove();
+
+    assertNoAttemptFailed(logOffset);
+    long keyCount = countRows(MOVING_KEYS);
+    assertThat(countRows("extended")).isEqualTo(2 * keyCount);
+    assertThat(countRows("extended WHERE document::text LIKE '<?xml%'")).isEqualTo(keyCount);
+    assertThat(
+            countRows(
+                "keyed WHERE note = 'none' AND amount = CASE id % 2 WHEN 0 THEN id ELSE -1 END"))
+        .isEqualTo(keyCount);
+    assertThat(countRows("truncated")).isEqualTo(keyCount);
+    assertThat(countRows("claimed")).isEqualTo(20_000);
+    assertThat(countRows("replaced")).isEqualTo(2 * keyCount);
+  }
+
+  @Test
+  void throttledCopyKeepsTheFirstDefaultOfAnAddedColumn() throws Exception {
+    Sql.executeSql(
+        connection,
+        "CREATE TABLE items (id int PRIMARY KEY, note text)",
+        "INSERT INTO items SELECT n, repeat('x', 1000) FROM generate_series(1, 30000) n");
+    cluster.runCommand("moves", "throttle", "100");
+    int logOffset = cluster.readLog("agent-0").length();
+    try {
+      startMove();
+      Polling.waitUntil(
+          "the copy has begun", () -> Sql.queryLong(target, "SELECT count(*) FROM m.items") > 0);
+      Sql.executeSql(
+          connection,
+          "SET lock_timeout = '900ms'",
+          "ALTER TABLE items ADD amount int DEFAULT 1",
+          "RESET lock_timeout");
+      assertNoAttemptFailed(logOffset);
+      Sql.executeSql(connection, "ALTER TABLE items ALTER amount SET DEFAULT 2");
+    } finally {
+      cluster.runCommand("moves", "throttle", "0");
+    }
+    finishMove();
+
+    assertThat(countRows("items WHERE amount = 1")).isEqualTo(30_000);
   }
 
   @Test
@@ -335,6 +410,10 @@ class SchemaChangeDuringMoveTest {
 
   private void correctRows(String table) throws SQLException {
     Sql.executeSql(connection, "UPDATE " + table + " SET amount = line, code = line, note = line");
+  }
+
+  private static void assertNoAttemptFailed(int logOffset) throws IOException {
+    assertThat(cluster.readLog("agent-0").substring(logOffset)).doesNotContain("The move from");
   }
 
   private long countRows(String fromClause) throws SQLException {
