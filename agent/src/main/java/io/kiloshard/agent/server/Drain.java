@@ -5,6 +5,7 @@ import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -17,7 +18,10 @@ public final class Drain {
   /** Longer than the recovery of an orphaned transaction. */
   public static final Duration TIMEOUT = Duration.ofSeconds(4);
 
-  /** An admitted transaction can wait for a refused one on another shard, so the limit advances. */
+  /**
+   * An admitted transaction can wait for a refused one on another shard, so the limit advances. The
+   * interval doubles, or transactions that outlast it would overlap forever.
+   */
   private static final long LIMIT_INTERVAL_MILLIS = 500;
 
   private static final long POLL_INTERVAL_MILLIS = 2;
@@ -32,11 +36,13 @@ public final class Drain {
   public boolean waitUntilIdle() throws InterruptedException {
     long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
     // An open transaction may still need any of the shards, so only later ones are refused.
-    long limitMillis = 0;
+    long nextLimitNanos = System.nanoTime();
+    long intervalNanos = TimeUnit.MILLISECONDS.toNanos(LIMIT_INTERVAL_MILLIS);
     while (!tryStartDraining()) {
-      long nowMillis = System.currentTimeMillis();
-      if (Math.abs(nowMillis - limitMillis) >= LIMIT_INTERVAL_MILLIS) {
-        limitMillis = nowMillis;
+      if (System.nanoTime() - nextLimitNanos >= 0) {
+        nextLimitNanos += intervalNanos;
+        intervalNanos *= 2;
+        long nowMillis = System.currentTimeMillis();
         updateAll(executor -> executor.setMaxStartMillis(nowMillis));
       }
       if (!sleepUnlessExpired(deadlineNanos)) {

@@ -39,6 +39,7 @@ import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.core.shard.QueryIds;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardReply.Completed;
@@ -210,13 +211,14 @@ public final class ShardExecutor {
     draining = value;
   }
 
-  /** Refuses the transactions that began after {@code millis}. */
+  /** Refuses new transactions, except those that began by {@code millis} and use other shards. */
   void setMaxStartMillis(long millis) {
     maxStartMillis = millis;
   }
 
+  /** Omits autocommit statements, which are admitted until this returns false. */
   boolean hasTransactions() {
-    return !transactions.isEmpty();
+    return transactions.hasClientTransaction();
   }
 
   public boolean hasBacklog() {
@@ -235,8 +237,19 @@ public final class ShardExecutor {
     Participation transaction = execute.transaction();
     return transaction == null
         ? acceptsNewWork()
-        : (acceptsNewWork() && transaction.id().startMillis() <= maxStartMillis)
+        : (acceptsNewWork()
+                && (maxStartMillis == Long.MAX_VALUE
+                    || mayBlockDrain(transaction, execute.queryId())))
             || transactions.contains(transaction.id());
+  }
+
+  /**
+   * Tests whether an admitted transaction, such as the holder of a session's advisory lock, may
+   * wait for a new one.
+   */
+  private boolean mayBlockDrain(Participation transaction, long queryId) {
+    return transaction.otherShardCount() > 0 && transaction.id().startMillis() <= maxStartMillis
+        || transactions.hasOpenTransaction(QueryIds.getSessionId(queryId));
   }
 
   public boolean acceptsNewWork() {

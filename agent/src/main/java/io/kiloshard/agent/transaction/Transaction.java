@@ -67,7 +67,7 @@ public final class Transaction extends TransactionPart {
   private final IsolationCheck isolationCheck;
 
   private long sessionId;
-  private boolean isAutocommit;
+  boolean isAutocommit;
 
   private @Nullable PendingStatement lastStatement;
 
@@ -218,6 +218,10 @@ public final class Transaction extends TransactionPart {
             endWithRollback(statement, translateErrors(validReply));
           }
         });
+  }
+
+  boolean isOpenIn(long session) {
+    return sessionId == session && isOpen() && !isAutocommit;
   }
 
   void fetchRows(PendingRequest request, Fetch fetch) {

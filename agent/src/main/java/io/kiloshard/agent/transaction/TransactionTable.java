@@ -69,6 +69,15 @@ public final class TransactionTable implements TransactionControl {
     return parts.listParts().isEmpty();
   }
 
+  /** Omits the autocommit statements that run alone. */
+  public boolean hasClientTransaction() {
+    return parts.listParts().stream().anyMatch(transaction -> !transaction.isAutocommit);
+  }
+
+  public boolean hasOpenTransaction(long sessionId) {
+    return parts.listParts().stream().anyMatch(transaction -> transaction.isOpenIn(sessionId));
+  }
+
   public boolean contains(TransactionId id) {
     return parts.findPart(id) != null;
   }

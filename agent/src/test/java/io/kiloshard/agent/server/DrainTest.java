@@ -1,0 +1,94 @@
+package io.kiloshard.agent.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kiloshard.agent.AgentFixture;
+import io.kiloshard.agent.TestProxy;
+import io.kiloshard.core.shard.Isolation;
+import io.kiloshard.core.shard.QueryIds;
+import io.kiloshard.core.shard.ShardRequest.Participation;
+import io.kiloshard.core.shard.ShardRequest.Step;
+import io.kiloshard.core.shard.ShardStatement.Access;
+import io.kiloshard.core.shard.TransactionId;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+class DrainTest extends AgentFixture {
+  private volatile boolean isStopped;
+
+  @Test
+  void endsAlthoughSlowStatementsOverlap() throws Exception {
+    assertDrains(client -> client.sendStatement(null, Access.WRITE, "SELECT pg_sleep(0.7)").join());
+  }
+
+  @Test
+  void endsAlthoughSlowCrossShardTransactionsOverlap() throws Exception {
+    assertDrains(client -> runTransaction(client, 1, "SELECT pg_sleep(0.7)"));
+  }
+
+  @Test
+  void admitsTheTransactionsOfASessionThatHoldsALock() throws Exception {
+    assertDrains(
+        client -> {
+          Participation lock = beginTransaction(0);
+          if (client.runWrite(lock, "SELECT 1").equals("1")) {
+            for (int count = 0; count < 10 && !isStopped; ) {
+              count += runTransaction(client, 0, "SELECT pg_sleep(0.07)") ? 1 : 0;
+            }
+            client.runStep(lock, Step.ROLLBACK);
+          }
+        });
+  }
+
+  private static Participation beginTransaction(int otherShardCount) {
+    return new Participation(
+        new TransactionId(System.currentTimeMillis(), ThreadLocalRandom.current().nextLong()),
+        Isolation.READ_COMMITTED,
+        true,
+        otherShardCount);
+  }
+
+  /** Returns false if the shard has refused the transaction. */
+  private static boolean runTransaction(TestProxy client, int otherShardCount, String sql) {
+    Participation transaction = beginTransaction(otherShardCount);
+    // As a proxy does, this repeats a refused request with its original start time.
+    for (int count = 0; count < 100; count++) {
+      if (!client.runWrite(transaction, sql).equals("UNAVAILABLE")) {
+        client.runStep(transaction, Step.ROLLBACK);
+        return true;
+      }
+      LockSupport.parkNanos(10_000_000);
+    }
+    return false;
+  }
+
+  private void assertDrains(Consumer<TestProxy> operation) throws Exception {
+    var drain = new Drain(List.of(agent.getRuntime()));
+    isStopped = false;
+    try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      try {
+        for (int index = 0; index < 2; index++) {
+          executor.execute(
+              () -> {
+                try (TestProxy client = agent.connectProxy()) {
+                  client.queryId = QueryIds.createSessionId();
+                  while (!isStopped) {
+                    operation.accept(client);
+                  }
+                }
+              });
+          Thread.sleep(300);
+        }
+        assertThat(drain.waitUntilIdle()).isTrue();
+      } finally {
+        isStopped = true;
+      }
+    } finally {
+      drain.cancel();
+    }
+  }
+}
