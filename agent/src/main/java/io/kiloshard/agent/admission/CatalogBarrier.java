@@ -168,7 +168,10 @@ public final class CatalogBarrier {
       runtime.setCatalog(catalog);
     }
     if (catalog.schemaVersion() > previous.schemaVersion()) {
-      pool.invalidateStatements(sql -> catalog.mayAffectStatement(sql, previous.schemaVersion()));
+      pool.invalidateStatements(
+          statement ->
+              !statement.isBookkeeping()
+                  && statement.effects().mayBeAffected(previous, catalog, _ -> true));
       pageCache.adoptCatalog(catalog);
     }
     changeCount--;

@@ -2,6 +2,7 @@ package io.kiloshard.agent.backend;
 
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.shard.SessionSettings;
+import io.kiloshard.core.shard.ShardStatement;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import java.util.HashSet;
@@ -186,7 +187,7 @@ public final class Backend {
     return nowNanos - idleSinceNanos > idleTimeoutNanos;
   }
 
-  void invalidateStatements(Predicate<String> isAffected) {
+  void invalidateStatements(Predicate<ShardStatement> isAffected) {
     encoder.invalidateStatements(isAffected);
   }
 

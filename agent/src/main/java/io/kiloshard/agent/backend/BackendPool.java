@@ -5,10 +5,10 @@ import io.kiloshard.core.cpu.LoopPinner;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.SessionSettings;
+import io.kiloshard.core.shard.ShardStatement;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -261,12 +261,8 @@ public final class BackendPool {
   /**
    * Makes every backend prepare the affected texts again, as their result types may have changed.
    */
-  public void invalidateStatements(Predicate<String> isAffected) {
-    var resultsBySql = new HashMap<String, Boolean>();
-    openBackends.forEach(
-        backend ->
-            backend.invalidateStatements(
-                sql -> resultsBySql.computeIfAbsent(sql, isAffected::test)));
+  public void invalidateStatements(Predicate<ShardStatement> isAffected) {
+    openBackends.forEach(backend -> backend.invalidateStatements(isAffected));
   }
 
   /** Closes the backends that have been idle for too long, and forgets withdrawn requests. */

@@ -79,12 +79,12 @@ final class CommandEncoder {
     obsoletePortalNames.add(formatPortalName(portalId));
   }
 
-  void invalidateStatements(Predicate<String> isAffected) {
+  void invalidateStatements(Predicate<ShardStatement> isAffected) {
     preparedNames
         .entrySet()
         .removeIf(
             entry ->
-                isAffected.test(Objects.requireNonNull(entry.getKey().statement()).sql())
+                isAffected.test(Objects.requireNonNull(entry.getKey().statement()))
                     && obsoleteStatementNames.add(entry.getValue()));
   }
 

@@ -82,7 +82,7 @@ final class RowCaptures {
   /** Otherwise each write would invalidate its listing until a page has renewed the format. */
   void adoptCatalog(Catalog catalog) {
     for (Capture capture : captures.values()) {
-      if (!catalog.mayAffectStatement(capture.format.table().toSql(), capture.maxCatalogVersion)) {
+      if (!catalog.history().mayAffectTable(capture.format.table(), capture.maxCatalogVersion)) {
         capture.maxCatalogVersion = Math.max(capture.maxCatalogVersion, catalog.schemaVersion());
       }
     }

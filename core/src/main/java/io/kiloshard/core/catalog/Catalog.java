@@ -3,10 +3,8 @@ package io.kiloshard.core.catalog;
 import io.kiloshard.core.json.Json;
 import io.kiloshard.core.routing.BucketSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -31,9 +29,6 @@ public record Catalog(
     SchemaHistory history) {
   public static final int FORMAT_VERSION = 1;
   public static final TableName STORAGE_TABLE = new TableName("kiloshard", "catalog");
-
-  /** Selects a field of a composite value, whose type may contain any table's row type. */
-  private static final Pattern FIELD_SELECTION = Pattern.compile("\\)\\s*\\.");
 
   public Catalog {
     Json.checkFormatVersion("the catalog", formatVersion, FORMAT_VERSION);
@@ -180,20 +175,8 @@ public record Catalog(
         newHistory);
   }
 
-  /**
-   * Tests whether {@code sql} may have another plan or description than under the earlier,
-   * committed {@code oldSchemaVersion}. A view or a function may use any table.
-   */
-  public boolean mayAffectStatement(String sql, long oldSchemaVersion) {
-    String text = sql.toLowerCase(Locale.ROOT);
-    return history.baseVersion() > oldSchemaVersion
-        || FIELD_SELECTION.matcher(text).find()
-        || Stream.of(
-                history.listNamesChangedAfter(oldSchemaVersion),
-                views.stream().map(view -> view.name().name()),
-                routines.stream().map(Routine::name))
-            .flatMap(names -> names)
-            .anyMatch(name -> SqlText.containsName(text, name));
+  public Stream<String> listColumnNames(TableName name) {
+    return findTable(name).stream().flatMap(table -> table.columns().stream()).map(Column::name);
   }
 
   public Optional<Routine> findRoutine(String name) {

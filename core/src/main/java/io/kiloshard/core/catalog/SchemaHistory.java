@@ -5,7 +5,6 @@ import java.util.Collections;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 
 /**
  * What the recent versions of a catalog have changed, so that plans and bucket moves can outlast
@@ -13,7 +12,7 @@ import java.util.stream.Stream;
  *
  * @param baseVersion the last version that may have changed the meaning of any statement
  * @param versionsByName the tables that later versions have affected, without their schemas, and
- *     the last such version of each
+ *     the last such version of each. Adding a column without a default does not count
  * @param layoutVersion the last version after which rows that a move had copied may be wrong. Later
  *     versions can add tables, which start empty
  * @param rows which of those rows are still right
@@ -33,7 +32,7 @@ public record SchemaHistory(
     return new SchemaHistory(version, Map.of(), version, RowHistory.startAt(version));
   }
 
-  /** Adds a {@code version} that affects only the statements which contain one of {@code names}. */
+  /** Adds a {@code version} that affects only the tables with one of {@code names}. */
   public SchemaHistory addVersion(long version, Collection<String> names) {
     long newBaseVersion = Math.max(baseVersion, version - MAX_VERSION_COUNT);
     var versions = new TreeMap<>(versionsByName);
@@ -46,9 +45,8 @@ public record SchemaHistory(
     return new SchemaHistory(baseVersion, versionsByName, newLayoutVersion, newRows);
   }
 
-  Stream<String> listNamesChangedAfter(long version) {
-    return versionsByName.entrySet().stream()
-        .filter(entry -> entry.getValue() > version)
-        .map(Map.Entry::getKey);
+  /** Ignores the schema, because a new table can hide one that is later in a search path. */
+  public boolean mayAffectTable(TableName table, long oldVersion) {
+    return versionsByName.getOrDefault(table.name(), baseVersion) > oldVersion;
   }
 }

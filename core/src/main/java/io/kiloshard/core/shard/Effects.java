@@ -1,9 +1,11 @@
 package io.kiloshard.core.shard;
 
+import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.TableName;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -52,7 +54,11 @@ public record Effects(
     /** Takes an ACCESS EXCLUSIVE lock, for which PostgreSQL assigns a transaction ID. */
     LOCKS_EXCLUSIVELY,
     /** Is a client's statement, whose plan depends on the definitions of its tables. */
-    PLANNED
+    PLANNED,
+    /**
+     * Uses a view, function, row type or system relation, which any table's definition can affect.
+     */
+    DEPENDS_ON_ANY_TABLE
   }
 
   /** The default: any table and any literal, but no use of the backend's own state. */
@@ -109,6 +115,27 @@ public record Effects(
   public boolean dependsOnTable(TableName table) {
     return Stream.of(readTables, writtenTables)
         .anyMatch(tables -> tables == null ? hasFlag(Flag.PLANNED) : tables.contains(table));
+  }
+
+  /**
+   * Tests whether the statement may have another plan or description under {@code current} than
+   * under the committed catalog {@code earlier}.
+   *
+   * @param mayUseColumn tests the name of a column that one of its tables has gained
+   */
+  public boolean mayBeAffected(Catalog earlier, Catalog current, Predicate<String> mayUseColumn) {
+    return readTables == null
+        || writtenTables == null
+        || hasFlag(Flag.DEPENDS_ON_ANY_TABLE)
+        || current.history().baseVersion() > earlier.schemaVersion()
+        || Stream.concat(readTables.stream(), writtenTables.stream())
+            .anyMatch(
+                table ->
+                    current.history().mayAffectTable(table, earlier.schemaVersion())
+                        || current
+                            .listColumnNames(table)
+                            .skip(earlier.listColumnNames(table).count())
+                            .anyMatch(mayUseColumn));
   }
 
   /** Tests whether {@code table} is among the tables that are known. */

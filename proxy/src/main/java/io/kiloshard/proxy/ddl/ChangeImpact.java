@@ -135,9 +135,21 @@ final class ChangeImpact {
             .isPresent();
   }
 
+  /** A plan that neither names such a column nor uses all columns stays valid. */
+  private boolean hasOnlyNewNullColumns(TableName name) {
+    return hasOnlyNewColumns(name)
+        && before
+            .findTable(name)
+            .orElseThrow()
+            .isCompatibleWith(after.findTable(name).orElseThrow(), /* selectsAllColumns= */ false);
+  }
+
   /** The plan of a write also depends on the tables that its foreign keys reach. */
   private Set<String> findAffectedNames() {
-    Set<TableName> tables = listAffectedTables().collect(Collectors.toCollection(HashSet::new));
+    Set<TableName> tables =
+        listAffectedTables()
+            .filter(name -> !hasOnlyNewNullColumns(name))
+            .collect(Collectors.toCollection(HashSet::new));
     for (int previousCount = 0; tables.size() > previousCount; ) {
       previousCount = tables.size();
       listTables()

@@ -4,10 +4,10 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.TypeOids;
+import io.kiloshard.sql.analysis.PlanDependencies;
 import io.kiloshard.sql.plan.Plan;
 import java.util.Arrays;
 import java.util.List;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The planned statements of one proxy, by text, parameter types and schema. Thread-safe. */
@@ -16,10 +16,7 @@ final class PlanCache {
   private static final int CHARACTERS_PER_ENTRY = 64;
 
   /** A longer statement is seldom repeated, and would evict many others. */
-  private static final int MAX_SQL_LENGTH = 32 << 10;
-
-  private static final Pattern SYSTEM_NAME =
-      Pattern.compile("(?i)pg_|information_schema|kiloshard");
+  static final int MAX_SQL_LENGTH = 32 << 10;
 
   /** The catalog is compared by identity: uncommitted catalogs can share a version number. */
   record Key(Catalog catalog, List<String> searchPath, String sql, int[] parameterTypes) {
@@ -39,7 +36,7 @@ final class PlanCache {
     }
   }
 
-  record Entry(Plan plan, PlannedQuery query) {}
+  record Entry(Plan plan, PlannedQuery query, PlanDependencies dependencies) {}
 
   private final Cache<Key, Entry> plans;
 
@@ -70,8 +67,8 @@ final class PlanCache {
     for (Catalog earlier : earlierCatalogs) {
       Entry entry = findPlan(new Key(earlier, key.searchPath(), key.sql(), key.parameterTypes()));
       if (entry != null) {
-        if (mayDependOnAnyTable(key)
-            || key.catalog().mayAffectStatement(key.sql(), earlier.schemaVersion())) {
+        if (Arrays.stream(key.parameterTypes()).anyMatch(TypeOids::isUserDefined)
+            || entry.dependencies().mayBeAffected(earlier, key.catalog())) {
           return null;
         }
         storePlan(key, entry);
@@ -81,14 +78,7 @@ final class PlanCache {
     return null;
   }
 
-  private static boolean mayDependOnAnyTable(Key key) {
-    return SYSTEM_NAME.matcher(key.sql()).find()
-        || Arrays.stream(key.parameterTypes()).anyMatch(TypeOids::isUserDefined);
-  }
-
   void storePlan(Key key, Entry plan) {
-    if (key.sql().length() <= MAX_SQL_LENGTH) {
-      plans.put(key, plan);
-    }
+    plans.put(key, plan);
   }
 }

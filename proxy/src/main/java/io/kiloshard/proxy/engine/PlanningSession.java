@@ -6,6 +6,7 @@ import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.sql.analysis.PlanDependencies;
 import io.kiloshard.sql.plan.DeferredPlan;
 import io.kiloshard.sql.plan.Plan;
 import io.kiloshard.sql.plan.PlanningContext;
@@ -18,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Connects the planner, which blocks on its own thread, to a session on an event loop. */
@@ -107,10 +109,13 @@ final class PlanningSession implements PlanningContext, ExplainContext {
   }
 
   @Override
-  public void cachePlan(String sql, int[] parameterTypes, Plan plan) {
-    cache.storePlan(
-        new PlanCache.Key(catalog, searchPath, sql, parameterTypes),
-        new PlanCache.Entry(plan, compilePlan(plan)));
+  public void cachePlan(
+      String sql, int[] parameterTypes, Plan plan, Supplier<PlanDependencies> dependencies) {
+    if (sql.length() <= PlanCache.MAX_SQL_LENGTH) {
+      cache.storePlan(
+          new PlanCache.Key(catalog, searchPath, sql, parameterTypes),
+          new PlanCache.Entry(plan, compilePlan(plan), dependencies.get()));
+    }
   }
 
   private <T> T awaitResult(Function<QueryContext, CompletableFuture<T>> action) {

@@ -11,6 +11,7 @@ import io.kiloshard.core.testing.TestCatalog;
 import io.kiloshard.proxy.engine.unique.UniqueKeyOperators;
 import io.kiloshard.sql.analysis.Analysis;
 import io.kiloshard.sql.analysis.Block;
+import io.kiloshard.sql.analysis.PlanDependencies;
 import io.kiloshard.sql.plan.DeferredPlan;
 import io.kiloshard.sql.plan.Plan;
 import io.kiloshard.sql.plan.PlanningContext;
@@ -26,6 +27,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -112,5 +114,6 @@ final class OfflinePlanner implements PlanningContext, ExplainContext {
   }
 
   @Override
-  public void cachePlan(String sql, int[] parameterTypes, Plan plan) {}
+  public void cachePlan(
+      String sql, int[] parameterTypes, Plan plan, Supplier<PlanDependencies> dependencies) {}
 }

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -95,6 +96,9 @@ public final class EffectAnalyzer {
       // A function's body can observe anything that a batch shares.
       flags.add(Effects.Flag.UNBATCHABLE);
     }
+    if (dependsOnAnyTable(tokens, names)) {
+      flags.add(Effects.Flag.DEPENDS_ON_ANY_TABLE);
+    }
     if (analysis.routineCalls().readsTables()) {
       flags.add(Effects.Flag.SCANS_ROWS);
       return new Effects(
@@ -110,6 +114,23 @@ public final class EffectAnalyzer {
             reach.hasUnknownChecks ? null : listTables(sources, reach.checkedTables),
             findWrittenTables(),
             flags);
+  }
+
+  private boolean dependsOnAnyTable(List<Token> tokens, Set<String> names) {
+    List<Source> sources = analysis.root().getSubtreeSources();
+    return analysis.hasFeature(Analysis.Feature.CALLS_ROUTINE)
+        || analysis.hasFeature(Analysis.Feature.PREFERS_HOME)
+        || sources.stream()
+            .anyMatch(source -> source.view != null || source.isHome && source.table == null)
+        // The name of a table that is not read may be its row type.
+        || analysis.catalog().tables().stream()
+            .anyMatch(
+                table ->
+                    names.contains(table.name().name())
+                        && sources.stream().noneMatch(source -> table.equals(source.table)))
+        // A composite value whose field is selected may contain any row type.
+        || IntStream.range(1, tokens.size())
+            .anyMatch(index -> tokens.get(index).is(".") && tokens.get(index - 1).is(")"));
   }
 
   /** Adds {@link ShardStatement#lateralSql} to the statement, or a part of it, if that is exact. */

@@ -3,9 +3,11 @@ package io.kiloshard.sql.plan;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.sql.analysis.PlanDependencies;
 import io.kiloshard.sql.rewrite.RelativeWords;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,5 +39,6 @@ public interface PlanningContext {
 
   @Nullable Plan findCachedPlan(String sql, int[] parameterTypes);
 
-  void cachePlan(String sql, int[] parameterTypes, Plan plan);
+  void cachePlan(
+      String sql, int[] parameterTypes, Plan plan, Supplier<PlanDependencies> dependencies);
 }

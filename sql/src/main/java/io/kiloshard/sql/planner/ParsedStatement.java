@@ -1,7 +1,9 @@
 package io.kiloshard.sql.planner;
 
 import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.error.SqlException;
 import io.kiloshard.sql.analysis.Analysis;
+import io.kiloshard.sql.analysis.PlanDependencies;
 import io.kiloshard.sql.rewrite.InternalObjects;
 import io.kiloshard.sql.rewrite.LiteralTemplate;
 import io.kiloshard.sql.rewrite.NowLiterals;
@@ -59,6 +61,15 @@ public final class ParsedStatement {
       analysis = Analysis.analyzeStatement(sql, getStatement(), catalog, searchPath);
     }
     return analysis;
+  }
+
+  PlanDependencies findDependencies() {
+    try {
+      return PlanDependencies.findDependencies(getAnalysis(), getTokens());
+    } catch (SqlException e) {
+      // As with MERGE, only the rewritten text can be analyzed.
+      return PlanDependencies.UNKNOWN;
+    }
   }
 
   int countParameters() {

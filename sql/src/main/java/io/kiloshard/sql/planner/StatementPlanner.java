@@ -77,7 +77,8 @@ public final class StatementPlanner {
   public Plan planUncached(ParsedStatement statement) {
     Plan plan = applyRules(statement, rules);
     if (plan.isReusable()) {
-      context.cachePlan(statement.getSql(), statement.getDeclaredTypes(), plan);
+      context.cachePlan(
+          statement.getSql(), statement.getDeclaredTypes(), plan, statement::findDependencies);
     }
     return plan;
   }

@@ -1,6 +1,7 @@
 package io.kiloshard.tests.ddl;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kiloshard.core.testing.Polling;
 import io.kiloshard.tests.harness.Sql;
@@ -56,6 +57,43 @@ class DdlImpactTest {
           "INSERT INTO items VALUES (1, 'new')");
 
       assertThat(Sql.queryRows(connection, query, 1)).containsExactly(List.of("1", "new", "1"));
+    }
+  }
+
+  @Test
+  void addColumnKeepsOnlyThePlansThatCannotUseIt() throws Exception {
+    try (Connection connection = cluster.openConnection();
+        Connection other = cluster.openConnection()) {
+      Sql.executeSql(
+          connection,
+          "CREATE TABLE parts (id int PRIMARY KEY) WITH (shard_key = 'id')",
+          "INSERT INTO parts VALUES (1), (2)");
+      List<String> keptStatements =
+          List.of(
+              "SELECT id FROM parts WHERE id = ?",
+              "INSERT INTO parts (id) VALUES (?) RETURNING id",
+              "DELETE FROM parts WHERE id = ? RETURNING id");
+      for (String sql : keptStatements) {
+        Sql.queryRows(connection, sql, 3);
+      }
+      String groupQuery = "SELECT id % 1 AS note FROM parts WHERE id > ? GROUP BY note";
+      String castQuery = "SELECT * FROM json_populate_record(NULL::parts, '{}') WHERE 1 = ?";
+      assertThat(Sql.queryRows(connection, groupQuery, 0)).hasSize(1);
+      assertThat(Sql.queryRows(connection, castQuery, 1).getFirst()).hasSize(1);
+
+      Sql.executeSql(other, "ALTER TABLE parts ADD note text", "BEGIN", "LOCK parts");
+      Sql.executeSql(connection, "SET lock_timeout = '100ms'");
+      for (String sql : keptStatements) {
+        try (var statement = connection.prepareStatement(sql)) {
+          statement.setInt(1, 3);
+          assertThat(statement.getMetaData().getColumnCount()).isOne();
+        }
+      }
+      Sql.executeSql(other, "ROLLBACK");
+
+      assertThatThrownBy(() -> Sql.queryRows(connection, groupQuery, 0))
+          .hasMessageContaining("GROUP BY");
+      assertThat(Sql.queryRows(connection, castQuery, 1).getFirst()).hasSize(2);
     }
   }
 
