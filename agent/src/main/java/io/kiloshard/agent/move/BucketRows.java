@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.util.PSQLState;
 
 /** Identifies the rows that belong to buckets. */
 public final class BucketRows {
@@ -77,5 +78,12 @@ public final class BucketRows {
       case TypeOids.UUID -> Buckets.hashUuid(UUID.fromString(key));
       default -> Buckets.hashText(key);
     };
+  }
+
+  /** Throws {@code error} unless it reports an undefined table. */
+  static void ignoreDroppedTable(SQLException error) throws SQLException {
+    if (!PSQLState.UNDEFINED_TABLE.getState().equals(error.getSQLState())) {
+      throw error;
+    }
   }
 }

@@ -4,6 +4,7 @@ import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.agent.schema.ShardSchema;
 import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.routing.BucketSet;
 import java.sql.Connection;
@@ -56,24 +57,29 @@ final class RowCleaner {
     try (Connection connection = runtime.openConnection()) {
       // An import can have written a table that the runtime has not loaded yet.
       Catalog catalog = ShardSchema.readCatalog(connection);
-      long layoutVersion = catalog.getLayoutVersion();
+
       TransferSettings.applySettings(connection);
       // The commit of the ownership record makes all of these durable.
       Queries.execute(
           connection, "SET session_replication_role = replica; SET synchronous_commit = off");
       for (Table table : BucketRows.listTables(catalog, buckets)) {
-        deleteRows(
-            connection,
-            layoutVersion,
-            table,
-            buckets,
-            elapsedNanos -> {
-              scheduler.sleepAfterDeletion(elapsedNanos);
-              CopyScheduler.yieldToClients(runtime);
-            });
+        try {
+          deleteRows(
+              connection,
+              formatCatalogCondition(catalog, table),
+              table,
+              buckets,
+              elapsedNanos -> {
+                scheduler.sleepAfterDeletion(elapsedNanos);
+                CopyScheduler.yieldToClients(runtime);
+              });
+        } catch (SQLException e) {
+          BucketRows.ignoreDroppedTable(e);
+        }
       }
       // After a schema change, the next run deletes the remaining rows.
-      if (ShardSchema.readCatalog(connection).getLayoutVersion() != layoutVersion) {
+      if (ShardSchema.readCatalog(connection).getRowHistory().baseVersion()
+          != catalog.getRowHistory().baseVersion()) {
         return;
       }
     } catch (SQLException e) {
@@ -91,16 +97,32 @@ final class RowCleaner {
   }
 
   /**
-   * Deletes nothing once the shard's catalog has another version than {@code layoutVersion}: the
-   * name may then refer to a table with another shard key, whose matching rows the shard owns.
+   * The condition is false once the name of {@code table} may refer to a table with another shard
+   * key, whose matching rows the shard owns.
    */
+  private static String formatCatalogCondition(Catalog catalog, Table table) {
+    return """
+        (SELECT version = %1$d OR (SELECT (history ->> 'base_version')::int8 = %2$d
+                   AND coalesce((history -> 'reset_versions_by_table' ->> %3$s)::int8, 0) <= %1$d
+                 FROM json_extract_path(document::json, 'history', 'rows') history)
+         FROM kiloshard.catalog)
+        """
+        .formatted(
+            catalog.version(),
+            catalog.getRowHistory().baseVersion(),
+            SqlText.quoteLiteral(table.name().toSql()));
+  }
+
+  /** Deletes nothing once {@code catalogCondition} is false. */
   static void deleteRows(
-      Connection connection, long layoutVersion, Table table, BucketSet buckets, Throttle throttle)
+      Connection connection,
+      String catalogCondition,
+      Table table,
+      BucketSet buckets,
+      Throttle throttle)
       throws SQLException, InterruptedException {
     String deleteSql =
-        "DELETE "
-            + BucketRows.formatSelection(table, buckets)
-            + " AND (SELECT kiloshard.has_layout_version(%d))".formatted(layoutVersion);
+        "DELETE " + BucketRows.formatSelection(table, buckets) + " AND " + catalogCondition;
     long fileNode = BucketRows.queryFileNode(connection, table.name());
     long pageCount = BucketRows.countPages(connection, table.name());
     for (long end = PAGES_PER_STATEMENT; end < pageCount; end += PAGES_PER_STATEMENT) {
@@ -114,7 +136,7 @@ final class RowCleaner {
     Queries.execute(connection, deleteSql + " AND ctid >= '(%d,0)'".formatted(startPage));
     // A table rewrite may have moved rows to pages that were already scanned.
     if (BucketRows.queryFileNode(connection, table.name()) != fileNode) {
-      deleteRows(connection, layoutVersion, table, buckets, throttle);
+      deleteRows(connection, catalogCondition, table, buckets, throttle);
     }
   }
 

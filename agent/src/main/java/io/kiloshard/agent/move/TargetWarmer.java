@@ -30,18 +30,28 @@ final class TargetWarmer {
     try (Connection target = writer.openConnection()) {
       target.setNetworkTimeout(Runnable::run, ImportWriter.SCAN_TIMEOUT_MILLIS);
       for (var entry : copiedRowCounts.entrySet()) {
-        String name = entry.getKey().table().name().toSql();
-        double analyzedCount =
-            Queries.queryValue(
-                target,
-                Double.class,
-                "SELECT reltuples::float8 FROM pg_class WHERE oid = ?::regclass",
-                name);
-        if (entry.getValue() > MIN_ANALYZED_GROWTH * Math.max(0, analyzedCount)) {
-          // The holder of the lock is another move's ANALYZE, autovacuum or DDL.
-          Queries.execute(target, "ANALYZE (SKIP_LOCKED) " + name);
+        try {
+          if (entry.getValue() > 0) {
+            analyzeIfEnlarged(target, entry.getKey().table().name().toSql(), entry.getValue());
+          }
+        } catch (SQLException e) {
+          BucketRows.ignoreDroppedTable(e);
         }
       }
+    }
+  }
+
+  private static void analyzeIfEnlarged(Connection target, String name, long addedRowCount)
+      throws SQLException {
+    double analyzedCount =
+        Queries.queryValue(
+            target,
+            Double.class,
+            "SELECT coalesce(max(reltuples), 0)::float8 FROM pg_class WHERE oid = ?::regclass",
+            name);
+    if (addedRowCount > MIN_ANALYZED_GROWTH * Math.max(0, analyzedCount)) {
+      // The holder of the lock is another move's ANALYZE, autovacuum or DDL.
+      Queries.execute(target, "ANALYZE (SKIP_LOCKED) " + name);
     }
   }
 

@@ -18,8 +18,6 @@ class RowCleanerTest {
       Queries.execute(
           connection,
           """
-          CREATE SCHEMA kiloshard;
-          CREATE FUNCTION kiloshard.has_layout_version(bigint) RETURNS boolean RETURN $1 = 1;
           CREATE TABLE regions (id int PRIMARY KEY);
           INSERT INTO regions VALUES (1);
           CREATE TABLE items (region int REFERENCES regions ON DELETE SET NULL);
@@ -28,7 +26,7 @@ class RowCleanerTest {
 
       RowCleaner.deleteRows(
           connection,
-          /* layoutVersion= */ 1,
+          /* catalogCondition= */ "true",
           table,
           BucketSet.of(0),
           _ -> {

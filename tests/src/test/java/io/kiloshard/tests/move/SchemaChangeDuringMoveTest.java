@@ -198,6 +198,25 @@ class SchemaChangeDuringMoveTest {
   }
 
   @Test
+  void cleanupOutlastsDropTableAndTruncate() throws SQLException {
+    for (String table : List.of("dropped", "kept", "replaced", "truncated")) {
+      createInvalidRows(table);
+    }
+    moveUntilCleanup();
+
+    Sql.executeSql(
+        connection,
+        "DROP TABLE dropped, replaced",
+        "TRUNCATE truncated",
+        "CREATE TABLE replaced (id int, line int) WITH (shard_key = 'line')",
+        "INSERT INTO replaced SELECT n, " + findKeyOnShard(sourceIndex) + " FROM " + MOVING_KEYS);
+    finishMove();
+
+    assertThat(countRows("replaced")).isEqualTo(countRows(MOVING_KEYS));
+    assertThat(Sql.queryLong(source, "SELECT count(*) FROM m.kept")).isZero();
+  }
+
+  @Test
   void throttledCopyKeepsTheFirstDefaultOfAnAddedColumn() throws Exception {
     Sql.executeSql(
         connection,
