@@ -28,6 +28,9 @@ public final class StatementProfile {
 
   final TableSet accessedTables;
 
+  /** Unlike {@link #accessedTables}, this omits unknown effects. */
+  public final TableSet listedTables;
+
   /** The tables that the statement writes or locks. Never empty unless it only reads. */
   final TableSet writtenTables;
 
@@ -65,8 +68,10 @@ public final class StatementProfile {
     filteredStatement =
         filteredSql == null
             ? null
-            : ShardStatement.of(statement.access(), filteredSql, statement.parameterTypes());
+            : ShardStatement.of(statement.access(), filteredSql, statement.parameterTypes())
+                .withEffects(statement.effects());
     Effects effects = statement.effects();
+    listedTables = effects.getListedTables();
     // DDL and maintenance commands evaluate expressions that no planner has analyzed.
     mayChangeSession =
         effects.hasFlag(Effects.Flag.CHANGES_SESSION)

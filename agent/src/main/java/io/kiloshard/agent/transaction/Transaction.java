@@ -61,6 +61,7 @@ public final class Transaction extends TransactionPart {
   private final ShardResources shard;
   private final PreparedFinisher finisher;
   private final AsynchronousCommits asynchronousCommits;
+  private final TableDrains tableDrains;
   private final PinnedBackend backend;
   private final EscrowPart escrow;
 
@@ -68,6 +69,7 @@ public final class Transaction extends TransactionPart {
 
   private long sessionId;
   boolean isAutocommit;
+  TableSet usedTables = TableSet.EMPTY;
 
   private @Nullable PendingStatement lastStatement;
 
@@ -89,9 +91,11 @@ public final class Transaction extends TransactionPart {
       PreparedFinisher finisher,
       AsynchronousCommits asynchronousCommits,
       ShardEscrow shardEscrow,
+      TableDrains tableDrains,
       TransactionId id,
       Object origin) {
     super(table, id);
+    this.tableDrains = tableDrains;
     this.shard = shard;
     this.finisher = finisher;
     this.asynchronousCommits = asynchronousCommits;
@@ -130,36 +134,42 @@ public final class Transaction extends TransactionPart {
   }
 
   void executeStatement(PendingStatement statement, Participation participation) {
-    var admission = new Admission(shard, statement, ticket, () -> runStatement(statement));
     sessionId = QueryIds.getSessionId(statement.queryId);
+    lastStatement = statement;
+    enqueueOpenRequest(
+        statement,
+        () ->
+            statement.runAfter(
+                tableDrains.admitStatement(this, statement, participation),
+                () -> admitStatement(statement, participation)));
+  }
+
+  private void admitStatement(PendingStatement statement, Participation participation) {
+    usedTables = usedTables.union(statement.profile.listedTables);
+    var admission = new Admission(shard, statement, ticket, () -> runStatement(statement));
     Runnable admit =
         () ->
             isolationCheck.admitStatement(
                 statement, () -> admission.admitStatement(changesCatalog));
-    lastStatement = statement;
-    enqueueOpenRequest(
-        statement,
-        () -> {
-          // A probe has no snapshot, and the head may be waiting for a lock or a reservation of
-          // this transaction.
-          if (participation.isolation() != Isolation.READ_COMMITTED
-              || backend.getPid() != 0
-              || escrow.hasReservations()
-              || statement.request.call().rowLimit() == ShardCall.NO_ROWS) {
-            admit.run();
-            return;
-          }
-          shard
-              .rowQueues()
-              .awaitTurn(
-                  statement,
-                  id,
-                  turn -> {
-                    if (turn == Turn.RUN) {
-                      admit.run();
-                    }
-                  });
-        });
+    // A probe has no snapshot, and the head may be waiting for a lock or a reservation of
+    // this transaction.
+    if (participation.isolation() != Isolation.READ_COMMITTED
+        || backend.getPid() != 0
+        || escrow.hasReservations()
+        || statement.request.call().rowLimit() == ShardCall.NO_ROWS) {
+      admit.run();
+      return;
+    }
+    shard
+        .rowQueues()
+        .awaitTurn(
+            statement,
+            id,
+            turn -> {
+              if (turn == Turn.RUN) {
+                admit.run();
+              }
+            });
   }
 
   /** Runs an admitted autocommit statement as the whole transaction, or gives it back. */
@@ -363,6 +373,7 @@ public final class Transaction extends TransactionPart {
   @Override
   protected void releaseResources(boolean isCommitted) {
     escrow.releaseReservations(isCommitted);
+    tableDrains.endTransaction(this);
     shard.writes().endTransaction(id, isCommitted);
     if (ticket != null) {
       ticket.release();

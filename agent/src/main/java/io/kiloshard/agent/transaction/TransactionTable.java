@@ -44,6 +44,7 @@ public final class TransactionTable implements TransactionControl {
   private final PreparedFinisher finisher;
   private final AsynchronousCommits asynchronousCommits;
   private final PartTable<Transaction> parts;
+  private final TableDrains tableDrains;
 
   /** Lets the periodic recovery tasks skip the event loop, which would pay for waking them. */
   private volatile boolean hasLongTransaction;
@@ -63,6 +64,7 @@ public final class TransactionTable implements TransactionControl {
             shard.isolation(),
             shard.requests(),
             shard.runtime().getAgent().getConfig().getInt(Setting.SHARD_MAX_CONNECTIONS));
+    tableDrains = new TableDrains(shard.runtime().getEventLoop(), parts);
   }
 
   public boolean isEmpty() {
@@ -234,6 +236,7 @@ public final class TransactionTable implements TransactionControl {
 
   private Transaction createTransaction(TransactionId id, Object origin) {
     return parts.addPart(
-        new Transaction(shard, parts, finisher, asynchronousCommits, escrow, id, origin));
+        new Transaction(
+            shard, parts, finisher, asynchronousCommits, escrow, tableDrains, id, origin));
   }
 }

@@ -52,7 +52,7 @@ public final class CombinedReads {
         LATERAL (SELECT * FROM (%4$s
         ) kiloshard_query OFFSET 0) kiloshard_rows WHERE %1$s IS NOT NULL"""
             .formatted(formatArgument(width), entries, names, query.lateralSql());
-    return ShardStatement.of(ShardStatement.Access.READ, sql, types);
+    return ShardStatement.of(ShardStatement.Access.READ, sql, types).withEffects(query.effects());
   }
 
   /** The executions must have equal result formats. Unused entries are NULL. */

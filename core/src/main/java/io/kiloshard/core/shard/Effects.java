@@ -4,6 +4,7 @@ import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.TableName;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -58,7 +59,9 @@ public record Effects(
     /**
      * Uses a view, function, row type or system relation, which any table's definition can affect.
      */
-    DEPENDS_ON_ANY_TABLE
+    DEPENDS_ON_ANY_TABLE,
+    /** Is a {@link TableDrainStep}. */
+    DRAINS_TABLE
   }
 
   /** The default: any table and any literal, but no use of the backend's own state. */
@@ -159,5 +162,14 @@ public record Effects(
   /** Returns the tables that the statement can read, write or lock. */
   public TableSet getAccessedTables() {
     return TableSet.of(readTables).union(TableSet.of(writtenTables));
+  }
+
+  /** Returns the tables that pass {@link #listsTable}. */
+  public TableSet getListedTables() {
+    return TableSet.of(
+        Stream.of(readTables, writtenTables)
+            .filter(Objects::nonNull)
+            .flatMap(List::stream)
+            .toList());
   }
 }

@@ -1,6 +1,7 @@
 package io.kiloshard.proxy.ddl;
 
 import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.json.Json;
 import io.kiloshard.core.routing.BucketSet;
@@ -11,6 +12,7 @@ import io.kiloshard.core.shard.SavepointCommand;
 import io.kiloshard.core.shard.SavepointCommand.Action;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement.Access;
+import io.kiloshard.core.shard.TableDrainStep;
 import io.kiloshard.core.shard.WriteScope;
 import io.kiloshard.proxy.routing.ShardGateway;
 import io.kiloshard.proxy.routing.ShardResult;
@@ -19,6 +21,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -77,6 +80,19 @@ record CatalogAccess(ShardGateway gateway) {
     return executeBookkeeping(shardId, sql, arguments).thenApply(CatalogAccess::readValue);
   }
 
+  /**
+   * As {@link #queryValue}, for a query without a client's expressions. It is planned once for each
+   * transaction.
+   */
+  CompletableFuture<String> queryWithGenericPlan(
+      int shardId, String sql, @Nullable String... arguments) {
+    return gateway
+        .withSettings(Map.of("plan_cache_mode", "force_generic_plan"))
+        .executeOnShard(
+            shardId, createCall(sql, arguments).withEffects(new Effects(null, List.of(), Set.of())))
+        .thenApply(CatalogAccess::readValue);
+  }
+
   static String readValue(Result result) {
     return new String(result.rows().decodeRows().getFirst()[0], StandardCharsets.UTF_8);
   }
@@ -124,6 +140,16 @@ record CatalogAccess(ShardGateway gateway) {
     return Futures.mapConcurrently(
         shardIds,
         shardId -> executeBookkeeping(shardId, InternalCall.createSql("lock_catalog() IS NULL")));
+  }
+
+  /** See {@link TableDrainStep}. */
+  CompletableFuture<?> drainTable(List<Integer> shardIds, TableName table) {
+    return gateway
+        .executeOnShards(shardIds, new TableDrainStep(table, TableDrainStep.HOLD_ALL).createCall())
+        .thenCompose(
+            _ ->
+                gateway.executeOnShards(
+                    shardIds, new TableDrainStep(table, System.currentTimeMillis()).createCall()));
   }
 
   /** Returns each owner's part of {@code buckets}, which cannot move until the transaction ends. */

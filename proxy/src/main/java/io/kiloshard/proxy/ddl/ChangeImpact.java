@@ -15,6 +15,7 @@ import static io.kiloshard.sql.ddl.ChangeKind.EXTEND_TABLE;
 import static io.kiloshard.sql.ddl.ChangeKind.GRANT;
 import static io.kiloshard.sql.ddl.ChangeKind.TRUNCATE;
 import static io.kiloshard.sql.ddl.ChangeKind.TRUNCATE_CASCADE;
+import static io.kiloshard.sql.ddl.ChangeKind.VALIDATE_CONSTRAINT;
 
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.ForeignKey;
@@ -50,6 +51,7 @@ final class ChangeImpact {
           CREATE_TABLE,
           EXTEND_TABLE,
           CHANGE_DEFAULT,
+          VALIDATE_CONSTRAINT,
           ALTER_TABLE,
           DROP_TABLE,
           CREATE_INDEX,

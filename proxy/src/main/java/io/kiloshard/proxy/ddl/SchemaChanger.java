@@ -113,7 +113,10 @@ final class SchemaChanger {
             .thenCompose(
                 schema -> foreignRows.findShards(change.kind(), schema).thenApply(_ -> schema));
     CompletableFuture<Result> result =
-        before.thenCompose(schema -> executeWithClientTime(change.sql(), schema));
+        before.thenCompose(
+            schema ->
+                drainTarget(change.kind(), schema)
+                    .thenCompose(_ -> executeWithClientTime(change.sql(), schema)));
     CompletableFuture<ShardSchema> after =
         result.thenCompose(_ -> ShardSchema.readSchema(access, firstShardId, change));
     return after
@@ -149,6 +152,16 @@ final class SchemaChanger {
                           }
                         }))
         .thenApply(_ -> names);
+  }
+
+  private CompletableFuture<?> drainTarget(ChangeKind kind, ShardSchema before) {
+    Relation target = before.findRelation(before.targetOid()).orElse(null);
+    return target == null
+            || kind == ChangeKind.CREATE_TABLE
+            || kind == ChangeKind.VALIDATE_CONSTRAINT
+            || catalog.shardIds().size() == 1
+        ? CompletableFuture.allOf()
+        : access.drainTable(catalog.shardIds(), target.name());
   }
 
   private String substituteTime(String sql, ShardSchema before) {

@@ -12,7 +12,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -59,9 +58,8 @@ record ShardSchema(
       CatalogAccess access, int shardId, DdlStatement.SchemaChange change) {
     Placement placement = change.placement();
     // Planning takes as long as the execution, and the second read of a change holds its locks.
-    return new CatalogAccess(
-            access.gateway().withSettings(Map.of("plan_cache_mode", "force_generic_plan")))
-        .queryValue(
+    return access
+        .queryWithGenericPlan(
             shardId,
             QUERY,
             change.table(),

@@ -8,6 +8,8 @@ public enum ChangeKind {
   EXTEND_TABLE,
   /** ALTER TABLE whose every action sets or drops a default. */
   CHANGE_DEFAULT,
+  /** ALTER TABLE that only validates constraints, and so blocks no write. */
+  VALIDATE_CONSTRAINT,
   ALTER_TABLE,
   DROP_TABLE,
   DROP_TABLE_CASCADE,
@@ -34,6 +36,7 @@ public enum ChangeKind {
   public boolean definesRelation() {
     return switch (this) {
       case CREATE_TABLE,
+          VALIDATE_CONSTRAINT,
           EXTEND_TABLE,
           CHANGE_DEFAULT,
           ALTER_TABLE,

@@ -263,7 +263,10 @@ public final class DdlParser {
     var actionKinds = EnumSet.noneOf(ChangeKind.class);
     do {
       int actionStart = cursor.peek().start();
-      ChangeKind actionKind = cursor.isAt("add") ? ChangeKind.EXTEND_TABLE : ChangeKind.ALTER_TABLE;
+      ChangeKind actionKind =
+          cursor.isAt("add")
+              ? ChangeKind.EXTEND_TABLE
+              : cursor.isAt("validate") ? ChangeKind.VALIDATE_CONSTRAINT : ChangeKind.ALTER_TABLE;
       if (placement == null && cursor.isAt("set", "(")) {
         cursor.next();
         StorageOptions options = StorageOptions.parse(cursor, TABLE_OPTIONS);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kiloshard.core.routing.Buckets;
+import io.kiloshard.core.testing.Polling;
 import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
 import io.kiloshard.tests.harness.TimeBounds;
@@ -11,9 +12,16 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.Phaser;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -89,5 +97,46 @@ class CrossShardDeadlockTest {
         .filter(key -> Buckets.hashInteger(key) == bucket)
         .findFirst()
         .orElseThrow();
+  }
+
+  @Test
+  void alterTableDoesNotDeadlockWithCrossShardTransactions() throws Exception {
+    var isStopped = new AtomicBoolean();
+    try (Connection connection = cluster.openConnection();
+        var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      Sql.executeSql(connection, "CREATE TABLE deadlock_entries (id int) WITH (shard_key = 'id')");
+      Callable<Integer> client =
+          () -> {
+            int rowCount = 0;
+            try (Connection writer = cluster.openConnection()) {
+              writer.setAutoCommit(false);
+              for (; !isStopped.get(); writer.commit()) {
+                for (int index = 0; index < 3; index++) {
+                  rowCount +=
+                      Sql.executeUpdate(
+                          writer,
+                          "INSERT INTO deadlock_entries (id) VALUES (?)",
+                          ThreadLocalRandom.current().nextInt());
+                }
+              }
+            }
+            return rowCount;
+          };
+      List<Future<Integer>> rowCounts =
+          Stream.generate(() -> executor.submit(client)).limit(8).toList();
+      try {
+        Polling.waitUntil(
+            "the clients write",
+            () -> Sql.queryLong(connection, "SELECT count(*) FROM deadlock_entries") > 100);
+        for (int index = 0; index < 5; index++) {
+          Sql.executeSql(connection, "ALTER TABLE deadlock_entries ADD note" + index + " text");
+        }
+      } finally {
+        isStopped.set(true);
+      }
+      for (Future<Integer> rowCount : rowCounts) {
+        assertThat(rowCount.get()).isPositive();
+      }
+    }
   }
 }
