@@ -124,6 +124,7 @@ public final class PageCache {
     evictListing(old);
     Listing listing = addListing(lookup, old.key.withGroup(group));
     listing.maxRowCount = old.maxRowCount;
+    listing.writeCount = old.writeCount;
     if (snapshot == null) {
       return listing;
     }

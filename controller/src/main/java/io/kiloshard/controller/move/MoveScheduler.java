@@ -22,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,21 +39,14 @@ public final class MoveScheduler {
   /** A round queries every shard, so this bounds the rate of control requests during moves. */
   private static final Duration POLL_INTERVAL_PER_SHARD = Duration.ofMillis(5);
 
-  /**
-   * With a shared cache, each cutover takes time on all agents, which the copy budgets of its
-   * source and target do not limit. See journal/shared-page-cache.md.
-   */
-  private static final Duration SHARED_CACHE_START_INTERVAL = Duration.ofSeconds(1);
-
-  private static final int STARTS_PER_INTERVAL = 4;
-
   private final ClusterState state;
   private final AgentClient agents;
   private final LoadMonitor loadMonitor;
   private final int maxPairsPerShard;
   private final int defaultRowsPerSecond;
   private final int sharedCacheMinAgentCount;
-  private long nextStartNanos = System.nanoTime();
+  private final long startIntervalNanos;
+  private long lastPermitNanos = System.nanoTime();
   private long nextPollNanos = System.nanoTime();
   private long nextIdlePollNanos = System.nanoTime();
 
@@ -61,6 +55,9 @@ public final class MoveScheduler {
     this.loadMonitor = loadMonitor;
     this.state = state;
     this.agents = agents;
+    startIntervalNanos =
+        Math.ceilDiv(
+            TimeUnit.SECONDS.toNanos(1), config.getInt(Setting.MOVE_MAX_STARTS_PER_SECOND));
     maxPairsPerShard = config.getInt(Setting.MOVE_MAX_PAIRS_PER_SHARD);
     defaultRowsPerSecond = config.getInt(Setting.MOVE_MAX_ROWS_PER_SECOND);
     sharedCacheMinAgentCount = config.computeSharedCacheMinAgentCount();
@@ -158,18 +155,20 @@ public final class MoveScheduler {
                 new StartMove(pair.sourceId(), pair.targetId(), buckets, table, rowsPerSecond)));
   }
 
-  /** Returns how many attempts may start now. Those that start together also cut over together. */
+  /**
+   * Returns how many attempts may start now. With a shared cache, each cutover takes time on all
+   * agents, which the copy budgets do not limit. See journal/shared-page-cache.md.
+   */
   private int takeStartPermits(RoutingTable table) {
     long agentCount =
         table.shards().stream().map(shard -> shard.getPrimaryNode().agentName()).distinct().count();
     if (agentCount < sharedCacheMinAgentCount) {
       return Integer.MAX_VALUE;
     }
-    if (System.nanoTime() - nextStartNanos < 0) {
-      return 0;
-    }
-    nextStartNanos = System.nanoTime() + SHARED_CACHE_START_INTERVAL.toNanos();
-    return STARTS_PER_INTERVAL;
+    long nowNanos = System.nanoTime();
+    long elapsedNanos = Math.min(nowNanos - lastPermitNanos, TimeUnit.SECONDS.toNanos(1));
+    lastPermitNanos = nowNanos - elapsedNanos % startIntervalNanos;
+    return (int) (elapsedNanos / startIntervalNanos);
   }
 
   private void sendCommand(RoutingTable table, int shardId, String method, Object request) {
