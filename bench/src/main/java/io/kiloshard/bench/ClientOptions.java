@@ -23,6 +23,11 @@ final class ClientOptions {
       description = "Client connections (default ${DEFAULT-VALUE}).")
   private int connectionCount;
 
+  @Option(
+      names = "--spare-connections",
+      description = "Further connections, which an open loop uses only while all others are busy.")
+  private int spareConnectionCount;
+
   @Option(names = "--threads", description = "Generator threads (default ${DEFAULT-VALUE}).")
   private int threadCount = RunOptions.getDefaultThreadCount();
 
@@ -56,7 +61,11 @@ final class ClientOptions {
   private int[] affectedBuckets = {};
 
   LoadRun createRun(
-      Dataset dataset, double rate, Map<OperationClass, Double> mix, boolean audited) {
+      Dataset dataset,
+      double rate,
+      Map<OperationClass, Double> mix,
+      boolean audited,
+      boolean runsReport) {
     if (dataset.getVariant() == Variant.SMALL_POOL && connectionCount != Variant.SMALL_POOL_SIZE) {
       throw new IllegalArgumentException(
           "variant small-pool has %d connections, but --connections is %d"
@@ -66,12 +75,14 @@ final class ClientOptions {
         new RunOptions(
             target.getEndpoints(),
             connectionCount,
+            spareConnectionCount,
             threadCount,
             rate,
             getWarmUp(),
             mix,
             simpleProtocol,
             audited,
+            runsReport,
             BucketSet.of(affectedBuckets));
     return new LoadRun(dataset, options, new CpuMeter(roleByPid));
   }

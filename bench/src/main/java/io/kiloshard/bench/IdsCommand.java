@@ -12,7 +12,7 @@ import picocli.CommandLine.Option;
 @Command(name = "ids", description = "Request IDs, and check their uniqueness and order.")
 final class IdsCommand implements Callable<Integer> {
   @Mixin private ClientOptions clients;
-  @Mixin private OutputOptions output;
+  @Mixin private TimedRun timedRun;
 
   @Option(names = "--rate", description = "Requests per second. Default: a closed loop.")
   private double rate;
@@ -25,10 +25,8 @@ final class IdsCommand implements Callable<Integer> {
     OperationClass operation = batches ? OperationClass.NEXT_ID_BATCH : OperationClass.NEXT_ID;
     // ID requests read no table, so the dataset need not be loaded.
     try (LoadRun run =
-        clients.createRun(new Dataset(0, 100), rate, Map.of(operation, 1.0), false)) {
-      run.start();
-      Thread.sleep(clients.getWarmUp().plus(clients.getDuration()));
-      return output.printReport(run.finishRun());
+        clients.createRun(new Dataset(0, 100), rate, Map.of(operation, 1.0), false, false)) {
+      return timedRun.measureLoad(run, rate, clients);
     }
   }
 }

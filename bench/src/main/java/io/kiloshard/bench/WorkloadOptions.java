@@ -1,5 +1,7 @@
 package io.kiloshard.bench;
 
+import io.kiloshard.bench.data.Dataset;
+import io.kiloshard.bench.data.Variant;
 import io.kiloshard.bench.run.LoadRun;
 import io.kiloshard.bench.run.OperationClass;
 import java.util.HashMap;
@@ -24,11 +26,18 @@ final class WorkloadOptions {
       description = "Skip the table totals, when other clients write too.")
   private boolean skipAudit;
 
+  @Option(
+      names = "--skip-report",
+      description = "Omit the report of marketplace, when another generator runs it.")
+  private boolean skipReport;
+
   LoadRun createRun(double rate) {
+    Dataset dataset = data.createDataset();
     return clients.createRun(
-        data.createDataset(),
+        dataset,
         rate,
         mix.isEmpty() ? OperationClass.getMainJobMix() : mix,
-        !skipAudit);
+        !skipAudit,
+        dataset.getVariant() == Variant.MARKETPLACE && !skipReport);
   }
 }

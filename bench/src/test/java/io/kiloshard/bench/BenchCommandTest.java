@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.bench.data.Dataset;
 import io.kiloshard.core.testing.TestPostgres;
+import java.io.File;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
@@ -13,6 +14,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -162,6 +164,17 @@ class BenchCommandTest {
 
     assertThat(runCommand("merge", first, second).text).contains(" 0 wrong answers");
     assertThat(runCommand("merge", first).text).contains("audit: count(*) of orders");
+  }
+
+  @Test
+  void endsWhenTheStopFileExists(@TempDir Path directory) {
+    expectSuccess("load --replace");
+    File stopFile = directory.resolve("stop").toFile();
+    CompletableFuture.delayedExecutor(5, TimeUnit.SECONDS)
+        .execute(() -> assertThat(stopFile.mkdir()).isTrue());
+    expectSuccess(
+        "run --warm-up=0 --duration=3600 --rate=500 --connections=1 --spare-connections=4 --stop-file="
+            + stopFile);
   }
 
   @Test

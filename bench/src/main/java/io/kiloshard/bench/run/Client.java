@@ -14,6 +14,7 @@ final class Client {
   private static final long RECONNECT_DELAY_MILLIS = 200;
 
   final IdLog idLog = new IdLog();
+  final boolean isSpare;
 
   private final FaultScope faultScope;
   private final Generator generator;
@@ -23,7 +24,8 @@ final class Client {
   private @Nullable OperationClass operation;
   private long intendedStartNanos;
 
-  Client(Generator generator, ClientConnector connector) {
+  Client(Generator generator, ClientConnector connector, boolean isSpare) {
+    this.isSpare = isSpare;
     this.generator = generator;
     this.connector = connector;
     faultScope = new FaultScope(generator.options.affectedBuckets());

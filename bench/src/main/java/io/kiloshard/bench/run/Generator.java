@@ -36,6 +36,7 @@ final class Generator {
   private final double[] cumulativeWeights;
   private final List<Client> clients = new ArrayList<>();
   private final ArrayDeque<Client> idleClients = new ArrayDeque<>();
+  private final ArrayDeque<Client> idleSpareClients = new ArrayDeque<>();
   private CompletableFuture<Recorder> drained = new CompletableFuture<>();
 
   /** Runs reports in a closed loop, outside the mix and the rate. */
@@ -63,15 +64,15 @@ final class Generator {
   }
 
   /** Connects one more client. Calls must not overlap. */
-  CompletableFuture<Void> addClient(ClientConnector connector) {
-    var client = new Client(this, connector);
+  CompletableFuture<Void> addClient(ClientConnector connector, boolean isSpare) {
+    var client = new Client(this, connector, isSpare);
     clients.add(client);
-    idleClients.add(client);
+    addIdleClient(client);
     return client.connect();
   }
 
   CompletableFuture<Void> addReportClient(ClientConnector connector) {
-    reportClient = new Client(this, connector);
+    reportClient = new Client(this, connector, false);
     clients.add(reportClient);
     return reportClient.connect();
   }
@@ -109,7 +110,7 @@ final class Generator {
             _ -> {
               startDueOperations();
               running = false;
-              if (idleClients.isEmpty()) {
+              if (!hasIdleClient()) {
                 recorder.unsentCount =
                     (long)
                         (Math.max(0, System.nanoTime() - nextArrivalNanos)
@@ -181,15 +182,23 @@ final class Generator {
   }
 
   private void releaseClient(Client client) {
-    idleClients.add(client);
+    addIdleClient(client);
     startDueOperations();
+  }
+
+  private void addIdleClient(Client client) {
+    (client.isSpare ? idleSpareClients : idleClients).add(client);
+  }
+
+  private boolean hasIdleClient() {
+    return !idleClients.isEmpty() || (rate > 0 && !idleSpareClients.isEmpty());
   }
 
   private void startDueOperations() {
     long now = System.nanoTime();
     boolean closedLoop = rate == 0;
-    while (running && !idleClients.isEmpty() && (closedLoop || now - nextArrivalNanos >= 0)) {
-      Client client = idleClients.remove();
+    while (running && hasIdleClient() && (closedLoop || now - nextArrivalNanos >= 0)) {
+      Client client = (idleClients.isEmpty() ? idleSpareClients : idleClients).remove();
       if (!client.isOpen()) {
         client.reconnect(() -> releaseClient(client));
         continue;

@@ -42,7 +42,7 @@ public final class LoadRun implements AutoCloseable {
     this.cpuMeter = cpuMeter;
     variant = dataset.getVariant();
     var ledger = new Ledger(dataset);
-    if (variant == Variant.MARKETPLACE) {
+    if (options.runsReport()) {
       // Computing it later would stall an event loop.
       ledger.getRanking();
     }
@@ -71,14 +71,21 @@ public final class LoadRun implements AutoCloseable {
     List<ClientConnector> connectors = endpoints.stream().map(Endpoint::createConnector).toList();
     var connected = new CompletableFuture<?>[generators.size()];
     Arrays.fill(connected, CompletableFuture.completedFuture(null));
-    for (int index = 0; index < options.connectionCount(); index++) {
-      int generatorIndex = index * generators.size() / options.connectionCount();
+    for (int index = 0;
+        index < options.connectionCount() + options.spareConnectionCount();
+        index++) {
+      int spareIndex = index - options.connectionCount();
+      boolean isSpare = spareIndex >= 0;
+      int generatorIndex =
+          isSpare
+              ? spareIndex * generators.size() / options.spareConnectionCount()
+              : index * generators.size() / options.connectionCount();
       ClientConnector connector = connectors.get(index % connectors.size());
       connected[generatorIndex] =
           connected[generatorIndex].thenCompose(
-              _ -> generators.get(generatorIndex).addClient(connector));
+              _ -> generators.get(generatorIndex).addClient(connector, isSpare));
     }
-    if (variant == Variant.MARKETPLACE) {
+    if (options.runsReport()) {
       connected[0] =
           connected[0].thenCompose(
               _ -> generators.getFirst().addReportClient(connectors.getFirst()));

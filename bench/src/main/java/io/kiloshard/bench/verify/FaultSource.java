@@ -6,9 +6,6 @@ import java.time.Duration;
 /** Disturbs the cluster while the clients of a round run. */
 @FunctionalInterface
 public interface FaultSource {
-  /** For a run whose faults, if any, come from another program. */
-  FaultSource NONE = (duration, _) -> Thread.sleep(duration);
-
   /** Injects faults for {@code duration}, ends them all, and counts them in {@code report}. */
   void injectFaults(Duration duration, VerificationReport report)
       throws IOException, InterruptedException;

@@ -67,11 +67,12 @@ public final class VerificationRound {
     return workloads;
   }
 
-  /** Runs the round, once, and adds its results to {@code report}. */
+  /**
+   * Runs the round, once and after {@link #createTables}, and adds its results to {@code report}.
+   */
   public void runRound(
       int clientsPerWorkload, Duration duration, FaultSource faults, VerificationReport report)
       throws IOException, InterruptedException, SQLException, ExecutionException {
-    createTables();
     var clientResults = new ArrayList<Future<?>>();
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       for (int index = 0; index < clientsPerWorkload * workloads.size(); index++) {
@@ -117,7 +118,7 @@ public final class VerificationRound {
     return null;
   }
 
-  private void createTables() throws SQLException, InterruptedException {
+  public void createTables() throws SQLException, InterruptedException {
     long deadlineNanos = history.getElapsedNanos() + RECOVERY_TIMEOUT.toNanos();
     try (var client = new RecordingClient(endpoints, history, random)) {
       for (int index = 0; index < workloads.size(); ) {

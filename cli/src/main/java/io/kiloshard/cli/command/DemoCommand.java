@@ -110,12 +110,14 @@ final class DemoCommand implements Callable<Integer> {
         new RunOptions(
             endpoints,
             CLIENT_CONNECTION_COUNT,
+            /* spareConnectionCount= */ 0,
             RunOptions.getDefaultThreadCount(),
             rate,
             phaseDuration,
             OperationClass.getMainJobMix(),
             /* simpleProtocol= */ false,
             /* audited= */ true,
+            /* runsReport= */ false,
             BucketSet.EMPTY);
     try (var run = new LoadRun(dataset, options)) {
       printProgress(

@@ -1,5 +1,6 @@
 package io.kiloshard.cli.command;
 
+import io.kiloshard.bench.ScheduleOptions;
 import io.kiloshard.bench.data.Endpoint;
 import io.kiloshard.bench.verify.FaultSource;
 import io.kiloshard.bench.verify.VerificationReport;
@@ -33,6 +34,7 @@ import picocli.CommandLine.Option;
 final class VerifyCommand implements Callable<Integer> {
 
   @Mixin ClusterOptions options;
+  @Mixin ScheduleOptions schedule;
 
   @Option(
       names = "--url",
@@ -104,9 +106,14 @@ final class VerifyCommand implements Callable<Integer> {
     var report = new VerificationReport();
     printProgress("seed " + seed);
     for (int remainingSeconds = durationSeconds;
-        remainingSeconds > 0 && report.isSuccessful();
+        remainingSeconds > 0 && report.isSuccessful() && !schedule.isStopRequested();
         remainingSeconds -= Math.max(1, roundSeconds)) {
       var round = new VerificationRound(endpoints, random.split(), !skipsSchemaChanges);
+      round.createTables();
+      printProgress("created the tables");
+      if (remainingSeconds == durationSeconds) {
+        schedule.waitForStart();
+      }
       round.runRound(
           clientsPerWorkload,
           Duration.ofSeconds(Math.min(remainingSeconds, roundSeconds)),
@@ -129,7 +136,7 @@ final class VerifyCommand implements Callable<Integer> {
 
   private FaultSource createFaultSource(SplittableRandom random) throws IOException {
     if (faultKinds.isEmpty()) {
-      return FaultSource.NONE;
+      return (duration, _) -> schedule.waitForEnd(duration);
     }
     if (!urls.isEmpty() || !options.hasOption("--data-dir")) {
       throw new IllegalArgumentException("--faults requires an explicit --data-dir and no --url");
