@@ -9,7 +9,7 @@ import java.util.function.Predicate;
 
 /** The pending requests of one shard, with constant-time removal. Confined to the event loop. */
 public final class RequestRegistry {
-  private static final int MAX_REQUEST_COUNT = 8192;
+  private static final int MAX_REQUEST_COUNT = 16_384;
   private static final long MAX_REQUEST_BYTES = 64 << 20;
 
   private final List<PendingRequest> requests = new ArrayList<>();

@@ -11,25 +11,43 @@ public final class OverloadDetector {
   private static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** The queue that a short stall leaves behind drains within this time. */
+  private static final long GRACE_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  private long lastShortQueueNanos;
+  private long lastRejectionNanos;
   private long lastCompletionNanos;
   private long backlogStartNanos;
 
   public OverloadDetector(long nowNanos) {
     lastCompletionNanos = nowNanos;
     backlogStartNanos = nowNanos;
+    lastShortQueueNanos = nowNanos;
+    lastRejectionNanos = nowNanos - GRACE_PERIOD_NANOS;
   }
 
   public void recordCompletion(int queueLength, long nowNanos) {
     if (queueLength < LONG_QUEUE_LENGTH / 4 || nowNanos - lastCompletionNanos > INTERVAL_NANOS) {
       backlogStartNanos = nowNanos;
+      lastShortQueueNanos = nowNanos;
     }
     lastCompletionNanos = nowNanos;
   }
 
   /** Whether to reject a new statement, given how long the oldest queued one has waited. */
   public boolean isOverloaded(int queueLength, long oldestDelayNanos) {
-    return queueLength >= LONG_QUEUE_LENGTH
-        && oldestDelayNanos > MAX_DELAY_NANOS
-        && lastCompletionNanos - backlogStartNanos > INTERVAL_NANOS;
+    if (queueLength < LONG_QUEUE_LENGTH || oldestDelayNanos <= MAX_DELAY_NANOS) {
+      lastShortQueueNanos = lastCompletionNanos;
+      return false;
+    }
+    // Rejections shorten the queue, which must not start another grace period.
+    boolean isOverloaded =
+        lastCompletionNanos - lastShortQueueNanos > GRACE_PERIOD_NANOS
+            || (lastCompletionNanos - lastRejectionNanos < GRACE_PERIOD_NANOS
+                && lastCompletionNanos - backlogStartNanos > INTERVAL_NANOS);
+    if (isOverloaded) {
+      lastRejectionNanos = lastCompletionNanos;
+    }
+    return isOverloaded;
   }
 }

@@ -12,15 +12,28 @@ class OverloadDetectorTest {
 
   @Test
   void rejectsOnlyWhileALongBacklogIsSlow() {
-    for (long now = 0; now <= 2 * SECOND; now += SECOND / 10) {
+    for (long now = 0; now <= 4 * SECOND; now += SECOND / 10) {
       detector.recordCompletion(1000, now);
     }
     assertThat(detector.isOverloaded(1000, SECOND)).isTrue();
     assertThat(detector.isOverloaded(1000, SECOND / 10)).isFalse();
     assertThat(detector.isOverloaded(100, SECOND)).isFalse();
+    assertThat(detector.isOverloaded(1000, SECOND)).as("no second grace period").isTrue();
 
-    detector.recordCompletion(0, 2 * SECOND);
+    detector.recordCompletion(0, 4 * SECOND);
     assertThat(detector.isOverloaded(1000, SECOND)).isFalse();
+  }
+
+  @Test
+  void busyShardDrainsTheQueueOfAShortStallWithoutRejections() {
+    for (long now = 0; now <= 10 * SECOND; now += SECOND / 100) {
+      detector.recordCompletion(100, now);
+      assertThat(detector.isOverloaded(100, SECOND / 50)).isFalse();
+    }
+    for (long now = 11 * SECOND - SECOND / 5; now <= 12 * SECOND; now += SECOND / 100) {
+      assertThat(detector.isOverloaded(4000, SECOND * 4 / 5)).isFalse();
+      detector.recordCompletion(4000, now);
+    }
   }
 
   @Test

@@ -47,13 +47,13 @@ class OverloadTest extends AgentFixture {
     try (Connection blocker = agent.getPostgres().openConnection()) {
       Queries.execute(blocker, "BEGIN; LOCK TABLE items");
       replies =
-          IntStream.range(0, 10_000)
+          IntStream.range(0, 18_000)
               .mapToObj(_ -> proxy.sendStatement(null, Access.BATCHED_WRITE, UPDATE))
               .toList();
 
       assertThat(((Failed) replies.getLast().join()).error())
           .hasMessage("shard-0 has too many pending requests");
-      assertThat(TestProxy.awaitText(replies.get(8000))).isEqualTo(SqlState.OVERLOADED);
+      assertThat(TestProxy.awaitText(replies.get(16_000))).isEqualTo(SqlState.OVERLOADED);
     }
 
     Map<String, Long> counts = countReplies(replies);
