@@ -22,9 +22,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class FailoverRangeSource implements RangeSource {
   /** Silence is counted in ticks, so that a busy or paused client suspects no server. */
-  private static final int HEDGE_TICK_COUNT = 3;
-
   private static final long TICK_MILLIS = 1;
+
   private static final long RETRY_DELAY_MILLIS = 10;
   private static final long FAILURE_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
@@ -32,6 +31,7 @@ final class FailoverRangeSource implements RangeSource {
   private final EventLoop loop;
   private final List<Server> servers;
   private final long[] highestPositions = new long[Ids.MAX_SERVER_COUNT];
+  private final HedgeDelay hedgeDelay = new HedgeDelay();
   private int preferredIndex;
 
   FailoverRangeSource(EventLoop loop, List<InetSocketAddress> addresses, RpcSecurity security) {
@@ -57,6 +57,7 @@ final class FailoverRangeSource implements RangeSource {
   private static final class Attempt {
     final Request request;
     final long startTick;
+    final long startNanos = System.nanoTime();
     boolean hasEnded;
 
     Attempt(Request request, long startTick) {
@@ -103,11 +104,11 @@ final class FailoverRangeSource implements RangeSource {
       if (attempts.isEmpty()) {
         return;
       }
-      if (++tickCount - attempts.element().startTick >= HEDGE_TICK_COUNT
-          && preferredIndex == index) {
+      long hedgeTickCount = hedgeDelay.getMillis() / TICK_MILLIS;
+      if (++tickCount - attempts.element().startTick >= hedgeTickCount && preferredIndex == index) {
         preferredIndex = (index + 1) % servers.size();
       }
-      if (++silentTickCount < HEDGE_TICK_COUNT) {
+      if (++silentTickCount < hedgeTickCount) {
         scheduleTick();
         return;
       }
@@ -203,6 +204,9 @@ final class FailoverRangeSource implements RangeSource {
         server.backoffEndNanos = System.nanoTime() + FAILURE_BACKOFF_NANOS;
         continueAfter(attempt);
         return;
+      }
+      if (!result.isDone()) {
+        hedgeDelay.recordRoundTrip(System.nanoTime() - attempt.startNanos);
       }
       if (attemptCount > 1 && !attempt.hasEnded && !result.isDone()) {
         preferredIndex = server.index;
