@@ -3,6 +3,7 @@ package io.kiloshard.core.rpc;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.net.CoalescingWriter;
+import io.kiloshard.core.net.DelayedAckHandler;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
@@ -81,6 +82,7 @@ final class RpcChannel extends ByteToMessageDecoder {
     this.isClient = isClient;
     this.listener = listener;
     this.fragmentAssembler = new FragmentAssembler(listener);
+    DelayedAckHandler.install(channel);
     channel.config().setWriteBufferWaterMark(WATER_MARK);
     channel
         .config()
