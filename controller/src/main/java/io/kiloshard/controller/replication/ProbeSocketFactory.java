@@ -1,0 +1,59 @@
+package io.kiloshard.controller.replication;
+
+import java.io.FilterInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
+import javax.net.SocketFactory;
+
+/**
+ * Gives the JDBC driver sockets that close when a read times out. Closing a TLS socket on top would
+ * otherwise wait for the peer for another timeout, which doubles the detection of a lost machine.
+ */
+public final class ProbeSocketFactory extends SocketFactory {
+  @Override
+  public Socket createSocket() {
+    return new Socket() {
+      @Override
+      public InputStream getInputStream() throws IOException {
+        return new FilterInputStream(super.getInputStream()) {
+          @Override
+          public int read(byte[] buffer, int offset, int length) throws IOException {
+            try {
+              return super.read(buffer, offset, length);
+            } catch (SocketTimeoutException e) {
+              close();
+              throw e;
+            }
+          }
+        };
+      }
+    };
+  }
+
+  @Override
+  public Socket createSocket(String host, int port) {
+    throw createUnsupportedError();
+  }
+
+  @Override
+  public Socket createSocket(String host, int port, InetAddress localHost, int localPort) {
+    throw createUnsupportedError();
+  }
+
+  @Override
+  public Socket createSocket(InetAddress host, int port) {
+    throw createUnsupportedError();
+  }
+
+  @Override
+  public Socket createSocket(InetAddress host, int port, InetAddress localHost, int localPort) {
+    throw createUnsupportedError();
+  }
+
+  private static UnsupportedOperationException createUnsupportedError() {
+    return new UnsupportedOperationException("the JDBC driver creates only unconnected sockets");
+  }
+}
