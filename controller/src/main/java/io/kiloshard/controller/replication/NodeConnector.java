@@ -14,6 +14,7 @@ import java.net.Socket;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Properties;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import org.jspecify.annotations.Nullable;
@@ -85,10 +86,13 @@ final class NodeConnector implements AutoCloseable {
   private void maintainSession() throws SQLException, IOException {
     NodeSession current = findSession();
     if (current == null) {
+      Properties properties = config.createSuperuserProperties();
+      properties.setProperty("socketFactory", ProbeSocketFactory.class.getName());
       try {
         session =
             new NodeSession(
-                SuperuserConnections.openConnection(config, address, LOGIN_TIMEOUT_SECONDS));
+                SuperuserConnections.openConnection(
+                    properties, address, ClusterConfig.DATABASE_NAME, LOGIN_TIMEOUT_SECONDS));
         stopped = false;
       } catch (SQLException e) {
         stopped = e.getCause() instanceof ConnectException;

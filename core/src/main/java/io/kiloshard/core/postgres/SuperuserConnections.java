@@ -21,7 +21,13 @@ public final class SuperuserConnections {
   public static Connection openConnection(
       ClusterConfig config, Address server, String databaseName, int timeoutSeconds)
       throws SQLException {
-    Properties properties = config.createSuperuserProperties();
+    return openConnection(config.createSuperuserProperties(), server, databaseName, timeoutSeconds);
+  }
+
+  /** Adds the timeouts to the driver's {@code properties}, which must have the credentials. */
+  public static Connection openConnection(
+      Properties properties, Address server, String databaseName, int timeoutSeconds)
+      throws SQLException {
     properties.setProperty("connectTimeout", Integer.toString(timeoutSeconds));
     properties.setProperty("socketTimeout", Integer.toString(timeoutSeconds));
     String authority = NetUtil.toSocketAddressString(server.host(), server.port());

@@ -13,14 +13,13 @@ import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Role;
 import io.kiloshard.core.config.Setting;
-import io.kiloshard.core.config.TlsConfig;
 import io.kiloshard.core.file.DurableFiles;
-import io.kiloshard.core.postgres.PostgresInstallation;
 import io.kiloshard.core.rpc.ControlClient;
 import io.kiloshard.core.rpc.Empty;
 import io.kiloshard.core.rpc.RpcException;
 import io.kiloshard.core.rpc.RpcSecurity;
 import io.kiloshard.core.testing.Polling;
+import io.kiloshard.tests.harness.TestCertificates;
 import io.kiloshard.tests.harness.TestCluster;
 import io.netty.handler.ssl.JdkSslContext;
 import java.net.URI;
@@ -55,22 +54,12 @@ class SecureClusterTest {
 
   @BeforeAll
   static void startCluster() throws Exception {
-    String command =
-        "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=kiloshard -addext subjectAltName=IP:127.0.0.1 -keyout key.pem -out certificate.pem";
-    PostgresInstallation.runToCompletion(
-        new ProcessBuilder(command.split(" ", -1)).directory(directory.toFile()), "");
     cluster =
         TestCluster.builder()
             .withShards(2)
             .withAgents(1)
             .withStandbys(1)
-            .withTls(
-                new TlsConfig(
-                    true,
-                    true,
-                    getCertificateFile(),
-                    directory.resolve("key.pem").toString(),
-                    getCertificateFile()))
+            .withTls(TestCertificates.createCertificate(directory, "kiloshard"))
             .withUser("shop", PASSWORD, AccessLevel.APPLICATION)
             .withUser("analyst", PASSWORD, AccessLevel.READ_ONLY)
             .withSetting(Setting.SLOW_QUERY_MILLIS, 200)
@@ -291,7 +280,7 @@ class SecureClusterTest {
   }
 
   private static String getCertificateFile() {
-    return directory.resolve("certificate.pem").toString();
+    return directory.resolve("kiloshard.crt").toString();
   }
 
   private static Connection connectAs(String user) throws SQLException {

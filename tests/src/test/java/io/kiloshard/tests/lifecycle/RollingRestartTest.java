@@ -6,10 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Role;
 import io.kiloshard.core.config.TlsConfig;
-import io.kiloshard.core.postgres.PostgresInstallation;
+import io.kiloshard.tests.harness.TestCertificates;
 import io.kiloshard.tests.harness.TestCluster;
 import io.kiloshard.tests.harness.TransferLoad;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -29,8 +28,8 @@ class RollingRestartTest {
   void rotatesPasswordAndCertificateWithoutFailingStatements() throws Exception {
     Path certificate = directory.resolve("host.crt");
     Path key = directory.resolve("host.key");
-    createCertificate("next");
-    createCertificate("host");
+    TestCertificates.createCertificate(directory, "next");
+    TestCertificates.createCertificate(directory, "host");
     Path authorities =
         Files.writeString(
             directory.resolve("ca.crt"),
@@ -89,14 +88,6 @@ class RollingRestartTest {
       assertThatThrownBy(() -> cluster.openConnection(0, credentials).close())
           .hasMessageContaining("password authentication failed");
     }
-  }
-
-  private void createCertificate(String name) throws IOException {
-    String command =
-        "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=%1$s -addext subjectAltName=IP:127.0.0.1 -keyout %1$s.key -out %1$s.crt"
-            .formatted(name);
-    PostgresInstallation.runToCompletion(
-        new ProcessBuilder(command.split(" ", -1)).directory(directory.toFile()), "");
   }
 
   private static Map<String, Long> readPids(TestCluster cluster) {
