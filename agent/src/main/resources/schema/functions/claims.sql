@@ -2,7 +2,8 @@
 -- A token holds the Unix milliseconds of its claim above 20 random bits. It is accepted for an
 -- hour and its revocation is kept for a day, so only a clock step of 23 hours could revive it.
 
--- Few lock keys keep a transaction that revokes many tokens from filling the lock table.
+-- A transaction that revokes many tokens locks these few keys, so as not to fill the lock table.
+-- Any other locks the tokens themselves, and so waits for no unrelated transaction.
 CREATE OR REPLACE FUNCTION kiloshard.get_claim_lock(token int8) RETURNS int8 IMMUTABLE
 RETURN x'6B696C6F636C0000'::int8 | token & 1023;
 
@@ -15,7 +16,8 @@ RETURNS boolean LANGUAGE plpgsql AS $$
 BEGIN
   IF is_claimed_row
      AND pg_catalog.current_setting('transaction_isolation') = 'read committed'
-     AND pg_catalog.pg_try_advisory_xact_lock_shared(kiloshard.get_claim_lock(claim_token)) THEN
+     AND pg_catalog.pg_try_advisory_xact_lock_shared(kiloshard.get_claim_lock(claim_token))
+     AND pg_catalog.pg_try_advisory_xact_lock_shared(claim_token) THEN
     PERFORM FROM kiloshard_claims.revocations WHERE token = claim_token;
     IF NOT FOUND AND claim_token > kiloshard.get_claim_token(3600)
        -- REINDEX or TRUNCATE may have deleted the claim while the INSERT waited for its table lock.

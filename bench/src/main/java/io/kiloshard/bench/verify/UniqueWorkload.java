@@ -39,16 +39,18 @@ final class UniqueWorkload implements Workload {
     long token = lastToken.incrementAndGet();
     long value = token / INSERTS_PER_VALUE;
     int owner = VerificationRound.drawSkewedKey(random, VerificationRound.KEY_COUNT);
+    RecordingClient.Request insert = () -> client.executeStatement(
+                "INSERT INTO verify_unique VALUES (?, ?, ?) RETURNING unique_value, token",
+                owner,
+                token,
+                value);
+    boolean usesTransaction = random.nextBoolean();
     client.recordOperation(
         OperationType.INSERT_UNIQUE,
         new long[] {value, token},
         () -> {
           try {
-            return client.executeStatement(
-                "INSERT INTO verify_unique VALUES (?, ?, ?) RETURNING unique_value, token",
-                owner,
-                token,
-                value);
+            return usesTransaction ? client.runTransaction(insert) : insert.send();
           } catch (SQLException e) {
             if (!SqlState.UNIQUE_VIOLATION.equals(e.getSQLState())) {
               throw e;

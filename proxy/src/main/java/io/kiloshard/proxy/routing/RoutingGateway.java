@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.routing;
 
+import io.kiloshard.proxy.transaction.EarlyClaims;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.error.SqlException;
@@ -251,6 +252,17 @@ abstract class RoutingGateway implements ShardGateway {
   public boolean hasWritten() {
     Transaction transaction = getTransaction();
     return transaction != null && transaction.hasWritten();
+  }
+
+  @Override
+  public EarlyClaims getEarlyClaims() {
+    Transaction transaction = getTransaction();
+    return transaction == null ? new EarlyClaims() : transaction.getEarlyClaims();
+  }
+
+  @Override
+  public void expectMoreRounds() {
+    getSession().getStatement().isMultiRound = true;
   }
 
   @Override

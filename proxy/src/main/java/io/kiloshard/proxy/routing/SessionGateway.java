@@ -127,6 +127,32 @@ public final class SessionGateway extends RoutingGateway {
     return transaction == null ? Optional.of(this) : Optional.empty();
   }
 
+  @Override
+  public Optional<SessionGateway> findRestartableSession() {
+    return transaction != null && transaction.isUnused() && !transaction.hasSingleSnapshot()
+        ? Optional.of(this)
+        : Optional.empty();
+  }
+
+  /**
+   * Undoes the current statement, before which {@link #findRestartableSession} was present. Fails
+   * if the client has disconnected.
+   */
+  public CompletableFuture<Void> restartTransaction() {
+    if (statement.cancellation != null) {
+      return CompletableFuture.failedFuture(statement.cancellation);
+    }
+    CompletableFuture<Void> rollback = rollback();
+    begin(Isolation.READ_COMMITTED);
+    statement.transactionWriteCount = 0;
+    return rollback;
+  }
+
+  /** Returns a gateway for background work, whose lock waits are not this client's. */
+  public SessionGateway createBackgroundSession(SessionSettings backgroundSettings) {
+    return new SessionGateway(client, backgroundSettings, _ -> {});
+  }
+
   public boolean isInTransaction() {
     return transaction != null;
   }
@@ -182,6 +208,7 @@ public final class SessionGateway extends RoutingGateway {
   Result convertReply(
       @Nullable Transaction owner, int shardId, int rowLimit, ShardReply.Completed reply) {
     statement.statistics.recordReply(shardId, reply.rows().rowCount());
+    statement.isMultiRound = true;
     statement.forwardNotices(reply.notices(), noticeConsumer);
     return new Result(
         reply.rows(),

@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.routing;
 
+import io.kiloshard.proxy.transaction.EarlyClaims;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.shard.Description;
@@ -79,6 +80,20 @@ public interface ShardGateway extends ScatterGateway {
   default Optional<SessionGateway> findAutocommitSession() {
     return Optional.empty();
   }
+
+  /**
+   * Returns the session if this is its own gateway, and its transaction is READ COMMITTED and has
+   * neither a savepoint nor a part on any shard.
+   */
+  default Optional<SessionGateway> findRestartableSession() {
+    return Optional.empty();
+  }
+
+  /** Declares that another call will follow the next one, so that agents delay both less. */
+  void expectMoreRounds();
+
+  /** Returns the transaction's early claims, which are empty outside a transaction. */
+  EarlyClaims getEarlyClaims();
 
   /**
    * Whether the statement may begin with a read that only narrows its real work. It must not have

@@ -27,6 +27,9 @@ final class StatementState {
   /** Set once a request has continued under a newer catalog, so the statement cannot run again. */
   boolean spansCatalogs;
 
+  /** Set by the first result, or earlier by {@link ShardGateway#expectMoreRounds}. */
+  boolean isMultiRound;
+
   /** See {@link SessionGateway#allowNewerCatalogs}. */
   boolean allowsNewerCatalogs;
 

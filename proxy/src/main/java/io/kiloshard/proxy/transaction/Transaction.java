@@ -42,6 +42,8 @@ public final class Transaction {
   private final Map<Integer, Participant> participants = new LinkedHashMap<>();
   private final List<Savepoint> savepoints = new ArrayList<>();
 
+  private final EarlyClaims earlyClaims = new EarlyClaims();
+
   private SessionSettings settings;
   private Isolation isolation;
 
@@ -105,6 +107,12 @@ public final class Transaction {
 
   public void stageCatalog(Catalog catalog) {
     stagedCatalog = catalog;
+    // TRUNCATE and REINDEX replace all claims.
+    earlyClaims.forgetAllKeys();
+  }
+
+  public EarlyClaims getEarlyClaims() {
+    return earlyClaims;
   }
 
   /** Whether a read on this shard could see something else outside the transaction. */
@@ -395,6 +403,7 @@ public final class Transaction {
   /** Never fails: an agent that misses the request rolls back when the connection closes. */
   public CompletableFuture<Void> rollback() {
     markEnded();
+    earlyClaims.deleteClaims();
     return Futures.discardValue(
         Futures.mapConcurrently(List.copyOf(participants.values()), this::sendRollback));
   }

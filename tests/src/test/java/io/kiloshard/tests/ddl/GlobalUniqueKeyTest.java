@@ -53,7 +53,7 @@ class GlobalUniqueKeyTest {
           first, formatCreateTable(table), setup.formatted(table), "BEGIN", write.formatted(table));
       var outcome =
           CompletableFuture.supplyAsync(
-              () -> trySql(second, "INSERT INTO " + table + " VALUES (2, 7)"));
+              () -> Sql.tryExecuteSql(second, "INSERT INTO " + table + " VALUES (2, 7)"));
       Polling.waitUntil("the second insert waits", cluster::hasLockWaiter);
       Sql.executeSql(first, ending);
       assertThat(outcome.get()).isEqualTo(expected);
@@ -75,13 +75,13 @@ class GlobalUniqueKeyTest {
           CompletableFuture.runAsync(
               () -> {
                 for (int round = 0; round < 5; round++) {
-                  assertThat(trySql(first, refill)).isEqualTo("success");
+                  assertThat(Sql.tryExecuteSql(first, refill)).isEqualTo("success");
                 }
               });
       int lastId = 0;
       while (!refills.isDone()) {
         lastId++;
-        if (trySql(second, "INSERT INTO %s VALUES (%d, %2$d)".formatted(table, lastId))
+        if (Sql.tryExecuteSql(second, "INSERT INTO %s VALUES (%d, %2$d)".formatted(table, lastId))
             .equals("success")) {
           long countByKey =
               Sql.queryLong(second, "SELECT count(*) FROM " + table + " WHERE code = ?", lastId);
@@ -131,7 +131,7 @@ class GlobalUniqueKeyTest {
       Sql.executeSql(rival, "BEGIN ISOLATION LEVEL REPEATABLE READ", "TABLE late");
       Sql.executeSql(blocker, "ROLLBACK");
       assertThat(outcome.get()).isEqualTo("success");
-      assertThat(trySql(rival, "INSERT INTO late VALUES (2, 7)")).isEqualTo("40001");
+      assertThat(Sql.tryExecuteSql(rival, "INSERT INTO late VALUES (2, 7)")).isEqualTo("40001");
       Sql.executeSql(
           rival,
           "ROLLBACK",
@@ -155,7 +155,7 @@ class GlobalUniqueKeyTest {
         "INSERT INTO " + table + " VALUES (1, 99, 5)");
     var outcome =
         CompletableFuture.supplyAsync(
-            () -> trySql(delayed, "INSERT INTO " + table + " VALUES (1, 7, 5)"));
+            () -> Sql.tryExecuteSql(delayed, "INSERT INTO " + table + " VALUES (1, 7, 5)"));
     Polling.waitUntil("the insert waits", cluster::hasLockWaiter);
     return outcome;
   }
@@ -285,7 +285,7 @@ class GlobalUniqueKeyTest {
                           ? "INSERT INTO paired VALUES (%d, 2, -1)".formatted(owner)
                           : "DELETE FROM paired WHERE code = 2";
                   assertThat(
-                          trySql(
+                          Sql.tryExecuteSql(
                               writer,
                               "UPDATE paired SET amount = %d WHERE owner = 0; %s"
                                   .formatted(owner % 2, change)))
@@ -311,7 +311,7 @@ class GlobalUniqueKeyTest {
       String update = "UPDATE locked SET amount = amount + 1 WHERE code IN (1, 2)";
       Sql.executeSql(writer, update);
       Sql.executeSql(locker, "BEGIN", "LOCK locked IN EXCLUSIVE MODE");
-      var outcome = CompletableFuture.supplyAsync(() -> trySql(writer, update));
+      var outcome = CompletableFuture.supplyAsync(() -> Sql.tryExecuteSql(writer, update));
       Polling.waitUntil("the update waits", cluster::hasLockWaiter);
       Sql.executeSql(locker, "INSERT INTO locked VALUES (2, 2, 1)", "COMMIT");
       assertThat(outcome.get()).isEqualTo("success");
@@ -387,7 +387,7 @@ class GlobalUniqueKeyTest {
               .isEqualTo(holderRows);
       case 1 -> {
         String outcome =
-            trySql(connection, "INSERT INTO reused VALUES (%d, %d)".formatted(owner, code));
+            Sql.tryExecuteSql(connection, "INSERT INTO reused VALUES (%d, %d)".formatted(owner, code));
         assertThat(outcome).isIn(holder == null ? List.of("success", "40001") : List.of("23505"));
         if (outcome.equals("success")) {
           ownersByCode.put(code, owner);
@@ -427,14 +427,5 @@ class GlobalUniqueKeyTest {
     return "CREATE TABLE "
         + name
         + " (owner int, code int PRIMARY KEY, amount int) WITH (shard_key = 'owner')";
-  }
-
-  private static String trySql(Connection connection, String sql) {
-    try {
-      Sql.executeSql(connection, sql);
-      return "success";
-    } catch (SQLException error) {
-      return error.getSQLState();
-    }
   }
 }

@@ -122,4 +122,14 @@ public final class Sql {
     }
     return statement;
   }
+
+  /** Returns the SQLSTATE of the statement's error, or "success". */
+  public static String tryExecuteSql(Connection connection, String sql) {
+    try {
+      executeSql(connection, sql);
+      return "success";
+    } catch (SQLException error) {
+      return error.getSQLState();
+    }
+  }
 }

@@ -1,5 +1,8 @@
 package io.kiloshard.proxy.engine.unique;
 
+import io.kiloshard.core.shard.SessionSettings;
+import io.kiloshard.proxy.routing.SessionGateway;
+import io.kiloshard.proxy.transaction.EarlyClaims;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -46,7 +49,10 @@ record ClaimFirstOperator(ClaimFirstNode node, Operator insert, ClaimKeysOperato
                 context,
                 parameters,
                 keyTexts.stream().map(texts -> Claim.ofTexts(texts, shardKey.getFirst())).toList());
-    if (context.isInTransactionBlock() || context.getGateway().hasSingleSnapshot()) {
+    SessionGateway session = context.getGateway().findRestartableSession().orElse(null);
+    // A transaction with locks must not wait for a claim outside itself, and cannot be restarted.
+    if (session == null
+        && (context.isInTransactionBlock() || context.getGateway().hasSingleSnapshot())) {
       return transactionalInsert.get();
     }
     long token = Revocations.createToken();
@@ -68,8 +74,28 @@ record ClaimFirstOperator(ClaimFirstNode node, Operator insert, ClaimKeysOperato
                 .withBinaryColumns(general.getVisibleCount(), general.getVisibleCount() + 1),
             claims)
         .thenCompose(
-            result ->
-                result.map(CompletableFuture::completedFuture).orElseGet(transactionalInsert));
+            result -> {
+              if (result.isEmpty()) {
+                return session == null
+                    ? transactionalInsert.get()
+                    : session.restartTransaction().thenCompose(_ -> transactionalInsert.get());
+              }
+              if (session != null) {
+                recordEarlyClaims(session, context.getSettings(), claims);
+              }
+              return completedFuture(result.get());
+            });
+  }
+
+  private static void recordEarlyClaims(
+      SessionGateway session, SessionSettings settings, List<PendingClaim> claims) {
+    session
+        .getEarlyClaims()
+        .recordKeys(
+            claims.stream()
+                .map(claim -> claim.store().createKey(claim.digest(), claim.shardKey()))
+                .toList(),
+            () -> deleteClaims(session.createBackgroundSession(settings), claims));
   }
 
   @Override
@@ -80,7 +106,7 @@ record ClaimFirstOperator(ClaimFirstNode node, Operator insert, ClaimKeysOperato
   /** Returns nothing if the row was not inserted, and {@code general} must decide the outcome. */
   private CompletableFuture<Optional<Result>> insertRow(
       QueryContext context, Parameters arguments, List<PendingClaim> claims) {
-    ShardGateway gateway = context.getGateway();
+    ShardGateway gateway = context.getGateway().withoutTransaction();
     return Futures.mapConcurrently(claims, claim -> claim.tryInsert(gateway))
         .exceptionallyCompose(
             failure -> failedFuture(convertClaimError(SqlException.from(failure))))

@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.engine.unique;
 
+import io.kiloshard.proxy.transaction.EarlyClaims;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -153,6 +154,10 @@ public final class ClaimStore {
     return sql;
   }
 
+  EarlyClaims.Key createKey(UUID digest, @Nullable String shardKey) {
+    return new EarlyClaims.Key(sql.key().claims(), digest, shardKey);
+  }
+
   /** Fills an empty claim table. Fails with 23505 if two rows have the same key. */
   public CompletableFuture<Void> claimExistingRows(ShardGateway gateway) {
     String query =
@@ -300,6 +305,7 @@ public final class ClaimStore {
       ShardGateway gateway, ShardStatement statement, UUID digest, String... otherArguments) {
     Parameters arguments =
         Parameters.ofText(digest.toString()).appendTexts(List.of(otherArguments));
+    gateway.expectMoreRounds();
     long keyHash = ShardKeys.getHash(TypeOids.UUID, TypeOids.UUID, false, arguments.values()[0]);
     return gateway.execute(
         Buckets.hashUuid(digest), new ShardCall(statement, arguments).withRouting(keyHash, false));
@@ -326,6 +332,7 @@ public final class ClaimStore {
       ShardStatement statement,
       List<Claim> claims,
       ToIntFunction<Claim> bucketOf) {
+    claims.forEach(claim -> gateway.getEarlyClaims().forgetKey(claim.digest()));
     return claims.isEmpty()
         ? completedFuture(List.of())
         : scatterRecords(gateway, statement, claims, bucketOf).thenCompose(ClaimStore::collectRows);

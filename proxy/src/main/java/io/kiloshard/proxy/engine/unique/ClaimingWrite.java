@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.engine.unique;
 
+import io.kiloshard.proxy.transaction.EarlyClaims;
 import static java.util.Objects.requireNonNull;
 
 import io.kiloshard.core.error.SqlException;
@@ -106,6 +107,12 @@ final class ClaimingWrite {
     }
     if (plan.isDelete()) {
       return store.releaseClaims(context.getGateway(), claims);
+    }
+    // Another writer of an early claim's key may have locked it, and be waiting for this transaction.
+    EarlyClaims earlyClaims = context.getGateway().getEarlyClaims();
+    if (claims.stream()
+        .allMatch(claim -> earlyClaims.holdsKey(store.createKey(claim.digest(), claim.shardKey())))) {
+      return CompletableFuture.allOf();
     }
     return store
         .claimWrittenKeys(context.getGateway(), claims)

@@ -25,6 +25,8 @@ public final class Revocations {
 
   private static final int RANDOM_BIT_COUNT = 20;
 
+  private static final int MAX_TOKEN_LOCK_COUNT = 4;
+
   /** For each bucket, an integer that hashes to it. */
   private static final long[] BUCKET_KEYS = findBucketKeys();
 
@@ -41,8 +43,9 @@ public final class Revocations {
           revoked AS (INSERT INTO %1$s SELECT token, bucket_key FROM k ORDER BY token ON CONFLICT DO NOTHING)
           SELECT pg_catalog.pg_current_xact_id()::pg_catalog.xid::pg_catalog.text, (
             SELECT pg_catalog.count(pg_catalog.pg_advisory_xact_lock(lock_key))
-            FROM (SELECT DISTINCT kiloshard.get_claim_lock(token) AS lock_key FROM k WHERE may_be_running ORDER BY 1) locks)"""
-              .formatted(TABLE_NAME.toSql()),
+            FROM (SELECT DISTINCT CASE WHEN pg_catalog.count(*) OVER () <= %2$d THEN token ELSE kiloshard.get_claim_lock(token) END AS lock_key
+                    FROM k WHERE may_be_running ORDER BY 1) locks)"""
+              .formatted(TABLE_NAME.toSql(), MAX_TOKEN_LOCK_COUNT),
           1);
 
   /**
