@@ -5,6 +5,7 @@ import static io.kiloshard.protocol.ValueCodec.encodeTableSet;
 import static io.kiloshard.protocol.ValueCodec.ifPresent;
 
 import io.kiloshard.core.shard.Isolation;
+import io.kiloshard.core.shard.PacingHints;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.ReadScope;
 import io.kiloshard.core.shard.SessionSettings;
@@ -48,6 +49,8 @@ final class StatementRequestCodec {
         .setHoldBudgetMillis(execute.holdBudgetMillis())
         .setCommitCounter(execute.commitCounter())
         .setEntryGeneration(execute.entryGeneration())
+        .setIsMultiRound(execute.pacing().isMultiRound())
+        .setHasIdleSessions(execute.pacing().hasIdleSessions())
         .setKeyHash(call.keyHash())
         .setIsWholeStatement(call.isWholeStatement())
         .setRowLimit(call.rowLimit())
@@ -82,7 +85,8 @@ final class StatementRequestCodec {
         execute.getHoldBudgetMillis(),
         execute.getCommitCounter(),
         execute.hasReadScope() ? decodeReadScope(execute.getReadScope()) : null,
-        execute.getEntryGeneration());
+        execute.getEntryGeneration(),
+        new PacingHints(execute.getIsMultiRound(), execute.getHasIdleSessions()));
   }
 
   Requests.Describe encodeDescribe(Describe describe) {

@@ -9,6 +9,7 @@ import io.kiloshard.agent.backend.Backend;
 import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.backend.OverloadDetector;
 import io.kiloshard.agent.cache.ReplyFence;
+import io.kiloshard.agent.pacing.BatchPacer;
 import io.kiloshard.agent.pacing.BatchSizer;
 import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.error.SqlException;
@@ -71,6 +72,8 @@ final class StatementBatcher {
   private long lastDurationNanos;
   private boolean dispatchPending;
   private boolean isExpedited;
+  private boolean hasMultiRoundRequest;
+  private long multiRoundNanos;
   private @Nullable ScheduledFuture<?> timer;
   private long timerDeadlineNanos;
 
@@ -88,6 +91,10 @@ final class StatementBatcher {
 
   void addStatement(PendingStatement statement) {
     queue.add(statement);
+    if (statement.request.pacing().isMultiRound() && !hasMultiRoundRequest) {
+      hasMultiRoundRequest = true;
+      multiRoundNanos = statement.receivedNanos;
+    }
     scheduleDispatch(statement.receivedNanos);
   }
 
@@ -126,11 +133,7 @@ final class StatementBatcher {
     if (dispatchPending || queue.isEmpty() || runningCount >= shard.sizer().getConcurrency()) {
       return;
     }
-    long slotNanos =
-        isExpedited
-            ? lastSendNanos
-            : shard.pacer().findNextSlotNanos(shard.runtime().getShardId(), lastSendNanos);
-    long deadlineNanos = slotNanos + runningCount * SPILL_DELAY_NANOS;
+    long deadlineNanos = findDueNanos() + runningCount * SPILL_DELAY_NANOS;
     if (deadlineNanos == lastSendNanos
         || queue.size() >= nextBatchLimit
         || deadlineNanos - nowNanos <= 0) {
@@ -140,6 +143,21 @@ final class StatementBatcher {
     } else if (timer == null || deadlineNanos - timerDeadlineNanos < 0) {
       setTimer(deadlineNanos);
     }
+  }
+
+  private long findDueNanos() {
+    BatchPacer pacer = shard.pacer();
+    if (isExpedited || pacer.getIntervalNanos() == 0) {
+      return lastSendNanos;
+    }
+    return hasMultiRoundRequest
+        ? pacer.findDeadlineNanos(
+            clampToLastSend(queue.element().receivedNanos), clampToLastSend(multiRoundNanos))
+        : pacer.findNextSlotNanos(shard.runtime().getShardId(), lastSendNanos);
+  }
+
+  private long clampToLastSend(long timeNanos) {
+    return lastSendNanos + Math.max(0, timeNanos - lastSendNanos);
   }
 
   private void setTimer(long deadlineNanos) {
@@ -197,6 +215,7 @@ final class StatementBatcher {
     dispatchPending = false;
     isExpedited = false;
     Batch batch = takeBatch();
+    hasMultiRoundRequest &= !queue.isEmpty();
     if (batch.isEmpty()) {
       shard.pool().releaseBackend(BackendPool.Purpose.SHARED, backend);
       return;

@@ -3,6 +3,7 @@ package io.kiloshard.agent.cache;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.shard.PacingHints;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.core.shard.ShardCall;
@@ -49,16 +50,18 @@ final class PageQueries {
 
   static ShardRequest.Execute createQuery(ReadPage request, Assignment shard, ShardCall call) {
     return new ShardRequest.Execute(
-        shard.shardId(),
-        call,
-        request.settings(),
-        null,
-        shard.buckets(),
-        request.catalogVersion(),
-        null,
-        request.queryId(),
-        request.holdBudgetMillis(),
-        request.getCommitCounter(shard.shardId()));
+            shard.shardId(),
+            call,
+            request.settings(),
+            null,
+            shard.buckets(),
+            request.catalogVersion(),
+            null,
+            request.queryId(),
+            request.holdBudgetMillis(),
+            request.getCommitCounter(shard.shardId()))
+        .withPacing(
+            request.call().query().index() == null ? PacingHints.NONE : PacingHints.MULTI_ROUND);
   }
 
   <T> CompletableFuture<T> refusePage(ShardReply reply) {

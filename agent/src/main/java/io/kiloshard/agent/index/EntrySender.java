@@ -8,6 +8,7 @@ import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.LoopAddress;
 import io.kiloshard.core.rpc.RpcConnection;
 import io.kiloshard.core.rpc.RpcSecurity;
+import io.kiloshard.core.shard.PacingHints;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.core.shard.ShardCall;
@@ -136,7 +137,8 @@ final class EntrySender {
             IndexFeed.HOLD_BUDGET_MILLIS,
             commitCountersByShard.getOrDefault(shardId, 0L),
             null,
-            destination.generation());
+            destination.generation(),
+            PacingHints.NONE);
     CompletableFuture.completedFuture(shardId)
         .thenCompose(
             id ->

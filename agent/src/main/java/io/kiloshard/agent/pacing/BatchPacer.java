@@ -32,6 +32,12 @@ public final class BatchPacer {
   /** A larger batch saves little more, so a busy shard gets a shorter interval. */
   private static final int FULL_BATCH_SIZE = 20;
 
+  /** The statement of a client with idle connections counts as this many in progress. */
+  public static final int IDLE_POOL_WEIGHT = 4;
+
+  /** Two such delays and the time of a second batch add up to about one interval. */
+  private static final int MULTI_ROUND_DIVISOR = 3;
+
   /**
    * What the agent's shards are asked to do.
    *
@@ -79,6 +85,19 @@ public final class BatchPacer {
     long slotNanos = cycleStartNanos + (long) (shardId * GOLDEN_RATIO * intervalNanos);
     long earliestNanos = lastSendNanos + intervalNanos / 4;
     return earliestNanos + Math.floorMod(slotNanos - earliestNanos, intervalNanos);
+  }
+
+  /**
+   * Returns when a batch is due that has a request of a statement with several rounds. A slot would
+   * make such a statement wait for up to one interval in each round.
+   *
+   * @param oldestNanos since when the queue's oldest request has waited
+   * @param multiRoundNanos the same for its oldest such request
+   */
+  public long findDeadlineNanos(long oldestNanos, long multiRoundNanos) {
+    return oldestNanos
+        + Math.min(
+            intervalNanos, multiRoundNanos - oldestNanos + maxIntervalNanos / MULTI_ROUND_DIVISOR);
   }
 
   void recordSample(double utilization, Demand demand, long nowNanos) {

@@ -1,5 +1,7 @@
 package io.kiloshard.agent.server;
 
+import io.kiloshard.agent.admission.PendingRequest;
+import io.kiloshard.agent.admission.PendingStatement;
 import io.kiloshard.agent.admission.ShardResources;
 import io.kiloshard.agent.admission.StatementProfile;
 import io.kiloshard.agent.backend.BackendPool;
@@ -53,17 +55,25 @@ public final class AgentLoad {
     return new BatchPacer.Demand(
         hostLoopCount
             * shards.stream()
-                .mapToInt(
+                .flatMap(
                     shard ->
                         shard
                             .requests()
                             .findRequests(request -> request.receivedNanos - cutoffNanos > 0)
-                            .size())
+                            .stream())
+                .mapToInt(AgentLoad::getDemandWeight)
                 .sum(),
         shards.stream()
             .mapToLong(shard -> shard.metrics().getStatementCount())
             .average()
             .orElse(0));
+  }
+
+  private static int getDemandWeight(PendingRequest request) {
+    return request instanceof PendingStatement statement
+            && statement.request.pacing().hasIdleSessions()
+        ? BatchPacer.IDLE_POOL_WEIGHT
+        : 1;
   }
 
   /** Returns the shard's backends, which only the event loop may use. */

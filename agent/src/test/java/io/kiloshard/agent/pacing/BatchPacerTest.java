@@ -27,6 +27,14 @@ class BatchPacerTest {
   }
 
   @Test
+  void multiRoundRequestWaitsForAPartOfTheInterval() {
+    recordSamples(1, 1000);
+
+    assertThat(pacer.findDeadlineNanos(0, 0)).isBetween(1L, MAX_INTERVAL_NANOS / 2);
+    assertThat(pacer.findDeadlineNanos(0, MAX_INTERVAL_NANOS - 1)).isEqualTo(MAX_INTERVAL_NANOS);
+  }
+
+  @Test
   void hostTimeCountsOnlyTheAllowedCpus() {
     String statistics =
         """

@@ -39,7 +39,9 @@ final class UniqueWorkload implements Workload {
     long token = lastToken.incrementAndGet();
     long value = token / INSERTS_PER_VALUE;
     int owner = VerificationRound.drawSkewedKey(random, VerificationRound.KEY_COUNT);
-    RecordingClient.Request insert = () -> client.executeStatement(
+    RecordingClient.Request insert =
+        () ->
+            client.executeStatement(
                 "INSERT INTO verify_unique VALUES (?, ?, ?) RETURNING unique_value, token",
                 owner,
                 token,

@@ -52,7 +52,8 @@ public sealed interface ShardRequest {
       int holdBudgetMillis,
       long commitCounter,
       @Nullable ReadScope readScope,
-      long entryGeneration)
+      long entryGeneration,
+      PacingHints pacing)
       implements ShardRequest {
     public Execute(
         int shardId,
@@ -77,10 +78,19 @@ public sealed interface ShardRequest {
           holdBudgetMillis,
           commitCounter,
           null,
-          0);
+          0,
+          PacingHints.NONE);
     }
 
     public Execute withCall(ShardCall newCall) {
+      return copyRequest(newCall, pacing);
+    }
+
+    public Execute withPacing(PacingHints newPacing) {
+      return copyRequest(call, newPacing);
+    }
+
+    private Execute copyRequest(ShardCall newCall, PacingHints newPacing) {
       return new Execute(
           shardId,
           newCall,
@@ -93,7 +103,8 @@ public sealed interface ShardRequest {
           holdBudgetMillis,
           commitCounter,
           readScope,
-          entryGeneration);
+          entryGeneration,
+          newPacing);
     }
   }
 

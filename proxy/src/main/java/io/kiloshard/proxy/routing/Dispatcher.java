@@ -11,6 +11,7 @@ import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.Isolation;
+import io.kiloshard.core.shard.PacingHints;
 import io.kiloshard.core.shard.PageCall;
 import io.kiloshard.core.shard.ReadScope;
 import io.kiloshard.core.shard.Result;
@@ -175,7 +176,9 @@ final class Dispatcher {
                 retryState.getHoldBudgetMillis(),
                 client.getCommitCounter(shardId),
                 readScope,
-                0));
+                0,
+                new PacingHints(
+                    statement.isMultiRound, client.getLoadShedder().hasIdleSessions())));
   }
 
   ShardRequest.ReadPage createPageRequest(ShardGroup group, PageCall call, int rowCount) {

@@ -1,6 +1,5 @@
 package io.kiloshard.proxy.routing;
 
-import io.kiloshard.proxy.transaction.EarlyClaims;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.error.SqlException;
@@ -19,6 +18,7 @@ import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardGroup.Assignment;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.TableSet;
+import io.kiloshard.proxy.transaction.EarlyClaims;
 import io.kiloshard.proxy.transaction.Transaction;
 import io.kiloshard.proxy.transport.DescribeCoalescer;
 import io.kiloshard.proxy.transport.Futures;

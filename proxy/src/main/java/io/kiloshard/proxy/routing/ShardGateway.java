@@ -1,12 +1,12 @@
 package io.kiloshard.proxy.routing;
 
-import io.kiloshard.proxy.transaction.EarlyClaims;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.proxy.transaction.EarlyClaims;
 import io.kiloshard.proxy.transport.Futures;
 import java.util.List;
 import java.util.Map;

@@ -11,7 +11,8 @@ import java.util.List;
  *     the texts of {@code keyValues} and the catalog version. It fails with {@link #INVALID_TOKEN}
  *     if the row has other values, if another writer has revoked the token, or if the catalog is
  *     newer
- * @param general the plan for a transaction that already uses a shard, and for a key that already has a claim
+ * @param general the plan for a transaction that already uses a shard, and for a key that already
+ *     has a claim
  */
 public record ClaimFirstNode(
     KeyValues shardKey, List<KeyValues> keyValues, PlanNode insert, ClaimKeysNode general)

@@ -106,7 +106,8 @@ class EarlyClaimTest {
         .isEqualTo(expectedCount);
   }
 
-  private static CompletableFuture<String> startWaitingStatement(Connection connection, String sql) {
+  private static CompletableFuture<String> startWaitingStatement(
+      Connection connection, String sql) {
     var outcome = CompletableFuture.supplyAsync(() -> Sql.tryExecuteSql(connection, sql));
     Polling.waitUntil("the statement waits", cluster::hasLockWaiter);
     return outcome;

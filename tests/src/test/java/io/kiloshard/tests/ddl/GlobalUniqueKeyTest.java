@@ -387,7 +387,8 @@ class GlobalUniqueKeyTest {
               .isEqualTo(holderRows);
       case 1 -> {
         String outcome =
-            Sql.tryExecuteSql(connection, "INSERT INTO reused VALUES (%d, %d)".formatted(owner, code));
+            Sql.tryExecuteSql(
+                connection, "INSERT INTO reused VALUES (%d, %d)".formatted(owner, code));
         assertThat(outcome).isIn(holder == null ? List.of("success", "40001") : List.of("23505"));
         if (outcome.equals("success")) {
           ownersByCode.put(code, owner);

@@ -1,8 +1,5 @@
 package io.kiloshard.proxy.engine.unique;
 
-import io.kiloshard.core.shard.SessionSettings;
-import io.kiloshard.proxy.routing.SessionGateway;
-import io.kiloshard.proxy.transaction.EarlyClaims;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -11,12 +8,14 @@ import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.RowBatch;
+import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.pgwire.value.RowBatchBuilder;
 import io.kiloshard.proxy.engine.ExplainContext;
 import io.kiloshard.proxy.engine.Explanation;
 import io.kiloshard.proxy.engine.Operator;
 import io.kiloshard.proxy.engine.QueryContext;
 import io.kiloshard.proxy.engine.merge.Results;
+import io.kiloshard.proxy.routing.SessionGateway;
 import io.kiloshard.proxy.routing.ShardGateway;
 import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.sql.plan.ClaimFirstNode;

@@ -1,6 +1,5 @@
 package io.kiloshard.proxy.engine.unique;
 
-import io.kiloshard.proxy.transaction.EarlyClaims;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -28,6 +27,7 @@ import io.kiloshard.proxy.engine.merge.Results;
 import io.kiloshard.proxy.routing.ScatterGateway;
 import io.kiloshard.proxy.routing.ShardGateway;
 import io.kiloshard.proxy.routing.ShardResult;
+import io.kiloshard.proxy.transaction.EarlyClaims;
 import io.kiloshard.sql.plan.KeySql;
 import java.util.Arrays;
 import java.util.Collection;

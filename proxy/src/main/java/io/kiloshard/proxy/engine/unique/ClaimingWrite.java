@@ -1,6 +1,5 @@
 package io.kiloshard.proxy.engine.unique;
 
-import io.kiloshard.proxy.transaction.EarlyClaims;
 import static java.util.Objects.requireNonNull;
 
 import io.kiloshard.core.error.SqlException;
@@ -11,6 +10,7 @@ import io.kiloshard.pgwire.value.RowBatchBuilder;
 import io.kiloshard.proxy.engine.Operator;
 import io.kiloshard.proxy.engine.QueryContext;
 import io.kiloshard.proxy.engine.merge.Results;
+import io.kiloshard.proxy.transaction.EarlyClaims;
 import io.kiloshard.proxy.transport.Futures;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -108,10 +108,12 @@ final class ClaimingWrite {
     if (plan.isDelete()) {
       return store.releaseClaims(context.getGateway(), claims);
     }
-    // Another writer of an early claim's key may have locked it, and be waiting for this transaction.
+    // Another writer of an early claim's key may have locked it, and be waiting for this
+    // transaction.
     EarlyClaims earlyClaims = context.getGateway().getEarlyClaims();
     if (claims.stream()
-        .allMatch(claim -> earlyClaims.holdsKey(store.createKey(claim.digest(), claim.shardKey())))) {
+        .allMatch(
+            claim -> earlyClaims.holdsKey(store.createKey(claim.digest(), claim.shardKey())))) {
       return CompletableFuture.allOf();
     }
     return store
