@@ -23,7 +23,10 @@ public sealed interface BucketConstraint {
   /** The buckets of an array's elements. */
   record KeyArray(KeyKind kind, KeyValue array) implements BucketConstraint {}
 
-  record Union(List<BucketConstraint> parts) implements BucketConstraint {}
+  /** The buckets of the integers from {@code low} to {@code high}, inclusive. */
+record KeyRange(KeyKind kind, KeyValue low, KeyValue high) implements BucketConstraint {}
+
+record Union(List<BucketConstraint> parts) implements BucketConstraint {}
 
   record Intersection(List<BucketConstraint> parts) implements BucketConstraint {}
 

@@ -1,5 +1,6 @@
 package io.kiloshard.sql.planner;
 
+import io.kiloshard.sql.analysis.KeyRanges;
 import static java.util.Objects.requireNonNull;
 
 import io.kiloshard.core.catalog.TypeOids;
@@ -123,7 +124,8 @@ final class TableFetcher {
         parts.add(new BucketConstraint.KeyArray(key.kind(), array));
       }
     }
-    return BucketConstraint.createIntersection(parts);
+    BucketConstraint buckets = BucketConstraint.createIntersection(parts);
+return buckets.equals(BucketConstraint.ALL) ? KeyRanges.findRange(table) : buckets;
   }
 
   /** The text of another type, such as a padded char(n), can equal a key without spelling it. */

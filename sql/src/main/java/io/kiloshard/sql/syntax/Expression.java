@@ -74,7 +74,9 @@ public sealed interface Expression {
     LESS_OR_EQUAL,
     GREATER,
     GREATER_OR_EQUAL,
-    /** The tested value, then the elements of the list. */
+    /** The tested value and its two bounds. */
+BETWEEN,
+/** The tested value, then the elements of the list. */
     IN_LIST,
     /** {@code value IN (query)} or {@code value = ANY (query)}. */
     IN_QUERY,

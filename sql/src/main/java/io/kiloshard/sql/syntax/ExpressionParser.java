@@ -211,8 +211,11 @@ final class ExpressionParser {
       operands.addAll(parser.parseParenthesized(this::parseExpressions));
       return isNegated ? Operator.OTHER : Operator.IN_LIST;
     }
-    if (cursor.acceptTokens("between")) {
-      cursor.acceptAny("symmetric", "asymmetric");
+    Operator operator = Operator.OTHER;
+if (cursor.acceptTokens("between")) {
+      boolean isSymmetric = cursor.acceptTokens("symmetric");
+ if (!isSymmetric) { cursor.acceptTokens("asymmetric"); }
+ operator = isNegated || isSymmetric ? Operator.OTHER : Operator.BETWEEN;
       operands.add(parseAbove(Precedence.NOT));
       cursor.expectTokens("and");
     } else if (!cursor.acceptAny("like", "ilike", "overlaps")) {
@@ -220,8 +223,4 @@ final class ExpressionParser {
     }
     operands.add(parseRightOperand(Precedence.MEMBERSHIP));
     if (cursor.acceptTokens("escape")) {
-      operands.add(parseArithmetic());
-    }
-    return Operator.OTHER;
-  }
-}
+      operands.add(parseArithmetic()); } return operator; } }

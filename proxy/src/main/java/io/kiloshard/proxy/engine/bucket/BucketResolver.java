@@ -1,5 +1,8 @@
 package io.kiloshard.proxy.engine.bucket;
 
+import java.util.OptionalLong;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -34,15 +37,17 @@ public record BucketResolver(int[] parameterTypes, Parameters parameters) {
   /** The constraint allows no bucket, as for a NULL key. */
   public static final int NO_BUCKET = -2;
 
-  /** Returns the only bucket that is needed, {@link #NO_BUCKET} or {@link #MANY_BUCKETS}. */
+  /** A wider range has most buckets. */
+private static final int MAX_RANGE_WIDTH = Buckets.COUNT;
+
+/** Returns the only bucket that is needed, {@link #NO_BUCKET} or {@link #MANY_BUCKETS}. */
   public int findSingleBucket(BucketConstraint constraint) {
     return switch (constraint) {
       case BucketConstraint.Key(KeyKind kind, KeyValue value) -> findKeyBucket(kind, value);
       case Intersection(List<BucketConstraint> parts) -> findInIntersection(parts);
       case Union(List<BucketConstraint> parts) -> findInUnion(parts);
       case Home _ -> Buckets.HOME_BUCKET;
-      case KeyArray array -> {
-        BucketSet buckets = resolveArray(array);
+      case KeyArray _, BucketConstraint.KeyRange _ -> { BucketSet buckets = resolveBuckets(constraint);
         yield buckets.isEmpty()
             ? NO_BUCKET
             : buckets.size() == 1 ? buckets.findNext(0) : MANY_BUCKETS;
@@ -115,6 +120,7 @@ public record BucketResolver(int[] parameterTypes, Parameters parameters) {
       case Union(List<BucketConstraint> parts) ->
           parts.stream().map(this::resolveBuckets).reduce(BucketSet.EMPTY, BucketSet::union);
       case KeyArray array -> resolveArray(array);
+case BucketConstraint.KeyRange range -> resolveKeyRange(range);
       case BucketConstraint.Key _, Home _ -> {
         int bucket = findSingleBucket(constraint);
         yield bucket == NO_BUCKET
@@ -122,6 +128,25 @@ public record BucketResolver(int[] parameterTypes, Parameters parameters) {
             : bucket == MANY_BUCKETS ? BucketSet.ALL : BucketSet.of(bucket);
       }
     };
+  }
+
+  private BucketSet resolveKeyRange(BucketConstraint.KeyRange range) {
+    OptionalLong low = decodeInteger(range.low());
+    OptionalLong high = decodeInteger(range.high());
+    if (low.isEmpty() || high.isEmpty()) { return BucketSet.ALL; }
+    if (low.getAsLong() > high.getAsLong()) { return BucketSet.EMPTY; }
+    long width = high.getAsLong() - low.getAsLong();
+    if (Long.compareUnsigned(width, MAX_RANGE_WIDTH) > 0) { return BucketSet.ALL; }
+    int[] buckets = new int[(int) width + 1];
+    var key = ByteBuffer.allocate(Long.BYTES);
+    Arrays.setAll(buckets, index -> hashKey(range.kind(), TypeOids.INT8, true, key.putLong(0, low.getAsLong() + index).array()));
+    return BucketSet.of(buckets);
+  }
+
+  private OptionalLong decodeInteger(KeyValue value) {
+    byte[] bytes = getBytes(value);
+    return bytes == null || findKeyBucket(KeyKind.INTEGER, value) == MANY_BUCKETS
+        ? OptionalLong.empty() : ValueDecoder.decodeLong(getType(value), isBinary(value), bytes);
   }
 
   private BucketSet resolveArray(KeyArray constraint) {
