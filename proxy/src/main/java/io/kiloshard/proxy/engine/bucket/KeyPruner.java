@@ -22,6 +22,18 @@ public interface KeyPruner {
   /** Returns the statement's {@code arguments} for the owner of {@code share}. */
   Parameters pruneKeys(Parameters arguments, BucketSet share);
 
+  /** Whether the pruned arguments select only rows of their share, which then needs no bucket filter. */
+  default boolean isExact() { return false; }
+
+  /** A pruner that decodes every key of its statement. */
+  record Exact(KeyPruner pruner) implements KeyPruner {
+    @Override
+    public Parameters pruneKeys(Parameters arguments, BucketSet share) { return pruner.pruneKeys(arguments, share); }
+
+    @Override
+    public boolean isExact() { return true; }
+  }
+
   static KeyPruner createPruner(ShardQuery query, Parameters parameters) {
     var resolver = new BucketResolver(query.parameterTypes(), parameters);
     return switch (query.buckets()) {
@@ -43,13 +55,15 @@ public interface KeyPruner {
       ShardQuery query, BucketResolver resolver, List<BucketConstraint> parts) {
     int[] bucketsByParameter = new int[query.statement().parameterTypes().length];
     Arrays.fill(bucketsByParameter, BucketResolver.NO_BUCKET);
-    for (BucketConstraint part : parts) {
+    int decodedCount = 0;
+for (BucketConstraint part : parts) {
       if (part instanceof BucketConstraint.Key(KeyKind kind, KeyValue.Parameter key)
           && isPrunable(query, key)) {
         bucketsByParameter[key.index()] = resolver.findKeyBucket(kind, key);
+decodedCount += bucketsByParameter[key.index()] == BucketResolver.MANY_BUCKETS ? 0 : 1;
       }
     }
-    return (arguments, share) -> {
+    KeyPruner pruner = (arguments, share) -> {
       byte[][] values = arguments.values().clone();
       for (int index = 0; index < bucketsByParameter.length; index++) {
         if (bucketsByParameter[index] >= 0 && !share.contains(bucketsByParameter[index])) {
@@ -58,6 +72,7 @@ public interface KeyPruner {
       }
       return new Parameters(arguments.formats(), values, arguments.resultFormats());
     };
+return decodedCount == parts.size() ? new Exact(pruner) : pruner;
   }
 
   private static KeyPruner createForArray(
@@ -80,7 +95,7 @@ public interface KeyPruner {
       return NONE;
     }
     var elementsByBucket = new RowsByBucket(buckets);
-    return (arguments, share) -> {
+    KeyPruner pruner = (arguments, share) -> {
       byte[][] values = arguments.values().clone();
       values[array.index()] =
           ArrayValues.replaceElements(
@@ -89,5 +104,6 @@ public interface KeyPruner {
               Arrays.stream(elementsByBucket.findRows(share)).mapToObj(elements::get).toList());
       return new Parameters(arguments.formats(), values, arguments.resultFormats());
     };
+return new Exact(pruner);
   }
 }
