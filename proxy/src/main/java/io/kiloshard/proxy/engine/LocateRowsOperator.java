@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.engine;
 
+import io.kiloshard.proxy.routing.CommitWatch;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.kiloshard.core.error.ReadConflictException;
@@ -81,16 +82,17 @@ record LocateRowsOperator(
                 return operator.execute(context, arguments);
               }
               context.getGateway().makeWritesUndoable();
+var watch = new CommitWatch(node.table());
               return SubstatementContext.runAtomically(
                   context,
                   transaction ->
                       operator
-                          .execute(transaction, arguments)
+                          .execute(isOneRow ? SubstatementContext.createContext(transaction, transaction.getGateway().withWatch(watch)) : transaction, arguments)
                           .thenCompose(this::collectRows)
                           .thenApply(result -> requireRowCount(result, rows.rowCount()))
                           .thenCompose(
                               result ->
-                                  requireNoNewCandidate(transaction, parameters, rows)
+                                  requireNoNewCandidate(transaction, parameters, rows, watch)
                                       .thenApply(_ -> result)));
             });
   }
@@ -113,7 +115,8 @@ record LocateRowsOperator(
    * table lock. It must then see that transaction's other rows too.
    */
   private CompletableFuture<Void> requireNoNewCandidate(
-      QueryContext context, Parameters parameters, RowBatch writtenRows) {
+      QueryContext context, Parameters parameters, RowBatch writtenRows, CommitWatch watch) {
+if (watch.hasSeenWrite() && !watch.hasSeenCommit()) { return CompletableFuture.allOf(); }
     List<byte[][]> writtenKeys = writtenRows.decodeRows();
     return readCandidates(context, parameters)
         .thenAccept(

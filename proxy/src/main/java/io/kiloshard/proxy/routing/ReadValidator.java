@@ -35,8 +35,7 @@ final class ReadValidator {
   private static final int MAX_HOLD_MILLIS = 5000;
   private static final int NO_SAVEPOINT = -1;
 
-  /** The key of a round that is validated by itself, also after the statement's write. */
-  record FixedScope(ReadScope scope) {}
+  
 
   /** The calls of one gateway method. Rounds with equal keys replace each other's rows. */
   static final class Round {
@@ -94,16 +93,14 @@ final class ReadValidator {
 
   /** Returns the scope to send with {@code call}, or null if its reply needs no validation. */
   @Nullable CompletableFuture<ReadScope> admitCall(Round round, ShardCall call) {
-    if (round.key instanceof FixedScope(ReadScope scope)) {
-      return completedFuture(scope);
-    }
+    
     if (round.scope != null) {
       return round.isRedirected ? round.scope.thenApply(ReadValidator::repeatScope) : round.scope;
     }
     ShardStatement statement = call.statement();
     boolean writes = statement.access() != ShardStatement.Access.READ;
     boolean isValidated =
-        !hasWritten
+        !hasWritten && !(round.key instanceof CommitWatch)
             && statement.effects().hasFlag(Effects.Flag.SCANS_ROWS)
             && !call.isWholeStatement()
             && (round.transaction == null || !round.transaction.hasSingleSnapshot())
@@ -115,6 +112,7 @@ final class ReadValidator {
       releaseCut();
     }
     hasWritten |= writes;
+if (round.key instanceof CommitWatch watch) { watch.hasWrite |= writes; return completedFuture(watch.scope); }
     return round.scope;
   }
 
@@ -130,8 +128,9 @@ final class ReadValidator {
 
   /** Whether the reply to a call of {@code round} is consistent with the statement's other ones. */
   boolean acceptsReply(Round round, long quietNanos) {
-    boolean isOnlyCall = roundCount == 1 && round.shardIds.size() <= 1 && !round.isRedirected;
-    return isOnlyCall && !(round.key instanceof FixedScope)
+    if (round.key instanceof CommitWatch watch) { watch.hasCommit |= !ReadScope.precedesStart(quietNanos, getElapsedNanos()); return true; }
+boolean isOnlyCall = roundCount == 1 && round.shardIds.size() <= 1 && !round.isRedirected;
+    return isOnlyCall 
         || ReadScope.precedesStart(quietNanos, getElapsedNanos());
   }
 

@@ -276,14 +276,7 @@ abstract class RoutingGateway implements ShardGateway {
   }
 
   @Override
-  public ScatterGateway rejectCommitsTo(TableName table) {
-    TableSet tables = TableSet.of(List.of(table));
-    return new ScopedGateway(
-        getSession(),
-        getTransaction(),
-        getSettings(),
-        new ReadValidator.FixedScope(new ReadScope(tables, tables, 0, true)));
-  }
+  public ShardGateway withWatch(CommitWatch watch) { return new ScopedGateway(getSession(), getTransaction(), getSettings(), watch); }
 
   @Override
   public void makeWritesUndoable() {

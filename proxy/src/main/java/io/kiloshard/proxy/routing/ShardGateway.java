@@ -107,12 +107,8 @@ public interface ShardGateway extends ScatterGateway {
    */
   void supersedeReads();
 
-  /**
-   * Returns a gateway whose reads fail with a {@link ReadConflictException} if, since the
-   * statement's start, one transaction has written both {@code table} and the read's tables in the
-   * read's buckets.
-   */
-  ScatterGateway rejectCommitsTo(TableName table);
+  /** Returns a gateway whose calls report to {@code watch} instead of being validated. */
+ShardGateway withWatch(CommitWatch watch);
 
   /** Lets a {@link ReadConflictException} undo the writes that the statement makes from now on. */
   void makeWritesUndoable();

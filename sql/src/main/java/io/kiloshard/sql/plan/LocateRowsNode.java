@@ -1,5 +1,6 @@
 package io.kiloshard.sql.plan;
 
+import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.shard.ShardStatement;
 
 /**
@@ -15,7 +16,7 @@ import io.kiloshard.core.shard.ShardStatement;
  * @param severalRows the statement for the candidates in the parameters of {@code candidates}
  * @param allShards the unrestricted statement, for a condition that many rows satisfy
  */
-public record LocateRowsNode(
+public record LocateRowsNode(TableName table,
     ShardStatement tableLock,
     Binding candidates,
     boolean isQuery,

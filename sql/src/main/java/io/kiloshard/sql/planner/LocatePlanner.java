@@ -57,7 +57,7 @@ final class LocatePlanner {
     List<ResultColumn> columns = describeColumns(identity);
     var rows = new StageBuilder.Rows(columns, types.length);
     return plain.withRoot(
-        new LocateRowsNode(
+        new LocateRowsNode(identity.table().name(),
             ShardStatement.of(ShardStatement.Access.READ, formatTableLock(analysis))
                 .withEffects(
                     new Effects(

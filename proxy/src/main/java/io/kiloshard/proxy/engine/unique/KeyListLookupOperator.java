@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.engine.unique;
 
+import io.kiloshard.proxy.routing.CommitWatch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -102,14 +103,11 @@ record KeyListLookupOperator(
     }
     return rows.thenCompose(
         result ->
-            (hasAllRows(result, claims.size())
+            Results.cleanUpOnFailure((hasAllRows(result, claims.size())
                     ? completedFuture(claims)
                     : store.readClaims(gateway, claims.keySet()))
                 .thenCompose(current -> requireUnchanged(gateway, digests, claims, current))
-                .thenApply(_ -> result)
-                .exceptionallyCompose(
-                    failure ->
-                        Results.closeAll(List.of(result)).thenCompose(_ -> failedFuture(failure))));
+                .thenApply(_ -> result), () -> Results.closeAll(List.of(result))));
   }
 
   /**
@@ -124,13 +122,12 @@ record KeyListLookupOperator(
     if (!earlierClaims.entrySet().containsAll(currentClaims.entrySet())) {
       throw new ReadConflictException();
     }
-    return store
-        .readClaims(
-            gateway.rejectCommitsTo(node.table().name()),
+    var watch = new CommitWatch(node.table().name());
+return store.readClaims(gateway.withWatch(watch),
             digests.stream().filter(digest -> !currentClaims.containsKey(digest)).toList())
         .thenAccept(
             newClaims -> {
-              if (!newClaims.isEmpty()) {
+              if (!newClaims.isEmpty() || watch.hasSeenCommit()) {
                 throw new ReadConflictException();
               }
             });
