@@ -1,5 +1,7 @@
 package io.kiloshard.proxy.engine;
 
+import java.util.Comparator;
+import java.util.stream.IntStream;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.routing.BucketSet;
@@ -38,14 +40,16 @@ final class ModifyReferenceOperator implements Operator {
   private final ReferenceWritePlan plan;
   private final ShardStatement homeStatement;
   private final ShardStatement singleRowStatement;
-  private final SharedTransactions.Runner<ShardCall, Result> sharedRunner = this::runWrites;
-  private final int visibleColumnCount;
+  private final SharedTransactions.Runner<ShardCall, Result> sharedRunner = this::runSortedWrites;
+  private final List<Integer> keyParameterIndexes;
+private final int visibleColumnCount;
 
   private final int maxBytes;
 
   ModifyReferenceOperator(ModifyReferenceNode node, int maxBytes) {
     this.maxBytes = maxBytes;
     table = node.table();
+keyParameterIndexes = node.keyParameterIndexes();
     plan = node.statements();
     homeStatement = node.homeStatement();
     visibleColumnCount = node.visibleColumnCount();
@@ -69,6 +73,23 @@ final class ModifyReferenceOperator implements Operator {
                         .runAtomically(
                             gateway ->
                                 runWrites(gateway, List.of(call)).thenApply(List::getFirst)));
+  }
+
+  /** Two groups that lock their rows in one order cannot deadlock. */
+  private CompletableFuture<List<Result>> runSortedWrites(ShardGateway gateway, List<ShardCall> calls) {
+    List<Integer> order = IntStream.range(0, calls.size()).boxed().sorted(Comparator.comparingInt(index -> hashRowKey(calls.get(index)))).toList();
+    return runWrites(gateway, order.stream().map(calls::get).toList())
+        .thenApply(sortedResults -> {
+          var results = new ArrayList<>(sortedResults);
+          for (int index = 0; index < order.size(); index++) { results.set(order.get(index), sortedResults.get(index)); }
+          return results;
+        });
+  }
+
+  private int hashRowKey(ShardCall call) {
+    int hash = 0;
+    for (int index : keyParameterIndexes) { hash = 31 * hash + Arrays.hashCode(call.parameters().values()[index]); }
+    return hash;
   }
 
   /** Runs the writes on the home copy in order, and then applies their rows to the others. */

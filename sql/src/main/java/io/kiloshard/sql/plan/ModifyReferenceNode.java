@@ -1,5 +1,6 @@
 package io.kiloshard.sql.plan;
 
+import java.util.List;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.shard.ShardStatement;
 
@@ -11,5 +12,5 @@ public record ModifyReferenceNode(
     Table table,
     ShardStatement homeStatement,
     ReferenceWritePlan statements,
-    int visibleColumnCount)
+    int visibleColumnCount, List<Integer> keyParameterIndexes)
     implements PlanNode {}

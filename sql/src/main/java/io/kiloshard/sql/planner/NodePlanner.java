@@ -117,7 +117,8 @@ record NodePlanner(StatementPlanner planner) {
           ShardStatement.ofTableWrite(
                   target, statements.getHomeSql(), statement.getParameterTypes())
               .withEffects(new EffectAnalyzer(analysis).findStatementEffects());
-      return new ModifyReferenceNode(target, home, statements, statement.countColumns());
+      RowTarget row = RowTargets.findTarget(analysis, statement.getParameterTypes());
+return new ModifyReferenceNode(target, home, statements, statement.countColumns(), row == null ? List.of() : row.listKeyParameters());
     }
     return planRoute(analysis, statement.description());
   }

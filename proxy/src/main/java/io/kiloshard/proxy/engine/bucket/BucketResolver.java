@@ -145,7 +145,7 @@ case BucketConstraint.KeyRange range -> resolveKeyRange(range);
 
   private OptionalLong decodeInteger(KeyValue value) {
     byte[] bytes = getBytes(value);
-    return bytes == null || findKeyBucket(KeyKind.INTEGER, value) == MANY_BUCKETS
+    return bytes == null 
         ? OptionalLong.empty() : ValueDecoder.decodeLong(getType(value), isBinary(value), bytes);
   }
 
