@@ -43,7 +43,7 @@ final class ScatterOperator implements Operator {
     sortKeys = node instanceof MergeSortNode sort ? sort.sortKeys() : List.of();
     lookup =
         scatter.isLookup() && sortKeys.isEmpty() && scatter.locking().isEmpty()
-            ? new LookupSearch(query.statement(), scatter.visibleColumnCount())
+            ? new LookupSearch(scatter)
             : null;
     merger =
         new ScatterPlan(

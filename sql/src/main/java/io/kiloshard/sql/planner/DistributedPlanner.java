@@ -119,7 +119,7 @@ final class DistributedPlanner {
         plans.stream()
             .map(
                 plan ->
-                    new PlanLowering(plan.parameterTypes(), singleUseParameters)
+                    new PlanLowering(plan.parameterTypes(), singleUseParameters, context)
                         .createTree(plan, page))
             .toList();
     PlanNode root = trees.size() == 1 ? trees.getFirst() : new AlternativesNode(trees);

@@ -1,5 +1,6 @@
 package io.kiloshard.sql.planner;
 
+import io.kiloshard.sql.plan.PlanningContext;
 import static java.util.Objects.requireNonNull;
 
 import io.kiloshard.sql.analysis.Analysis;
@@ -25,7 +26,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the steps of a distributed plan into a tree of nodes. */
-record PlanLowering(int[] parameterTypes, BitSet singleUseParameters) {
+record PlanLowering(int[] parameterTypes, BitSet singleUseParameters, PlanningContext context) {
   /** Returns the value for {@link ShardQuery#singleUseParameters}. */
   static BitSet findSingleUseParameters(Analysis analysis) {
     var used = new BitSet();
@@ -100,7 +101,7 @@ record PlanLowering(int[] parameterTypes, BitSet singleUseParameters) {
     Merge merge = requireNonNull(step.merge());
     var scatter =
         new ScatterNode(
-            createQuery(step), merge.visibleColumnCount(), merge.locking(), step.isLookup());
+            createQuery(step), merge.visibleColumnCount(), merge.locking(), step.isLookup(), step.isLookup() && merge.sortKeys().isEmpty() && merge.locking().isEmpty() ? PartitionLookupPlanner.planPage(step.statement(), context) : null);
     return merge.sortKeys().isEmpty()
         ? scatter
         : new MergeSortNode(scatter, merge.sortKeys(), cacheable);

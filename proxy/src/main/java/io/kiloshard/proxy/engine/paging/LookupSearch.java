@@ -1,5 +1,8 @@
 package io.kiloshard.proxy.engine.paging;
 
+import io.kiloshard.sql.plan.MergeSortNode;
+import static java.util.Objects.requireNonNull;
+import io.kiloshard.sql.plan.ScatterNode;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.kiloshard.core.routing.BucketSet;
@@ -16,7 +19,7 @@ import java.util.function.Function;
 
 /**
  * Reads an unsorted query that usually has few rows as a page, which costs one request for each
- * agent instead of one for each shard. Thread-safe.
+ * agent instead of one for each shard. The page cache or a global index answers it if it selects one partition. Thread-safe.
  */
 public final class LookupSearch {
   /** The longest page. A result that fills it may have more rows. */
@@ -24,15 +27,20 @@ public final class LookupSearch {
 
   private final PageStatements statements;
   private final int columnCount;
+private final int sortKeyCount;
 
   /**
    * Whether the statement's last result would have fitted. A lost update only wastes one search.
    */
   private volatile boolean expectsFewRows;
 
-  public LookupSearch(ShardStatement query, int columnCount) {
-    statements = new PageStatements(query, List.of(), false, "", null);
-    this.columnCount = columnCount;
+  public LookupSearch(ScatterNode node) {
+ MergeSortNode page = node.partitionPage();
+ statements = page == null ? new PageStatements(node.query().statement(), List.of(), false, "", null)
+   : new PageStatements(page.input().query().statement(), page.sortKeys(), false, "", page.cacheable());
+ columnCount = node.visibleColumnCount();
+ sortKeyCount = page == null ? 0 : page.sortKeys().size();
+ expectsFewRows = page != null && requireNonNull(page.cacheable()).indexQuery() != null;
   }
 
   /**
@@ -48,14 +56,7 @@ public final class LookupSearch {
       Function<ScatterGateway, CompletableFuture<Result>> streamer) {
     ScatterGateway gateway = session.asOneRead();
     CompletableFuture<Optional<RowBatch>> page =
-        expectsFewRows
-            ? new PageSearch(
-                    gateway,
-                    statements,
-                    parameters,
-                    new RowRange(0, Math.min(limit, MAX_ROW_COUNT), false),
-                    columnCount)
-                .findPage(buckets)
+        expectsFewRows ? new PageSearch( gateway, statements, parameters.withBinaryColumns(columnCount, columnCount + sortKeyCount), new RowRange(0, Math.min(limit, MAX_ROW_COUNT), false), columnCount).mergeAgentPages(buckets)
             : completedFuture(Optional.empty());
     return page.thenCompose(
         rows ->

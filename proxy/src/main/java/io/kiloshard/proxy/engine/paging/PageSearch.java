@@ -81,7 +81,8 @@ final class PageSearch {
                         : searchShards(buckets));
   }
 
-  private CompletableFuture<Optional<RowBatch>> mergeAgentPages(BucketSet buckets) {
+  /** Returns nothing if the agents cannot answer for their shards. */
+CompletableFuture<Optional<RowBatch>> mergeAgentPages(BucketSet buckets) {
     return gateway.tryReadAgentPage(
         buckets,
         statements.getPageCalls().createCall(parameters, buckets),
