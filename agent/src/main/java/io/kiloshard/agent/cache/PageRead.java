@@ -308,7 +308,7 @@ final class PageRead {
                     /* hasBucketColumn= */ true,
                     readCount > MAX_READ_ROW_COUNT ? readCount * 3 / 4 : Math.min(end, readCount),
                     readCount)
-                .readAllShards());
+                .readAllShards().thenApply(SortedRows::packRows));
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.kiloshard.agent.cache;
 
+import org.jspecify.annotations.Nullable;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.pgwire.value.MergeHeap;
@@ -20,7 +21,10 @@ final class SortedRows {
   /** One DataRow message each, so that a refresh shares the rows that it keeps. */
   private byte[][] rows;
 
-  /** The bucket of each row, which a move does not change. */
+  /** All rows in one array, instead of {@link #rows}, until a cursor or a write needs them apart. */
+private @Nullable RowBatch packedRows;
+
+/** The bucket of each row, which a move does not change. */
   private short[] buckets;
 
   /**
@@ -91,7 +95,8 @@ final class SortedRows {
 
   /** Returns the index of the first row that does not precede {@code bound}. */
   int findRowIndex(int startIndex, RowCursor bound, boolean skipsEqualRows) {
-    int low = startIndex;
+    unpackRows();
+int low = startIndex;
     int high = rowCount;
     while (low < high) {
       // Most bounds are near the start, so the distance from it doubles until one is passed.
@@ -110,9 +115,24 @@ final class SortedRows {
     return rowBytes + (long) ROW_OVERHEAD_BYTES * rowCount;
   }
 
-  /** Copies up to {@code maxRowCount} rows into one batch. */
+  /** Lets pages of these newly read rows be views instead of copies. */
+SortedRows packRows() { packedRows = copyRows(0, rowCount); rows = new byte[0][]; return this; }
+
+private void unpackRows() {
+ RowBatch packed = packedRows;
+ if (packed == null) { return; }
+ packedRows = null;
+ rows = new byte[offset + rowCount][];
+ for (int index = offset, start = packed.offset(); index < rows.length; index++) {
+   rows[index] = Arrays.copyOfRange(packed.data(), start, packed.getRowEnd(start));
+   start += rows[index].length;
+ }
+}
+
+/** Returns up to {@code maxRowCount} rows as one batch. */
   RowBatch copyRows(int startIndex, int maxRowCount) {
     int endIndex = Math.min(startIndex + maxRowCount, rowCount);
+if (packedRows != null) { return packedRows.sliceRows(startIndex, endIndex); }
     var output = new RowBatchBuilder(countBytes(startIndex, endIndex));
     for (int index = startIndex; index < endIndex; index++) {
       output.appendRow(rows[offset + index], 0);
@@ -123,7 +143,8 @@ final class SortedRows {
   /** Copies references to {@code count} rows, and their buckets. */
   void copyTo(
       int startIndex, byte[][] targetRows, short[] targetBuckets, int targetIndex, int count) {
-    System.arraycopy(rows, offset + startIndex, targetRows, targetIndex, count);
+    unpackRows();
+System.arraycopy(rows, offset + startIndex, targetRows, targetIndex, count);
     System.arraycopy(buckets, offset + startIndex, targetBuckets, targetIndex, count);
   }
 
@@ -167,7 +188,8 @@ final class SortedRows {
 
   /** Returns a copy with the first rows of the query over the remaining buckets. */
   SortedRows withoutBuckets(BucketSet removed, boolean retainsLastRow) {
-    byte[][] keptRows = new byte[rowCount][];
+    unpackRows();
+byte[][] keptRows = new byte[rowCount][];
     short[] keptBuckets = new short[rowCount];
     int keptCount = 0;
     for (int index = offset; index < offset + rowCount; index++) {

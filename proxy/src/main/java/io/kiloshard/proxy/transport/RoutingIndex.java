@@ -62,7 +62,13 @@ public final class RoutingIndex {
   }
 
   public List<Assignment> assignBuckets(BucketSet buckets) {
-    return buckets.size() == Buckets.COUNT ? allAssignments : groupByOwner(table, buckets);
+    if (buckets.size() == Buckets.COUNT) { return allAssignments; }
+ if (buckets.size() < allAssignments.size()) { return groupByOwner(table, buckets); }
+ var assignments = new ArrayList<Assignment>();
+ for (Assignment owner : allAssignments) {
+   if (buckets.intersects(owner.buckets())) { assignments.add(new Assignment(owner.shardId(), buckets.intersect(owner.buckets()))); }
+ }
+ return assignments;
   }
 
   public ShardGroup getAllShards() {
