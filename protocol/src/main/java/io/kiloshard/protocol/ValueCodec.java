@@ -1,5 +1,6 @@
 package io.kiloshard.protocol;
 
+import io.kiloshard.core.routing.Buckets;
 import com.google.protobuf.UnsafeByteOperations;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.routing.BucketSet;
@@ -33,7 +34,12 @@ final class ValueCodec {
         : BucketSet.copyOf(BitSet.valueOf(buckets.getBitmap().asReadOnlyByteBuffer()));
   }
 
-  static Values.TableName encodeTableName(TableName table) {
+  /** Passes nothing on for {@link BucketSet#ALL}. */
+static void encodeBucketSubset(BucketSet buckets, Consumer<Values.BucketSet> sink) { if (buckets.size() < Buckets.COUNT) { sink.accept(encodeBuckets(buckets)); } }
+
+static BucketSet decodeBucketSubset(boolean isPresent, Values.BucketSet buckets) { return isPresent ? decodeBuckets(buckets) : BucketSet.ALL; }
+
+static Values.TableName encodeTableName(TableName table) {
     return Values.TableName.newBuilder().setSchema(table.schema()).setName(table.name()).build();
   }
 

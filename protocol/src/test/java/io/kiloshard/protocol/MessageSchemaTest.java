@@ -1,5 +1,6 @@
 package io.kiloshard.protocol;
 
+import io.kiloshard.core.routing.BucketSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.UnknownFieldSet;
@@ -74,7 +75,7 @@ class MessageSchemaTest {
                 List.of(2),
                 7,
                 TableSet.ALL,
-                Map.of()));
+                BucketSet.ALL, Map.of()));
     assertThat(
             ShardReplyCodec.decodeReply(parseHex("000000130a111206434f4d4d4954290900000000000000")))
         .usingRecursiveComparison()

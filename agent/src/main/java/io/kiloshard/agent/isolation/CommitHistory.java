@@ -23,20 +23,20 @@ public final class CommitHistory {
   private record Kind(TableSet tables, TableSet remoteTables) {
     static final Kind ANY = new Kind(TableSet.ALL, TableSet.ALL);
 
-    boolean concerns(Footprint read, ReadScope scope) {
-      return tables.intersects(read.tables())
-          && (remoteTables.intersects(scope.tables()) || tables.intersects(scope.earlierTables()));
-    }
+    boolean spansSteps(Footprint read, ReadScope scope) { return tables.intersects(read.tables()) && tables.intersects(scope.earlierTables()); }
+
+boolean spansShards(Footprint read, ReadScope scope) { return tables.intersects(read.tables()) && remoteTables.intersects(scope.tables()); }
   }
 
   /** A commit that may become visible at any time until it is finished. */
   public final class Commit {
     private final Kind kind;
     private final BucketSet buckets;
+private final BucketSet remoteBuckets;
     private int activeIndex = activeCommits.size();
     private @Nullable CompletableFuture<Void> end;
 
-    private Commit(Kind kind, BucketSet buckets) {
+    private Commit(Kind kind, BucketSet buckets, BucketSet remoteBuckets) { this.remoteBuckets = remoteBuckets;
       this.kind = kind;
       this.buckets = buckets;
     }
@@ -52,7 +52,7 @@ public final class CommitHistory {
         activeCommits.set(activeIndex, last);
       }
       activeIndex = -1;
-      recordCommit(kind, buckets);
+      recordCommit(this);
       if (end != null) {
         end.complete(null);
       }
@@ -70,8 +70,8 @@ public final class CommitHistory {
   private final long startNanos;
   private final List<Commit> activeCommits = new ArrayList<>();
 
-  /** Times since {@code startNanos}, by bucket. */
-  private final Map<Kind, long[]> commitTimes = new HashMap<>();
+  /** Times are relative to {@code startNanos}. */
+  private final Map<Kind, CommitTimes> commitTimes = new HashMap<>();
 
   private long unknownCommitTime;
 
@@ -80,8 +80,8 @@ public final class CommitHistory {
     startNanos = clock.getAsLong();
   }
 
-  Commit beginCommit(Footprint written, TableSet remoteTables) {
-    var commit = new Commit(new Kind(written.tables(), remoteTables), written.buckets());
+  Commit beginCommit(Footprint written, TableSet remoteTables, BucketSet remoteBuckets) {
+    var commit = new Commit(new Kind(written.tables(), remoteTables), written.buckets(), remoteBuckets);
     activeCommits.add(commit);
     return commit;
   }
@@ -100,18 +100,15 @@ public final class CommitHistory {
   long measureQuietNanos(Footprint read, ReadScope scope) {
     BucketSet buckets = read.buckets();
     for (Commit commit : activeCommits) {
-      if (commit.kind.concerns(read, scope) && commit.buckets.intersects(buckets)) {
+      if ((commit.kind.spansSteps(read, scope) || commit.kind.spansShards(read, scope) && commit.remoteBuckets.intersects(scope.buckets())) && commit.buckets.intersects(buckets)) {
         return 0;
       }
     }
     long lastTime = unknownCommitTime;
-    for (Map.Entry<Kind, long[]> entry : commitTimes.entrySet()) {
-      if (entry.getKey().concerns(read, scope)) {
-        for (int bucket = buckets.findNext(0); bucket >= 0; bucket = buckets.findNext(bucket + 1)) {
-          lastTime = Math.max(lastTime, entry.getValue()[bucket]);
-        }
-      }
-    }
+for (Map.Entry<Kind, CommitTimes> entry : commitTimes.entrySet()) {
+ if (entry.getKey().spansSteps(read, scope)) { lastTime = Math.max(lastTime, entry.getValue().findLastTime(buckets)); }
+ else if (entry.getKey().spansShards(read, scope)) { lastTime = Math.max(lastTime, entry.getValue().findLastTime(buckets, scope.buckets())); }
+}
     return getTime() - lastTime;
   }
 
@@ -127,30 +124,17 @@ public final class CommitHistory {
             .toArray(CompletableFuture<?>[]::new));
   }
 
-  private void recordCommit(Kind kind, BucketSet buckets) {
-    long[] times = commitTimes.get(kind);
-    if (times == null) {
-      if (commitTimes.size() == MAX_KIND_COUNT) {
-        mergeKinds();
-      }
-      times = commitTimes.computeIfAbsent(kind, _ -> new long[Buckets.COUNT]);
-    }
-    long time = getTime();
-    for (int bucket = buckets.findNext(0); bucket >= 0; bucket = buckets.findNext(bucket + 1)) {
-      times[bucket] = time;
-    }
-  }
+private void recordCommit(Commit commit) {
+ if (commitTimes.size() == MAX_KIND_COUNT && !commitTimes.containsKey(commit.kind)) { mergeKinds(); }
+ commitTimes.computeIfAbsent(commit.kind, _ -> new CommitTimes()).addCommit(getTime(), commit.buckets, commit.remoteBuckets);
+}
 
-  private void mergeKinds() {
-    long[] merged = new long[Buckets.COUNT];
-    for (long[] times : commitTimes.values()) {
-      for (int bucket = 0; bucket < Buckets.COUNT; bucket++) {
-        merged[bucket] = Math.max(merged[bucket], times[bucket]);
-      }
-    }
-    commitTimes.clear();
-    commitTimes.put(Kind.ANY, merged);
-  }
+private void mergeKinds() {
+ var merged = new CommitTimes();
+ commitTimes.values().forEach(merged::addAll);
+ commitTimes.clear();
+ commitTimes.put(Kind.ANY, merged);
+}
 
   private long getTime() {
     return clock.getAsLong() - startNanos;

@@ -1,5 +1,6 @@
 package io.kiloshard.agent.isolation;
 
+import io.kiloshard.core.routing.BucketSet;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.kiloshard.agent.isolation.CommitHistory.Commit;
@@ -117,7 +118,7 @@ public final class ShardIsolation {
 
   /** Registers a commit on this shard alone, which must pass {@link #awaitCommitStart} next. */
   public Commit beginLocalCommit(Footprint written) {
-    return history.beginCommit(written, TableSet.EMPTY);
+    return history.beginCommit(written, TableSet.EMPTY, BucketSet.EMPTY);
   }
 
   /** Completes when no cut holds a new commit or PREPARE that wrote {@code tables}. */
@@ -131,6 +132,7 @@ public final class ShardIsolation {
    */
   public CompletableFuture<Fence> beginPrepare(End request, WriteSet writes) {
     PreparedName name = request.getPreparedName();
+writes.remoteBuckets = request.remoteBuckets();
     return awaitCommitStart(writes.getUnion().tables())
         .thenCompose(
             _ -> {
@@ -157,7 +159,7 @@ public final class ShardIsolation {
       }
       clock = Math.max(clock, timestamp);
       // From now on every statement waits for all parts, so the commit's own duration is harmless.
-      history.beginCommit(fence.writes.getUnion(), fence.remoteTables).finish();
+      history.beginCommit(fence.writes.getUnion(), fence.remoteTables, fence.writes.remoteBuckets).finish();
       fence.recordDecision(timestamp);
       if (fence.getName().isOneRound()) {
         rememberCommit(fence.getName().transactionId(), timestamp);
@@ -183,7 +185,8 @@ public final class ShardIsolation {
         .thenCompose(
             _ -> {
               clock = Math.max(clock, request.timestamp());
-              var decision = new PendingDecision(writes, request.remoteTables(), clock);
+              writes.remoteBuckets = request.remoteBuckets();
+var decision = new PendingDecision(writes, request.remoteTables(), clock);
               pendingDecisions.put(request.transactionId(), decision);
               return cuts.awaitTurn(writes, decision.remoteTables, decision.timestamp)
                   .thenCompose(_ -> sendDecision(request.transactionId(), decision, commit));
@@ -303,7 +306,7 @@ public final class ShardIsolation {
   private CompletableFuture<ShardReply> sendDecision(
       TransactionId id, PendingDecision decision, Supplier<CompletableFuture<ShardReply>> commit) {
     decision.isSent = true;
-    Commit entry = history.beginCommit(decision.writes.getUnion(), decision.remoteTables);
+    Commit entry = history.beginCommit(decision.writes.getUnion(), decision.remoteTables, decision.writes.remoteBuckets);
     return commit
         .get()
         .thenApply(

@@ -1,5 +1,6 @@
 package io.kiloshard.agent.isolation;
 
+import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.TableSet;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +15,9 @@ public final class WriteSet {
 
   private final List<Footprint> footprints = new ArrayList<>(2);
   private @Nullable Footprint union;
+
+/** The buckets that the transaction has written on its other shards. */
+BucketSet remoteBuckets = BucketSet.ALL;
 
   public void addRows(Footprint footprint) {
     addLockedRows(footprint);

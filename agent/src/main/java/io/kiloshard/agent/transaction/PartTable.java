@@ -1,5 +1,6 @@
 package io.kiloshard.agent.transaction;
 
+import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.agent.admission.PendingRequest;
 import io.kiloshard.agent.admission.RequestRegistry;
 import io.kiloshard.agent.isolation.Decision;
@@ -101,7 +102,7 @@ public final class PartTable<T extends TransactionPart> {
             name.transactionId(),
             name.decisionShardIds(),
             decision.timestamp(),
-            TableSet.ALL,
+            TableSet.ALL, BucketSet.ALL,
             Map.of()));
   }
 

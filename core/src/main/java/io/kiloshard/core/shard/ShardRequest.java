@@ -177,6 +177,7 @@ public sealed interface ShardRequest {
    * @param timestamp the commit timestamp for COMMIT_PREPARED, and its lower bound for
    *     COMMIT_WITH_DECISION
    * @param remoteTables those that the transaction wrote on its other shards
+   * @param remoteBuckets the buckets of those writes
    * @param partnerCounters by shard ID, the commit counters of the parts that this step depends on
    */
   record End(
@@ -185,8 +186,7 @@ public sealed interface ShardRequest {
       TransactionId transactionId,
       List<Integer> decisionShardIds,
       long timestamp,
-      TableSet remoteTables,
-      Map<Integer, Long> partnerCounters)
+      TableSet remoteTables, BucketSet remoteBuckets, Map<Integer, Long> partnerCounters)
       implements ShardRequest {
     /** The decision shard has restarted or forgotten the timestamp. */
     public static final long UNKNOWN_TIMESTAMP = -1;
@@ -206,8 +206,7 @@ public sealed interface ShardRequest {
           transactionId,
           List.of(decisionShardId),
           UNKNOWN_TIMESTAMP,
-          TableSet.ALL,
-          Map.of());
+          TableSet.ALL, BucketSet.ALL, Map.of());
     }
 
     public PreparedName getPreparedName() {

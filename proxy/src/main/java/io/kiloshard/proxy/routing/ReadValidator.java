@@ -1,5 +1,7 @@
 package io.kiloshard.proxy.routing;
 
+import io.kiloshard.core.routing.Buckets;
+import io.kiloshard.core.routing.BucketSet;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.kiloshard.core.error.ReadConflictException;
@@ -45,7 +47,10 @@ final class ReadValidator {
     /** The shards that the round asks at once, if it is a scatter. */
     List<Integer> shardIds = List.of();
 
-    /** Set by a redirect, after which the round may ask one shard twice. */
+    /** The parts that the round asks for at once, if it is a scatter. */
+private List<Assignment> firstParts = List.of();
+
+/** Set by a redirect, after which the round may ask one shard twice. */
     boolean isRedirected;
 
     @Nullable CompletableFuture<ReadScope> scope;
@@ -59,9 +64,15 @@ final class ReadValidator {
     void recordParts(List<Assignment> parts) {
       isRedirected = !shardIds.isEmpty();
       if (!isRedirected) {
-        shardIds = parts.stream().map(Assignment::shardId).toList();
+        firstParts = parts; shardIds = parts.stream().map(Assignment::shardId).toList();
       }
     }
+
+BucketSet findBuckets() {
+ int count = 0;
+ for (Assignment part : firstParts) { count += part.buckets().size(); }
+ return count == 0 || count == Buckets.COUNT ? BucketSet.ALL : firstParts.stream().map(Assignment::buckets).reduce(BucketSet.EMPTY, BucketSet::union);
+}
   }
 
   private final SessionGateway session;
@@ -78,7 +89,8 @@ final class ReadValidator {
   private @Nullable Object lastKey;
   private TableSet tables = TableSet.EMPTY;
   private TableSet earlierTables = TableSet.EMPTY;
-  private long cutNanos;
+  private BucketSet buckets = BucketSet.ALL;
+private long cutNanos;
   private int roundCount;
   private boolean isSuperseded;
   private boolean hasValidatedWrite;
@@ -209,11 +221,14 @@ boolean isOnlyCall = roundCount == 1 && round.shardIds.size() <= 1 && !round.isR
       Round round, ShardStatement statement, boolean writes) {
     TableSet previousTables = tables;
     TableSet previousEarlierTables = earlierTables;
-    addRound(round.key, statement);
+    BucketSet previousBuckets = buckets;
+addRound(round.key, statement);
+// A later round can rely on an earlier one for the absence of rows in the buckets that it skips.
+buckets = roundCount == 1 ? round.findBuckets() : BucketSet.ALL;
     hasValidatedWrite = writes;
     // A call in progress was sent with the narrower scope, so it cannot report these tables.
     CompletableFuture<Void> start =
-        tables.equals(previousTables) && earlierTables.equals(previousEarlierTables)
+        tables.equals(previousTables) && earlierTables.equals(previousEarlierTables) && buckets.equals(previousBuckets)
             ? CompletableFuture.allOf()
             : CompletableFuture.allOf(runningRounds.toArray(CompletableFuture<?>[]::new));
     runningRounds.removeIf(CompletableFuture::isDone);
@@ -229,11 +244,12 @@ boolean isOnlyCall = roundCount == 1 && round.shardIds.size() <= 1 && !round.isR
       createSavepoint(round.transaction);
     }
     TableSet scopeTables = tables;
+BucketSet scopeBuckets = buckets;
     TableSet scopeEarlierTables = earlierTables;
     boolean isLastStep = writes || current == null || !current.hasSeveralRounds();
     return start
         .thenCombine(cut == null ? completedFuture(0L) : cut.thenApply(Cut::getId), (_, id) -> id)
-        .thenApply(cutId -> new ReadScope(scopeTables, scopeEarlierTables, cutId, isLastStep));
+        .thenApply(cutId -> new ReadScope(scopeTables, scopeEarlierTables, cutId, isLastStep, scopeBuckets));
   }
 
   private void addRound(@Nullable Object key, ShardStatement statement) {

@@ -229,7 +229,7 @@ public final class CommitCoordinator {
             transactionId,
             plan.decisionShardIds(),
             timestamp,
-            plan.findRemoteTables(shardId),
+            plan.findRemoteTables(shardId), plan.findRemoteBuckets(shardId),
             Map.copyOf(partnerCounters)));
   }
 

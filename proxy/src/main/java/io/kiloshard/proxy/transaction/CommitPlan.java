@@ -1,5 +1,7 @@
 package io.kiloshard.proxy.transaction;
 
+import java.util.HashMap;
+import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.ShardReply.CommitHint;
 import io.kiloshard.core.shard.TableSet;
 import java.util.Collections;
@@ -14,9 +16,10 @@ import java.util.SequencedMap;
  *
  * @param tablesByShard the tables that it wrote on each shard
  * @param decisionShardIds one of those shards, or all of them for a one-round commit
+ * @param bucketsByShard the buckets that it wrote on each shard. Without an entry they are unknown
  */
 public record CommitPlan(
-    SequencedMap<Integer, TableSet> tablesByShard, List<Integer> decisionShardIds) {
+    SequencedMap<Integer, TableSet> tablesByShard, List<Integer> decisionShardIds, Map<Integer, BucketSet> bucketsByShard) {
   /** Bounds the name of a prepared transaction, and the shards that its recovery needs. */
   private static final int MAX_ONE_ROUND_SHARD_COUNT = 8;
 
@@ -26,15 +29,17 @@ public record CommitPlan(
    */
   static CommitPlan choose(List<Participant> participants) {
     var tablesByShard = new LinkedHashMap<Integer, TableSet>();
-    Participant decider =
+    var bucketsByShard = new HashMap<Integer, BucketSet>();
+Participant decider =
         Collections.max(participants, Comparator.comparingInt(CommitPlan::rankAsDecider));
     boolean isOneRound = participants.size() <= MAX_ONE_ROUND_SHARD_COUNT;
     for (Participant participant : participants) {
       tablesByShard.put(participant.shardId, participant.writtenTables);
-      isOneRound &= participant.hints.isEmpty();
+      bucketsByShard.put(participant.shardId, participant.writtenBuckets);
+isOneRound &= participant.hints.isEmpty();
     }
     return new CommitPlan(
-        tablesByShard, isOneRound ? List.copyOf(tablesByShard.keySet()) : List.of(decider.shardId));
+        tablesByShard, isOneRound ? List.copyOf(tablesByShard.keySet()) : List.of(decider.shardId), bucketsByShard);
   }
 
   /** Only a decision shard can commit reservations in a group, without locking their rows. */
@@ -53,7 +58,13 @@ public record CommitPlan(
         : tablesByShard.keySet().stream().filter(id -> !decisionShardIds.contains(id)).toList();
   }
 
-  TableSet findRemoteTables(int shardId) {
+  BucketSet findRemoteBuckets(int shardId) {
+ BucketSet buckets = BucketSet.EMPTY;
+ for (int otherId : tablesByShard.keySet()) { buckets = otherId == shardId ? buckets : bucketsByShard.getOrDefault(otherId, BucketSet.ALL).union(buckets); }
+ return buckets;
+}
+
+TableSet findRemoteTables(int shardId) {
     TableSet tables = TableSet.EMPTY;
     for (Map.Entry<Integer, TableSet> part : tablesByShard.entrySet()) {
       tables = part.getKey() == shardId ? tables : tables.union(part.getValue());

@@ -1,5 +1,7 @@
 package io.kiloshard.proxy.transaction;
 
+import io.kiloshard.core.shard.ShardRequest;
+import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.ShardReply.CommitHint;
 import io.kiloshard.core.shard.TableSet;
 import java.util.EnumSet;
@@ -16,6 +18,7 @@ final class Participant {
   boolean begun;
   boolean written;
   TableSet writtenTables = TableSet.EMPTY;
+BucketSet writtenBuckets = BucketSet.EMPTY;
   final Set<CommitHint> hints = EnumSet.noneOf(CommitHint.class);
 
   /** Statements that were executed or are in flight. */
@@ -27,4 +30,10 @@ final class Participant {
   Participant(int shardId) {
     this.shardId = shardId;
   }
+
+/** Returns {@code write}. One without buckets, as of a reference table, can reach any. */
+ShardRequest recordBuckets(ShardRequest write) {
+ writtenBuckets = write instanceof ShardRequest.Execute execute && !execute.buckets().isEmpty() && !execute.call().statement().access().changesCatalog() ? execute.buckets().union(writtenBuckets) : BucketSet.ALL;
+ return write;
+}
 }

@@ -144,7 +144,7 @@ final class SimulatedAgent implements IsolationHost, PartTable.Host {
                 end.transactionId(),
                 end.decisionShardIds(),
                 0,
-                end.remoteTables(),
+                end.remoteTables(), end.remoteBuckets(),
                 end.partnerCounters())
             : end);
     return reply;

@@ -1,0 +1,34 @@
+package io.kiloshard.agent.isolation;
+
+import org.junit.jupiter.api.Test;
+import io.kiloshard.core.routing.BucketSet;
+import static org.assertj.core.api.Assertions.assertThat;
+class CommitTimesTest {
+  private static final BucketSet LOCAL = BucketSet.of(1);
+  private static final BucketSet READ = BucketSet.of(2);
+  private static final BucketSet UNREAD = BucketSet.of(3);
+
+  private final CommitTimes times = new CommitTimes();
+
+  @Test
+  void ignoresCommitsWhoseOtherPartsAreNotRead() {
+    times.addCommit(10, LOCAL, READ);
+    times.addCommit(20, LOCAL, UNREAD);
+
+    assertThat(times.findLastTime(LOCAL, READ)).isEqualTo(10);
+    assertThat(times.findLastTime(LOCAL)).isEqualTo(20);
+  }
+
+  @Test
+  void stillReportsCommitsThatWereEvictedOrMerged() {
+    times.addCommit(10, LOCAL, READ);
+    for (int index = 0; index < CommitTimes.MAX_RECENT_COUNT; index++) {
+      times.addCommit(20 + index, LOCAL, UNREAD);
+    }
+    var merged = new CommitTimes();
+    merged.addAll(times);
+
+    assertThat(times.findLastTime(LOCAL, READ)).isEqualTo(10);
+    assertThat(merged.findLastTime(LOCAL, READ)).isGreaterThanOrEqualTo(10);
+  }
+}
