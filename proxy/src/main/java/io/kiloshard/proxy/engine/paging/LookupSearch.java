@@ -25,14 +25,18 @@ public final class LookupSearch {
   /** The longest page. A result that fills it may have more rows. */
   private static final int MAX_ROW_COUNT = 96;
 
-  private final PageStatements statements;
+  /** A partition's page may be longer, because it is not read from every shard. */
+private static final int MAX_PARTITION_ROW_COUNT = 384;
+
+private static final int MAX_CREDIT = 8;
+
+private final PageStatements statements;
+private final int maxRowCount;
   private final int columnCount;
 private final int sortKeyCount;
 
-  /**
-   * Whether the statement's last result would have fitted. A lost update only wastes one search.
-   */
-  private volatile boolean expectsFewRows;
+  /** Rises with each result that fits in a page, and falls with each other. A lost update only wastes one search. */
+private volatile int credit;
 
   public LookupSearch(ScatterNode node) {
  MergeSortNode page = node.partitionPage();
@@ -40,7 +44,8 @@ private final int sortKeyCount;
    : new PageStatements(page.input().query().statement(), page.sortKeys(), false, "", page.cacheable());
  columnCount = node.visibleColumnCount();
  sortKeyCount = page == null ? 0 : page.sortKeys().size();
- expectsFewRows = page != null && requireNonNull(page.cacheable()).indexQuery() != null;
+ maxRowCount = page == null ? MAX_ROW_COUNT : MAX_PARTITION_ROW_COUNT;
+credit = page != null && requireNonNull(page.cacheable()).indexQuery() != null ? 1 : 0;
   }
 
   /**
@@ -56,17 +61,19 @@ private final int sortKeyCount;
       Function<ScatterGateway, CompletableFuture<Result>> streamer) {
     ScatterGateway gateway = session.asOneRead();
     CompletableFuture<Optional<RowBatch>> page =
-        expectsFewRows ? new PageSearch( gateway, statements, parameters.withBinaryColumns(columnCount, columnCount + sortKeyCount), new RowRange(0, Math.min(limit, MAX_ROW_COUNT), false), columnCount).mergeAgentPages(buckets)
+        credit > 0 ? new PageSearch( gateway, statements, parameters.withBinaryColumns(columnCount, columnCount + sortKeyCount), new RowRange(0, Math.min(limit, maxRowCount), false), columnCount).mergeAgentPages(buckets)
             : completedFuture(Optional.empty());
     return page.thenCompose(
         rows ->
-            rows.isPresent() && rows.get().rowCount() < MAX_ROW_COUNT
-                ? completedFuture(Result.ofRows(rows.get()))
+            rows.isPresent() && rows.get().rowCount() < maxRowCount
+                ? completedFuture(recordResult(Result.ofRows(rows.get())))
                 : streamer.apply(gateway).thenApply(this::recordResult));
   }
 
   private Result recordResult(Result result) {
-    expectsFewRows = result.continuation() == null && result.rows().rowCount() < MAX_ROW_COUNT;
+    boolean fitsInPage = result.continuation() == null && result.rows().rowCount() < maxRowCount;
+int oldCredit = credit;
+credit = Math.clamp(oldCredit + (fitsInPage ? 1L : -2L), 0, MAX_CREDIT);
     return result;
   }
 }
