@@ -118,7 +118,8 @@ public final class ShardRequestCodec {
             .addAllDecisionShardIds(end.decisionShardIds())
             .setTimestamp(end.timestamp())
             .putAllPartnerCounters(end.partnerCounters());
-    encodeTableSet(end.remoteTables(), builder::setRemoteTables); ValueCodec.encodeBucketSubset(end.remoteBuckets(), builder::setRemoteBuckets);
+    encodeTableSet(end.remoteTables(), builder::setRemoteTables);
+    ValueCodec.encodeBucketSubset(end.remoteBuckets(), builder::setRemoteBuckets);
     return builder.build();
   }
 
@@ -129,7 +130,8 @@ public final class ShardRequestCodec {
         decodeTransactionId(end.getTransactionId()),
         end.getDecisionShardIdsList(),
         end.getTimestamp(),
-        decodeTableSet(end.hasRemoteTables(), end.getRemoteTables()), ValueCodec.decodeBucketSubset(end.hasRemoteBuckets(), end.getRemoteBuckets()),
+        decodeTableSet(end.hasRemoteTables(), end.getRemoteTables()),
+        ValueCodec.decodeBucketSubset(end.hasRemoteBuckets(), end.getRemoteBuckets()),
         end.getPartnerCountersMap());
   }
 

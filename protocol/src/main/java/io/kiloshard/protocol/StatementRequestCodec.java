@@ -137,7 +137,8 @@ final class StatementRequestCodec {
     var builder =
         Requests.ReadScope.newBuilder().setCutId(scope.cutId()).setIsLastStep(scope.isLastStep());
     encodeTableSet(scope.tables(), builder::setTables);
-    encodeTableSet(scope.earlierTables(), builder::setEarlierTables); ValueCodec.encodeBucketSubset(scope.buckets(), builder::setBuckets);
+    encodeTableSet(scope.earlierTables(), builder::setEarlierTables);
+    ValueCodec.encodeBucketSubset(scope.buckets(), builder::setBuckets);
     return builder.build();
   }
 
@@ -146,7 +147,8 @@ final class StatementRequestCodec {
         decodeTableSet(scope.hasTables(), scope.getTables()),
         decodeTableSet(scope.hasEarlierTables(), scope.getEarlierTables()),
         scope.getCutId(),
-        scope.getIsLastStep(), ValueCodec.decodeBucketSubset(scope.hasBuckets(), scope.getBuckets()));
+        scope.getIsLastStep(),
+        ValueCodec.decodeBucketSubset(scope.hasBuckets(), scope.getBuckets()));
   }
 
   private static Requests.StartTimes encodeStartTimes(StartTimes times) {

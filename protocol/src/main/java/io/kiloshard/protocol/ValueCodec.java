@@ -1,9 +1,9 @@
 package io.kiloshard.protocol;
 
-import io.kiloshard.core.routing.Buckets;
 import com.google.protobuf.UnsafeByteOperations;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.shard.PageQuery;
 import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.core.shard.TableSet;
@@ -35,11 +35,17 @@ final class ValueCodec {
   }
 
   /** Passes nothing on for {@link BucketSet#ALL}. */
-static void encodeBucketSubset(BucketSet buckets, Consumer<Values.BucketSet> sink) { if (buckets.size() < Buckets.COUNT) { sink.accept(encodeBuckets(buckets)); } }
+  static void encodeBucketSubset(BucketSet buckets, Consumer<Values.BucketSet> sink) {
+    if (buckets.size() < Buckets.COUNT) {
+      sink.accept(encodeBuckets(buckets));
+    }
+  }
 
-static BucketSet decodeBucketSubset(boolean isPresent, Values.BucketSet buckets) { return isPresent ? decodeBuckets(buckets) : BucketSet.ALL; }
+  static BucketSet decodeBucketSubset(boolean isPresent, Values.BucketSet buckets) {
+    return isPresent ? decodeBuckets(buckets) : BucketSet.ALL;
+  }
 
-static Values.TableName encodeTableName(TableName table) {
+  static Values.TableName encodeTableName(TableName table) {
     return Values.TableName.newBuilder().setSchema(table.schema()).setName(table.name()).build();
   }
 

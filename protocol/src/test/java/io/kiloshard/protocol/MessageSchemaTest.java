@@ -1,10 +1,10 @@
 package io.kiloshard.protocol;
 
-import io.kiloshard.core.routing.BucketSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.UnknownFieldSet;
 import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.ChangeBatch;
 import io.kiloshard.core.shard.ChangePoll;
 import io.kiloshard.core.shard.RowBatch;
@@ -75,7 +75,8 @@ class MessageSchemaTest {
                 List.of(2),
                 7,
                 TableSet.ALL,
-                BucketSet.ALL, Map.of()));
+                BucketSet.ALL,
+                Map.of()));
     assertThat(
             ShardReplyCodec.decodeReply(parseHex("000000130a111206434f4d4d4954290900000000000000")))
         .usingRecursiveComparison()

@@ -308,7 +308,8 @@ final class PageRead {
                     /* hasBucketColumn= */ true,
                     readCount > MAX_READ_ROW_COUNT ? readCount * 3 / 4 : Math.min(end, readCount),
                     readCount)
-                .readAllShards().thenApply(SortedRows::packRows));
+                .readAllShards()
+                .thenApply(SortedRows::packRows));
   }
 
   /**

@@ -1,6 +1,5 @@
 package io.kiloshard.agent.cache;
 
-import org.jspecify.annotations.Nullable;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.pgwire.value.MergeHeap;
@@ -9,6 +8,7 @@ import io.kiloshard.pgwire.value.RowComparator;
 import io.kiloshard.pgwire.value.RowCursor;
 import java.util.Arrays;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The first rows of a sorted query over a group of shards. No row that is absent sorts before the
@@ -21,10 +21,12 @@ final class SortedRows {
   /** One DataRow message each, so that a refresh shares the rows that it keeps. */
   private byte[][] rows;
 
-  /** All rows in one array, instead of {@link #rows}, until a cursor or a write needs them apart. */
-private @Nullable RowBatch packedRows;
+  /**
+   * All rows in one array, instead of {@link #rows}, until a cursor or a write needs them apart.
+   */
+  private @Nullable RowBatch packedRows;
 
-/** The bucket of each row, which a move does not change. */
+  /** The bucket of each row, which a move does not change. */
   private short[] buckets;
 
   /**
@@ -96,7 +98,7 @@ private @Nullable RowBatch packedRows;
   /** Returns the index of the first row that does not precede {@code bound}. */
   int findRowIndex(int startIndex, RowCursor bound, boolean skipsEqualRows) {
     unpackRows();
-int low = startIndex;
+    int low = startIndex;
     int high = rowCount;
     while (low < high) {
       // Most bounds are near the start, so the distance from it doubles until one is passed.
@@ -116,23 +118,31 @@ int low = startIndex;
   }
 
   /** Lets pages of these newly read rows be views instead of copies. */
-SortedRows packRows() { packedRows = copyRows(0, rowCount); rows = new byte[0][]; return this; }
+  SortedRows packRows() {
+    packedRows = copyRows(0, rowCount);
+    rows = new byte[0][];
+    return this;
+  }
 
-private void unpackRows() {
- RowBatch packed = packedRows;
- if (packed == null) { return; }
- packedRows = null;
- rows = new byte[offset + rowCount][];
- for (int index = offset, start = packed.offset(); index < rows.length; index++) {
-   rows[index] = Arrays.copyOfRange(packed.data(), start, packed.getRowEnd(start));
-   start += rows[index].length;
- }
-}
+  private void unpackRows() {
+    RowBatch packed = packedRows;
+    if (packed == null) {
+      return;
+    }
+    packedRows = null;
+    rows = new byte[offset + rowCount][];
+    for (int index = offset, start = packed.offset(); index < rows.length; index++) {
+      rows[index] = Arrays.copyOfRange(packed.data(), start, packed.getRowEnd(start));
+      start += rows[index].length;
+    }
+  }
 
-/** Returns up to {@code maxRowCount} rows as one batch. */
+  /** Returns up to {@code maxRowCount} rows as one batch. */
   RowBatch copyRows(int startIndex, int maxRowCount) {
     int endIndex = Math.min(startIndex + maxRowCount, rowCount);
-if (packedRows != null) { return packedRows.sliceRows(startIndex, endIndex); }
+    if (packedRows != null) {
+      return packedRows.sliceRows(startIndex, endIndex);
+    }
     var output = new RowBatchBuilder(countBytes(startIndex, endIndex));
     for (int index = startIndex; index < endIndex; index++) {
       output.appendRow(rows[offset + index], 0);
@@ -144,7 +154,7 @@ if (packedRows != null) { return packedRows.sliceRows(startIndex, endIndex); }
   void copyTo(
       int startIndex, byte[][] targetRows, short[] targetBuckets, int targetIndex, int count) {
     unpackRows();
-System.arraycopy(rows, offset + startIndex, targetRows, targetIndex, count);
+    System.arraycopy(rows, offset + startIndex, targetRows, targetIndex, count);
     System.arraycopy(buckets, offset + startIndex, targetBuckets, targetIndex, count);
   }
 
@@ -189,7 +199,7 @@ System.arraycopy(rows, offset + startIndex, targetRows, targetIndex, count);
   /** Returns a copy with the first rows of the query over the remaining buckets. */
   SortedRows withoutBuckets(BucketSet removed, boolean retainsLastRow) {
     unpackRows();
-byte[][] keptRows = new byte[rowCount][];
+    byte[][] keptRows = new byte[rowCount][];
     short[] keptBuckets = new short[rowCount];
     int keptCount = 0;
     for (int index = offset; index < offset + rowCount; index++) {

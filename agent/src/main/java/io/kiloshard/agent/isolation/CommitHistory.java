@@ -1,7 +1,6 @@
 package io.kiloshard.agent.isolation;
 
 import io.kiloshard.core.routing.BucketSet;
-import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.shard.ReadScope;
 import io.kiloshard.core.shard.TableSet;
 import java.util.ArrayList;
@@ -23,20 +22,25 @@ public final class CommitHistory {
   private record Kind(TableSet tables, TableSet remoteTables) {
     static final Kind ANY = new Kind(TableSet.ALL, TableSet.ALL);
 
-    boolean spansSteps(Footprint read, ReadScope scope) { return tables.intersects(read.tables()) && tables.intersects(scope.earlierTables()); }
+    boolean spansSteps(Footprint read, ReadScope scope) {
+      return tables.intersects(read.tables()) && tables.intersects(scope.earlierTables());
+    }
 
-boolean spansShards(Footprint read, ReadScope scope) { return tables.intersects(read.tables()) && remoteTables.intersects(scope.tables()); }
+    boolean spansShards(Footprint read, ReadScope scope) {
+      return tables.intersects(read.tables()) && remoteTables.intersects(scope.tables());
+    }
   }
 
   /** A commit that may become visible at any time until it is finished. */
   public final class Commit {
     private final Kind kind;
     private final BucketSet buckets;
-private final BucketSet remoteBuckets;
+    private final BucketSet remoteBuckets;
     private int activeIndex = activeCommits.size();
     private @Nullable CompletableFuture<Void> end;
 
-    private Commit(Kind kind, BucketSet buckets, BucketSet remoteBuckets) { this.remoteBuckets = remoteBuckets;
+    private Commit(Kind kind, BucketSet buckets, BucketSet remoteBuckets) {
+      this.remoteBuckets = remoteBuckets;
       this.kind = kind;
       this.buckets = buckets;
     }
@@ -81,7 +85,8 @@ private final BucketSet remoteBuckets;
   }
 
   Commit beginCommit(Footprint written, TableSet remoteTables, BucketSet remoteBuckets) {
-    var commit = new Commit(new Kind(written.tables(), remoteTables), written.buckets(), remoteBuckets);
+    var commit =
+        new Commit(new Kind(written.tables(), remoteTables), written.buckets(), remoteBuckets);
     activeCommits.add(commit);
     return commit;
   }
@@ -100,15 +105,21 @@ private final BucketSet remoteBuckets;
   long measureQuietNanos(Footprint read, ReadScope scope) {
     BucketSet buckets = read.buckets();
     for (Commit commit : activeCommits) {
-      if ((commit.kind.spansSteps(read, scope) || commit.kind.spansShards(read, scope) && commit.remoteBuckets.intersects(scope.buckets())) && commit.buckets.intersects(buckets)) {
+      if ((commit.kind.spansSteps(read, scope)
+              || commit.kind.spansShards(read, scope)
+                  && commit.remoteBuckets.intersects(scope.buckets()))
+          && commit.buckets.intersects(buckets)) {
         return 0;
       }
     }
     long lastTime = unknownCommitTime;
-for (Map.Entry<Kind, CommitTimes> entry : commitTimes.entrySet()) {
- if (entry.getKey().spansSteps(read, scope)) { lastTime = Math.max(lastTime, entry.getValue().findLastTime(buckets)); }
- else if (entry.getKey().spansShards(read, scope)) { lastTime = Math.max(lastTime, entry.getValue().findLastTime(buckets, scope.buckets())); }
-}
+    for (Map.Entry<Kind, CommitTimes> entry : commitTimes.entrySet()) {
+      if (entry.getKey().spansSteps(read, scope)) {
+        lastTime = Math.max(lastTime, entry.getValue().findLastTime(buckets));
+      } else if (entry.getKey().spansShards(read, scope)) {
+        lastTime = Math.max(lastTime, entry.getValue().findLastTime(buckets, scope.buckets()));
+      }
+    }
     return getTime() - lastTime;
   }
 
@@ -124,17 +135,21 @@ for (Map.Entry<Kind, CommitTimes> entry : commitTimes.entrySet()) {
             .toArray(CompletableFuture<?>[]::new));
   }
 
-private void recordCommit(Commit commit) {
- if (commitTimes.size() == MAX_KIND_COUNT && !commitTimes.containsKey(commit.kind)) { mergeKinds(); }
- commitTimes.computeIfAbsent(commit.kind, _ -> new CommitTimes()).addCommit(getTime(), commit.buckets, commit.remoteBuckets);
-}
+  private void recordCommit(Commit commit) {
+    if (commitTimes.size() == MAX_KIND_COUNT && !commitTimes.containsKey(commit.kind)) {
+      mergeKinds();
+    }
+    commitTimes
+        .computeIfAbsent(commit.kind, _ -> new CommitTimes())
+        .addCommit(getTime(), commit.buckets, commit.remoteBuckets);
+  }
 
-private void mergeKinds() {
- var merged = new CommitTimes();
- commitTimes.values().forEach(merged::addAll);
- commitTimes.clear();
- commitTimes.put(Kind.ANY, merged);
-}
+  private void mergeKinds() {
+    var merged = new CommitTimes();
+    commitTimes.values().forEach(merged::addAll);
+    commitTimes.clear();
+    commitTimes.put(Kind.ANY, merged);
+  }
 
   private long getTime() {
     return clock.getAsLong() - startNanos;

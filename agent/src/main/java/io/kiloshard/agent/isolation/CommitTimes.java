@@ -1,9 +1,10 @@
 package io.kiloshard.agent.isolation;
 
-import java.util.Deque;
+import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;
 import java.util.ArrayDeque;
-import io.kiloshard.core.routing.BucketSet;
+import java.util.Deque;
+
 /** When the transactions of one kind in a {@link CommitHistory} committed. */
 final class CommitTimes {
   static final int MAX_RECENT_COUNT = 32;
@@ -45,10 +46,13 @@ final class CommitTimes {
     return lastTime;
   }
 
-  /** Returns an upper bound for the commits that also wrote {@code remoteBuckets} on another shard. */
+  /**
+   * Returns an upper bound for the commits that also wrote {@code remoteBuckets} on another shard.
+   */
   long findLastTime(BucketSet buckets, BucketSet remoteBuckets) {
     for (RecentCommit commit : recentCommits) {
-      if (commit.buckets().intersects(buckets) && commit.remoteBuckets().intersects(remoteBuckets)) {
+      if (commit.buckets().intersects(buckets)
+          && commit.remoteBuckets().intersects(remoteBuckets)) {
         return commit.time();
       }
     }

@@ -1,11 +1,11 @@
 package io.kiloshard.agent.isolation;
 
-import io.kiloshard.core.routing.BucketSet;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.kiloshard.agent.isolation.CommitHistory.Commit;
 import io.kiloshard.agent.isolation.Decision.Outcome;
 import io.kiloshard.agent.isolation.IsolationHost.SnapshotLease;
+import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.PreparedName;
 import io.kiloshard.core.shard.ReadScope;
 import io.kiloshard.core.shard.ShardReply;
@@ -132,7 +132,7 @@ public final class ShardIsolation {
    */
   public CompletableFuture<Fence> beginPrepare(End request, WriteSet writes) {
     PreparedName name = request.getPreparedName();
-writes.remoteBuckets = request.remoteBuckets();
+    writes.remoteBuckets = request.remoteBuckets();
     return awaitCommitStart(writes.getUnion().tables())
         .thenCompose(
             _ -> {
@@ -159,7 +159,9 @@ writes.remoteBuckets = request.remoteBuckets();
       }
       clock = Math.max(clock, timestamp);
       // From now on every statement waits for all parts, so the commit's own duration is harmless.
-      history.beginCommit(fence.writes.getUnion(), fence.remoteTables, fence.writes.remoteBuckets).finish();
+      history
+          .beginCommit(fence.writes.getUnion(), fence.remoteTables, fence.writes.remoteBuckets)
+          .finish();
       fence.recordDecision(timestamp);
       if (fence.getName().isOneRound()) {
         rememberCommit(fence.getName().transactionId(), timestamp);
@@ -186,7 +188,7 @@ writes.remoteBuckets = request.remoteBuckets();
             _ -> {
               clock = Math.max(clock, request.timestamp());
               writes.remoteBuckets = request.remoteBuckets();
-var decision = new PendingDecision(writes, request.remoteTables(), clock);
+              var decision = new PendingDecision(writes, request.remoteTables(), clock);
               pendingDecisions.put(request.transactionId(), decision);
               return cuts.awaitTurn(writes, decision.remoteTables, decision.timestamp)
                   .thenCompose(_ -> sendDecision(request.transactionId(), decision, commit));
@@ -306,7 +308,9 @@ var decision = new PendingDecision(writes, request.remoteTables(), clock);
   private CompletableFuture<ShardReply> sendDecision(
       TransactionId id, PendingDecision decision, Supplier<CompletableFuture<ShardReply>> commit) {
     decision.isSent = true;
-    Commit entry = history.beginCommit(decision.writes.getUnion(), decision.remoteTables, decision.writes.remoteBuckets);
+    Commit entry =
+        history.beginCommit(
+            decision.writes.getUnion(), decision.remoteTables, decision.writes.remoteBuckets);
     return commit
         .get()
         .thenApply(

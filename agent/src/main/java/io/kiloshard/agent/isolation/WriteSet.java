@@ -16,8 +16,8 @@ public final class WriteSet {
   private final List<Footprint> footprints = new ArrayList<>(2);
   private @Nullable Footprint union;
 
-/** The buckets that the transaction has written on its other shards. */
-BucketSet remoteBuckets = BucketSet.ALL;
+  /** The buckets that the transaction has written on its other shards. */
+  BucketSet remoteBuckets = BucketSet.ALL;
 
   public void addRows(Footprint footprint) {
     addLockedRows(footprint);

@@ -1,10 +1,10 @@
 package io.kiloshard.agent.transaction;
 
-import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.agent.admission.PendingRequest;
 import io.kiloshard.agent.admission.RequestRegistry;
 import io.kiloshard.agent.isolation.Decision;
 import io.kiloshard.agent.isolation.ShardIsolation;
+import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.PartState;
 import io.kiloshard.core.shard.PreparedName;
 import io.kiloshard.core.shard.ShardReply.Completed;
@@ -102,7 +102,8 @@ public final class PartTable<T extends TransactionPart> {
             name.transactionId(),
             name.decisionShardIds(),
             decision.timestamp(),
-            TableSet.ALL, BucketSet.ALL,
+            TableSet.ALL,
+            BucketSet.ALL,
             Map.of()));
   }
 

@@ -1,8 +1,10 @@
 package io.kiloshard.agent.isolation;
 
-import org.junit.jupiter.api.Test;
-import io.kiloshard.core.routing.BucketSet;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kiloshard.core.routing.BucketSet;
+import org.junit.jupiter.api.Test;
+
 class CommitTimesTest {
   private static final BucketSet LOCAL = BucketSet.of(1);
   private static final BucketSet READ = BucketSet.of(2);

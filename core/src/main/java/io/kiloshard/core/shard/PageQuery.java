@@ -1,8 +1,8 @@
 package io.kiloshard.core.shard;
 
-import java.util.Objects;
 import io.kiloshard.core.catalog.TableName;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,15 +18,22 @@ public record PageQuery(
     @Nullable Prefix prefix,
     @Nullable Index index) {
   /** Each request looks its query up, and nearly always finds the same instance. */
-@Override
-public boolean equals(@Nullable Object other) {
- return this == other || other instanceof PageQuery query && statement.equals(query.statement) && sortKeys.equals(query.sortKeys) && Objects.equals(prefix, query.prefix) && Objects.equals(index, query.index);
-}
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return this == other
+        || other instanceof PageQuery query
+            && statement.equals(query.statement)
+            && sortKeys.equals(query.sortKeys)
+            && Objects.equals(prefix, query.prefix)
+            && Objects.equals(index, query.index);
+  }
 
-@Override
-public int hashCode() { return statement.hashCode(); }
+  @Override
+  public int hashCode() {
+    return statement.hashCode();
+  }
 
-/**
+  /**
    * The query on the entries of a global index.
    *
    * @param statement has the query's parameters. It returns the query's columns and then the row's

@@ -1,6 +1,7 @@
 package io.kiloshard.core.shard;
 
 import io.kiloshard.core.routing.BucketSet;
+
 /**
  * Makes a call one of several that must together see every transaction whole. Its reply has {@link
  * ShardReply.Completed#quietNanos}.
@@ -12,16 +13,19 @@ import io.kiloshard.core.routing.BucketSet;
  *     call has its snapshot
  * @param buckets those in which the statement has read so far, with this call
  */
-public record ReadScope(TableSet tables, TableSet earlierTables, long cutId, boolean isLastStep, BucketSet buckets) {
+public record ReadScope(
+    TableSet tables, TableSet earlierTables, long cutId, boolean isLastStep, BucketSet buckets) {
   /** Asks for the time since the last commit of any transaction that wrote the call's rows. */
   public static final ReadScope ALL_COMMITS = new ReadScope(TableSet.ALL, TableSet.ALL, 0, false);
 
   /** Monotonic clocks may differ in rate by this fraction. */
   private static final int CLOCK_RATE_TOLERANCE_DIVISOR = 32;
 
-  public ReadScope(TableSet tables, TableSet earlierTables, long cutId, boolean isLastStep) { this(tables, earlierTables, cutId, isLastStep, BucketSet.ALL); }
+  public ReadScope(TableSet tables, TableSet earlierTables, long cutId, boolean isLastStep) {
+    this(tables, earlierTables, cutId, isLastStep, BucketSet.ALL);
+  }
 
-/**
+  /**
    * Tests whether an event precedes a proxy's operation.
    *
    * @param quietNanos the event's age when an agent replied

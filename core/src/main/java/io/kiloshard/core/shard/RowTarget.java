@@ -50,9 +50,14 @@ public record RowTarget(
   }
 
   /** Returns the zero-based indexes of the parameters among {@link #keyValues}. */
-public List<Integer> listKeyParameters() { return keyValues.stream().map(key -> key.value().parameterIndex()).filter(index -> index >= 0).toList(); }
+  public List<Integer> listKeyParameters() {
+    return keyValues.stream()
+        .map(key -> key.value().parameterIndex())
+        .filter(index -> index >= 0)
+        .toList();
+  }
 
-/**
+  /**
    * Returns the target, which must have no increments, for a statement whose parameters are those
    * at {@code sourceIndexes}. Returns null if that lacks a key value.
    */

@@ -186,7 +186,9 @@ public sealed interface ShardRequest {
       TransactionId transactionId,
       List<Integer> decisionShardIds,
       long timestamp,
-      TableSet remoteTables, BucketSet remoteBuckets, Map<Integer, Long> partnerCounters)
+      TableSet remoteTables,
+      BucketSet remoteBuckets,
+      Map<Integer, Long> partnerCounters)
       implements ShardRequest {
     /** The decision shard has restarted or forgotten the timestamp. */
     public static final long UNKNOWN_TIMESTAMP = -1;
@@ -206,7 +208,9 @@ public sealed interface ShardRequest {
           transactionId,
           List.of(decisionShardId),
           UNKNOWN_TIMESTAMP,
-          TableSet.ALL, BucketSet.ALL, Map.of());
+          TableSet.ALL,
+          BucketSet.ALL,
+          Map.of());
     }
 
     public PreparedName getPreparedName() {

@@ -105,9 +105,11 @@ public record ShardStatement(
     return new ShardStatement(sql, filteredSql, parameterTypes, access, writeScope, effects, text);
   }
 
-  public ShardStatement withoutBucketFilter() { return new ShardStatement(sql, null, parameterTypes, access, writeScope, effects, lateralSql); }
+  public ShardStatement withoutBucketFilter() {
+    return new ShardStatement(sql, null, parameterTypes, access, writeScope, effects, lateralSql);
+  }
 
-public ShardStatement withEffects(Effects newEffects) {
+  public ShardStatement withEffects(Effects newEffects) {
     return new ShardStatement(sql, filteredSql, parameterTypes, access, writeScope, newEffects);
   }
 

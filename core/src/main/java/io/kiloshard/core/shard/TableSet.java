@@ -26,12 +26,14 @@ public final class TableSet {
 
   /** Returns {@link #ALL} for null. */
   public static TableSet of(@Nullable Collection<TableName> tables) {
-    if (tables == null) { return ALL; }
- return switch (tables.size()) {
-  case 0 -> EMPTY;
-  case 1 -> new TableSet(new int[] {hashName(tables.iterator().next())});
-  default -> sortHashes(tables.stream().mapToInt(TableSet::hashName));
- };
+    if (tables == null) {
+      return ALL;
+    }
+    return switch (tables.size()) {
+      case 0 -> EMPTY;
+      case 1 -> new TableSet(new int[] {hashName(tables.iterator().next())});
+      default -> sortHashes(tables.stream().mapToInt(TableSet::hashName));
+    };
   }
 
   /** The inverse of {@link #getHashes}. */

@@ -1,6 +1,5 @@
 package io.kiloshard.proxy.engine;
 
-import io.kiloshard.proxy.routing.CommitWatch;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.kiloshard.core.error.ReadConflictException;
@@ -11,6 +10,7 @@ import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.proxy.engine.merge.Results;
+import io.kiloshard.proxy.routing.CommitWatch;
 import io.kiloshard.proxy.routing.ShardGateway;
 import io.kiloshard.sql.plan.LocateRowsNode;
 import java.util.Arrays;
@@ -82,12 +82,17 @@ record LocateRowsOperator(
                 return operator.execute(context, arguments);
               }
               context.getGateway().makeWritesUndoable();
-var watch = new CommitWatch(node.table());
+              var watch = new CommitWatch(node.table());
               return SubstatementContext.runAtomically(
                   context,
                   transaction ->
                       operator
-                          .execute(isOneRow ? SubstatementContext.createContext(transaction, transaction.getGateway().withWatch(watch)) : transaction, arguments)
+                          .execute(
+                              isOneRow
+                                  ? SubstatementContext.createContext(
+                                      transaction, transaction.getGateway().withWatch(watch))
+                                  : transaction,
+                              arguments)
                           .thenCompose(this::collectRows)
                           .thenApply(result -> requireRowCount(result, rows.rowCount()))
                           .thenCompose(
@@ -116,7 +121,9 @@ var watch = new CommitWatch(node.table());
    */
   private CompletableFuture<Void> requireNoNewCandidate(
       QueryContext context, Parameters parameters, RowBatch writtenRows, CommitWatch watch) {
-if (watch.hasSeenWrite() && !watch.hasSeenCommit()) { return CompletableFuture.allOf(); }
+    if (watch.hasSeenWrite() && !watch.hasSeenCommit()) {
+      return CompletableFuture.allOf();
+    }
     List<byte[][]> writtenKeys = writtenRows.decodeRows();
     return readCandidates(context, parameters)
         .thenAccept(

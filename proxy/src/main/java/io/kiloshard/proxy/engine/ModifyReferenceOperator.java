@@ -1,7 +1,5 @@
 package io.kiloshard.proxy.engine;
 
-import java.util.Comparator;
-import java.util.stream.IntStream;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.routing.BucketSet;
@@ -24,11 +22,13 @@ import io.kiloshard.sql.plan.ModifyReferenceNode;
 import io.kiloshard.sql.plan.ReferenceWritePlan;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 
 /** Runs a {@link ModifyReferenceNode}. */
 final class ModifyReferenceOperator implements Operator {
@@ -42,14 +42,14 @@ final class ModifyReferenceOperator implements Operator {
   private final ShardStatement singleRowStatement;
   private final SharedTransactions.Runner<ShardCall, Result> sharedRunner = this::runSortedWrites;
   private final List<Integer> keyParameterIndexes;
-private final int visibleColumnCount;
+  private final int visibleColumnCount;
 
   private final int maxBytes;
 
   ModifyReferenceOperator(ModifyReferenceNode node, int maxBytes) {
     this.maxBytes = maxBytes;
     table = node.table();
-keyParameterIndexes = node.keyParameterIndexes();
+    keyParameterIndexes = node.keyParameterIndexes();
     plan = node.statements();
     homeStatement = node.homeStatement();
     visibleColumnCount = node.visibleColumnCount();
@@ -76,19 +76,29 @@ keyParameterIndexes = node.keyParameterIndexes();
   }
 
   /** Two groups that lock their rows in one order cannot deadlock. */
-  private CompletableFuture<List<Result>> runSortedWrites(ShardGateway gateway, List<ShardCall> calls) {
-    List<Integer> order = IntStream.range(0, calls.size()).boxed().sorted(Comparator.comparingInt(index -> hashRowKey(calls.get(index)))).toList();
+  private CompletableFuture<List<Result>> runSortedWrites(
+      ShardGateway gateway, List<ShardCall> calls) {
+    List<Integer> order =
+        IntStream.range(0, calls.size())
+            .boxed()
+            .sorted(Comparator.comparingInt(index -> hashRowKey(calls.get(index))))
+            .toList();
     return runWrites(gateway, order.stream().map(calls::get).toList())
-        .thenApply(sortedResults -> {
-          var results = new ArrayList<>(sortedResults);
-          for (int index = 0; index < order.size(); index++) { results.set(order.get(index), sortedResults.get(index)); }
-          return results;
-        });
+        .thenApply(
+            sortedResults -> {
+              var results = new ArrayList<>(sortedResults);
+              for (int index = 0; index < order.size(); index++) {
+                results.set(order.get(index), sortedResults.get(index));
+              }
+              return results;
+            });
   }
 
   private int hashRowKey(ShardCall call) {
     int hash = 0;
-    for (int index : keyParameterIndexes) { hash = 31 * hash + Arrays.hashCode(call.parameters().values()[index]); }
+    for (int index : keyParameterIndexes) {
+      hash = 31 * hash + Arrays.hashCode(call.parameters().values()[index]);
+    }
     return hash;
   }
 

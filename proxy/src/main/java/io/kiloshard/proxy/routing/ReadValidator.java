@@ -1,10 +1,10 @@
 package io.kiloshard.proxy.routing;
 
-import io.kiloshard.core.routing.Buckets;
-import io.kiloshard.core.routing.BucketSet;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.kiloshard.core.error.ReadConflictException;
+import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.ReadScope;
 import io.kiloshard.core.shard.ShardCall;
@@ -37,8 +37,6 @@ final class ReadValidator {
   private static final int MAX_HOLD_MILLIS = 5000;
   private static final int NO_SAVEPOINT = -1;
 
-  
-
   /** The calls of one gateway method. Rounds with equal keys replace each other's rows. */
   static final class Round {
     final Object key;
@@ -48,9 +46,9 @@ final class ReadValidator {
     List<Integer> shardIds = List.of();
 
     /** The parts that the round asks for at once, if it is a scatter. */
-private List<Assignment> firstParts = List.of();
+    private List<Assignment> firstParts = List.of();
 
-/** Set by a redirect, after which the round may ask one shard twice. */
+    /** Set by a redirect, after which the round may ask one shard twice. */
     boolean isRedirected;
 
     @Nullable CompletableFuture<ReadScope> scope;
@@ -64,15 +62,20 @@ private List<Assignment> firstParts = List.of();
     void recordParts(List<Assignment> parts) {
       isRedirected = !shardIds.isEmpty();
       if (!isRedirected) {
-        firstParts = parts; shardIds = parts.stream().map(Assignment::shardId).toList();
+        firstParts = parts;
+        shardIds = parts.stream().map(Assignment::shardId).toList();
       }
     }
 
-BucketSet findBuckets() {
- int count = 0;
- for (Assignment part : firstParts) { count += part.buckets().size(); }
- return count == 0 || count == Buckets.COUNT ? BucketSet.ALL : firstParts.stream().map(Assignment::buckets).reduce(BucketSet.EMPTY, BucketSet::union);
-}
+    BucketSet findBuckets() {
+      int count = 0;
+      for (Assignment part : firstParts) {
+        count += part.buckets().size();
+      }
+      return count == 0 || count == Buckets.COUNT
+          ? BucketSet.ALL
+          : firstParts.stream().map(Assignment::buckets).reduce(BucketSet.EMPTY, BucketSet::union);
+    }
   }
 
   private final SessionGateway session;
@@ -90,7 +93,7 @@ BucketSet findBuckets() {
   private TableSet tables = TableSet.EMPTY;
   private TableSet earlierTables = TableSet.EMPTY;
   private BucketSet buckets = BucketSet.ALL;
-private long cutNanos;
+  private long cutNanos;
   private int roundCount;
   private boolean isSuperseded;
   private boolean hasValidatedWrite;
@@ -105,14 +108,15 @@ private long cutNanos;
 
   /** Returns the scope to send with {@code call}, or null if its reply needs no validation. */
   @Nullable CompletableFuture<ReadScope> admitCall(Round round, ShardCall call) {
-    
+
     if (round.scope != null) {
       return round.isRedirected ? round.scope.thenApply(ReadValidator::repeatScope) : round.scope;
     }
     ShardStatement statement = call.statement();
     boolean writes = statement.access() != ShardStatement.Access.READ;
     boolean isValidated =
-        !hasWritten && !(round.key instanceof CommitWatch)
+        !hasWritten
+            && !(round.key instanceof CommitWatch)
             && statement.effects().hasFlag(Effects.Flag.SCANS_ROWS)
             && !call.isWholeStatement()
             && (round.transaction == null || !round.transaction.hasSingleSnapshot())
@@ -124,7 +128,10 @@ private long cutNanos;
       releaseCut();
     }
     hasWritten |= writes;
-if (round.key instanceof CommitWatch watch) { watch.hasWrite |= writes; return completedFuture(watch.scope); }
+    if (round.key instanceof CommitWatch watch) {
+      watch.hasWrite |= writes;
+      return completedFuture(watch.scope);
+    }
     return round.scope;
   }
 
@@ -140,10 +147,12 @@ if (round.key instanceof CommitWatch watch) { watch.hasWrite |= writes; return c
 
   /** Whether the reply to a call of {@code round} is consistent with the statement's other ones. */
   boolean acceptsReply(Round round, long quietNanos) {
-    if (round.key instanceof CommitWatch watch) { watch.hasCommit |= !ReadScope.precedesStart(quietNanos, getElapsedNanos()); return true; }
-boolean isOnlyCall = roundCount == 1 && round.shardIds.size() <= 1 && !round.isRedirected;
-    return isOnlyCall 
-        || ReadScope.precedesStart(quietNanos, getElapsedNanos());
+    if (round.key instanceof CommitWatch watch) {
+      watch.hasCommit |= !ReadScope.precedesStart(quietNanos, getElapsedNanos());
+      return true;
+    }
+    boolean isOnlyCall = roundCount == 1 && round.shardIds.size() <= 1 && !round.isRedirected;
+    return isOnlyCall || ReadScope.precedesStart(quietNanos, getElapsedNanos());
   }
 
   boolean isUnused() {
@@ -222,13 +231,16 @@ boolean isOnlyCall = roundCount == 1 && round.shardIds.size() <= 1 && !round.isR
     TableSet previousTables = tables;
     TableSet previousEarlierTables = earlierTables;
     BucketSet previousBuckets = buckets;
-addRound(round.key, statement);
-// A later round can rely on an earlier one for the absence of rows in the buckets that it skips.
-buckets = roundCount == 1 ? round.findBuckets() : BucketSet.ALL;
+    addRound(round.key, statement);
+    // A later round can rely on an earlier one for the absence of rows in the buckets that it
+    // skips.
+    buckets = roundCount == 1 ? round.findBuckets() : BucketSet.ALL;
     hasValidatedWrite = writes;
     // A call in progress was sent with the narrower scope, so it cannot report these tables.
     CompletableFuture<Void> start =
-        tables.equals(previousTables) && earlierTables.equals(previousEarlierTables) && buckets.equals(previousBuckets)
+        tables.equals(previousTables)
+                && earlierTables.equals(previousEarlierTables)
+                && buckets.equals(previousBuckets)
             ? CompletableFuture.allOf()
             : CompletableFuture.allOf(runningRounds.toArray(CompletableFuture<?>[]::new));
     runningRounds.removeIf(CompletableFuture::isDone);
@@ -244,12 +256,14 @@ buckets = roundCount == 1 ? round.findBuckets() : BucketSet.ALL;
       createSavepoint(round.transaction);
     }
     TableSet scopeTables = tables;
-BucketSet scopeBuckets = buckets;
+    BucketSet scopeBuckets = buckets;
     TableSet scopeEarlierTables = earlierTables;
     boolean isLastStep = writes || current == null || !current.hasSeveralRounds();
     return start
         .thenCombine(cut == null ? completedFuture(0L) : cut.thenApply(Cut::getId), (_, id) -> id)
-        .thenApply(cutId -> new ReadScope(scopeTables, scopeEarlierTables, cutId, isLastStep, scopeBuckets));
+        .thenApply(
+            cutId ->
+                new ReadScope(scopeTables, scopeEarlierTables, cutId, isLastStep, scopeBuckets));
   }
 
   private void addRound(@Nullable Object key, ShardStatement statement) {

@@ -1,7 +1,6 @@
 package io.kiloshard.proxy.routing;
 
 import io.kiloshard.core.catalog.Catalog;
-import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.StaleCatalogException;
 import io.kiloshard.core.routing.BucketSet;
@@ -10,14 +9,12 @@ import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.Isolation;
 import io.kiloshard.core.shard.PageCall;
 import io.kiloshard.core.shard.PageQuery;
-import io.kiloshard.core.shard.ReadScope;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardGroup.Assignment;
 import io.kiloshard.core.shard.ShardStatement;
-import io.kiloshard.core.shard.TableSet;
 import io.kiloshard.proxy.transaction.EarlyClaims;
 import io.kiloshard.proxy.transaction.Transaction;
 import io.kiloshard.proxy.transport.DescribeCoalescer;
@@ -276,7 +273,9 @@ abstract class RoutingGateway implements ShardGateway {
   }
 
   @Override
-  public ShardGateway withWatch(CommitWatch watch) { return new ScopedGateway(getSession(), getTransaction(), getSettings(), watch); }
+  public ShardGateway withWatch(CommitWatch watch) {
+    return new ScopedGateway(getSession(), getTransaction(), getSettings(), watch);
+  }
 
   @Override
   public void makeWritesUndoable() {

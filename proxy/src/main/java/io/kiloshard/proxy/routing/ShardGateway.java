@@ -1,7 +1,6 @@
 package io.kiloshard.proxy.routing;
 
 import io.kiloshard.core.catalog.Catalog;
-import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.ShardCall;
@@ -108,7 +107,7 @@ public interface ShardGateway extends ScatterGateway {
   void supersedeReads();
 
   /** Returns a gateway whose calls report to {@code watch} instead of being validated. */
-ShardGateway withWatch(CommitWatch watch);
+  ShardGateway withWatch(CommitWatch watch);
 
   /** Lets a {@link ReadConflictException} undo the writes that the statement makes from now on. */
   void makeWritesUndoable();

@@ -229,7 +229,8 @@ public final class CommitCoordinator {
             transactionId,
             plan.decisionShardIds(),
             timestamp,
-            plan.findRemoteTables(shardId), plan.findRemoteBuckets(shardId),
+            plan.findRemoteTables(shardId),
+            plan.findRemoteBuckets(shardId),
             Map.copyOf(partnerCounters)));
   }
 

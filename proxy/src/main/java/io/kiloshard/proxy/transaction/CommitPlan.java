@@ -1,11 +1,11 @@
 package io.kiloshard.proxy.transaction;
 
-import java.util.HashMap;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.ShardReply.CommitHint;
 import io.kiloshard.core.shard.TableSet;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +19,9 @@ import java.util.SequencedMap;
  * @param bucketsByShard the buckets that it wrote on each shard. Without an entry they are unknown
  */
 public record CommitPlan(
-    SequencedMap<Integer, TableSet> tablesByShard, List<Integer> decisionShardIds, Map<Integer, BucketSet> bucketsByShard) {
+    SequencedMap<Integer, TableSet> tablesByShard,
+    List<Integer> decisionShardIds,
+    Map<Integer, BucketSet> bucketsByShard) {
   /** Bounds the name of a prepared transaction, and the shards that its recovery needs. */
   private static final int MAX_ONE_ROUND_SHARD_COUNT = 8;
 
@@ -30,16 +32,18 @@ public record CommitPlan(
   static CommitPlan choose(List<Participant> participants) {
     var tablesByShard = new LinkedHashMap<Integer, TableSet>();
     var bucketsByShard = new HashMap<Integer, BucketSet>();
-Participant decider =
+    Participant decider =
         Collections.max(participants, Comparator.comparingInt(CommitPlan::rankAsDecider));
     boolean isOneRound = participants.size() <= MAX_ONE_ROUND_SHARD_COUNT;
     for (Participant participant : participants) {
       tablesByShard.put(participant.shardId, participant.writtenTables);
       bucketsByShard.put(participant.shardId, participant.writtenBuckets);
-isOneRound &= participant.hints.isEmpty();
+      isOneRound &= participant.hints.isEmpty();
     }
     return new CommitPlan(
-        tablesByShard, isOneRound ? List.copyOf(tablesByShard.keySet()) : List.of(decider.shardId), bucketsByShard);
+        tablesByShard,
+        isOneRound ? List.copyOf(tablesByShard.keySet()) : List.of(decider.shardId),
+        bucketsByShard);
   }
 
   /** Only a decision shard can commit reservations in a group, without locking their rows. */
@@ -59,12 +63,17 @@ isOneRound &= participant.hints.isEmpty();
   }
 
   BucketSet findRemoteBuckets(int shardId) {
- BucketSet buckets = BucketSet.EMPTY;
- for (int otherId : tablesByShard.keySet()) { buckets = otherId == shardId ? buckets : bucketsByShard.getOrDefault(otherId, BucketSet.ALL).union(buckets); }
- return buckets;
-}
+    BucketSet buckets = BucketSet.EMPTY;
+    for (int otherId : tablesByShard.keySet()) {
+      buckets =
+          otherId == shardId
+              ? buckets
+              : bucketsByShard.getOrDefault(otherId, BucketSet.ALL).union(buckets);
+    }
+    return buckets;
+  }
 
-TableSet findRemoteTables(int shardId) {
+  TableSet findRemoteTables(int shardId) {
     TableSet tables = TableSet.EMPTY;
     for (Map.Entry<Integer, TableSet> part : tablesByShard.entrySet()) {
       tables = part.getKey() == shardId ? tables : tables.union(part.getValue());

@@ -1,8 +1,8 @@
 package io.kiloshard.proxy.transaction;
 
-import io.kiloshard.core.shard.ShardRequest;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.ShardReply.CommitHint;
+import io.kiloshard.core.shard.ShardRequest;
 import io.kiloshard.core.shard.TableSet;
 import java.util.EnumSet;
 import java.util.Set;
@@ -18,7 +18,7 @@ final class Participant {
   boolean begun;
   boolean written;
   TableSet writtenTables = TableSet.EMPTY;
-BucketSet writtenBuckets = BucketSet.EMPTY;
+  BucketSet writtenBuckets = BucketSet.EMPTY;
   final Set<CommitHint> hints = EnumSet.noneOf(CommitHint.class);
 
   /** Statements that were executed or are in flight. */
@@ -31,9 +31,14 @@ BucketSet writtenBuckets = BucketSet.EMPTY;
     this.shardId = shardId;
   }
 
-/** Returns {@code write}. One without buckets, as of a reference table, can reach any. */
-ShardRequest recordBuckets(ShardRequest write) {
- writtenBuckets = write instanceof ShardRequest.Execute execute && !execute.buckets().isEmpty() && !execute.call().statement().access().changesCatalog() ? execute.buckets().union(writtenBuckets) : BucketSet.ALL;
- return write;
-}
+  /** Returns {@code write}. One without buckets, as of a reference table, can reach any. */
+  ShardRequest recordBuckets(ShardRequest write) {
+    writtenBuckets =
+        write instanceof ShardRequest.Execute execute
+                && !execute.buckets().isEmpty()
+                && !execute.call().statement().access().changesCatalog()
+            ? execute.buckets().union(writtenBuckets)
+            : BucketSet.ALL;
+    return write;
+  }
 }

@@ -184,7 +184,14 @@ public final class Transaction {
     CompletableFuture<ShardReply> reply =
         participant
             .lastRequest
-            .thenCompose(_ -> sendAfterSavepoints(participant, writes ? requestFactory.andThen(participant::recordBuckets) : requestFactory)).thenApply(
+            .thenCompose(
+                _ ->
+                    sendAfterSavepoints(
+                        participant,
+                        writes
+                            ? requestFactory.andThen(participant::recordBuckets)
+                            : requestFactory))
+            .thenApply(
                 received -> {
                   if (received instanceof ShardReply.NotExecuted) {
                     participant.statementCount--;

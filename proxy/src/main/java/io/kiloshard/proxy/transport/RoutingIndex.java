@@ -62,13 +62,19 @@ public final class RoutingIndex {
   }
 
   public List<Assignment> assignBuckets(BucketSet buckets) {
-    if (buckets.size() == Buckets.COUNT) { return allAssignments; }
- if (buckets.size() < allAssignments.size()) { return groupByOwner(table, buckets); }
- var assignments = new ArrayList<Assignment>();
- for (Assignment owner : allAssignments) {
-   if (buckets.intersects(owner.buckets())) { assignments.add(new Assignment(owner.shardId(), buckets.intersect(owner.buckets()))); }
- }
- return assignments;
+    if (buckets.size() == Buckets.COUNT) {
+      return allAssignments;
+    }
+    if (buckets.size() < allAssignments.size()) {
+      return groupByOwner(table, buckets);
+    }
+    var assignments = new ArrayList<Assignment>();
+    for (Assignment owner : allAssignments) {
+      if (buckets.intersects(owner.buckets())) {
+        assignments.add(new Assignment(owner.shardId(), buckets.intersect(owner.buckets())));
+      }
+    }
+    return assignments;
   }
 
   public ShardGroup getAllShards() {

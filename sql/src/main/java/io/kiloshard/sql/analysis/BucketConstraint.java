@@ -24,9 +24,9 @@ public sealed interface BucketConstraint {
   record KeyArray(KeyKind kind, KeyValue array) implements BucketConstraint {}
 
   /** The buckets of the integers from {@code low} to {@code high}, inclusive. */
-record KeyRange(KeyKind kind, KeyValue low, KeyValue high) implements BucketConstraint {}
+  record KeyRange(KeyKind kind, KeyValue low, KeyValue high) implements BucketConstraint {}
 
-record Union(List<BucketConstraint> parts) implements BucketConstraint {}
+  record Union(List<BucketConstraint> parts) implements BucketConstraint {}
 
   record Intersection(List<BucketConstraint> parts) implements BucketConstraint {}
 

@@ -1,16 +1,20 @@
 package io.kiloshard.sql.analysis;
 
-import org.jspecify.annotations.Nullable;
-import io.kiloshard.sql.syntax.Expression;
 import io.kiloshard.core.catalog.TypeOids;
+import io.kiloshard.sql.syntax.Expression;
+import org.jspecify.annotations.Nullable;
+
 /**
- * Finds the bounds of an integer key. They are no part of {@link Source#getConstraint}, because most
- * ranges cover all buckets, and the planner takes a constrained table to be small.
+ * Finds the bounds of an integer key. They are no part of {@link Source#getConstraint}, because
+ * most ranges cover all buckets, and the planner takes a constrained table to be small.
  */
 public final class KeyRanges {
   private KeyRanges() {}
 
-  /** Returns {@link BucketConstraint#ALL} unless the filters of {@code table} bound a key on both sides. */
+  /**
+   * Returns {@link BucketConstraint#ALL} unless the filters of {@code table} bound a key on both
+   * sides.
+   */
   public static BucketConstraint findRange(Source table) {
     for (SourceColumn column : table.getColumns()) {
       SourceColumn.Key key = column.getKey();
@@ -26,7 +30,8 @@ public final class KeyRanges {
   }
 
   /** {@code direction} is that of {@link Comparison}. */
-  private static @Nullable KeyValue findBound(Source table, SourceColumn column, KeyKind kind, int direction) {
+  private static @Nullable KeyValue findBound(
+      Source table, SourceColumn column, KeyKind kind, int direction) {
     for (Expression filter : table.getFilters()) {
       if (filter instanceof Expression.Operation between
           && between.operator() == Expression.Operator.BETWEEN
@@ -34,7 +39,8 @@ public final class KeyRanges {
         return KeyValue.extractValue(between.operands().get(direction > 0 ? 1 : 2), kind);
       }
       Comparison comparison = Comparison.matchExpression(filter);
-      if (comparison != null && comparison.direction() == direction
+      if (comparison != null
+          && comparison.direction() == direction
           && table.getBlock().findColumn(comparison.columns().getFirst()) == column) {
         return KeyValue.extractValue(comparison.values().getFirst(), kind);
       }

@@ -16,7 +16,8 @@ import io.kiloshard.core.shard.ShardStatement;
  * @param severalRows the statement for the candidates in the parameters of {@code candidates}
  * @param allShards the unrestricted statement, for a condition that many rows satisfy
  */
-public record LocateRowsNode(TableName table,
+public record LocateRowsNode(
+    TableName table,
     ShardStatement tableLock,
     Binding candidates,
     boolean isQuery,

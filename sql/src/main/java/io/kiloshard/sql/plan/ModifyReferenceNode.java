@@ -1,8 +1,8 @@
 package io.kiloshard.sql.plan;
 
-import java.util.List;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.shard.ShardStatement;
+import java.util.List;
 
 /**
  * Runs a write of a reference table once, on the home shard, and applies the resulting rows to the
@@ -12,5 +12,6 @@ public record ModifyReferenceNode(
     Table table,
     ShardStatement homeStatement,
     ReferenceWritePlan statements,
-    int visibleColumnCount, List<Integer> keyParameterIndexes)
+    int visibleColumnCount,
+    List<Integer> keyParameterIndexes)
     implements PlanNode {}

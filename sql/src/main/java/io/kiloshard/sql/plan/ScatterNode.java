@@ -1,6 +1,7 @@
 package io.kiloshard.sql.plan;
 
 import org.jspecify.annotations.Nullable;
+
 /**
  * Runs a query on each owner of its buckets, and concatenates the rows.
  *
@@ -8,11 +9,15 @@ import org.jspecify.annotations.Nullable;
  * @param locking the FOR UPDATE clause, or an empty string
  * @param isLookup whether it only selects rows by equality, and so is cheap to repeat if it has
  *     many
- * @param partitionPage null unless the query selects one whole partition. It then has the same rows in
- * the order of an index, and takes the arguments of {@code query}
+ * @param partitionPage null unless the query selects one whole partition. It then has the same rows
+ *     in the order of an index, and takes the arguments of {@code query}
  */
 public record ScatterNode(
-    ShardQuery query, int visibleColumnCount, String locking, boolean isLookup, @Nullable MergeSortNode partitionPage)
+    ShardQuery query,
+    int visibleColumnCount,
+    String locking,
+    boolean isLookup,
+    @Nullable MergeSortNode partitionPage)
     implements RowSourceNode {
   @Override
   public ScatterNode getScatter() {

@@ -57,7 +57,8 @@ final class LocatePlanner {
     List<ResultColumn> columns = describeColumns(identity);
     var rows = new StageBuilder.Rows(columns, types.length);
     return plain.withRoot(
-        new LocateRowsNode(identity.table().name(),
+        new LocateRowsNode(
+            identity.table().name(),
             ShardStatement.of(ShardStatement.Access.READ, formatTableLock(analysis))
                 .withEffects(
                     new Effects(

@@ -118,7 +118,12 @@ record NodePlanner(StatementPlanner planner) {
                   target, statements.getHomeSql(), statement.getParameterTypes())
               .withEffects(new EffectAnalyzer(analysis).findStatementEffects());
       RowTarget row = RowTargets.findTarget(analysis, statement.getParameterTypes());
-return new ModifyReferenceNode(target, home, statements, statement.countColumns(), row == null ? List.of() : row.listKeyParameters());
+      return new ModifyReferenceNode(
+          target,
+          home,
+          statements,
+          statement.countColumns(),
+          row == null ? List.of() : row.listKeyParameters());
     }
     return planRoute(analysis, statement.description());
   }

@@ -1,6 +1,5 @@
 package io.kiloshard.sql.planner;
 
-import io.kiloshard.sql.plan.PlanningContext;
 import static java.util.Objects.requireNonNull;
 
 import io.kiloshard.sql.analysis.Analysis;
@@ -13,6 +12,7 @@ import io.kiloshard.sql.plan.LookupJoinNode;
 import io.kiloshard.sql.plan.MergeSortNode;
 import io.kiloshard.sql.plan.ModifyNode;
 import io.kiloshard.sql.plan.PlanNode;
+import io.kiloshard.sql.plan.PlanningContext;
 import io.kiloshard.sql.plan.RouteNode;
 import io.kiloshard.sql.plan.RowSourceNode;
 import io.kiloshard.sql.plan.ScatterNode;
@@ -101,7 +101,13 @@ record PlanLowering(int[] parameterTypes, BitSet singleUseParameters, PlanningCo
     Merge merge = requireNonNull(step.merge());
     var scatter =
         new ScatterNode(
-            createQuery(step), merge.visibleColumnCount(), merge.locking(), step.isLookup(), step.isLookup() && merge.sortKeys().isEmpty() && merge.locking().isEmpty() ? PartitionLookupPlanner.planPage(step.statement(), context) : null);
+            createQuery(step),
+            merge.visibleColumnCount(),
+            merge.locking(),
+            step.isLookup(),
+            step.isLookup() && merge.sortKeys().isEmpty() && merge.locking().isEmpty()
+                ? PartitionLookupPlanner.planPage(step.statement(), context)
+                : null);
     return merge.sortKeys().isEmpty()
         ? scatter
         : new MergeSortNode(scatter, merge.sortKeys(), cacheable);

@@ -1,6 +1,5 @@
 package io.kiloshard.sql.planner;
 
-import io.kiloshard.sql.analysis.KeyRanges;
 import static java.util.Objects.requireNonNull;
 
 import io.kiloshard.core.catalog.TypeOids;
@@ -9,6 +8,7 @@ import io.kiloshard.core.shard.ShardStatement.Access;
 import io.kiloshard.sql.analysis.Block;
 import io.kiloshard.sql.analysis.Block.Trait;
 import io.kiloshard.sql.analysis.BucketConstraint;
+import io.kiloshard.sql.analysis.KeyRanges;
 import io.kiloshard.sql.analysis.KeyValue;
 import io.kiloshard.sql.analysis.Source;
 import io.kiloshard.sql.analysis.SourceColumn;
@@ -125,7 +125,7 @@ final class TableFetcher {
       }
     }
     BucketConstraint buckets = BucketConstraint.createIntersection(parts);
-return buckets.equals(BucketConstraint.ALL) ? KeyRanges.findRange(table) : buckets;
+    return buckets.equals(BucketConstraint.ALL) ? KeyRanges.findRange(table) : buckets;
   }
 
   /** The text of another type, such as a padded char(n), can equal a key without spelling it. */

@@ -164,7 +164,10 @@ public final class LiteralTemplate {
     switch (operation.operator()) {
       case AND, OR, ARRAY -> operands.forEach(this::visitValue);
       case EQUAL, LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL, IN_LIST, IN_ARRAY, OTHER -> {
-        boolean comparesFields = operation.operator() != Operator.OTHER && operation.operator() != Operator.BETWEEN && isRow(first);
+        boolean comparesFields =
+            operation.operator() != Operator.OTHER
+                && operation.operator() != Operator.BETWEEN
+                && isRow(first);
         // BETWEEN, IN and IS NULL give their first operand several types or none.
         if (!(first instanceof Literal)) {
           visitValue(first);

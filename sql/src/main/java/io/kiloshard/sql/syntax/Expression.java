@@ -75,8 +75,8 @@ public sealed interface Expression {
     GREATER,
     GREATER_OR_EQUAL,
     /** The tested value and its two bounds. */
-BETWEEN,
-/** The tested value, then the elements of the list. */
+    BETWEEN,
+    /** The tested value, then the elements of the list. */
     IN_LIST,
     /** {@code value IN (query)} or {@code value = ANY (query)}. */
     IN_QUERY,

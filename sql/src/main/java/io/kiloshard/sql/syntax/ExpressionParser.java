@@ -212,10 +212,12 @@ final class ExpressionParser {
       return isNegated ? Operator.OTHER : Operator.IN_LIST;
     }
     Operator operator = Operator.OTHER;
-if (cursor.acceptTokens("between")) {
+    if (cursor.acceptTokens("between")) {
       boolean isSymmetric = cursor.acceptTokens("symmetric");
- if (!isSymmetric) { cursor.acceptTokens("asymmetric"); }
- operator = isNegated || isSymmetric ? Operator.OTHER : Operator.BETWEEN;
+      if (!isSymmetric) {
+        cursor.acceptTokens("asymmetric");
+      }
+      operator = isNegated || isSymmetric ? Operator.OTHER : Operator.BETWEEN;
       operands.add(parseAbove(Precedence.NOT));
       cursor.expectTokens("and");
     } else if (!cursor.acceptAny("like", "ilike", "overlaps")) {
@@ -223,4 +225,8 @@ if (cursor.acceptTokens("between")) {
     }
     operands.add(parseRightOperand(Precedence.MEMBERSHIP));
     if (cursor.acceptTokens("escape")) {
-      operands.add(parseArithmetic()); } return operator; } }
+      operands.add(parseArithmetic());
+    }
+    return operator;
+  }
+}

@@ -300,7 +300,8 @@ final class IsolationSimulation {
         tablesByShard.put(shardId, tables);
       }
       var plan =
-          new CommitPlan(tablesByShard, random.nextBoolean() ? shardIds : shardIds.subList(0, 1), Map.of());
+          new CommitPlan(
+              tablesByShard, random.nextBoolean() ? shardIds : shardIds.subList(0, 1), Map.of());
       new CommitCoordinator(this, id, plan)
           .commit()
           .whenComplete(

@@ -89,6 +89,7 @@ class IsolationTest {
       strings = {
         SELECT_TOTAL,
         "SELECT balance FROM accounts",
+        "SELECT balance FROM accounts WHERE id BETWEEN 1 AND 99",
         "SELECT balance FROM accounts ORDER BY balance, id LIMIT 100",
         "SELECT balance FROM accounts ORDER BY balance, id LIMIT 1000",
         "SELECT a.balance FROM accounts a JOIN savings s ON s.id + 0 = a.id + s.visits",

@@ -144,7 +144,8 @@ final class SimulatedAgent implements IsolationHost, PartTable.Host {
                 end.transactionId(),
                 end.decisionShardIds(),
                 0,
-                end.remoteTables(), end.remoteBuckets(),
+                end.remoteTables(),
+                end.remoteBuckets(),
                 end.partnerCounters())
             : end);
     return reply;

@@ -59,7 +59,7 @@ class CombinedReadsTest {
       strings = {
         "SELECT *, id, '$1 %s;', NULL FROM items WHERE id = ? -- $1",
         "WITH RECURSIVE t AS (SELECT ? AS n UNION ALL SELECT n - 7 FROM t WHERE n > 0) SELECT n FROM t, categories WHERE id = 1 ORDER BY n",
-        "SELECT FROM items WHERE category = ?",
+        "SELECT FROM items WHERE category = ? AND price > 0",
         "SELECT items FROM items WHERE price = ?",
         "SELECT id, upper(name) FROM items WHERE category = ? ORDER BY price DESC LIMIT 7",
         "SELECT count(*), sum(price) FROM items WHERE category = ?",

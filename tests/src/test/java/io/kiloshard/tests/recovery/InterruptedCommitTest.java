@@ -153,7 +153,8 @@ class InterruptedCommitTest {
             new CommitCoordinator(
                     new PausingTransport(step, shardIds.getLast()),
                     id,
-                    new CommitPlan(tablesByShard, isOneRound ? shardIds : shardIds.subList(0, 1), Map.of()))
+                    new CommitPlan(
+                        tablesByShard, isOneRound ? shardIds : shardIds.subList(0, 1), Map.of()))
                 ::commit);
     CompletableFuture.anyOf(paused, commit).join();
     return commit;

@@ -17,6 +17,33 @@ SELECT amount FROM merchants m JOIN (SELECT * FROM orders ORDER BY amount LIMIT 
 SELECT rank FROM merchants m JOIN (SELECT merchant_id, rank() OVER (ORDER BY amount) FROM orders) s USING (merchant_id) WHERE m.merchant_id = 2 ORDER BY 1
 SELECT (SELECT count(*) FROM orders o WHERE o.merchant_id = m.merchant_id) FROM merchants m WHERE merchant_id = 6
 SELECT code FROM merchants m WHERE merchant_id = 8 AND NOT EXISTS (SELECT FROM orders o WHERE o.merchant_id = m.merchant_id)
+-- An unsorted partition is cached from its second execution on, unless it is large.
+CREATE INDEX ON orders (merchant_id, amount DESC, code)
+SELECT count(number), sum(amount) FROM merchants m LEFT JOIN orders o USING (merchant_id) WHERE m.merchant_id = 3
+SELECT FROM orders WHERE merchant_id = 3
+SELECT count(number), sum(amount) FROM merchants m LEFT JOIN orders o USING (merchant_id) WHERE m.merchant_id = 3
+SELECT FROM orders WHERE merchant_id = 3
+INSERT INTO orders VALUES (1, 100, 3, NULL, NULL)
+SELECT count(number), sum(amount) FROM merchants m LEFT JOIN orders o USING (merchant_id) WHERE m.merchant_id = 3
+SELECT FROM orders WHERE merchant_id = 3
+SELECT count(number), sum(amount) FROM merchants m LEFT JOIN orders o USING (merchant_id) WHERE m.merchant_id = 3
+SELECT FROM orders WHERE merchant_id = 3
+INSERT INTO orders SELECT n, n, 3, 'large', 1 FROM generate_series(101, 600) n
+SELECT count(number), sum(amount) FROM merchants m LEFT JOIN orders o USING (merchant_id) WHERE m.merchant_id = 3
+SELECT FROM orders WHERE merchant_id = 3
+SELECT count(number), sum(amount) FROM merchants m LEFT JOIN orders o USING (merchant_id) WHERE m.merchant_id = 3
+SELECT FROM orders WHERE merchant_id = 3
+DELETE FROM orders WHERE number >= 100
+-- Ranges of keys.
+SELECT number FROM orders WHERE buyer_id BETWEEN 2 AND 4 ORDER BY 1
+SELECT count(*) FROM orders WHERE buyer_id BETWEEN 4 AND 2
+SELECT count(*) FROM orders WHERE buyer_id BETWEEN SYMMETRIC 4 AND 2
+SELECT count(*) FROM orders WHERE buyer_id NOT BETWEEN 2 AND 4
+SELECT count(*) FROM orders WHERE buyer_id BETWEEN 1.5 AND 3.5::int
+SELECT count(*) FROM orders WHERE buyer_id BETWEEN '-9223372036854775808' AND 9223372036854775807
+SELECT count(*) FROM orders WHERE (buyer_id, number) > (2, 20) AND 5 > buyer_id
+SELECT count(*) FROM merchants m LEFT JOIN orders o ON o.number = m.merchant_id AND m.merchant_id BETWEEN 2 AND 3
+UPDATE orders SET amount = amount WHERE buyer_id >= 2 AND buyer_id < 5
 -- Keys that the statement lists.
 UPDATE orders o SET amount = v.amount FROM (VALUES (1, 1, 0), (2, 13, -1), (NULL, 3, 3)) v (buyer_id, number, amount) WHERE o.buyer_id = v.buyer_id AND o.number = v.number
 UPDATE orders o SET amount = u.amount FROM unnest('{7,8}'::int[], '{3,4}'::int8[]) u (amount, buyer_id) WHERE o.buyer_id = u.buyer_id

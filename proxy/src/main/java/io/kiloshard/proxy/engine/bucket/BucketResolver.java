@@ -1,8 +1,5 @@
 package io.kiloshard.proxy.engine.bucket;
 
-import java.util.OptionalLong;
-import java.nio.ByteBuffer;
-import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -25,8 +22,11 @@ import io.kiloshard.sql.analysis.BucketConstraint.Union;
 import io.kiloshard.sql.analysis.KeyKind;
 import io.kiloshard.sql.analysis.KeyValue;
 import io.kiloshard.sql.plan.LimitClause;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates bucket constraints and row counts over the parameters of one execution. */
@@ -38,16 +38,17 @@ public record BucketResolver(int[] parameterTypes, Parameters parameters) {
   public static final int NO_BUCKET = -2;
 
   /** A wider range has most buckets. */
-private static final int MAX_RANGE_WIDTH = Buckets.COUNT;
+  private static final int MAX_RANGE_WIDTH = Buckets.COUNT;
 
-/** Returns the only bucket that is needed, {@link #NO_BUCKET} or {@link #MANY_BUCKETS}. */
+  /** Returns the only bucket that is needed, {@link #NO_BUCKET} or {@link #MANY_BUCKETS}. */
   public int findSingleBucket(BucketConstraint constraint) {
     return switch (constraint) {
       case BucketConstraint.Key(KeyKind kind, KeyValue value) -> findKeyBucket(kind, value);
       case Intersection(List<BucketConstraint> parts) -> findInIntersection(parts);
       case Union(List<BucketConstraint> parts) -> findInUnion(parts);
       case Home _ -> Buckets.HOME_BUCKET;
-      case KeyArray _, BucketConstraint.KeyRange _ -> { BucketSet buckets = resolveBuckets(constraint);
+      case KeyArray _, BucketConstraint.KeyRange _ -> {
+        BucketSet buckets = resolveBuckets(constraint);
         yield buckets.isEmpty()
             ? NO_BUCKET
             : buckets.size() == 1 ? buckets.findNext(0) : MANY_BUCKETS;
@@ -120,7 +121,7 @@ private static final int MAX_RANGE_WIDTH = Buckets.COUNT;
       case Union(List<BucketConstraint> parts) ->
           parts.stream().map(this::resolveBuckets).reduce(BucketSet.EMPTY, BucketSet::union);
       case KeyArray array -> resolveArray(array);
-case BucketConstraint.KeyRange range -> resolveKeyRange(range);
+      case BucketConstraint.KeyRange range -> resolveKeyRange(range);
       case BucketConstraint.Key _, Home _ -> {
         int bucket = findSingleBucket(constraint);
         yield bucket == NO_BUCKET
@@ -133,20 +134,34 @@ case BucketConstraint.KeyRange range -> resolveKeyRange(range);
   private BucketSet resolveKeyRange(BucketConstraint.KeyRange range) {
     OptionalLong low = decodeInteger(range.low());
     OptionalLong high = decodeInteger(range.high());
-    if (low.isEmpty() || high.isEmpty()) { return BucketSet.ALL; }
-    if (low.getAsLong() > high.getAsLong()) { return BucketSet.EMPTY; }
+    if (low.isEmpty() || high.isEmpty()) {
+      return BucketSet.ALL;
+    }
+    if (low.getAsLong() > high.getAsLong()) {
+      return BucketSet.EMPTY;
+    }
     long width = high.getAsLong() - low.getAsLong();
-    if (Long.compareUnsigned(width, MAX_RANGE_WIDTH) > 0) { return BucketSet.ALL; }
+    if (Long.compareUnsigned(width, MAX_RANGE_WIDTH) > 0) {
+      return BucketSet.ALL;
+    }
     int[] buckets = new int[(int) width + 1];
     var key = ByteBuffer.allocate(Long.BYTES);
-    Arrays.setAll(buckets, index -> hashKey(range.kind(), TypeOids.INT8, true, key.putLong(0, low.getAsLong() + index).array()));
+    Arrays.setAll(
+        buckets,
+        index ->
+            hashKey(
+                range.kind(),
+                TypeOids.INT8,
+                true,
+                key.putLong(0, low.getAsLong() + index).array()));
     return BucketSet.of(buckets);
   }
 
   private OptionalLong decodeInteger(KeyValue value) {
     byte[] bytes = getBytes(value);
-    return bytes == null 
-        ? OptionalLong.empty() : ValueDecoder.decodeLong(getType(value), isBinary(value), bytes);
+    return bytes == null
+        ? OptionalLong.empty()
+        : ValueDecoder.decodeLong(getType(value), isBinary(value), bytes);
   }
 
   private BucketSet resolveArray(KeyArray constraint) {

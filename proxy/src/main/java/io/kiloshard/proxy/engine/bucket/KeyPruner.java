@@ -22,16 +22,25 @@ public interface KeyPruner {
   /** Returns the statement's {@code arguments} for the owner of {@code share}. */
   Parameters pruneKeys(Parameters arguments, BucketSet share);
 
-  /** Whether the pruned arguments select only rows of their share, which then needs no bucket filter. */
-  default boolean isExact() { return false; }
+  /**
+   * Whether the pruned arguments select only rows of their share, which then needs no bucket
+   * filter.
+   */
+  default boolean isExact() {
+    return false;
+  }
 
   /** A pruner that decodes every key of its statement. */
   record Exact(KeyPruner pruner) implements KeyPruner {
     @Override
-    public Parameters pruneKeys(Parameters arguments, BucketSet share) { return pruner.pruneKeys(arguments, share); }
+    public Parameters pruneKeys(Parameters arguments, BucketSet share) {
+      return pruner.pruneKeys(arguments, share);
+    }
 
     @Override
-    public boolean isExact() { return true; }
+    public boolean isExact() {
+      return true;
+    }
   }
 
   static KeyPruner createPruner(ShardQuery query, Parameters parameters) {
@@ -56,23 +65,24 @@ public interface KeyPruner {
     int[] bucketsByParameter = new int[query.statement().parameterTypes().length];
     Arrays.fill(bucketsByParameter, BucketResolver.NO_BUCKET);
     int decodedCount = 0;
-for (BucketConstraint part : parts) {
+    for (BucketConstraint part : parts) {
       if (part instanceof BucketConstraint.Key(KeyKind kind, KeyValue.Parameter key)
           && isPrunable(query, key)) {
         bucketsByParameter[key.index()] = resolver.findKeyBucket(kind, key);
-decodedCount += bucketsByParameter[key.index()] == BucketResolver.MANY_BUCKETS ? 0 : 1;
+        decodedCount += bucketsByParameter[key.index()] == BucketResolver.MANY_BUCKETS ? 0 : 1;
       }
     }
-    KeyPruner pruner = (arguments, share) -> {
-      byte[][] values = arguments.values().clone();
-      for (int index = 0; index < bucketsByParameter.length; index++) {
-        if (bucketsByParameter[index] >= 0 && !share.contains(bucketsByParameter[index])) {
-          values[index] = null;
-        }
-      }
-      return new Parameters(arguments.formats(), values, arguments.resultFormats());
-    };
-return decodedCount == parts.size() ? new Exact(pruner) : pruner;
+    KeyPruner pruner =
+        (arguments, share) -> {
+          byte[][] values = arguments.values().clone();
+          for (int index = 0; index < bucketsByParameter.length; index++) {
+            if (bucketsByParameter[index] >= 0 && !share.contains(bucketsByParameter[index])) {
+              values[index] = null;
+            }
+          }
+          return new Parameters(arguments.formats(), values, arguments.resultFormats());
+        };
+    return decodedCount == parts.size() ? new Exact(pruner) : pruner;
   }
 
   private static KeyPruner createForArray(
@@ -95,15 +105,16 @@ return decodedCount == parts.size() ? new Exact(pruner) : pruner;
       return NONE;
     }
     var elementsByBucket = new RowsByBucket(buckets);
-    KeyPruner pruner = (arguments, share) -> {
-      byte[][] values = arguments.values().clone();
-      values[array.index()] =
-          ArrayValues.replaceElements(
-              isBinary,
-              value,
-              Arrays.stream(elementsByBucket.findRows(share)).mapToObj(elements::get).toList());
-      return new Parameters(arguments.formats(), values, arguments.resultFormats());
-    };
-return new Exact(pruner);
+    KeyPruner pruner =
+        (arguments, share) -> {
+          byte[][] values = arguments.values().clone();
+          values[array.index()] =
+              ArrayValues.replaceElements(
+                  isBinary,
+                  value,
+                  Arrays.stream(elementsByBucket.findRows(share)).mapToObj(elements::get).toList());
+          return new Parameters(arguments.formats(), values, arguments.resultFormats());
+        };
+    return new Exact(pruner);
   }
 }

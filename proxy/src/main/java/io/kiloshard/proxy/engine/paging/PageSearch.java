@@ -82,7 +82,7 @@ final class PageSearch {
   }
 
   /** Returns nothing if the agents cannot answer for their shards. */
-CompletableFuture<Optional<RowBatch>> mergeAgentPages(BucketSet buckets) {
+  CompletableFuture<Optional<RowBatch>> mergeAgentPages(BucketSet buckets) {
     return gateway.tryReadAgentPage(
         buckets,
         statements.getPageCalls().createCall(parameters, buckets),

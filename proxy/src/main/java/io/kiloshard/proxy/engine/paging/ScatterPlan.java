@@ -36,7 +36,7 @@ public final class ScatterPlan {
   private final PageStatements statements;
   private final @Nullable ShortKeyList shortList;
   private final PageStatements unfilteredStatements;
-private final PageStatements shortListStatements;
+  private final PageStatements shortListStatements;
   private final int visibleColumnCount;
   private final int columnCount;
   private final boolean isSorted;
@@ -61,11 +61,13 @@ private final PageStatements shortListStatements;
     String locking = lockingClause.strip();
     this.statements = new PageStatements(query, sortKeys, withTies, locking, cacheable);
     this.shortList = shortList;
-unfilteredStatements = new PageStatements(query.withoutBucketFilter(), sortKeys, withTies, locking, null);
+    unfilteredStatements =
+        new PageStatements(query.withoutBucketFilter(), sortKeys, withTies, locking, null);
     shortListStatements =
         shortList == null
             ? statements
-            : new PageStatements(shortList.statement().withoutBucketFilter(), sortKeys, withTies, locking, null);
+            : new PageStatements(
+                shortList.statement().withoutBucketFilter(), sortKeys, withTies, locking, null);
     this.visibleColumnCount = visibleColumnCount;
     this.withTies = withTies;
     columnCount =
@@ -185,12 +187,16 @@ unfilteredStatements = new PageStatements(query.withoutBucketFilter(), sortKeys,
       KeyPruner pruner,
       long rowCount) {
     return gateway
-        .scatterCall(buckets, share -> createCall(pruner.pruneKeys(parameters, share), pruner.isExact(), rowCount))
+        .scatterCall(
+            buckets,
+            share -> createCall(pruner.pruneKeys(parameters, share), pruner.isExact(), rowCount))
         .thenApply(replies -> replies.stream().map(ShardResult::result).toList());
   }
 
   private ShardCall createCall(Parameters arguments, boolean hasOnlyOwnKeys, long rowCount) {
-if (!hasOnlyOwnKeys) { return new ShardCall(statements.getLimitedStatement(rowCount), arguments); }
+    if (!hasOnlyOwnKeys) {
+      return new ShardCall(statements.getLimitedStatement(rowCount), arguments);
+    }
     Parameters shortened = shortList == null ? null : shortList.shortenArguments(arguments);
     return shortened == null
         ? new ShardCall(unfilteredStatements.getLimitedStatement(rowCount), arguments)

@@ -1,6 +1,5 @@
 package io.kiloshard.proxy.engine.unique;
 
-import io.kiloshard.proxy.routing.CommitWatch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -17,6 +16,7 @@ import io.kiloshard.proxy.engine.Operator;
 import io.kiloshard.proxy.engine.QueryContext;
 import io.kiloshard.proxy.engine.SubstatementContext;
 import io.kiloshard.proxy.engine.merge.Results;
+import io.kiloshard.proxy.routing.CommitWatch;
 import io.kiloshard.proxy.routing.ShardGateway;
 import io.kiloshard.sql.plan.KeyListLookupNode;
 import java.util.List;
@@ -103,11 +103,13 @@ record KeyListLookupOperator(
     }
     return rows.thenCompose(
         result ->
-            Results.cleanUpOnFailure((hasAllRows(result, claims.size())
-                    ? completedFuture(claims)
-                    : store.readClaims(gateway, claims.keySet()))
-                .thenCompose(current -> requireUnchanged(gateway, digests, claims, current))
-                .thenApply(_ -> result), () -> Results.closeAll(List.of(result))));
+            Results.cleanUpOnFailure(
+                (hasAllRows(result, claims.size())
+                        ? completedFuture(claims)
+                        : store.readClaims(gateway, claims.keySet()))
+                    .thenCompose(current -> requireUnchanged(gateway, digests, claims, current))
+                    .thenApply(_ -> result),
+                () -> Results.closeAll(List.of(result))));
   }
 
   /**
@@ -123,7 +125,9 @@ record KeyListLookupOperator(
       throw new ReadConflictException();
     }
     var watch = new CommitWatch(node.table().name());
-return store.readClaims(gateway.withWatch(watch),
+    return store
+        .readClaims(
+            gateway.withWatch(watch),
             digests.stream().filter(digest -> !currentClaims.containsKey(digest)).toList())
         .thenAccept(
             newClaims -> {
