@@ -53,6 +53,7 @@ time. The [manual](../README.md#manual) describes today's.
 | [copied-row-checks](copied-row-checks.md) | A copy suspends CHECK constraints inside its transaction |
 | [ddl-during-moves](ddl-during-moves.md) | Every step of a move checks the layout version |
 | [ddl-under-load](ddl-under-load.md) | A schema change invalidates only the plans and pages of its tables |
+| [ddl-during-growth](ddl-during-growth.md) | Moves follow ADD COLUMN, DROP TABLE and TRUNCATE, and a join locks the catalog late |
 | [move-throttle](move-throttle.md) | Moves use spare CPU time, and yield to late statements |
 | [placement-by-load](placement-by-load.md) | Plans use measured load and capacity |
 | [backups](backups.md) | A restore point pauses commits for two round trips |

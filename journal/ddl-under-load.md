@@ -54,7 +54,48 @@ On overloaded machines they took up to 4.6 s, because each of about 14 steps wai
 The cleanup restarted on every version too, and uses the same rule. The source also releases each table's lock once it is copied.
 Two growths on 16 and 18 machines finished beside 156 changes of a default. The watchdog still ended at least 10 attempts, whose throttled copy held a lock that DDL needed.
 
+[A later change](ddl-during-growth.md) also covers ADD COLUMN, DROP TABLE and TRUNCATE.
+
+## A shorter lock
+
+On 16 shards of one busy host, a statement log showed `ALTER TABLE orders ADD COLUMN` holding its lock for 66 ms, with the first row below already in place.
+
+| Change | Gain by itself |
+|---|---|
+| The owner check is part of the schema query, and the log entry of the catalog's statement | Two round trips, one of them to all shards. Not timed |
+| The schema query keeps its plan between its two executions | It took 19 of the 66 ms to parse and plan. The first try gained nothing, because the query's default effects forced an unnamed statement |
+| Plans that name their columns, and row captures, outlast ADD COLUMN | No Describe after the lock. Not timed: two proxies cannot show the cost for 300 |
+
+Both builds were up at once, and alternated for four runs each at 5,000 ops/s. The figures are the p99 of each second with such a statement, in ms. Other seconds had about 10.
+
+| Build | The first four statements of each run | Median |
+|---|---|--:|
+| e7f40757 | 218, 128, 101, 111; 137, 99, 92, 88; 89, 73, 68, 73; 106, 59, 82, 71 | 90 |
+| 37662036 | 62, 35, 104, 47; 60, 52, 76, 64; 58, 103, 99, 29; 66, 54, 51, 54 | 59 |
+
+A fifth statement on the new build gave 293. An earlier series on new clusters lost two of its six load reports, and other work on the cores dominated the rest: medians of 142 and 136 for the old build, and 155 and 72 for the new.
+**The target of 1.5 times is missed for that second.** Six sequential steps remain under the lock, three of them durable.
+
+## Plans by effects
+
+The search for table names in a statement's text became a test of its `Effects`, with a flag for views, functions, system relations and row types. The first version
+prepared the filtered and the combined form of every statement again after any DDL, because both lacked effects. A write with unknown effects, as through a trigger, is now planned again after any DDL.
+`ChangeKind` replaced the regular expressions over tokens.
+
+## Deadlocks
+
+ALTER TABLE locks all shards at once, so it deadlocked with transactions that use the table on two. At 50 transfers a second, that did not show.
+
+| Option | Verdict |
+|---|---|
+| Lock the shards in order | Not built: transactions use them in any order |
+| A short `lock_timeout` and retries | Not built: under load, some transaction is always between two shards |
+| Hold the transactions that begin after a future time | Not built: it needs a bound on the delivery time |
+| **Hold all, then admit and await those that have begun** | Two more rounds before the lock. Autocommit statements continue meanwhile |
+
+At 1,500 transfers a second, in one run each, five `ALTER TABLE accounts` caused 17 deadlocks and a p99 of 1,262 ms before, and none and 94 ms after.
+
 ## Left open
 
-- DROP, TRUNCATE and ADD COLUMN restart the running attempts.
-- ALTER TABLE locks all shards at once, so it can deadlock with a transaction that uses the table on two. The main job has none on `orders`.
+- DROP TABLE, TRUNCATE and CREATE INDEX do not drain their tables.
+- A column with a default still invalidates the plans of its table.

@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 
 /**
  * The schema changes that a bucket move can follow without a restart. See
- * journal/ddl-during-moves.md.
+ * journal/ddl-during-growth.md.
  *
  * @param baseVersion the last version that ends every move in progress
  * @param resetVersionsByTable for each table that was dropped or truncated since, the last version

@@ -82,7 +82,9 @@ public enum Setting {
 
   /** The number of shards that one shard may exchange buckets with at a time. */
   MOVE_MAX_PAIRS_PER_SHARD(4, 1, 8),
-  MOVE_MAX_STARTS_PER_SECOND(5, 1, 8),
+
+  /** With a shared page cache, the pairs of shards that may start a move each second. */
+  MOVE_MAX_STARTS_PER_SECOND(5, 1, 1000),
 
   /** The copy rate of each pair of shards until {@code moves throttle} is used; 0 is unlimited. */
   MOVE_MAX_ROWS_PER_SECOND(0, 0, Integer.MAX_VALUE),

@@ -17,7 +17,7 @@ import java.util.regex.Pattern;
 
 /**
  * Decides which rows that a bucket move has read stay right after one schema change. See
- * journal/ddl-during-moves.md.
+ * journal/ddl-during-growth.md.
  */
 record MoveImpact(
     ChangeKind kind, Catalog before, Catalog after, ShardSchema oldSchema, ShardSchema newSchema) {
