@@ -1,5 +1,6 @@
 package io.kiloshard.agent.admission;
 
+import io.kiloshard.agent.pacing.ReportQueue;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.ShardReply;
@@ -27,6 +28,9 @@ public sealed class PendingRequest permits PendingStatement {
 
   public @Nullable Runnable finishListener;
   public @Nullable SqlException abortError;
+
+  /** Is released at the latest with the reply, since a lost backend's exchange never ends. */
+  public ReportQueue.@Nullable Permit reportPermit;
 
   private final RequestRegistry registry;
   private final Consumer<ShardReply> replySink;
@@ -56,6 +60,9 @@ public sealed class PendingRequest permits PendingStatement {
     }
     releaseResources();
     replySink.accept(annotateReply(reply));
+    if (reportPermit != null) {
+      reportPermit.release();
+    }
     if (finishListener != null) {
       finishListener.run();
     }

@@ -29,6 +29,11 @@ public final class BatchPacer {
   private static final int UNPACED_COUNT = 64;
   private static final double BUSY_UTILIZATION = 0.5;
 
+  /** The statements of a shard in one sample from which reports yield. They alone cause fewer. */
+  private static final int MIN_TRAFFIC_SAMPLE_COUNT = 2;
+
+  private static final int CPUS_PER_REPORT_PERMIT = 4;
+
   /** A larger batch saves little more, so a busy shard gets a shorter interval. */
   private static final int FULL_BATCH_SIZE = 20;
 
@@ -51,6 +56,7 @@ public final class BatchPacer {
 
   private final long maxIntervalNanos;
   private final double targetUtilization;
+  private final ReportQueue reportQueue;
   private double intervalFraction;
   private double averageUtilization;
   private double averagePendingCount;
@@ -59,7 +65,9 @@ public final class BatchPacer {
   private long intervalNanos;
   private long cycleStartNanos;
 
-  BatchPacer(long maxIntervalNanos, double targetUtilization) {
+  BatchPacer(long maxIntervalNanos, double targetUtilization, int reportPermitCount) {
+    reportQueue =
+        new ReportQueue(reportPermitCount, () -> averageSampleCount >= MIN_TRAFFIC_SAMPLE_COUNT);
     this.maxIntervalNanos = maxIntervalNanos;
     this.targetUtilization = targetUtilization;
   }
@@ -67,6 +75,10 @@ public final class BatchPacer {
   /** Whether saving CPU time matters more than latency. */
   public boolean isHostBusy() {
     return averageUtilization > BUSY_UTILIZATION;
+  }
+
+  public ReportQueue getReportQueue() {
+    return reportQueue;
   }
 
   public long getIntervalNanos() {
@@ -125,11 +137,17 @@ public final class BatchPacer {
   }
 
   /** Creates a pacer that samples the load for as long as {@code loop} runs. */
-  public static BatchPacer start(ClusterConfig config, EventLoop loop, Supplier<Demand> demand) {
+  public static BatchPacer start(
+      ClusterConfig config, EventLoop loop, int hostLoopCount, Supplier<Demand> demand) {
     var pacer =
         new BatchPacer(
             TimeUnit.MICROSECONDS.toNanos(config.getLong(Setting.BATCH_MAX_INTERVAL_MICROS)),
-            config.getInt(Setting.BATCH_TARGET_CPU_PERCENT) / 100.0);
+            config.getInt(Setting.BATCH_TARGET_CPU_PERCENT) / 100.0,
+            Math.max(
+                1,
+                Runtime.getRuntime().availableProcessors()
+                    / CPUS_PER_REPORT_PERMIT
+                    / hostLoopCount));
     if (CpuSampler.isSupported()) {
       var sampler = new CpuSampler();
       loop.scheduleWithFixedDelay(

@@ -49,11 +49,8 @@ public final class AgentLoad {
         listResources(agent).stream()
             .filter(shard -> shard.runtime().getEventLoop().equals(loop))
             .toList();
-    ClusterConfig config = agent.getConfig();
-    int hostLoopCount =
-        config.countColocatedNodes(config.getNode(agent.getName())) * agent.getEventLoops().size();
     return new BatchPacer.Demand(
-        hostLoopCount
+        countHostLoops(agent)
             * shards.stream()
                 .flatMap(
                     shard ->
@@ -67,6 +64,12 @@ public final class AgentLoad {
             .mapToLong(shard -> shard.metrics().getStatementCount())
             .average()
             .orElse(0));
+  }
+
+  static int countHostLoops(AgentContext agent) {
+    ClusterConfig config = agent.getConfig();
+    return config.countColocatedNodes(config.getNode(agent.getName()))
+        * agent.getEventLoops().size();
   }
 
   private static int getDemandWeight(PendingRequest request) {

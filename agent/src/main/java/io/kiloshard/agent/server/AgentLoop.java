@@ -45,7 +45,12 @@ public final class AgentLoop {
     pages = new PageService(loop, cacheBytes, registry, "kiloshard.page");
     sharedPages = SharedPageService.create(agent, loop, cacheBytes / 2, registry);
     publisher = new ChangePublisher(loop, pages.getCache());
-    pacer = BatchPacer.start(config, loop, () -> AgentLoad.measureDemand(agent, loop));
+    pacer =
+        BatchPacer.start(
+            config,
+            loop,
+            AgentLoad.countHostLoops(agent),
+            () -> AgentLoad.measureDemand(agent, loop));
     BusyPoller.install(loop, config);
     pinner = LoopPinner.start(loop, config.getBoolean(Setting.PIN_BUSY_EVENT_LOOPS));
   }

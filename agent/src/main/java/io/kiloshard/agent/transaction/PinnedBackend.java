@@ -10,6 +10,7 @@ import io.kiloshard.agent.backend.Outcome;
 import io.kiloshard.agent.backend.SettingCommands;
 import io.kiloshard.agent.durability.CommitCounter;
 import io.kiloshard.agent.isolation.WriteSet;
+import io.kiloshard.agent.pacing.ReportQueue;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.Effects;
@@ -71,6 +72,9 @@ final class PinnedBackend {
   private boolean needsReset;
   private boolean hasImportedSnapshot;
   private boolean hasWritten;
+
+  /** Whether the last statement is known to be a report. */
+  private boolean isReport;
 
   PinnedBackend(ShardResources shard) {
     this.shard = shard;
@@ -189,7 +193,7 @@ final class PinnedBackend {
     }
     Command command =
         current.portals().limitCommand(new Command(null, Parameters.EMPTY), portalId, rowLimit);
-    return runCancellable(current.backend(), request, List.of(command))
+    return runQuery(current.backend(), request, List.of(command))
         .thenApply(outcome -> createPortalReply(current, request, portalId, command, outcome));
   }
 
@@ -317,6 +321,7 @@ final class PinnedBackend {
     } else {
       current.settings().markUnknown();
     }
+    isReport = statement.isReport;
     needsReset |= statement.profile.mayChangeSession;
     if (statement.profile.callsNextval && statement.getAccess() == Access.WRITE) {
       commands.add(new Command(WRITE_WAL));
@@ -339,7 +344,9 @@ final class PinnedBackend {
       int portalId = current.portals().allocatePortalId();
       int rowLimit = statement.request.call().rowLimit();
       boolean bindsFirst =
-          statement.awaitsSnapshot() && !statement.mayWrite() && rowLimit != ShardCall.NO_ROWS;
+          (statement.awaitsSnapshot() || isReport)
+              && !statement.mayWrite()
+              && rowLimit != ShardCall.NO_ROWS;
       current.portals().limitCommand(command, portalId, bindsFirst ? ShardCall.NO_ROWS : rowLimit);
       return runCancellable(current.backend(), statement, commands)
           .thenCompose(
@@ -355,7 +362,9 @@ final class PinnedBackend {
               });
     }
     command.withByteLimit(PendingStatement.MAX_REPLY_BYTES);
-    return runCancellable(current.backend(), statement, commands)
+    return (statement.awaitsSnapshot()
+            ? runCancellable(current.backend(), statement, commands)
+            : runQuery(current.backend(), statement, commands))
         .thenApply(
             outcome -> {
               if (command.hasOverflowed()) {
@@ -364,6 +373,30 @@ final class PinnedBackend {
               SqlException error = findError(statement, outcome);
               return error != null ? new Failed(error) : statement.createReply(command, 0);
             });
+  }
+
+  /** Runs an exchange that no cut waits for, as a report if the statement is one. */
+  private CompletableFuture<Outcome> runQuery(
+      Backend backend, PendingRequest request, List<Command> commands) {
+    ReportMonitor monitor = reportMonitor;
+    if (!isReport || monitor == null) {
+      return runCancellable(backend, request, commands);
+    }
+    ReportQueue.Permit permit = shard.pacer().getReportQueue().requestPermit(request.queryId);
+    request.running = true;
+    request.abortHandler = permit::release;
+    request.reportPermit = permit;
+    return permit.grant.thenCompose(
+        isGranted -> {
+          request.abortHandler = null;
+          if (!isGranted) {
+            return CompletableFuture.completedFuture(
+                new Outcome(0, shard.runtime().createClosedError()));
+          }
+          monitor.startReport();
+          return runCancellable(backend, request, commands)
+              .whenComplete((_, _) -> permit.release());
+        });
   }
 
   private static CompletableFuture<Outcome> runCancellable(

@@ -29,11 +29,15 @@ final class ReportMonitor {
     this.process = process;
     this.statement = statement;
     startCpuNanos = process.readCpuNanos();
-    if (statement.isReport) {
-      lowerPriority();
-    } else {
-      scheduleCheck(statement.reportCpuNanos);
+    scheduleCheck(statement.reportCpuNanos);
+  }
+
+  /** Called before a known report reads rows. Its Bind keeps normal priority, as a cut may wait. */
+  void startReport() {
+    if (check != null) {
+      check.cancel(false);
     }
+    lowerPriority();
   }
 
   /** Called at the transaction's end or first write, whose locks others could wait for. */

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 class BatchPacerTest {
   private static final long MAX_INTERVAL_NANOS = 4_000_000;
 
-  private final BatchPacer pacer = new BatchPacer(MAX_INTERVAL_NANOS, 0.7);
+  private final BatchPacer pacer = new BatchPacer(MAX_INTERVAL_NANOS, 0.7, 1);
   private int statementsPerSample = 10;
   private int statementCount;
 
