@@ -5,7 +5,6 @@ import static io.kiloshard.protocol.ValueCodec.encodeTableSet;
 import static io.kiloshard.protocol.ValueCodec.ifPresent;
 
 import io.kiloshard.core.shard.Isolation;
-import io.kiloshard.core.shard.PacingHints;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.ReadScope;
 import io.kiloshard.core.shard.SessionSettings;
@@ -49,8 +48,7 @@ final class StatementRequestCodec {
         .setHoldBudgetMillis(execute.holdBudgetMillis())
         .setCommitCounter(execute.commitCounter())
         .setEntryGeneration(execute.entryGeneration())
-        .setIsMultiRound(execute.pacing().isMultiRound())
-        .setHasIdleSessions(execute.pacing().hasIdleSessions())
+        .setIsMultiRound(execute.isMultiRound())
         .setKeyHash(call.keyHash())
         .setIsWholeStatement(call.isWholeStatement())
         .setRowLimit(call.rowLimit())
@@ -86,7 +84,7 @@ final class StatementRequestCodec {
         execute.getCommitCounter(),
         execute.hasReadScope() ? decodeReadScope(execute.getReadScope()) : null,
         execute.getEntryGeneration(),
-        new PacingHints(execute.getIsMultiRound(), execute.getHasIdleSessions()));
+        execute.getIsMultiRound());
   }
 
   Requests.Describe encodeDescribe(Describe describe) {

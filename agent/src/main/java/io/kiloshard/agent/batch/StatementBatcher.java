@@ -91,7 +91,7 @@ final class StatementBatcher {
 
   void addStatement(PendingStatement statement) {
     queue.add(statement);
-    if (statement.request.pacing().isMultiRound() && !hasMultiRoundRequest) {
+    if (statement.request.isMultiRound() && !hasMultiRoundRequest) {
       hasMultiRoundRequest = true;
       multiRoundNanos = statement.receivedNanos;
     }

@@ -3,7 +3,6 @@ package io.kiloshard.agent.cache;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.BucketSet;
-import io.kiloshard.core.shard.PacingHints;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.core.shard.ShardCall;
@@ -60,8 +59,7 @@ final class PageQueries {
             request.queryId(),
             request.holdBudgetMillis(),
             request.getCommitCounter(shard.shardId()))
-        .withPacing(
-            request.call().query().index() == null ? PacingHints.NONE : PacingHints.MULTI_ROUND);
+        .withMultiRound(request.call().query().index() != null);
   }
 
   <T> CompletableFuture<T> refusePage(ShardReply reply) {

@@ -8,7 +8,6 @@ import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.LoopAddress;
 import io.kiloshard.core.rpc.RpcConnection;
 import io.kiloshard.core.rpc.RpcSecurity;
-import io.kiloshard.core.shard.PacingHints;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.core.shard.ShardCall;
@@ -138,7 +137,7 @@ final class EntrySender {
             commitCountersByShard.getOrDefault(shardId, 0L),
             null,
             destination.generation(),
-            PacingHints.NONE);
+            /* isMultiRound= */ false);
     CompletableFuture.completedFuture(shardId)
         .thenCompose(
             id ->

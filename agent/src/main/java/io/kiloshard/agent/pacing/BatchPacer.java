@@ -37,11 +37,8 @@ public final class BatchPacer {
   /** A larger batch saves little more, so a busy shard gets a shorter interval. */
   private static final int FULL_BATCH_SIZE = 20;
 
-  /** The statement of a client with idle connections counts as this many in progress. */
-  public static final int IDLE_POOL_WEIGHT = 4;
-
-  /** Two such delays and the time of a second batch add up to about one interval. */
-  private static final int MULTI_ROUND_DIVISOR = 3;
+  /** Leaves time for a second round's wait and batch. See journal/multi-round-pacing.md. */
+  private static final int MULTI_ROUND_DIVISOR = 5;
 
   /**
    * What the agent's shards are asked to do.

@@ -1,7 +1,5 @@
 package io.kiloshard.agent.server;
 
-import io.kiloshard.agent.admission.PendingRequest;
-import io.kiloshard.agent.admission.PendingStatement;
 import io.kiloshard.agent.admission.ShardResources;
 import io.kiloshard.agent.admission.StatementProfile;
 import io.kiloshard.agent.backend.BackendPool;
@@ -52,13 +50,12 @@ public final class AgentLoad {
     return new BatchPacer.Demand(
         countHostLoops(agent)
             * shards.stream()
-                .flatMap(
+                .mapToInt(
                     shard ->
                         shard
                             .requests()
                             .findRequests(request -> request.receivedNanos - cutoffNanos > 0)
-                            .stream())
-                .mapToInt(AgentLoad::getDemandWeight)
+                            .size())
                 .sum(),
         shards.stream()
             .mapToLong(shard -> shard.metrics().getStatementCount())
@@ -70,13 +67,6 @@ public final class AgentLoad {
     ClusterConfig config = agent.getConfig();
     return config.countColocatedNodes(config.getNode(agent.getName()))
         * agent.getEventLoops().size();
-  }
-
-  private static int getDemandWeight(PendingRequest request) {
-    return request instanceof PendingStatement statement
-            && statement.request.pacing().hasIdleSessions()
-        ? BatchPacer.IDLE_POOL_WEIGHT
-        : 1;
   }
 
   /** Returns the shard's backends, which only the event loop may use. */

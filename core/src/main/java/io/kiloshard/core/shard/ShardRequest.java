@@ -39,6 +39,8 @@ public sealed interface ShardRequest {
    * @param readScope null unless the reply is combined with others
    * @param entryGeneration 0 unless the call stores entries of a global index. It must then equal
    *     the shard's
+   * @param isMultiRound whether the client's statement needs several requests in sequence, each of
+   *     which should wait less for a batch
    */
   record Execute(
       int shardId,
@@ -53,7 +55,7 @@ public sealed interface ShardRequest {
       long commitCounter,
       @Nullable ReadScope readScope,
       long entryGeneration,
-      PacingHints pacing)
+      boolean isMultiRound)
       implements ShardRequest {
     public Execute(
         int shardId,
@@ -79,18 +81,18 @@ public sealed interface ShardRequest {
           commitCounter,
           null,
           0,
-          PacingHints.NONE);
+          false);
     }
 
     public Execute withCall(ShardCall newCall) {
-      return copyRequest(newCall, pacing);
+      return copyRequest(newCall, isMultiRound);
     }
 
-    public Execute withPacing(PacingHints newPacing) {
-      return copyRequest(call, newPacing);
+    public Execute withMultiRound(boolean hasOtherRounds) {
+      return copyRequest(call, hasOtherRounds);
     }
 
-    private Execute copyRequest(ShardCall newCall, PacingHints newPacing) {
+    private Execute copyRequest(ShardCall newCall, boolean hasOtherRounds) {
       return new Execute(
           shardId,
           newCall,
@@ -104,7 +106,7 @@ public sealed interface ShardRequest {
           commitCounter,
           readScope,
           entryGeneration,
-          newPacing);
+          hasOtherRounds);
     }
   }
 

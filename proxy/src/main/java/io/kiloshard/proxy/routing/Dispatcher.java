@@ -11,7 +11,6 @@ import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.Isolation;
-import io.kiloshard.core.shard.PacingHints;
 import io.kiloshard.core.shard.PageCall;
 import io.kiloshard.core.shard.ReadScope;
 import io.kiloshard.core.shard.Result;
@@ -177,8 +176,7 @@ final class Dispatcher {
                 client.getCommitCounter(shardId),
                 readScope,
                 0,
-                new PacingHints(
-                    statement.isMultiRound, client.getLoadShedder().hasIdleSessions())));
+                statement.isMultiRound));
   }
 
   ShardRequest.ReadPage createPageRequest(ShardGroup group, PageCall call, int rowCount) {

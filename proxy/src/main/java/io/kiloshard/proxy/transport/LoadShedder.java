@@ -59,11 +59,6 @@ public final class LoadShedder {
     }
   }
 
-  /** Whether the clients could keep their request rate at twice the latency. */
-  public boolean hasIdleSessions() {
-    return 2 * busySessionCount < sessionCount;
-  }
-
   private void scheduleTick() {
     lastTickNanos = System.nanoTime();
     loop.schedule(this::measureDelays, TICK_NANOS, TimeUnit.NANOSECONDS);
