@@ -74,6 +74,7 @@ time. The [manual](../README.md#manual) describes today's.
 | [combined-reads](combined-reads.md) | A batch's executions of one query run as one statement |
 | [agent-tier](agent-tier.md) | One more hop buys batching and a constant backend count |
 | [batch-pacing](batch-pacing.md) | How long a statement may wait for a larger batch |
+| [multi-round-pacing](multi-round-pacing.md) | A statement of several rounds waits less for each batch. A hint of idle sessions gained nothing |
 | [batch-limit](batch-limit.md) | Small pools are not paced. Limiting concurrent batches starved the proxies |
 | [agent-event-loops](agent-event-loops.md) | Each shard belongs to one loop, and clients connect to that loop |
 | [local-sockets](local-sockets.md) | A Unix socket to a local agent; shared memory would save 4% at most |
@@ -84,7 +85,7 @@ time. The [manual](../README.md#manual) describes today's.
 | [hot-rows](hot-rows.md) | Waiters for a row queue in the agent, without a backend |
 | [pipelines](pipelines.md) | A pipeline runs concurrently unless a client could tell, and clients share commits |
 | [escrow](escrow.md) | Reservations in the agent, committed in groups |
-| [report-class](report-class.md) | A read that uses much CPU time gets idle priority |
+| [report-class](report-class.md) | A read that uses much CPU time gets idle priority, and a quarter of the CPUs |
 | [merchant-pages](merchant-pages.md) | Scatter, cache and global index compared |
 | [global-index](global-index.md) | A trigger fills an outbox, and a page queries the shards whose entries lag. Packed entries were rejected |
 | [shared-page-cache](shared-page-cache.md) | One agent caches a listing for all shards, under leases |

@@ -17,7 +17,7 @@ prepared and an unprepared transaction (calculated).
 |---|---|
 | Claim and row in one cross-shard transaction | Built. It remains the general path |
 | Row first in an open transaction, then the claim in autocommit, then COMMIT | Not built. No row can arrive late, but the row's commit is never shared |
-| Claim first, then the row, both in autocommit; whoever finds a claim validates it | Built, and chosen for one-row INSERTs in autocommit |
+| Claim first, then the row, both in autocommit; whoever finds a claim validates it | Built, and chosen for one-row INSERTs that begin their transaction |
 
 ## The late row
 
@@ -67,7 +67,7 @@ alternating rounds of 8 s. Everything ran on 4 cores of a host at a load of 60 t
 
 Claim first is three times as fast for inserts and a third faster on the mix. It is far from the roofline here, probably because 64 connections on 8
 shards give batches of a few rows; that was not profiled. The left column includes the digest query, which was later removed for keys that the proxy can decode;
-that step was not timed by itself. An order inside a transaction still pays for the claim's shard as a participant.
+that step was not timed by itself.
 
 `bench verify` with kills, stops, pauses, partitions, restarts and moves checked 258,499 operations of all workloads under 32 faults, and found no
 violation. `GlobalUniqueKeyTest` delays a row behind a lock, and lets other writers take, reassign and delete its claim.
@@ -85,6 +85,26 @@ commits in between, changes a listed row, and inserts another listed key under a
 
 The versions need no second read if each claim gave a row. After a conflict a query scatters, and a write is undone and repeated. A list with more keys than there are shards
 scatters at once, because it would reach most shards twice (calculated).
+
+## Claim first in a transaction
+
+A checkout had three participants: its order's shard, its product's and its claim's. Now a transaction's first write can commit its claim outside the transaction. The lock on the token lasts until
+the transaction ends, so a rival waits as in PostgreSQL.
+
+| Difficulty | Solution |
+|---|---|
+| The claim's INSERT can wait for a lock of its own transaction, outside the wait graph | Only a transaction without any part does it |
+| A revoked token fails the shard's transaction | That transaction has no other work, so the proxy replaces it |
+| A rival would wait for any open transaction among the 1,024 lock keys | The token itself is locked too. Only a revocation of more than four on one shard uses the shared keys |
+| A waiting rival holds the claim. An ORM that then assigns all columns would deadlock with it | The transaction remembers its key until a statement touches that claim, and skips the lock. Inserting the key a second time can still deadlock |
+| A rollback leaves the claim | The proxy deletes it in the background |
+
+`marketplace` on 64 shards, one closed loop each on a shared host whose steal time fell from 5 to 8% to under 2%:
+
+| Connections | ops/s before | After | Shard CPU before, µs | After |
+|--:|--:|--:|--:|--:|
+| 256 | 12,381 | 14,238 | 727 | 620 |
+| 1,024 | 11,425 | 12,604 | 732 | 659 |
 
 ## A refill under a waiting INSERT
 

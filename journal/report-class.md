@@ -65,6 +65,28 @@ There were three causes, and the first fix alone gained nothing. The last two we
 An effective idle priority can starve a statement. In the [independent check](independent-check.md), four pages and an aggregate took 21 to 30 s on saturated CPUs, possibly for that reason. A report
 that has not received its threshold of CPU time in 250 ms now gets normal priority for 25 ms, if the agent has the privilege. The table predates that.
 
+## A quarter of the CPUs
+
+`marketplace` still had a `place_order` p99 of 47 ms at 1,000 operations a second, with two thirds of the CPU time idle and the WAL in memory. Probes that were timed from a report's start put the
+delay in its first 100 ms, while 64 backends occupied all 16 CPUs. Even a sleeping process woke 5 ms late.
+
+The explanation that fits is that idle priority only sets the share. Backends use `SCHED_BATCH`, and across autogroups they preempt nothing, so each of a transaction's wake-ups waits for ticks of 4 ms.
+
+| Option | Verdict |
+|---|---|
+| Confine reports to some CPUs | Not built. A cut holds commits until every shard has its snapshot, and 16 backends on one CPU would prolong that |
+| Permits that all reports share | Not built. A short report would wait for a long one, and a lock wait would block the others |
+| **Bind on all shards at normal priority, then run with permits for each report** | Chosen. An event loop gets its share of a quarter of the CPUs. Without other traffic there is no limit |
+
+Ten reports each, in one run beside 3,000 operations a second. A figure is the median of the probes' worst latency in the worst 50 ms of a report.
+
+| | Key lookup, ms | Transaction on two shards, ms | The report, ms |
+|---|--:|--:|--:|
+| Before | 13 | 44 | 650 to 890 |
+| After | 6 | 12 | 890 to 1,110 |
+
+The first execution of a new report is not yet known as one, and has no permits.
+
 ## Finding scatters
 
 A proxy samples statements that reach over two shards, in proportion to duration times shard count, so that parsing one for `status` costs
