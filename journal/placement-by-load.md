@@ -26,6 +26,7 @@ These were compared by reasoning.
 | CPUs of the host per shard, times the speed of a fixed 2 ms query | Chosen. It also works on an empty shard. It does not see a slow disk |
 
 The samples of a host are pooled, so one host's shards are exactly equal unless one is 2.5 times slower or faster. Hosts count as equal within 20%.
+On an overloaded host, a plan once moved four of six equal hot buckets between two equal shards, probably because preemption had split their probes into two groups. Four fifths of a shard's samples must now differ from its host's median.
 
 ## Planning
 

@@ -49,15 +49,14 @@ public record ClusterLoad(
         table.shards().stream()
             .filter(shard -> reports.containsKey(shard.id()))
             .collect(Collectors.groupingBy(ClusterLoad::getHost));
-    double clusterMicros = computeMedianMicros(table.shards(), 1);
+    double clusterMicros = computeQuantileMicros(table.shards(), 0.5, 1);
     Map<Integer, Double> capacities = new HashMap<>();
     for (List<ShardInfo> shards : shardsByHost.values()) {
-      double hostMicros = computeMedianMicros(shards, clusterMicros);
+      double hostMicros = computeQuantileMicros(shards, 0.5, clusterMicros);
       for (ShardInfo shard : shards) {
         double speed =
             ignoreNoise(clusterMicros / hostMicros, HOST_NOISE)
-                * ignoreNoise(
-                    hostMicros / computeMedianMicros(List.of(shard), hostMicros), SHARD_NOISE);
+                * ignoreNoise(hostMicros / estimateShardMicros(shard, hostMicros), SHARD_NOISE);
         capacities.put(
             shard.id(),
             speed * Objects.requireNonNull(reports.get(shard.id())).cpuCount() / shards.size());
@@ -88,14 +87,24 @@ public record ClusterLoad(
     return shard.getPrimaryNode().address().host();
   }
 
-  private double computeMedianMicros(List<ShardInfo> shards, double fallback) {
+  /** Preemption splits the samples in two groups, and either can hold an equal shard's median. */
+  private double estimateShardMicros(ShardInfo shard, double hostMicros) {
+    return Math.clamp(
+        hostMicros,
+        computeQuantileMicros(List.of(shard), 0.2, hostMicros),
+        computeQuantileMicros(List.of(shard), 0.8, hostMicros));
+  }
+
+  private double computeQuantileMicros(List<ShardInfo> shards, double quantile, double fallback) {
     var samples = new ArrayList<Integer>();
     for (ShardInfo shard : shards) {
       ShardCapacity report = reports.get(shard.id());
       samples.addAll(report == null ? List.of() : report.probeMicros());
     }
     samples.sort(null);
-    return samples.size() < MIN_SAMPLE_COUNT ? fallback : samples.get(samples.size() / 2);
+    return samples.size() < MIN_SAMPLE_COUNT
+        ? fallback
+        : samples.get((int) (samples.size() * quantile));
   }
 
   private static double ignoreNoise(double ratio, double maxNoise) {

@@ -99,6 +99,17 @@ class PlacementPlannerTest {
   }
 
   @Test
+  void preemptedProbesDoNotMakeTheShardsOfOneHostUnequal() {
+    ClusterLoad load =
+        createUniformLoad(
+            List.of(
+                new ShardCapacity(8, List.of(2, 2, 2, 2, 2, 2, 2, 9, 9, 9), 0, null),
+                new ShardCapacity(8, List.of(2, 2, 2, 2, 9, 9, 9, 9, 9, 9), 0, null)));
+
+    assertThat(load.computeCapacities(createTable(2, 0)).values()).containsExactly(1.0, 1.0);
+  }
+
+  @Test
   void staysWithinTheFreeSpace() {
     RoutingTable table = createTable(2, 1);
     ClusterLoad load =

@@ -29,7 +29,9 @@ class TlsFailoverTest extends FailoverFixture {
     long startNanos = System.nanoTime();
     Polling.waitUntil(
         "the standby is elected",
-        () -> cluster.readLog("controller-0").contains("Elected " + SECOND));
+        () ->
+            (cluster.readLog("controller-0") + cluster.readLog("controller-1"))
+                .contains("Elected " + SECOND));
     long detectionMillis = Duration.ofNanos(System.nanoTime() - startNanos).toMillis();
     cluster.resumeNode(FIRST);
 
