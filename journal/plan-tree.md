@@ -61,6 +61,9 @@ updated without its other new rows. And if it had locked the table, the write mi
 transaction, reads the candidates again once it has its locks, and starts again if there is a new one. That costs a second scatter and the shared
 commit; the figures for `order_number_update` in this entry precede it.
 
+For one row, the second read is now skipped if its bucket has had no commit to the table since the statement began, which the write's reply tells. Both wrong results need such a commit: a
+table lock counts as a write to every bucket. [shapes](shapes.md#changes-to-the-plans) has the gain.
+
 ## Unsorted lookups
 
 A scatter by equality now uses the agents' page merge, without sort keys, once its last result had fewer than 96 rows. That is one request for each

@@ -6,7 +6,6 @@ import io.kiloshard.agent.AgentFixture;
 import io.kiloshard.agent.TestProxy;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.routing.BucketSet;
-
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardRequest;
@@ -50,6 +49,6 @@ class EntryFenceTest extends AgentFixture {
             0,
             null,
             generation,
-          false));
+            false));
   }
 }
