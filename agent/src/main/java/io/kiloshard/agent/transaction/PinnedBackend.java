@@ -358,6 +358,11 @@ final class PinnedBackend {
                 }
                 // A query takes its snapshot at Bind, so its cut holds no commit while it runs.
                 statement.recordSnapshot();
+                SqlException abortError = statement.abortError;
+                if (abortError != null) {
+                  closePortal(portalId);
+                  return createFailure(abortError);
+                }
                 return fetchRows(statement, portalId, rowLimit);
               });
     }

@@ -288,6 +288,11 @@ abstract class RoutingGateway implements ShardGateway {
   }
 
   @Override
+  public ShardGateway createBackgroundGateway() {
+    return new SessionGateway(getClient(), getSettings(), _ -> {});
+  }
+
+  @Override
   public ShardGateway withSettings(Map<String, String> overrides) {
     return new ScopedGateway(getSession(), getTransaction(), getSettings().withValues(overrides));
   }

@@ -148,11 +148,6 @@ public final class SessionGateway extends RoutingGateway {
     return rollback;
   }
 
-  /** Returns a gateway for background work, whose lock waits are not this client's. */
-  public SessionGateway createBackgroundSession(SessionSettings backgroundSettings) {
-    return new SessionGateway(client, backgroundSettings, _ -> {});
-  }
-
   public boolean isInTransaction() {
     return transaction != null;
   }

@@ -115,6 +115,9 @@ public interface ShardGateway extends ScatterGateway {
   /** Returns a gateway for autocommit statements outside this session's transaction. */
   ShardGateway withoutTransaction();
 
+  /** Returns an autocommit gateway that the client's cancellation and lock waits do not include. */
+  ShardGateway createBackgroundGateway();
+
   /** Whether the transaction, if any, has written, locked or run DDL on some shard. */
   boolean hasWritten();
 

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
 
 /** A transaction whose first write is an INSERT commits that row's claims outside itself. */
 class EarlyClaimTest {
@@ -65,10 +66,21 @@ class EarlyClaimTest {
   }
 
   @Test
+  void cancelledInsertDeletesItsClaim() throws Exception {
+    Sql.executeSql(rival, "BEGIN", "SAVEPOINT s", "INSERT INTO coded VALUES (1, 99, 5)");
+    CompletableFuture<String> outcome = startWaitingStatement(writer, INSERT);
+    assertThat(countCommittedClaims()).isOne();
+    writer.unwrap(PGConnection.class).cancelQuery();
+    assertThat(outcome.get()).isEqualTo("57014");
+    Polling.waitUntil("the claim is deleted", () -> countCommittedClaims() == 0);
+  }
+
+  @Test
   void assigningTheSameKeyDoesNotDeadlockWithWaitingInsert() throws Exception {
+    Sql.executeSql(rival, "INSERT INTO coded VALUES (1, 8, 0)");
     Sql.executeSql(writer, INSERT);
     CompletableFuture<String> outcome = startWaitingStatement(rival, RIVAL_INSERT);
-    Sql.executeSql(writer, "UPDATE coded SET code = 7, amount = 6 WHERE owner = 1", "COMMIT");
+    Sql.executeSql(writer, "UPDATE coded SET code = code WHERE owner = 1", "COMMIT");
     assertThat(outcome.get()).isEqualTo("23505");
   }
 

@@ -8,7 +8,6 @@ import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.RowBatch;
-import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.pgwire.value.RowBatchBuilder;
 import io.kiloshard.proxy.engine.ExplainContext;
 import io.kiloshard.proxy.engine.Explanation;
@@ -80,21 +79,21 @@ record ClaimFirstOperator(ClaimFirstNode node, Operator insert, ClaimKeysOperato
                     : session.restartTransaction().thenCompose(_ -> transactionalInsert.get());
               }
               if (session != null) {
-                recordEarlyClaims(session, context.getSettings(), claims);
+                recordEarlyClaims(session, claims);
               }
               return completedFuture(result.get());
             });
   }
 
-  private static void recordEarlyClaims(
-      SessionGateway session, SessionSettings settings, List<PendingClaim> claims) {
+  private static void recordEarlyClaims(SessionGateway session, List<PendingClaim> claims) {
+    ShardGateway gateway = session.withoutTransaction();
     session
         .getEarlyClaims()
         .recordKeys(
             claims.stream()
                 .map(claim -> claim.store().createKey(claim.digest(), claim.shardKey()))
                 .toList(),
-            () -> deleteClaims(session.createBackgroundSession(settings), claims));
+            () -> deleteClaims(gateway.createBackgroundGateway(), claims));
   }
 
   @Override
@@ -145,6 +144,11 @@ record ClaimFirstOperator(ClaimFirstNode node, Operator insert, ClaimKeysOperato
    */
   private static CompletableFuture<Optional<Result>> handleFailure(
       ShardGateway gateway, List<PendingClaim> claims, SqlException error) {
+    if (error.hasSqlState(SqlState.QUERY_CANCELED)) {
+      // A cancelled statement can send no further request.
+      deleteClaims(gateway.createBackgroundGateway(), claims);
+      return failedFuture(error);
+    }
     return deleteClaims(gateway, isOutcomeUnknown(error) ? List.of() : claims)
         .thenCompose(
             nothing ->

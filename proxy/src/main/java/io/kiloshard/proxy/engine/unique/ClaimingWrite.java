@@ -111,11 +111,8 @@ final class ClaimingWrite {
     // Another writer of an early claim's key may have locked it, and be waiting for this
     // transaction.
     EarlyClaims earlyClaims = context.getGateway().getEarlyClaims();
-    if (claims.stream()
-        .allMatch(
-            claim -> earlyClaims.holdsKey(store.createKey(claim.digest(), claim.shardKey())))) {
-      return CompletableFuture.allOf();
-    }
+    claims.removeIf(
+        claim -> earlyClaims.holdsKey(store.createKey(claim.digest(), claim.shardKey())));
     return store
         .claimWrittenKeys(context.getGateway(), claims)
         .thenAccept(
