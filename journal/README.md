@@ -100,4 +100,5 @@ time. The [manual](../README.md#manual) describes today's.
 | [failure-at-peak](failure-at-peak.md) | Faster failover, and a limit on the sessions that wait for it |
 | [tls-handshakes](tls-handshakes.md) | Handshakes run outside the event loops, newest first |
 | [release-scale](release-scale.md) | The first release's figures on one host and on many |
+| [packets-per-operation](packets-per-operation.md) | Wake-ups cost more than sparse connections, so there is no relay |
 | [many-machines](many-machines.md) | Bottlenecks, growth and failures on separate machines |

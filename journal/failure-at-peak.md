@@ -69,3 +69,17 @@ sequence is that a cold agent stalled just after its promotion, which the proxy'
 
 On 64 machines the election came 0.9 to 1.0 s after the fault in the one run whose log was kept. The rest of the miss is the new primary's host, which is then the busiest of the cluster.
 The limit on waiting sessions kept the other requests' rate during the outage itself, but not after the promotion; see `many-machines.md`.
+
+## TLS doubled the detection
+
+That last conclusion was partly wrong. Pauses and partitions took 1.9 s even on an idle cluster, and a power loss 1.2 s. The controller logged a lost session 1.5 s after the fault, which is two timeouts.
+After a read has timed out, the JDBC driver closes its TLS socket, and the JDK reads once more with the same timeout. No test on one host had failed over with TLS.
+`ProbeSocketFactory` closes the TCP socket first.
+
+| Write pause on 8 machines with TLS, s; one fault each | Before, 36,000 ops/s | After, 33,000 ops/s |
+|---|--:|--:|
+| Lost primary: pause, partition, power loss | 2.06, 2.60, 1.73 | 1.39, 1.39, 1.63 |
+| Lost standby: the same | 1.93, 1.91, 1.22 | 1.15, 1.14, 1.09 |
+
+With 200 spare connections for each proxy, the other requests kept their rate. Their p99 was 450 to 480 ms in the second of the fault, which is the wait of writes for the lost agent's page leases.
+After the partition it reached 860 ms once more, while the host with two primaries worked off its backlog.

@@ -223,3 +223,43 @@ It was to confirm the fixes in `cache-refill.md`, `ddl-under-load.md` and `tls-h
 
 Three growths on one host, from 8 to 11 shards, were to replace the missing runs. The main job had no error and `bench verify` no violation in 42,346 operations, but the checker and the moves overloaded the six cores,
 and the load ended before the third growth. Four of the checker's DDL statements got `55P03`, as three had on the VMs. Probably a joining shard held the catalog lock for over 5 s.
+
+## 12. The fourth series
+
+It was to measure every target at full size on one commit. It found a collapse of the shared page cache instead, and spent half of its time on four builds. Rehearsals on 8 shards
+(`packets-per-operation.md`, `failure-at-peak.md`) could not show it, because a listing's depth is limited to 1,024 rows per shard.
+
+Each row is one closed loop from a cold start, with 14,400 connections. Steal time moved between the VMs, so the rates do not isolate the changes.
+
+| Build, each adding to the one above | Last 20 s, ops/s | `merchant_page` p99, s | What the counters showed |
+|---|--:|--:|---|
+| a7f66c2c | 368,231 | 6.9 | Almost no throughput for 3 s. The busiest listing's agent then got 15,800 attempts a second, where it normally gets about 2,500. The ID runs used this build |
+| One retry of waiting pages for all renewed leases; 2 pages in flight per proxy and listing | 74,555 | 22.5 | The two busiest agents repeated a refresh about 20 times a second, and the busiest buyer's shard got 3,000 statements a second while the median one got 300 |
+| 8 pages in flight; a refresh is sized by each shard's own rows | 149,312 | 16.0 | Hardly any refresh ended in time. Pages took eight timeouts of 2 s, and probed a shard whose VM lost 54% of its CPU time |
+| A listing holds at most 16,384 rows instead of 65,536 | 312,254 | 6.2 | No lasting collapse. The other full-size figures in `docs/scale.md` used this build |
+
+The three commits are "Bound the pages that queue at a busy listing's agent", "Size a listing's refresh by each shard's own rows" and "Limit a shared listing to 16,384 rows".
+
+- **A refresh that cannot succeed** is read from the code. Its size check used the mean shard, but the busiest buyer's shard has over twice the rows. That reply exceeds 512 KB and is refused, and the next page tries again.
+- **The first guess was wrong**, that queued pages alone made the leases lapse. The limit in the proxies has no gain shown by itself.
+- **Why a deep refresh took seconds is unknown.** It may have run as a report, at idle priority. With the lower depth, sampling found no such backend.
+
+### Growth
+
+On a7f66c2c at 258,000 ops/s with 36,000 connections, errors began before `shard add`. It took 244 s, at 152,000 ops/s and with 1.76 million errors. `bench verify` found no violation in 66,822 operations.
+`docs/scale.md` has the two runs of the last build.
+
+| Left open | Evidence at 260,000 ops/s |
+|---|---|
+| Pages are repeated during cutovers | The busiest agents got up to 7,000 attempts a second. Statements per operation rose from about 1.0 to 1.7 |
+| Statements leave their batches on all shards at once | Up to 1,700 a second on the median shard. Probably pages that the proxies read themselves, on a cut |
+| DDL is rolled back under overload | CREATE TABLE got `40001` after 6 s, as did 13 of the checker's 40 changes. Probably recovery took a slow prepared part for an orphan after 3 s, as with COPY in section 9 |
+| New shards log `bind message supplies 3 parameters, but prepared statement "" requires 4` | No client got it. Probably the warm-up of a move's target |
+
+### What spoiled runs
+
+- Copying files to 130 machines delayed a command by 22 s, so all generators missed their first start.
+- The first 8-shard run started its generators before the tables were loaded.
+- Spare connections protect the other requests for a second, but in a lasting overload they deepen the cursors and multiply the waiting pages. The fault run had 66,000 connections and never recovered.
+- A shard's VM was lost at about the time of the `marketplace` run, which did not finish. Whether it ran out of memory is unknown.
+- The ten-minute run was dropped, since the ceiling was below its rate. Section 10's build had served 391,626 of 420,000 ops/s with 0.03% rejected, and 433,625 in a closed loop after a rebalance.

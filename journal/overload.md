@@ -85,3 +85,9 @@ Two steps were not enough by themselves. Refusing new and queued work for a sile
 readers, but all 32 writers were still blocked when a pause of 7 s ended, behind batches that had been sent.
 `StallDetector` therefore also ends the agent epoch. One limit of 3 s for every outage made a killed agent
 visible, since its JVM took up to 3.7 s to serve on that host. A refused connection now gets 5 s.
+
+## A short stall of a busy shard
+
+At 6,500 statements a second, a paced shard's queue can stay above 64, so the backlog had always "lasted for a second". One stall of 500 ms then caused rejections, and one of 1.3 s filled the
+8,192 pending requests. This is read from the code, and `OverloadDetectorTest` has the case. The queue must now be long and old for 3 s before the first rejection, and the limit is 16,384.
+The price is that a real overload is shed about 3 s later. The gain was not measured alone.
