@@ -100,3 +100,35 @@ Three observations break no promise:
 Not covered: time bounds, more than about 900 operations a second, separate machines, partitions, clock steps, full disks, switchovers, TLS, pipelines, savepoints,
 COPY under faults, triggers, foreign keys, SERIALIZABLE, and a lost disk of a shard without a standby. The only join or aggregate over changing rows was the escrow ledger's.
 The index feed was checked through the pages' rows, not its delay.
+
+## Third check
+
+A third model reviewer that wrote none of the code extended the second program for the changes since `e7f40757`.
+**It found no wrong answer and no lost write.** Rounds of 60 s ran 123 clients on 3 or 4 shards of one host, with a tombstone sweep every 500 ms.
+These checks are new:
+
+| Subject | Check |
+|---|---|
+| Early claims | Transactions begin with an INSERT of a contended global unique key. They use savepoints, deletes, re-inserts, key changes, ON CONFLICT DO NOTHING, pipelines, multi-statement queries, timeouts, rollbacks and disconnects at COMMIT, beside REINDEX. Each is atomic, no key has two holders, and each conflict has a possible one |
+| Key lists | `IN` and `= ANY` return every certain holder, only possible ones, and whole transactions |
+| DDL during moves | Every 2 s, an updated table gains a column, with or without a default, or another table is truncated or replaced. Each final value is the last write or the default |
+
+| Build | Standbys | Rounds | Completed operations | Kills and pauses | Old or empty disks | Switchovers | Shards added or removed |
+|---|---|--:|--:|--:|--:|--:|--:|
+| `a7f66c2c` | With | 10 | 613,042 | 101 | 4 | 10 | 10 |
+| `a7f66c2c` | Without | 10 | 503,422 | 109 | 6 | 0 | 14 |
+| `6f19783b` | With | 7 | 349,491 | 51 | 4 | 8 | 9 |
+| `6f19783b` | Without | 7 | 291,468 | 65 | 7 | 0 | 9 |
+
+The new checker rejected each of three alterations of a passing record. Directed cases without faults passed too. On `a7f66c2c`, they were 12 transactions
+around an early claim, 14 key lists, and 13 prepared statements across ADD COLUMN. On `6f19783b`, they were 18 schema changes, each during a throttled move.
+
+Two observations break no promise:
+
+- The fault injector removed a killed shard's stop marker while `shard remove` was finishing. The supervisor launched that node after it had left the
+  configuration. Its PostgreSQL held the port until `down`, and 18 `shard add` commands failed. This was read from the logs and not reproduced.
+- On `a7f66c2c`, the key workload got `40P01` 1,176 times for 42,531 commits. It takes two keys in random order and inserts keys twice, and the errors were not
+  attributed individually. Two or four clients that each inserted the same key once never deadlocked.
+
+Not covered: time bounds, overload limits, separate machines, partitions, clock steps, full disks, TLS, restores, cancel requests other than by
+`statement_timeout`, and TRUNCATE beside early claims. The number of swept tombstones, and whether a move continued or restarted after DDL, were not recorded.
