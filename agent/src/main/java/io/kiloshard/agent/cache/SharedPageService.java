@@ -58,6 +58,7 @@ public final class SharedPageService {
   private final Map<Integer, Lapse> lapsesByShard = new HashMap<>();
   private List<SharedPageRead> waitingReads = new ArrayList<>();
   private boolean isRetryScheduled;
+  private boolean hasNewLease;
   private long lastQueryId;
 
   /** The time from which reads have found the leases inconsistent. */
@@ -71,7 +72,7 @@ public final class SharedPageService {
     this.loop = loop;
     this.network = network;
     pages = new PageService(loop, maxCacheBytes, registry, "kiloshard.shared.page");
-    subscriber = new ChangeSubscriber(loop, pages.getCache(), network, this::retryWaitingReads);
+    subscriber = new ChangeSubscriber(loop, pages.getCache(), network, this::handleNewLease);
     FunctionCounter.builder(
             "kiloshard.shared.page.change.batches", subscriber, ChangeSubscriber::getBatchCount)
         .register(registry);
@@ -181,6 +182,18 @@ public final class SharedPageService {
           },
           RETRY_INTERVAL_MILLIS,
           TimeUnit.MILLISECONDS);
+    }
+  }
+
+  /** A stall ends all leases, and a retry for each renewal would cause the next stall. */
+  private void handleNewLease() {
+    if (!hasNewLease) {
+      hasNewLease = true;
+      loop.execute(
+          () -> {
+            hasNewLease = false;
+            retryWaitingReads();
+          });
     }
   }
 

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * One attempt to read a page from agents, which merge and cache the rows of their shards. Their
@@ -44,7 +45,7 @@ public final class AgentPageReader {
   private final PageCall call;
   private final boolean isShared;
   private final int sourceCount;
-  private final long startNanos = System.nanoTime();
+  private long startNanos;
 
   private BucketSet unavailableBuckets = BucketSet.EMPTY;
   private boolean isRejected;
@@ -80,8 +81,12 @@ public final class AgentPageReader {
     if (!isShared) {
       dispatcher.checkOverload(buckets);
     }
-    return merge
-        .mergeRows(sourceCount, this::readRows)
+    Supplier<CompletableFuture<RowBatch>> read =
+        () -> {
+          startNanos = System.nanoTime();
+          return merge.mergeRows(sourceCount, this::readRows);
+        };
+    return (isShared ? dispatcher.getClient().runSharedPage(findCachingBucket(), read) : read.get())
         .thenCompose(
             rows ->
                 isRejected
@@ -125,7 +130,10 @@ public final class AgentPageReader {
                 .appendSql(" LIMIT 0")
                 .withEffects(query.effects().withoutFlag(Effects.Flag.SCANS_ROWS)),
             call.parameters());
-    return Futures.discardValue(Scatter.run(view, dispatcher, unavailableBuckets, _ -> probe));
+    return Futures.discardValue(
+        dispatcher
+            .getClient()
+            .runPageProbe(() -> Scatter.run(view, dispatcher, unavailableBuckets, _ -> probe)));
   }
 
   /** A rejected attempt returns no further rows, which ends its merge. */

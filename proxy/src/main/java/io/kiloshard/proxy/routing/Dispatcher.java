@@ -71,6 +71,10 @@ final class Dispatcher {
     statement = session.getStatement();
   }
 
+  ShardClient getClient() {
+    return client;
+  }
+
   /** Announces the parts of a scatter, and later those that replace a redirected one. */
   void recordParts(List<Assignment> parts) {
     round.recordParts(parts);

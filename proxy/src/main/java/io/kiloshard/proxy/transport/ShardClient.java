@@ -56,6 +56,8 @@ public final class ShardClient implements ShardTransport {
   private final Map<Class<?>, Object> services = new HashMap<>();
   private final LoadShedder loadShedder;
   private final ReadLimiter pageFallbacks;
+  private final ReadLimiter pageProbes;
+  private final Map<Integer, ReadLimiter> sharedPagesByBucket = new HashMap<>();
   private boolean isSilenceCheckScheduled;
   private long nextRefreshNanos = System.nanoTime();
 
@@ -64,6 +66,7 @@ public final class ShardClient implements ShardTransport {
     this.view = view;
     this.security = security;
     pageFallbacks = new ReadLimiter(loop, FALLBACK_PERMIT_MILLIS);
+    pageProbes = new ReadLimiter(loop, FALLBACK_PERMIT_MILLIS);
     loadShedder =
         new LoadShedder(
             loop,
@@ -130,6 +133,27 @@ public final class ShardClient implements ShardTransport {
   public <T> CompletableFuture<T> runPageFallback(Supplier<CompletableFuture<T>> read) {
     view.pageFallbackCount.increment();
     return pageFallbacks.runRead(ReadLimiter.computeLoopLimit(view.proxyLoopCount), read);
+  }
+
+  /** A caching agent that has lost all its leases makes each page probe every shard. */
+  public <T> CompletableFuture<T> runPageProbe(Supplier<CompletableFuture<T>> probe) {
+    return pageProbes.runRead(computePageLimit(), probe);
+  }
+
+  /**
+   * Keeps the queue for a busy listing in the proxies. In its agent, the queue would delay the
+   * renewal of leases, and each lapse makes all queued pages start again.
+   */
+  public <T> CompletableFuture<T> runSharedPage(
+      int cachingBucket, Supplier<CompletableFuture<T>> read) {
+    return sharedPagesByBucket
+        .computeIfAbsent(cachingBucket, _ -> new ReadLimiter(loop, FALLBACK_PERMIT_MILLIS))
+        .runRead(computePageLimit(), read);
+  }
+
+  /** Pages that wait for one slow shard must still keep up with their arrivals. */
+  private int computePageLimit() {
+    return 4 * ReadLimiter.computeLoopLimit(view.proxyLoopCount);
   }
 
   public LoadShedder getLoadShedder() {
