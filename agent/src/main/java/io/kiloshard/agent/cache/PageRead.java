@@ -14,6 +14,7 @@ import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardRequest.ReadPage;
 import java.util.BitSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -259,7 +260,7 @@ final class PageRead {
     BitSet staleIndexes =
         queries.findIndexes(findStaleBuckets(listing, cache.readVersions(listing)));
     CompletableFuture<SortedRows> current =
-        snapshot != null && isCovered && isRefreshable(snapshot.rows(), staleIndexes.cardinality())
+        snapshot != null && isCovered && isRefreshable(snapshot.rows(), staleIndexes)
             ? refreshShards(listing, snapshot.rows(), staleIndexes, start)
             : readAllShards(listing, end);
     return current.thenCompose(rows -> slicePage(rows, plan.countRowsBeforePage(rows, lookup)));
@@ -355,11 +356,20 @@ final class PageRead {
     return stored;
   }
 
-  private boolean isRefreshable(SortedRows rows, int staleCount) {
-    long shardBytes = rows.estimateHeapBytes() / assignments.size();
-    return rows.getRowCount() <= MAX_READ_ROW_COUNT
-        || shardBytes <= MAX_REFRESHED_SHARD_BYTES
-            && shardBytes * staleCount <= MAX_REFRESHED_BYTES;
+  /** A shard with a busy shard key has several times the mean number of rows. */
+  private boolean isRefreshable(SortedRows rows, BitSet staleIndexes) {
+    if (rows.getRowCount() <= MAX_READ_ROW_COUNT) {
+      return true;
+    }
+    long rowBytes = rows.estimateHeapBytes() / rows.getRowCount();
+    int meanRowCount = rows.getRowCount() / assignments.size();
+    LongSummaryStatistics shardBytes =
+        staleIndexes.stream()
+            .map(index -> Math.max(meanRowCount, rows.countRows(assignments.get(index).buckets())))
+            .mapToLong(rowCount -> rowCount * rowBytes)
+            .summaryStatistics();
+    return shardBytes.getMax() <= MAX_REFRESHED_SHARD_BYTES
+        && shardBytes.getSum() <= MAX_REFRESHED_BYTES;
   }
 
   private CompletableFuture<Void> awaitRefresh(Listing listing) {
