@@ -17,6 +17,9 @@ public record ListingPolicy(
   /** The refills that all caches together may have in one shard's queue. */
   static final int MAX_REFILLS_PER_SHARD = 128;
 
+  /** All pages of a listing wait for its refresh, whose cost is proportional to the depth. */
+  private static final int MAX_SHARED_ROW_COUNT = 16_384;
+
   static final ListingPolicy LOCAL =
       new ListingPolicy(0, MAX_READ_ROW_COUNT, MAX_REFILLS_PER_SHARD, false);
 
@@ -25,7 +28,7 @@ public record ListingPolicy(
     int scale = Math.min(shardCount, 64);
     return new ListingPolicy(
         4 * scale,
-        MAX_READ_ROW_COUNT * scale,
+        Math.min(MAX_READ_ROW_COUNT * scale, MAX_SHARED_ROW_COUNT),
         Math.max(MAX_REFILLS_PER_SHARD / Math.clamp(cacheCount, 1, shardCount), 4),
         true);
   }
