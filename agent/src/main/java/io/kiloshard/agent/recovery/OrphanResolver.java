@@ -21,7 +21,7 @@ public final class OrphanResolver {
   static final Duration ORPHAN_AGE = Duration.ofSeconds(3);
 
   /** A COPY prepares every shard, which can take this long if hundreds of them share a host. */
-  private static final Duration COPY_ORPHAN_AGE = Duration.ofSeconds(60);
+  private static final Duration SLOW_ORPHAN_AGE = Duration.ofSeconds(60);
 
   private static final Logger LOG = LoggerFactory.getLogger(OrphanResolver.class);
 
@@ -50,7 +50,7 @@ public final class OrphanResolver {
       return;
     }
     for (PreparedTransaction prepared : transactions.listPrepared()) {
-      Duration orphanAge = prepared.isConnectedCopy() ? COPY_ORPHAN_AGE : ORPHAN_AGE;
+      Duration orphanAge = prepared.mayPrepareSlowly() ? SLOW_ORPHAN_AGE : ORPHAN_AGE;
       if ((prepared.age().compareTo(orphanAge) >= 0 || inheritedNames.contains(prepared.name()))
           && resolving.add(prepared.name())) {
         executor.execute(() -> resolveOrphan(prepared.name()));

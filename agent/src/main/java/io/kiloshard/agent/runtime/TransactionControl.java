@@ -35,9 +35,9 @@ public interface TransactionControl {
   /**
    * A prepared transaction. The age of an inherited one counts from the activation.
    *
-   * @param isConnectedCopy whether it has run COPY, and its proxy is still connected
+   * @param mayPrepareSlowly whether it has run COPY or DDL, and its proxy is still connected
    */
-  record PreparedTransaction(PreparedName name, Duration age, boolean isConnectedCopy) {}
+  record PreparedTransaction(PreparedName name, Duration age, boolean mayPrepareSlowly) {}
 
   /** Returns no backend unless some transaction is old enough to be part of a deadlock. */
   List<BackendUse> listBackends();

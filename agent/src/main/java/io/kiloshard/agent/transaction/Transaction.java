@@ -78,7 +78,7 @@ public final class Transaction extends TransactionPart {
   private int statementCount;
   private boolean changesCatalog;
   private boolean changesSchema;
-  private boolean isConnectedCopy;
+  private boolean mayPrepareSlowly;
   private boolean needsVisibleCommit;
   private boolean isContended;
 
@@ -255,7 +255,7 @@ public final class Transaction extends TransactionPart {
 
   @Override
   public void abort(SqlException error) {
-    isConnectedCopy = false;
+    mayPrepareSlowly = false;
     super.abort(error);
   }
 
@@ -435,13 +435,13 @@ public final class Transaction extends TransactionPart {
         .map(
             name ->
                 new TransactionControl.PreparedTransaction(
-                    name, Duration.ofNanos(nowNanos - getPreparedNanos()), isConnectedCopy));
+                    name, Duration.ofNanos(nowNanos - getPreparedNanos()), mayPrepareSlowly));
   }
 
   private void runStatement(PendingStatement statement) {
     changesCatalog |= statement.getAccess().changesCatalog();
     changesSchema |= statement.getAccess() == Access.DDL;
-    isConnectedCopy |= statement.isCopy();
+    mayPrepareSlowly |= statement.isCopy() || statement.getAccess().changesCatalog();
     // Catalogs have no fence, and the next COPY of a load should not overtake this one's commit.
     needsVisibleCommit |= changesCatalog || statement.isCopy();
     statementCount++;
