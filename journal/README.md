@@ -67,7 +67,7 @@ time. The [manual](../README.md#manual) describes today's.
 | Entry | Conclusion |
 |---|---|
 | [baseline](baseline.md) | The figures of earlier commits |
-| [shapes](shapes.md) | 28 statement shapes reach 0.39 of one PostgreSQL |
+| [shapes](shapes.md) | 28 statement shapes reach 0.45 of one PostgreSQL |
 | [benchmark-method](benchmark-method.md) | Every answer is checked, and peers get their best configuration |
 | [ablation](ablation.md) | What each default gains by itself |
 | [release-performance](release-performance.md) | The first release's figures on one host |

@@ -13,6 +13,9 @@ loops, agents, pipelined reads, shared commits) and no page cache or PostgreSQL 
 `6d40c621`, before [combined reads](combined-reads.md), scored 49,075, 52,692 and 45,814 against 54,536, 65,058 and 55,393 for `635fd07`. Those runs had 4 million orders and 20 s of warm-up,
 and the newer build [warms up more slowly](jit-options.md#other-options-side-by-side). The two causes were not separated.
 
+`9856a2bf` has the rows of `long-tail` and `marketplace`. Its standard closed loop, with 2 million orders and 6 s measured, alternated with `e7f40757`: 72,009, 73,215 and 87,378 against 69,636, 82,606 and 92,792.
+The generator's own CPU time moved with those rates, between 23 and 29 µs, so the host's speed probably explains the difference. The standard score was not measured again.
+
 ## Figures
 
 ```sh

@@ -41,6 +41,8 @@ The shortest deadline costs the shards a quarter more CPU time. The rows for the
 
 At that rate a shard gets under two batchable statements in 15 ms, so waiting shares almost nothing.
 
+Without the hint and with 3 ms, the [score](../docs/performance.md) became 25,600 to 30,300. Each search failed at its next rate with a p99 of 28 to 49 ms.
+
 ## The tail at low rates
 
 | Cause | Evidence, from single runs on a shared host | Change |
@@ -48,6 +50,9 @@ At that rate a shard gets under two batchable statements in 15 ms, so waiting sh
 | The host's disk | At 15,000 ops/s a separate probe's `fdatasync` had a p99 of 24 ms, and an INSERT needs two. On the quiet machine, 20,000 ops/s had a p99 of 20 or 21 ms | None |
 | The report | [Its scatter](report-class.md#a-quarter-of-the-cpus) | A queue |
 | The proxies' collections | Each copied the 3 MB of sessions until their 15th: pauses of 5 to 8 ms for half a minute after connecting, and of 3 ms afterwards | Objects are promoted after two. The effect on the p99 was not timed alone |
+
+`marketplace` still has such a tail. Of its 17 trials below 8,000 ops/s on the quiet machine, 16 had a worst p99 of 22 to 34 ms, whatever the rate, so its score is mostly chance.
+A checkout waits for its claim's flush and for up to two more. Their share and the report's were not separated on that machine.
 
 ## Where PostgreSQL's time goes
 
