@@ -120,6 +120,8 @@ These checks are new:
 | `6f19783b` | With | 7 | 349,491 | 51 | 4 | 8 | 9 |
 | `6f19783b` | Without | 7 | 291,468 | 65 | 7 | 0 | 9 |
 
+A repeat on `1c2a2d86`, with standbys and without the new clients, found no violation in 223,753 operations through 46 faults.
+
 The new checker rejected each of three alterations of a passing record. Directed cases without faults passed too. On `a7f66c2c`, they were 12 transactions
 around an early claim, 14 key lists, and 13 prepared statements across ADD COLUMN. On `6f19783b`, they were 18 schema changes, each during a throttled move.
 

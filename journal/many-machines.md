@@ -253,7 +253,7 @@ On a7f66c2c at 258,000 ops/s with 36,000 connections, errors began before `shard
 |---|---|
 | Pages are repeated during cutovers | The busiest agents got up to 7,000 attempts a second. Statements per operation rose from about 1.0 to 1.7 |
 | Statements leave their batches on all shards at once | Up to 1,700 a second on the median shard. Probably pages that the proxies read themselves, on a cut |
-| DDL is rolled back under overload | CREATE TABLE got `40001` after 6 s, as did 13 of the checker's 40 changes. Probably recovery took a slow prepared part for an orphan after 3 s, as with COPY in section 9 |
+| DDL is rolled back under overload | CREATE TABLE got `40001` after 6 s, as did 13 of the checker's 40 changes. Probably recovery took a slow prepared part for an orphan after 3 s, as with COPY in section 9. DDL now has the same 60 s, which has not run at full size |
 | New shards log `bind message supplies 3 parameters, but prepared statement "" requires 4` | No client got it. Probably the warm-up of a move's target |
 
 ### What spoiled runs
