@@ -58,7 +58,8 @@ public final class ArrayValues {
     return output.array();
   }
 
-  private static byte[] encodeText(List<byte[]> elements) {
+  /** Returns the text form of an array of {@code elements}. */
+ public static byte[] encodeText(List<byte[]> elements) {
     var text = new StringJoiner(",", "{", "}");
     for (byte[] element : elements) {
       text.add(

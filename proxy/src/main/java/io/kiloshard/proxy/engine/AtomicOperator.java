@@ -8,6 +8,10 @@ import java.util.concurrent.CompletableFuture;
 record AtomicOperator(Operator input) implements Operator {
   @Override
   public CompletableFuture<Result> execute(QueryContext context, Parameters parameters) {
+    if (!context.getGateway().hasSingleSnapshot()) {
+      // Validation can reject a step that follows a write.
+      context.getGateway().makeWritesUndoable();
+    }
     return SubstatementContext.runAtomically(
         context, transaction -> input.execute(transaction, parameters));
   }

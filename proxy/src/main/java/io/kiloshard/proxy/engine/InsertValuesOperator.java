@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.engine;
 
+import io.kiloshard.core.shard.Effects;
 import static java.util.Objects.requireNonNull;
 
 import io.kiloshard.core.shard.Description;
@@ -96,6 +97,26 @@ final class InsertValuesOperator implements Operator {
     if (cellQueries.isEmpty()) {
       return insertRows(context, arguments);
     }
+    Effects effects = invalidation.effects();
+    if (!effects.hasFlag(Effects.Flag.SCANS_ROWS) && !effects.hasFlag(Effects.Flag.UNBATCHABLE)) {
+      return evaluateCells(context, arguments).thenCompose(_ -> insertRows(context, arguments));
+    }
+    // A subquery or a function can write or lock rows, and must then commit with the INSERT.
+    if (effects.writtenTables() == null && !context.getGateway().hasSingleSnapshot()) {
+      context.getGateway().makeWritesUndoable();
+    }
+    return SubstatementContext.runAtomically(
+        context,
+        transaction ->
+            evaluateCells(transaction, arguments)
+                .thenCompose(
+                    _ ->
+                        insertRows(
+                            transaction.getGateway().hasWritten() ? transaction : context,
+                            arguments)));
+  }
+
+  private CompletableFuture<Void> evaluateCells(QueryContext context, InsertArguments arguments) {
     QueryContext cellContext = SubstatementContext.createContext(context, context.getGateway());
     Parameters parameters = arguments.parameters().withResultFormats(Parameters.BINARY_FORMAT);
     var nextIndex = new AtomicInteger(arguments.types().length - plan.evaluatedCells().size());
@@ -119,8 +140,7 @@ final class InsertValuesOperator implements Operator {
                                 fields.get(index).typeOid(),
                                 values[index]);
                           }
-                        }))
-        .thenCompose(_ -> insertRows(context, arguments));
+                        }));
   }
 
   private CompletableFuture<Result> insertRows(QueryContext context, InsertArguments arguments) {
@@ -159,7 +179,7 @@ final class InsertValuesOperator implements Operator {
       return CompletableFuture.completedFuture(arguments);
     }
     return context
-        .allocateIds(plan.generatedIdCount())
+        .allocateIds(plan.generatedIdCount(), 0)
         .thenApply(
             ids -> {
               arguments.setIds(types.length, ids);

@@ -52,8 +52,11 @@ public interface QueryContext {
   /** Returns the major version of the shards' PostgreSQL. */
   int getServerMajorVersion();
 
-  /** Returns unique IDs whose bucket bits are zero. The caller adds each row's bucket. */
-  CompletableFuture<long[]> allocateIds(int count);
+  /**
+   * Returns increasing IDs above {@code previousId}, and above all earlier IDs of the statement.
+   * Their bucket bits are zero, and the caller adds each row's bucket.
+   */
+  CompletableFuture<long[]> allocateIds(int count, long previousId);
 
   /** Sends CopyInResponse. From then on, a stale catalog fails the statement without a retry. */
   void startCopyIn(boolean isBinary, int columnCount);

@@ -28,12 +28,12 @@ public final class ReferenceCopies {
   }
 
   /**
-   * Keeps the set of copies fixed: a joining shard copies the table under a SHARE lock on the
-   * first.
+   * Keeps the set of copies and their buckets fixed. A joining shard copies the table under a SHARE
+   * lock on the first. Each shard registers all buckets as written, so no cutover falls between the
+   * steps of the write, and the commit's fences cover every bucket.
    */
   static CompletableFuture<?> lockMembership(ShardGateway gateway, Table table) {
-    return gateway.executeOnShard(
-        gateway.getCatalog().shardIds().getFirst(), createLockCall(table, "ROW EXCLUSIVE"));
+    return lockCopies(gateway, table, "ROW EXCLUSIVE");
   }
 
   private static ShardCall createLockCall(Table table, String mode) {

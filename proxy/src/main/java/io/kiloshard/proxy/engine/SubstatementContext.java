@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 public final class SubstatementContext implements QueryContext {
   private final QueryContext session;
   private final ShardGateway gateway;
+ private long lastId;
 
   private SubstatementContext(QueryContext session, ShardGateway gateway) {
     this.session = session;
@@ -77,8 +78,14 @@ public final class SubstatementContext implements QueryContext {
   }
 
   @Override
-  public CompletableFuture<long[]> allocateIds(int count) {
-    return session.allocateIds(count);
+  public CompletableFuture<long[]> allocateIds(int count, long previousId) {
+    return session
+        .allocateIds(count, Math.max(previousId, lastId))
+        .thenApply(
+            ids -> {
+              lastId = count == 0 ? lastId : ids[count - 1];
+              return ids;
+            });
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.kiloshard.proxy.routing;
 
+import io.kiloshard.proxy.transport.Futures;
+import io.kiloshard.proxy.transaction.WriteEffects;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.error.ReadConflictException;
 import io.kiloshard.core.error.SqlException;
@@ -86,10 +88,9 @@ final class Dispatcher {
   }
 
   CompletableFuture<Optional<Result>> tryExecute(int shardId, BucketSet buckets, ShardCall call) {
-    CompletableFuture<ReadScope> admitted = statement.reads.admitCall(round, call);
+    CompletableFuture<ReadScope> admitted = statement.reads.admitCall(round, shardId, call);
     return admitted == null
-        ? executeCall(shardId, buckets, call)
-        : admitted.thenCompose(
+        ? Futures.callSafely(() -> executeCall(shardId, buckets, call)) : admitted.thenCompose(
             scope -> {
               readScope = scope;
               return executeCall(shardId, buckets, call);
@@ -98,7 +99,9 @@ final class Dispatcher {
 
   private CompletableFuture<Optional<Result>> executeCall(
       int shardId, BucketSet buckets, ShardCall call) {
-    if (call.rowLimit() != 0) {
+    // A write that validation can reject must not commit by itself.
+    if (call.rowLimit() != 0
+        || transaction == null && call.statement().access() != Access.READ && round.canBeRejected) {
       return executeWithPortal(shardId, buckets, call);
     }
     return executeIn(needsTransaction(shardId, call) ? transaction : null, shardId, buckets, call);
@@ -116,7 +119,7 @@ final class Dispatcher {
     if (readsCut ? needsTransaction(shardId, call) : transaction != null) {
       return executeIn(transaction, shardId, buckets, call);
     }
-    var implicit = session.createTransaction(settings, Isolation.READ_COMMITTED);
+    Transaction implicit = session.createImplicitTransaction(settings);
     CompletableFuture<Optional<Result>> attempt = executeIn(implicit, shardId, buckets, call);
     return attempt
         .handle((result, failure) -> failure == null && result.isEmpty())
@@ -161,7 +164,10 @@ final class Dispatcher {
       @Nullable Transaction owner, int shardId, BucketSet buckets, ShardCall call) {
     lastCall = call;
     boolean writes = call.statement().access() != Access.READ;
-    return sendRequest(
+    if (transaction != null) {
+      transaction.checkBucketOwner(shardId, buckets);
+    }
+    CompletableFuture<ShardReply> reply = sendRequest(
         owner,
         shardId,
         call.statement(),
@@ -181,6 +187,20 @@ final class Dispatcher {
                 readScope,
                 0,
                 statement.isMultiRound));
+    if (!writes) {
+      return reply;
+    }
+    return reply.thenApply(
+        received -> {
+          if (received instanceof ShardReply.Completed) {
+            if (owner != null) {
+              owner.pinBuckets(shardId, buckets);
+            } else if (WriteEffects.mayHaveChangedClientData(call.statement(), received)) {
+              session.recordCommittedWrites();
+            }
+          }
+          return received;
+        });
   }
 
   ShardRequest.ReadPage createPageRequest(ShardGroup group, PageCall call, int rowCount) {
@@ -401,20 +421,17 @@ final class Dispatcher {
         : null;
   }
 
-  /**
-   * A statement that has written or read COPY data cannot be planned again, but unrelated DDL need
-   * not fail it.
-   */
+  /** A statement that has had an effect cannot run again, but unrelated DDL need not fail it. */
   private boolean tryAdoptCatalog() {
     Catalog planned = statement.catalogs.newest();
     Catalog newest = client.getView().getCatalog();
     ShardStatement sent = lastCall != null ? lastCall.statement() : lastDescribed;
     if (sent == null
         || (statement.transactionWriteCount == 0
-            && (lastCall == null || lastCall.copyData() == null)
+            && !statement.hasEffect(session)
             && !statement.spansCatalogs
             && !(statement.allowsNewerCatalogs && isSlowToPlan(sent)))
-        || !planned.shardIds().equals(newest.shardIds())
+        || sent.access() != Access.READ && !planned.shardIds().equals(newest.shardIds())
         || sent.usesChangedTable(planned, newest)
         || transaction == null && reliesOnClaims(sent, planned)) {
       return false;

@@ -51,6 +51,12 @@ final class ReadValidator {
     /** Set by a redirect, after which the round may ask one shard twice. */
     boolean isRedirected;
 
+    /** Whether validation can fail even without a redirect. */
+    boolean canBeRejected;
+
+    /** Set if the round must agree only with itself. */
+    private @Nullable ReadValidator ownValidator;
+
     @Nullable CompletableFuture<ReadScope> scope;
     final CompletableFuture<Void> end = new CompletableFuture<>();
 
@@ -80,7 +86,7 @@ final class ReadValidator {
 
   private final SessionGateway session;
   private final ShardClient client;
-  private final long startNanos = System.nanoTime();
+  private long startNanos = System.nanoTime();
   private final List<CompletableFuture<Void>> runningRounds = new ArrayList<>(1);
 
   /** Null while the attempt reads the current state. */
@@ -98,6 +104,8 @@ final class ReadValidator {
   private boolean isSuperseded;
   private boolean hasValidatedWrite;
   private boolean hasWritten;
+ private boolean hasWrittenAfterRead;
+ private boolean readsAfterWrite;
   private int savepointIndex = NO_SAVEPOINT;
 
   ReadValidator(SessionGateway session, @Nullable ReadPlan plan) {
@@ -107,26 +115,38 @@ final class ReadValidator {
   }
 
   /** Returns the scope to send with {@code call}, or null if its reply needs no validation. */
-  @Nullable CompletableFuture<ReadScope> admitCall(Round round, ShardCall call) {
+  @Nullable CompletableFuture<ReadScope> admitCall(Round round, int shardId, ShardCall call) {
 
     if (round.scope != null) {
       return round.isRedirected ? round.scope.thenApply(ReadValidator::repeatScope) : round.scope;
     }
     ShardStatement statement = call.statement();
     boolean writes = statement.access() != ShardStatement.Access.READ;
-    boolean isValidated =
-        !hasWritten
-            && !(round.key instanceof CommitWatch)
+    boolean scansRows =
+        !(round.key instanceof CommitWatch)
             && statement.effects().hasFlag(Effects.Flag.SCANS_ROWS)
             && !call.isWholeStatement()
-            && (round.transaction == null || !round.transaction.hasSingleSnapshot())
-            && (!writes || round.shardIds.size() > 1);
-    if (isValidated) {
-      round.scope = startRound(round, statement, writes);
-    } else if (writes) {
-      // The reads are over, and the cut must not hold the statement's own commit.
-      releaseCut();
+            && (round.transaction == null || !round.transaction.hasSingleSnapshot());
+    boolean isScatter = round.shardIds.size() > 1;
+    boolean keepsCut = cut != null && plan != null && plan.readsAfterWrite();
+    // As in PostgreSQL, the rows that a step writes or locks can be newer than the other rows.
+    if (scansRows
+        && (statement.effects().hasFlag(Effects.Flag.SCANS_UNLOCKED_ROWS)
+            || (!writes || isScatter) && (!hasWritten || keepsCut))) {
+      round.scope = startRound(round, shardId, statement, writes);
+    } else {
+      if (!keepsCut && (writes || hasWritten && scansRows)) {
+        // The cut must hold neither the statement's own commit, nor one that it waits for.
+        releaseCut();
+      }
+      if (scansRows && isScatter) {
+        round.scope = startSeparateRound(round, shardId, statement, writes);
+      }
     }
+    if (writes && round.canBeRejected) {
+      createSavepoint(round.transaction);
+    }
+    hasWrittenAfterRead |= writes && roundCount > 0;
     hasWritten |= writes;
     if (round.key instanceof CommitWatch watch) {
       watch.hasWrite |= writes;
@@ -151,7 +171,10 @@ final class ReadValidator {
       watch.hasCommit |= !ReadScope.precedesStart(quietNanos, getElapsedNanos());
       return true;
     }
-    boolean isOnlyCall = roundCount == 1 && round.shardIds.size() <= 1 && !round.isRedirected;
+    if (round.ownValidator != null) {
+      return ReadScope.precedesStart(quietNanos, round.ownValidator.getElapsedNanos());
+    }
+    boolean isOnlyCall = roundCount == 1 && !round.canBeRejected && !round.isRedirected;
     return isOnlyCall || ReadScope.precedesStart(quietNanos, getElapsedNanos());
   }
 
@@ -163,6 +186,16 @@ final class ReadValidator {
   void supersedeRounds() {
     earlierTables = TableSet.EMPTY;
     isSuperseded = true;
+  }
+
+  /** Validates the following rounds as if they began the statement. None may be in progress. */
+  void forgetRounds() {
+    releaseCut();
+    startNanos = System.nanoTime();
+    tables = TableSet.EMPTY;
+    earlierTables = TableSet.EMPTY;
+    roundCount = 0;
+    hasWrittenAfterRead = false;
   }
 
   /** An implicit transaction needs none, since a failure rolls it back. */
@@ -188,8 +221,7 @@ final class ReadValidator {
     return new ReadPlan(
             tables,
             roundCount > 1,
-            hasValidatedWrite,
-            Math.clamp(holdMillis, MIN_HOLD_MILLIS, MAX_HOLD_MILLIS),
+            hasValidatedWrite || readsAfterWrite, readsAfterWrite, Math.clamp(holdMillis, MIN_HOLD_MILLIS, MAX_HOLD_MILLIS),
             0)
         .union(plan == null ? ReadPlan.EMPTY : plan);
   }
@@ -226,8 +258,23 @@ final class ReadValidator {
     }
   }
 
+  /** A repeated attempt gives the round a cut of its own, which holds no commit between steps. */
+  private CompletableFuture<ReadScope> startSeparateRound(
+      Round round, int shardId, ShardStatement statement, boolean writes) {
+    var validator =
+        new ReadValidator(
+            session,
+            plan == null
+                ? null
+                : new ReadPlan(
+                    statement.effects().getAccessedTables(), false, writes, false, plan.holdMillis(), 0));
+    round.ownValidator = validator;
+    round.end.thenRun(validator::releaseCut);
+    return validator.startRound(round, shardId, statement, writes);
+  }
+
   private CompletableFuture<ReadScope> startRound(
-      Round round, ShardStatement statement, boolean writes) {
+      Round round, int shardId, ShardStatement statement, boolean writes) {
     TableSet previousTables = tables;
     TableSet previousEarlierTables = earlierTables;
     BucketSet previousBuckets = buckets;
@@ -235,7 +282,8 @@ final class ReadValidator {
     // A later round can rely on an earlier one for the absence of rows in the buckets that it
     // skips.
     buckets = roundCount == 1 ? round.findBuckets() : BucketSet.ALL;
-    hasValidatedWrite = writes;
+    hasValidatedWrite |= writes;
+ readsAfterWrite |= hasWrittenAfterRead;
     // A call in progress was sent with the narrower scope, so it cannot report these tables.
     CompletableFuture<Void> start =
         tables.equals(previousTables)
@@ -252,13 +300,18 @@ final class ReadValidator {
     if (current != null && !coversRound(current, writes)) {
       return CompletableFuture.failedFuture(new ReadConflictException());
     }
-    if (writes) {
-      createSavepoint(round.transaction);
-    }
+    round.canBeRejected = roundCount > 1 || round.shardIds.size() > 1 || current != null && current.hasSeveralRounds();
     TableSet scopeTables = tables;
     BucketSet scopeBuckets = buckets;
     TableSet scopeEarlierTables = earlierTables;
-    boolean isLastStep = writes || current == null || !current.hasSeveralRounds();
+    boolean isLastStep =
+        current == null || !current.hasSeveralRounds() || writes && !current.readsAfterWrite();
+    if (writes && isLastStep && cut != null) {
+      // The write can wait for a transaction whose commit another shard holds.
+      List<Integer> writtenShardIds = round.shardIds.isEmpty() ? List.of(shardId) : round.shardIds;
+      CompletableFuture<Cut> taken = cut;
+      start = start.thenAcceptBoth(taken, (_, held) -> held.retainShards(writtenShardIds));
+    }
     return start
         .thenCombine(cut == null ? completedFuture(0L) : cut.thenApply(Cut::getId), (_, id) -> id)
         .thenApply(
@@ -320,7 +373,8 @@ final class ReadValidator {
     return cut != null
         && current.tables().containsAll(tables)
         && (roundCount == 1 || current.hasSeveralRounds())
-        && (!writes || current.writes());
+        && (!writes || current.writes())
+ && (!readsAfterWrite || current.readsAfterWrite());
   }
 
   private static ReadScope repeatScope(ReadScope scope) {

@@ -218,25 +218,24 @@ abstract class RoutingGateway implements ShardGateway {
   public CompletableFuture<Result> runAtomically(
       Function<ShardGateway, CompletableFuture<Result>> body) {
     if (getTransaction() == null) {
-      var implicit = getSession().createTransaction(getSettings(), Isolation.READ_COMMITTED);
+      Transaction implicit = getSession().createImplicitTransaction(getSettings());
       var scope = new ScopedGateway(getSession(), implicit, getSettings());
+      ReadValidator reads = getSession().getStatement().reads;
       return implicit.endAfter(
-          Futures.callSafely(() -> body.apply(scope)),
+          Futures.callSafely(() -> body.apply(scope))
+              .thenApply(result -> {
+                if (implicit.hasWritten()) {
+                  // The cut must not hold the statement's own commit.
+                  reads.releaseCut();
+                }
+                return result;
+              }),
           getSession().getStatement()::getCancellation);
     }
-    StatementState statement = getSession().getStatement();
     // The fixed scope keeps a late call out of autocommit after the session's transaction has
     // ended.
     var scope = new ScopedGateway(getSession(), getTransaction(), getSettings());
-    return Futures.callSafely(() -> body.apply(scope))
-        .exceptionally(
-            failure -> {
-              SqlException error = SqlException.from(failure);
-              // A statement that has partly run cannot be planned and run again.
-              boolean partlyApplied =
-                  error instanceof StaleCatalogException && statement.transactionWriteCount > 0;
-              throw partlyApplied ? new SqlException(error.getFields()) : error;
-            });
+    return Futures.callSafely(() -> body.apply(scope));
   }
 
   @Override
@@ -270,6 +269,11 @@ abstract class RoutingGateway implements ShardGateway {
   @Override
   public void supersedeReads() {
     getSession().getStatement().reads.supersedeRounds();
+  }
+
+  @Override
+  public void forgetReads() {
+    getSession().getStatement().reads.forgetRounds();
   }
 
   @Override

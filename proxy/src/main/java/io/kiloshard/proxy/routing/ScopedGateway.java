@@ -28,6 +28,13 @@ final class ScopedGateway extends RoutingGateway {
   }
 
   @Override
+  public SessionGateway.EffectMark markEffects() {
+    var mark = session.markEffects();
+    return new SessionGateway.EffectMark(
+        mark.irreversibleCount(), transaction == null ? 0 : transaction.getChangeCount());
+  }
+
+  @Override
   SessionGateway getSession() {
     return session;
   }

@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * tracks whether the transaction has failed, and must then not commit it.
  */
 public final class SessionGateway extends RoutingGateway {
+  /** The effects of a session up to some time. It changes with each that has not been undone. */
+  public record EffectMark(long irreversibleCount, long transactionChangeCount) {}
+
   private final ShardClient client;
   private final long sessionId;
   private long statementCount;
@@ -33,6 +36,8 @@ public final class SessionGateway extends RoutingGateway {
   private SessionSettings settings;
   private StatementState statement;
   private @Nullable Transaction transaction;
+  private long irreversibleEffectCount;
+  private boolean hasCommittedWrites;
 
   /** Null in a gateway without a client, whose statements use each shard's own time. */
   private @Nullable Supplier<StartTimes> clock;
@@ -77,7 +82,11 @@ public final class SessionGateway extends RoutingGateway {
     statement = new StatementState(this, null);
   }
 
-  /** Starts a statement and runs {@code attempt}, again while its reads conflict with commits. */
+  /**
+   * Starts a statement and runs {@code attempt}, again while its reads conflict with commits. Once
+   * an attempt has had an effect that cannot be undone, including one of a nested statement, it
+   * fails with no error that lets a caller repeat it.
+   */
   public <T> CompletableFuture<T> runStatement(Supplier<CompletableFuture<T>> attempt) {
     return StatementRetry.runAttempts(this, attempt);
   }
@@ -89,6 +98,32 @@ public final class SessionGateway extends RoutingGateway {
    */
   public void allowNewerCatalogs() {
     statement.allowsNewerCatalogs = true;
+  }
+
+  /** Prevents any repetition of the running statement, and of those that enclose it. */
+  public void recordIrreversibleEffect() {
+    irreversibleEffectCount++;
+  }
+
+  /** Records that the client's writes have committed apart from the session's transaction. */
+  void recordCommittedWrites() {
+    recordIrreversibleEffect();
+    hasCommittedWrites = true;
+  }
+
+  /** Whether writes have committed since {@link #clearCommittedWrites}, ahead of their replies. */
+  public boolean hasCommittedWrites() {
+    return hasCommittedWrites;
+  }
+
+  public void clearCommittedWrites() {
+    hasCommittedWrites = false;
+  }
+
+  @Override
+  public EffectMark markEffects() {
+    return new EffectMark(
+        irreversibleEffectCount, transaction == null ? 0 : transaction.getChangeCount());
   }
 
   /** Fixes the snapshot of a REPEATABLE READ transaction whose first query has used no shard. */
@@ -105,8 +140,11 @@ public final class SessionGateway extends RoutingGateway {
     return QueryIds.createQueryId(sessionId, statementCount++);
   }
 
-  Transaction createTransaction(SessionSettings initialSettings, Isolation isolation) {
-    return new Transaction(client, sessionId, initialSettings, isolation);
+  /** Creates a transaction that ends within the current statement. */
+  Transaction createImplicitTransaction(SessionSettings initialSettings) {
+    var implicit = new Transaction(client, sessionId, initialSettings, Isolation.READ_COMMITTED);
+    implicit.setCommitListener(this::recordCommittedWrites);
+    return implicit;
   }
 
   /** Fails the current statement with {@code reason}, unless it finishes first. */
@@ -157,7 +195,7 @@ public final class SessionGateway extends RoutingGateway {
     if (transaction != null) {
       throw new IllegalStateException("a transaction is already open");
     }
-    transaction = createTransaction(settings, isolation);
+    transaction = new Transaction(client, sessionId, settings, isolation);
   }
 
   public void setIsolation(Isolation isolation) {

@@ -74,7 +74,13 @@ public final class SharedTransactions {
         new Member<T, R>(session.getStatement(), input, callCount, new CompletableFuture<>());
     queue.waiting.add(member);
     queue.startGroups();
-    return member.result();
+    return member
+        .result()
+        .thenApply(
+            result -> {
+              result.ifPresent(_ -> session.recordCommittedWrites());
+              return result;
+            });
   }
 
   private final class MemberQueue<T, R> {

@@ -51,7 +51,7 @@ final class StatementRetry<T> {
   private CompletableFuture<T> handleFailure(StatementState statement, SqlException error) {
     ReadValidator reads = statement.reads;
     if (error instanceof StaleCatalogException) {
-      return reads.undoAttempt().thenCompose(_ -> CompletableFuture.failedFuture(error));
+      return undoAttempt(statement, error).thenCompose(_ -> CompletableFuture.failedFuture(error));
     }
     if (!(error instanceof ReadConflictException) || attemptCount == MAX_ATTEMPT_COUNT) {
       reads.releaseCut();
@@ -61,12 +61,24 @@ final class StatementRetry<T> {
     boolean staysOptimistic =
         attemptCount == 1 && !reads.hasPlan() && reads.getElapsedNanos() < SHORT_STATEMENT_NANOS;
     ReadPlan plan = staysOptimistic ? null : reads.describeReads();
-    return reads
-        .undoAttempt()
+    return undoAttempt(statement, error)
         .thenCompose(
             _ ->
                 statement.cancellation != null
                     ? CompletableFuture.failedFuture(statement.cancellation)
                     : runAttempt(plan));
+  }
+
+  /** Precedes every repetition. Fails with a plain copy of {@code error} if an effect remains. */
+  private CompletableFuture<Void> undoAttempt(StatementState statement, SqlException error) {
+    return statement
+        .reads
+        .undoAttempt()
+        .thenRun(
+            () -> {
+              if (statement.hasEffect(session)) {
+                throw new SqlException(error.getFields());
+              }
+            });
   }
 }

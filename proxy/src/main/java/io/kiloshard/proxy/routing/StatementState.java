@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class StatementState {
   final long queryId;
   final ReadValidator reads;
+ private final SessionGateway.EffectMark startMark;
 
   /** The committed catalog at the start, whose version every request carries. */
   ClusterView.Catalogs catalogs;
@@ -41,8 +42,14 @@ final class StatementState {
 
   StatementState(SessionGateway session, @Nullable ReadPlan readPlan) {
     queryId = session.allocateQueryId();
+ startMark = session.markEffects();
     reads = new ReadValidator(session, readPlan);
     catalogs = session.getClient().getView().getCatalogs();
+  }
+
+  /** Whether the attempt has had an effect that a repetition would have again, or would miss. */
+  boolean hasEffect(SessionGateway session) {
+    return !startMark.equals(session.markEffects());
   }
 
   /** Forwards notices unless another shard has just sent the same ones, as happens with DDL. */

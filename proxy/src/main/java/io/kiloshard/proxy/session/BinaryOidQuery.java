@@ -28,13 +28,12 @@ import java.util.concurrent.CompletableFuture;
  * A query whose binary results may contain OIDs of user-defined types. Each shard has its own, and
  * clients know only the home shard's. Parameters need no translation: PostgreSQL ignores such OIDs.
  */
-record BinaryOidQuery(PreparedQuery source, List<Description.Field> fields, UserTypes types)
-    implements PreparedQuery {
+record BinaryOidQuery(PreparedQuery source, List<Description.Field> fields, Session session) implements PreparedQuery {
   /** Returns {@code query} itself if all its columns have built-in types. */
-  static PreparedQuery wrapIfNeeded(PreparedQuery query, UserTypes types) {
+  static PreparedQuery wrapIfNeeded(PreparedQuery query, Session session) {
     List<Description.Field> fields = requireNonNullElse(query.getDescription().fields(), List.of());
     return fields.stream().anyMatch(field -> BinaryOidRewriter.mayContainUserOid(field.typeOid()))
-        ? new BinaryOidQuery(query, fields, types)
+        ? new BinaryOidQuery(query, fields, session)
         : query;
   }
 
@@ -49,6 +48,12 @@ record BinaryOidQuery(PreparedQuery source, List<Description.Field> fields, User
     if (Arrays.stream(columnTypes).noneMatch(BinaryOidRewriter::mayContainUserOid)) {
       return source.execute(context, parameters);
     }
+    if (context.getFetchSize() != 0
+        && Arrays.stream(columnTypes).anyMatch(BinaryOidRewriter::isAnonymousRecord)) {
+      // The lookup of a field's type can fail, so a write must not commit before it.
+      session.getTransaction().beginImplicit();
+    }
+    UserTypes types = session.getUserTypes();
     ShardGateway gateway = context.getGateway();
     return types
         .loadLayouts(gateway, Arrays.stream(columnTypes))
@@ -113,7 +118,7 @@ record BinaryOidQuery(PreparedQuery source, List<Description.Field> fields, User
                     Arrays.copyOfRange(rows.data(), rows.offset(), rows.offset() + rows.length());
                 OptionalInt unmappedOid = rewriter.rewriteRows(data, columnTypes);
                 if (unmappedOid.isPresent()) {
-                  return loadMapping(unmappedOid.getAsInt(), result.commandTag())
+                  return loadMapping(unmappedOid.getAsInt())
                       .thenCompose(_ -> rewriteResult(result));
                 }
 
@@ -125,25 +130,21 @@ record BinaryOidQuery(PreparedQuery source, List<Description.Field> fields, User
               });
     }
 
-    private CompletableFuture<Void> loadMapping(int shardOid, String commandTag) {
+    private CompletableFuture<Void> loadMapping(int shardOid) {
       return types
           .findHomeOid(gateway, List.copyOf(sourceShardIds), shardOid)
           .thenAccept(
               found -> {
-                int homeOid = found.orElseThrow(() -> createAmbiguityError(commandTag));
+                int homeOid = found.orElseThrow(Translation::createAmbiguityError);
                 rewriter.addMapping(shardOid, homeOid);
                 usedOids.add(homeOid);
               });
     }
 
-    private SqlException createAmbiguityError(String commandTag) {
-      // An autocommit write may already have committed.
-      return new SqlException(
-              commandTag.startsWith("SELECT") || gateway.hasWritten()
-                  ? SqlState.FEATURE_NOT_SUPPORTED
-                  : SqlState.OUTCOME_UNKNOWN,
-              "an anonymous record with a user-defined type is not supported in binary format across shards")
-          .withHint("Cast the row to a named composite type, or its fields to text.");
+    private static SqlException createAmbiguityError() {
+      return SqlException.unsupported(
+          "an anonymous record with a user-defined type is not supported in binary format across shards",
+          "Cast the row to a named composite type, or its fields to text.");
     }
   }
 }

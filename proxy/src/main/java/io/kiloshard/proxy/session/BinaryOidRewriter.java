@@ -27,7 +27,10 @@ final class BinaryOidRewriter {
   }
 
   static boolean mayContainUserOid(int typeOid) {
-    return TypeOids.isUserDefined(typeOid) || typeOid == RECORD || typeOid == RECORD_ARRAY;
+    return TypeOids.isUserDefined(typeOid) || isAnonymousRecord(typeOid); }
+
+  static boolean isAnonymousRecord(int typeOid) {
+    return typeOid == RECORD || typeOid == RECORD_ARRAY;
   }
 
   void addMapping(int shardOid, int homeOid) {

@@ -224,7 +224,7 @@ public final class ClientStatement {
         : loadUnusedTypeNames(session)
             .thenCompose(_ -> planQuery(session, parameterTypes))
             .thenCompose(query -> restoreDeclaredTypes(session, query))
-            .thenApply(query -> BinaryOidQuery.wrapIfNeeded(query, session.getUserTypes()));
+            .thenApply(query -> BinaryOidQuery.wrapIfNeeded(query, session));
   }
 
   /** Only the first plan resolves the OIDs, which change when the home bucket moves. */

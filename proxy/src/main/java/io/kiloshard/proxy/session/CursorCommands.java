@@ -80,6 +80,19 @@ final class CursorCommands {
     }
   }
 
+  /** Rows that have left the cursor are lost after an error, so the cursor cannot continue. */
+  private static CompletableFuture<Result> convertRows(
+      Portal portal, FormatConverter converter, Result result) {
+    return Results.cleanUpOnFailure(converter.convertRows(result.rows()), portal::close)
+        .thenApply(
+            rows ->
+                new Result(
+                    rows,
+                    result.commandTag(),
+                    Results.mapContinuation(
+                        result.continuation(), next -> convertRows(portal, converter, next))));
+  }
+
   private static PreparedQuery planFetch(Session session, Portal portal, Command.Fetch command) {
     if (!portal.isIdle()) {
       throw new SqlException(
@@ -103,7 +116,7 @@ final class CursorCommands {
         parameters -> {
           var converter = new FormatConverter(session, fields, portal.getParameters(), parameters);
           return converter.checkNeeded()
-              ? portal.readRows(command.rowCount(), "FETCH").thenCompose(converter::convertResult)
+              ? portal.readRows(command.rowCount(), "FETCH").thenCompose(result -> convertRows(portal, converter, result))
               : portal.readRows(command.rowCount(), "FETCH");
         });
   }

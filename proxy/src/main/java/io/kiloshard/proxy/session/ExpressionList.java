@@ -24,6 +24,11 @@ record ExpressionList(Session session, ClientStatement statement) {
     return statement.pinDescription();
   }
 
+  /** As {@link #evaluate}, for a client's expressions, whose writes commit with its statement. */
+  CompletableFuture<byte[][]> evaluateArguments(Parameters parameters) {
+    return session.getTransaction().runFirstPart(() -> evaluate(parameters));
+  }
+
   /** Returns each expression's value, with null for NULL. */
   CompletableFuture<byte[][]> evaluate(Parameters parameters) {
     return statement

@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.session;
 
+import io.kiloshard.core.shard.RowBatch;
 import com.google.common.collect.Lists;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.error.SqlException;
@@ -49,22 +50,17 @@ record FormatConverter(
     return source.getResultFormat(columnIndex) != target.getResultFormat(columnIndex);
   }
 
-  CompletableFuture<Result> convertResult(Result result) {
+  CompletableFuture<RowBatch> convertRows(RowBatch batch) {
     var output = new RowBatchBuilder();
     List<List<byte[][]>> chunks =
-        Lists.partition(result.rows().decodeRows(), MAX_PARAMETER_COUNT / fields.size());
+        Lists.partition(batch.decodeRows(), MAX_PARAMETER_COUNT / fields.size());
     return Futures.runSequentially(
             chunks,
-            rows -> convertRows(rows).thenAccept(converted -> output.appendBatch(converted.rows())))
-        .thenApply(
-            _ ->
-                new Result(
-                    output.build(),
-                    result.commandTag(),
-                    Results.mapContinuation(result.continuation(), this::convertResult)));
+            rows -> convertChunk(rows).thenAccept(converted -> output.appendBatch(converted.rows())))
+        .thenApply(_ -> output.build());
   }
 
-  private CompletableFuture<Result> convertRows(List<byte[][]> rows) {
+  private CompletableFuture<Result> convertChunk(List<byte[][]> rows) {
     int columnCount = fields.size();
     byte[][] values = rows.stream().flatMap(Arrays::stream).toArray(byte[][]::new);
     int[] types = new int[values.length];

@@ -249,6 +249,9 @@ public final class Portal {
         rows = rows.sliceRows(0, takenCount);
       }
       rowCount += rows.rowCount();
+      if (rows.rowCount() > 0) {
+        session.getGateway().recordIrreversibleEffect();
+      }
       return rowCount < rowLimit && continuation != null
           ? new Result(rows, "", this)
           : new Result(rows, formatCommandTag(), null);

@@ -1,5 +1,7 @@
 package io.kiloshard.proxy.session;
 
+import java.util.concurrent.TimeUnit;
+import java.util.Arrays;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.kiloshard.core.error.SqlException;
@@ -31,6 +33,11 @@ public final class Session implements QueryContext {
 
   private static final int MAX_STALE_CATALOG_RETRIES = 20;
 
+  /** Exceeds the 10 s by which one ID server's IDs can be ahead of another's. */
+  private static final long ID_ORDER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(15);
+
+  private static final long ID_ORDER_RETRY_MILLIS = 50;
+
   private final SessionServices services;
   private final SessionClient client;
   private final SessionGateway gateway;
@@ -42,7 +49,7 @@ public final class Session implements QueryContext {
   private final TransactionBlock transaction;
   private final AdvisoryLocks advisoryLocks;
   private @Nullable SqlException cancellation;
-  private boolean hasStartedCopy;
+  
   private long fetchSize = ALL_ROWS;
   private boolean isFirstMessageOfTransaction;
 
@@ -136,9 +143,7 @@ public final class Session implements QueryContext {
                     : CompletableFuture.completedFuture(StatementGroup.Outcome.NONE))
         .thenApply(
             outcome -> {
-              if (outcome.isCommitted()) {
-                transaction.recordCommittedWrites();
-              }
+              
               checkNotCancelled();
               for (int index = 0; index < outcome.results().size(); index++) {
                 deferred.get(index).portal().setGroupResult(outcome.results().get(index));
@@ -164,6 +169,16 @@ public final class Session implements QueryContext {
     cancellation = reason;
     gateway.cancelStatement(reason);
     advisoryLocks.cancelAcquisition(reason);
+  }
+
+  /** Returns the error for the client, which is of class 08 if the statement's writes committed. */
+  public SqlException translateError(SqlException error) {
+    return gateway.hasCommittedWrites() && !error.getSqlState().startsWith("08")
+        ? new SqlException(
+                SqlState.OUTCOME_UNKNOWN,
+                "the statement failed after a write had committed: " + error.getMessage())
+            .withHint("Check the stored rows before you repeat the statement.")
+        : error;
   }
 
   /** Aborts the statement that failed with {@code error}. The future never fails. */
@@ -268,14 +283,38 @@ public final class Session implements QueryContext {
   }
 
   @Override
-  public CompletableFuture<long[]> allocateIds(int count) {
-    return services.idClient().reserveRowIds(count);
+  public CompletableFuture<long[]> allocateIds(int count, long previousId) {
+    return reserveIds(count, previousId, System.nanoTime());
+  }
+
+  /** Prefetched ranges come from several ID servers, whose IDs have no common order. */
+  private CompletableFuture<long[]> reserveIds(int count, long previousId, long startNanos) {
+    return services
+        .idClient()
+        .reserveRowIds(count)
+        .thenCompose(
+            ids -> {
+              Arrays.sort(ids);
+              if (count == 0 || ids[0] > previousId) {
+                return CompletableFuture.completedFuture(ids);
+              }
+              checkNotCancelled();
+              if (System.nanoTime() - startNanos > ID_ORDER_TIMEOUT_NANOS) {
+                throw new SqlException(
+                        SqlState.UNAVAILABLE,
+                        "no ID server issues IDs above those of the statement's earlier rows")
+                    .withHint("The statement was not applied. Retry it later.");
+              }
+              return services
+                  .shardClient()
+                  .scheduleDelay(ID_ORDER_RETRY_MILLIS)
+                  .thenCompose(_ -> reserveIds(count, previousId, startNanos));
+            });
   }
 
   @Override
   public void startCopyIn(boolean isBinary, int columnCount) {
-    hasStartedCopy = true;
-    client.startCopyIn(isBinary, columnCount);
+    gateway.recordIrreversibleEffect(); client.startCopyIn(isBinary, columnCount);
   }
 
   @Override
@@ -285,13 +324,12 @@ public final class Session implements QueryContext {
 
   @Override
   public void startCopyOut(boolean isBinary, int columnCount) {
-    hasStartedCopy = true;
-    client.startCopyOut(isBinary, columnCount);
+    gateway.recordIrreversibleEffect(); client.startCopyOut(isBinary, columnCount);
   }
 
   /** Runs {@code attempt} with the current settings and catalog, again if the catalog was stale. */
   <T> CompletableFuture<T> runStatement(Supplier<CompletableFuture<T>> attempt) {
-    hasStartedCopy = false;
+    
     return advisoryLocks.runIfLocksHeld(
         () -> retryOnStaleCatalog(retryIndex -> startAttempt(attempt, retryIndex), 0));
   }
@@ -299,7 +337,7 @@ public final class Session implements QueryContext {
   /** Throws if the running statement has been cancelled or the client has disconnected. */
   void checkNotCancelled() {
     // An error would tell the client that writes which have committed were not applied.
-    if (cancellation != null && !transaction.hasCommittedWrites()) {
+    if (cancellation != null && !gateway.hasCommittedWrites()) {
       throw cancellation;
     }
   }
@@ -307,9 +345,7 @@ public final class Session implements QueryContext {
   private <T> CompletableFuture<T> startAttempt(
       Supplier<CompletableFuture<T>> attempt, int retryIndex) {
     checkNotCancelled();
-    if (hasStartedCopy) {
-      throw new SqlException(SqlState.SERIALIZATION_FAILURE, "the schema changed during COPY");
-    }
+    
     gateway.setSettings(getSettings());
     // The first retry may follow a change that preceded the statement.
     return gateway.runStatement(

@@ -74,7 +74,7 @@ final class SessionFunctions {
             : idArgument.evaluateParameter(arguments.getDescription().parameterTypes(), parameters);
     return values != null
         ? completedFuture(values)
-        : arguments.evaluate(parameters.withResultFormats());
+        : arguments.evaluateArguments(parameters.withResultFormats());
   }
 
   private static String getArgumentTemplate(SessionCall call, int index) {
@@ -151,9 +151,11 @@ final class SessionFunctions {
             evaluated
                 .thenCompose(_ -> evaluateCall(call.kind(), arguments))
                 .thenAccept(
-                    value ->
-                        row[columnIndex] =
-                            encodeValue(value, parameters.getResultFormat(columnIndex)));
+                    value -> {
+  // A repetition would count a lock twice, or read a changed setting.
+  session.getGateway().recordIrreversibleEffect();
+  row[columnIndex] = encodeValue(value, parameters.getResultFormat(columnIndex));
+});
       }
     }
     return evaluated.thenApply(_ -> Result.ofRows(RowBatch.encodeRows(List.<byte[][]>of(row))));

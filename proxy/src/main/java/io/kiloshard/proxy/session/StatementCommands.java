@@ -140,7 +140,7 @@ final class StatementCommands {
                     new Description(NO_TYPES, description.fields()),
                     parameters ->
                         arguments
-                            .evaluate(Parameters.EMPTY.withResultFormats(formats))
+                            .evaluateArguments(Parameters.EMPTY.withResultFormats(formats))
                             .thenCompose(
                                 values ->
                                     statement.execute(

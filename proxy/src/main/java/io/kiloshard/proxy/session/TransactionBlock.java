@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.session;
 
+import java.util.function.Supplier;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.kiloshard.core.error.SqlException;
@@ -47,8 +48,7 @@ public final class TransactionBlock {
   private boolean hasRunQuery;
   private boolean isAdmitted;
 
-  /** Whether the writes have committed in a shared transaction, ahead of their replies. */
-  private boolean hasCommittedWrites;
+  
 
   /** Zero until the transaction starts or an autocommit statement asks for it. */
   private long startMicros;
@@ -69,12 +69,30 @@ public final class TransactionBlock {
     return state != State.AUTOCOMMIT;
   }
 
-  void recordCommittedWrites() {
-    hasCommittedWrites = true;
+  /** Makes the rest of an autocommit statement one transaction, which commits after its result. */
+  void beginImplicit() {
+    if (state == State.AUTOCOMMIT) {
+      state = State.IMPLICIT;
+      beginOnShards();
+    }
   }
 
-  boolean hasCommittedWrites() {
-    return hasCommittedWrites;
+  /** Runs the first part of a statement. If that writes or locks, it commits with the rest. */
+  <T> CompletableFuture<T> runFirstPart(Supplier<CompletableFuture<T>> action) {
+    if (gateway.isInTransaction() || isOpen()) {
+      return action.get();
+    }
+    beginImplicit();
+    return action
+        .get()
+        .thenCompose(
+            result -> {
+              if (gateway.hasWritten()) {
+                return completedFuture(result);
+              }
+              state = State.AUTOCOMMIT;
+              return gateway.rollback().thenApply(_ -> result);
+            });
   }
 
   boolean hasRunQuery() {
@@ -120,10 +138,7 @@ public final class TransactionBlock {
 
   void admitStatement(StatementText text, boolean isLastStatement) {
     checkStatementAllowed(text);
-    if (state == State.AUTOCOMMIT && !isLastStatement) {
-      state = State.IMPLICIT;
-      beginOnShards();
-    }
+    if (!isLastStatement) { beginImplicit(); }
     Command command = text.command();
     if (command == null
         || command instanceof Command.Execute
@@ -302,7 +317,7 @@ public final class TransactionBlock {
     isDeferrable = settings.getCurrentValues().isDeferrableByDefault();
     hasRunQuery = false;
     isAdmitted = false;
-    hasCommittedWrites = false;
+    gateway.clearCommittedWrites();
     startMicros = 0;
   }
 

@@ -9,7 +9,7 @@ import java.util.concurrent.ThreadLocalRandom;
 public final class Cut {
   private final long id = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
   private final ShardTransport transport;
-  private final List<Integer> shardIds;
+  private List<Integer> shardIds;
   private int readerCount = 1;
 
   Cut(ShardTransport transport, List<Integer> shardIds) {
@@ -23,6 +23,14 @@ public final class Cut {
 
   void addReader() {
     readerCount++;
+  }
+
+  /** Releases the cut of a single reader on all shards but {@code keptShardIds}. */
+  public void retainShards(List<Integer> keptShardIds) {
+    shardIds.stream()
+        .filter(shardId -> !keptShardIds.contains(shardId))
+        .forEach(shardId -> transport.sendRequest(new ReleaseCut(shardId, id)));
+    shardIds = shardIds.stream().filter(keptShardIds::contains).toList();
   }
 
   /** Each reader calls this once. An agent that misses it releases when the connection closes. */

@@ -19,6 +19,11 @@ final class Participant {
   boolean written;
   TableSet writtenTables = TableSet.EMPTY;
   BucketSet writtenBuckets = BucketSet.EMPTY;
+
+  /** The buckets of its completed writes and locks, which cannot move while the part is open. */
+  BucketSet pinnedBuckets = BucketSet.EMPTY;
+
+
   final Set<CommitHint> hints = EnumSet.noneOf(CommitHint.class);
 
   /** Statements that were executed or are in flight. */

@@ -7,7 +7,8 @@ import java.util.concurrent.TimeUnit;
  * What the earlier attempts at a READ COMMITTED statement have shown about its reads.
  *
  * @param hasSeveralRounds whether it reads again after its first replies
- * @param writes whether it selects rows for writing on several shards
+ * @param writes whether it writes in or between the validated steps
+ * @param readsAfterWrite whether a write lies between two of those steps
  * @param holdMillis how long its reads may take
  * @param briefHoldMillis if not 0, the shards hold commits for at most this long instead of
  *     exporting snapshots
@@ -15,10 +16,8 @@ import java.util.concurrent.TimeUnit;
 public record ReadPlan(
     TableSet tables,
     boolean hasSeveralRounds,
-    boolean writes,
-    int holdMillis,
-    int briefHoldMillis) {
-  public static final ReadPlan EMPTY = new ReadPlan(TableSet.EMPTY, false, false, 0, 0);
+    boolean writes, boolean readsAfterWrite, int holdMillis, int briefHoldMillis) {
+  public static final ReadPlan EMPTY = new ReadPlan(TableSet.EMPTY, false, false, false, 0, 0);
 
   private static final long MIN_BRIEF_HOLD_MILLIS = 5;
   private static final long MAX_BRIEF_HOLD_MILLIS = 250;
@@ -38,14 +37,14 @@ public record ReadPlan(
             && readNanos <= 2 * cutNanos
             && limitMillis <= MAX_BRIEF_HOLD_MILLIS;
     return new ReadPlan(
-        tables, hasSeveralRounds, writes, holdMillis, isBrief ? (int) limitMillis : 0);
+        tables, hasSeveralRounds, writes, readsAfterWrite, holdMillis, isBrief ? (int) limitMillis : 0);
   }
 
   public ReadPlan union(ReadPlan other) {
     return new ReadPlan(
         tables.union(other.tables),
         hasSeveralRounds || other.hasSeveralRounds,
-        writes || other.writes,
+        writes || other.writes, readsAfterWrite || other.readsAfterWrite,
         Math.max(holdMillis, other.holdMillis),
         0);
   }

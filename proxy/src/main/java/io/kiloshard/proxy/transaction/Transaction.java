@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.transaction;
 
+import java.util.Objects;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
@@ -33,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The proxy's state of a distributed transaction: its participants and savepoints. */
 public final class Transaction {
-  private record Savepoint(@Nullable Catalog stagedCatalog) {}
+  private record Savepoint(@Nullable Catalog stagedCatalog, long changeCount) {}
 
   private final ShardClient client;
   private final long sessionId;
@@ -57,6 +58,12 @@ public final class Transaction {
 
   private boolean ended;
 
+  /** The requests that can have changed data, and that no savepoint has undone. */
+  private long changeCount;
+
+  private boolean hasChangedClientData;
+  private Runnable commitListener = () -> {};
+
   public Transaction(
       ShardClient client, long sessionId, SessionSettings settings, Isolation isolation) {
     this.client = client;
@@ -74,6 +81,37 @@ public final class Transaction {
 
   public CompletableFuture<?> takeSnapshot() {
     return snapshot == null ? CompletableFuture.allOf() : snapshot.takeCut();
+  }
+
+  /** Sets the action that runs once changes of a client's data statement have committed. */
+  public void setCommitListener(Runnable listener) {
+    commitListener = listener;
+  }
+
+  public long getChangeCount() {
+    return changeCount;
+  }
+
+  /**
+   * Throws 40001 if the transaction has written or locked one of {@code buckets} on another shard
+   * than {@code shardId}. A cutover has then rolled that part back.
+   */
+  public void checkBucketOwner(int shardId, BucketSet buckets) {
+    for (Participant participant : participants.values()) {
+      if (participant.shardId != shardId && participant.pinnedBuckets.intersects(buckets)) {
+        terminalError =
+            new SqlException(
+                SqlState.SERIALIZATION_FAILURE,
+                "the transaction was rolled back because a bucket that it had written has moved");
+        throw terminalError;
+      }
+    }
+  }
+
+  /** Records that shard {@code shardId} has completed a write or lock in {@code buckets}. */
+  public void pinBuckets(int shardId, BucketSet buckets) {
+    Participant participant = Objects.requireNonNull(participants.get(shardId));
+    participant.pinnedBuckets = participant.pinnedBuckets.union(buckets);
   }
 
   public TransactionId getId() {
@@ -200,6 +238,8 @@ public final class Transaction {
                     }
                   } else if (writes) {
                     participant.written = true;
+ changeCount += WriteEffects.mayHaveChangedData(statement, received) ? 1 : 0;
+ hasChangedClientData |= WriteEffects.mayHaveChangedClientData(statement, received);
                     if (received instanceof ShardReply.Completed completed) {
                       participant.hints.addAll(completed.hints());
                     }
@@ -297,7 +337,7 @@ public final class Transaction {
 
   /** Returns the savepoint's index. */
   public int createSavepoint() {
-    savepoints.add(new Savepoint(stagedCatalog));
+    savepoints.add(new Savepoint(stagedCatalog, changeCount));
     return savepoints.size() - 1;
   }
 
@@ -306,10 +346,12 @@ public final class Transaction {
   }
 
   public CompletableFuture<Void> rollbackToSavepoint(int index) {
-    stagedCatalog = savepoints.get(index).stagedCatalog();
+    Savepoint savepoint = savepoints.get(index);
+ stagedCatalog = savepoint.stagedCatalog();
     // A failed statement can leave requests in flight, and those must be undone too.
     return awaitRequests()
-        .thenCompose(_ -> truncateSavepoints(Action.ROLLBACK_TO, index, index + 1));
+        .thenCompose(_ -> truncateSavepoints(Action.ROLLBACK_TO, index, index + 1))
+.thenRun(() -> changeCount = savepoint.changeCount());
   }
 
   private CompletableFuture<Void> truncateSavepoints(
@@ -402,7 +444,8 @@ public final class Transaction {
     }
     CompletableFuture<Void> commit =
         new CommitCoordinator(client, id, CommitPlan.choose(parts)).commit();
-    Catalog catalog = stagedCatalog;
+    if (hasChangedClientData) { commit = commit.thenRun(commitListener); }
+Catalog catalog = stagedCatalog;
     return catalog == null ? commit : commit.thenRun(() -> client.getView().updateCatalog(catalog));
   }
 

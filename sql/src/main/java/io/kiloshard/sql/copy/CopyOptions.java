@@ -31,6 +31,11 @@ public record CopyOptions(
     MATCH
   }
 
+  public CopyOptions withNullText(String text) {
+    return new CopyOptions(
+        format, delimiter, text, header, quote, escape, forceQuoteAll, forceQuote, forceNotNull, forceNull);
+  }
+
   public boolean isBinary() {
     return format == Format.BINARY;
   }

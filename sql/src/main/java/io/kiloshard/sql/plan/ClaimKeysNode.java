@@ -11,6 +11,7 @@ import java.util.List;
  *
  * @param sql the client's statement, which also returns for each row its shard key, whether it is
  *     new, and {@link KeySql#formatKeyColumns} of each key
+ * @param readsOtherRows whether it has a subquery, a join or a function that reads tables
  * @param input the plan of {@code sql}
  */
 public record ClaimKeysNode(
@@ -19,7 +20,7 @@ public record ClaimKeysNode(
     Statement statement,
     String sql,
     int[] parameterTypes,
-    int visibleColumnCount,
+    int visibleColumnCount, boolean readsOtherRows,
     PlanNode input)
     implements UniqueKeyNode {
   public boolean isDelete() {

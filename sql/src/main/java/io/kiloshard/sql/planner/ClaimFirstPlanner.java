@@ -38,7 +38,8 @@ final class ClaimFirstPlanner {
         || !insert.getAssignments().isEmpty()
         // An INSERT that skips its row runs again, and so would its triggers.
         || insert.onConflict() != null && table.hasTrait(Table.Trait.TRIGGERS)
-        || analysis.root().getSubtreeSources().size() > 1
+        || analysis.routineCalls().writesTables()
+|| analysis.root().getSubtreeSources().size() > 1
         || requireNonNull(InsertDefaults.findValuesRows(insert)).size() > 1
         || general.keys().stream().anyMatch(GlobalUniqueKey::isAssignedImplicitly)) {
       return general;

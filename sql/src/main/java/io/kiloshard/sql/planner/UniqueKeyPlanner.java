@@ -69,7 +69,7 @@ final class UniqueKeyPlanner {
             sql,
             description.parameterTypes(),
             description.fields() == null ? 0 : description.fields().size(),
-            write.root());
+ parsed.getAnalysis().root().getSubtreeSources().size() > 1 || parsed.getAnalysis().routineCalls().readsTables(), write.root());
     return new Plan(
         description, ClaimFirstPlanner.planInsert(planner, parsed.getAnalysis(), general));
   }

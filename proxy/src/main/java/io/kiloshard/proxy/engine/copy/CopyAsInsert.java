@@ -1,5 +1,9 @@
 package io.kiloshard.proxy.engine.copy;
 
+import io.kiloshard.core.catalog.TypeOids;
+import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.core.shard.ShardCall;
+import io.kiloshard.pgwire.value.ArrayValues;
 import static java.util.stream.Collectors.joining;
 
 import io.kiloshard.core.catalog.SqlText;
@@ -27,9 +31,53 @@ record CopyAsInsert(CopyIn plan, QueryContext context) {
                 .gather(Gatherers.windowFixed(VALUES_PER_STATEMENT / plan.columns().size()))
                 .toList(),
             chunk ->
-                insertChunk(chunk)
-                    .thenAccept(result -> rowCount.addAndGet(result.getAffectedRowCount())))
+                normalizeIntervals(chunk).thenCompose(_ -> insertChunk(chunk)).thenAccept(result -> rowCount.addAndGet(result.getAffectedRowCount())))
         .thenApply(_ -> rowCount.get());
+  }
+
+  /**
+   * COPY reads 30 as 30 days in an {@code interval day} column, but a parameter has no type modifier
+   * and means 30 seconds. So the fields of such columns are replaced by texts with explicit units.
+   */
+  private CompletableFuture<Void> normalizeIntervals(List<byte[][]> rows) {
+    return Futures.runSequentially(
+        IntStream.range(0, plan.options().isBinary() ? 0 : plan.columns().size()).boxed().toList(),
+        index -> {
+          String typeName =
+              plan.table().findColumn(plan.columns().get(index)).orElseThrow().typeName();
+          List<byte[][]> valueRows = rows.stream().filter(row -> row[index] != null).toList();
+          return typeName.startsWith("interval ") && !valueRows.isEmpty()
+              ? normalizeColumn(valueRows, index, typeName)
+              : CompletableFuture.allOf();
+        });
+  }
+
+  private CompletableFuture<Void> normalizeColumn(
+      List<byte[][]> rows, int columnIndex, String typeName) {
+    // json_to_record passes the type modifier to the input function, also for an array.
+    String sql =
+        """
+        SELECT parsed.value
+        FROM pg_catalog.unnest($1::pg_catalog.text[]) WITH ORDINALITY AS field(value, number),
+          pg_catalog.json_to_record(pg_catalog.json_build_object('value', field.value)) AS parsed(value %s)
+        ORDER BY field.number"""
+            .formatted(typeName);
+    byte[] array = ArrayValues.encodeText(rows.stream().map(row -> row[columnIndex]).toList());
+    return context
+        .getGateway()
+        .withoutTransaction()
+        .executeOnAnyShard(
+            new ShardCall(
+                ShardStatement.of(ShardStatement.Access.READ, sql, TypeOids.TEXT_ARRAY),
+                Parameters.EMPTY.appendValue(Parameters.TEXT_FORMAT, array)))
+        .thenCompose(plan.engine()::collectRows)
+        .thenAccept(
+            result -> {
+              List<byte[][]> values = result.rows().decodeRows();
+              for (int index = 0; index < rows.size(); index++) {
+                rows.get(index)[columnIndex] = values.get(index)[0];
+              }
+            });
   }
 
   private CompletableFuture<Result> insertChunk(List<byte[][]> rows) {

@@ -43,6 +43,10 @@ final class CopyDistributor {
   private final CopyCodec codec;
   private final SuppliedColumns supplied;
   private final ShardStatement statement;
+  
+  /** Set if a supplied value could equal the client's NULL marker, which text cannot escape. */
+  private final @Nullable TextCodec nullConverter;
+
   private final ByteBuf encodeBuffer = Unpooled.buffer();
 
   // Each index is -1 if the column is absent.
@@ -61,6 +65,12 @@ final class CopyDistributor {
     suppliedKeyIndex = columns.indexOf(table.shardKey());
     keyFieldIndex = table.shardKey() == null ? -1 : plan.columns().indexOf(table.shardKey());
     idFieldIndex = table.routingId() == null ? -1 : plan.columns().indexOf(table.routingId());
+    nullConverter =
+        codec instanceof TextCodec text && !columns.isEmpty() && !options.nullText().equals("\\N")
+            ? text
+            : null;
+    CopyOptions shardOptions =
+        nullConverter == null ? options : options.withNullText(TextCodec.DISTINCT_NULL_TEXT);
     columns.addAll(plan.columns());
     statement =
         ShardStatement.ofTableWrite(
@@ -69,7 +79,7 @@ final class CopyDistributor {
                 .formatted(
                     table.name().toSql(),
                     CopyEngine.quoteNames(columns, ", "),
-                    options.formatInputOptions()));
+                    shardOptions.formatInputOptions()));
   }
 
   /** Returns the number of rows that were stored. */
@@ -253,12 +263,14 @@ final class CopyDistributor {
       Batch batch, SuppliedColumns.Values values, int[] rowIndexes, IntUnaryOperator rowBuckets) {
     codec.writeSignature(encodeBuffer.clear());
     for (int rowIndex : rowIndexes) {
-      codec.writeExtendedRow(
-          encodeBuffer,
-          values.encodeRow(rowIndex, rowBuckets.applyAsInt(rowIndex)),
-          batch.data(),
-          batch.getStart(rowIndex),
-          batch.getEnd(rowIndex));
+      byte[][] leadingValues = values.encodeRow(rowIndex, rowBuckets.applyAsInt(rowIndex));
+      int start = batch.getStart(rowIndex);
+      int end = batch.getEnd(rowIndex);
+      if (nullConverter == null) {
+        codec.writeExtendedRow(encodeBuffer, leadingValues, batch.data(), start, end);
+      } else {
+        nullConverter.writeWithDistinctNulls(encodeBuffer, leadingValues, batch.data(), start, end);
+      }
     }
     codec.writeTrailer(encodeBuffer);
     return new ShardCall(statement, Parameters.EMPTY, ByteBufUtil.getBytes(encodeBuffer), 0);

@@ -160,6 +160,12 @@ record CopyIn(QueryEngine engine, Table table, List<String> columns, CopyOptions
                   + '"');
         }
       }
+      if (plan.options.header() == CopyOptions.Header.MATCH
+          && codec.hasExtraFields(
+              batch.data(), batch.getStart(0), batch.getEnd(0), plan.columns.size())) {
+        throw CopyCodec.createFormatError(
+            "wrong number of fields in header line: expected " + plan.columns.size());
+      }
       return batch.sliceRows(1, batch.getRowCount());
     }
   }

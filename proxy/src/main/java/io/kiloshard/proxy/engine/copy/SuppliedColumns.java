@@ -45,7 +45,7 @@ final class SuppliedColumns {
     CompletableFuture<long[]> ids =
         idColumns.isEmpty()
             ? completedFuture(new long[0])
-            : context.allocateIds(rowCount * idColumns.size());
+            : context.allocateIds(rowCount * idColumns.size(), 0);
     return ids.thenCombine(evaluateDefaults(engine, context, rowCount), Values::new);
   }
 

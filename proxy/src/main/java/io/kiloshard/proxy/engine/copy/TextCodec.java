@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.engine.copy;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import io.kiloshard.sql.copy.CopyOptions;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
@@ -10,6 +11,11 @@ final class TextCodec extends LineCodec {
   private static final String CONTROL_LETTERS = "btnvfr";
 
   private static final byte BACKSLASH = '\\';
+
+  /** A NULL marker that no written value equals. No delimiter can be a lowercase letter. */
+  static final String DISTINCT_NULL_TEXT = "\\z";
+
+  private static final byte[] DISTINCT_NULL_BYTES = DISTINCT_NULL_TEXT.getBytes(US_ASCII);
 
   TextCodec(CopyOptions options) {
     super(options, /* hasEndMarker= */ true);
@@ -32,6 +38,30 @@ final class TextCodec extends LineCodec {
       }
     }
     return offset;
+  }
+
+  /** As {@link #writeExtendedRow}, for a reader whose NULL marker is {@link #DISTINCT_NULL_TEXT}. */
+  void writeWithDistinctNulls(
+      ByteBuf output, byte[][] leadingValues, byte[] data, int start, int end) {
+    for (byte[] value : leadingValues) {
+      if (value == null) {
+        output.writeBytes(DISTINCT_NULL_BYTES);
+      } else {
+        writeValue(output, value, 0, value.length, false);
+      }
+      output.writeByte(delimiter);
+    }
+    for (int fieldStart = start; fieldStart <= end; ) {
+      int fieldEnd = findFieldEnd(data, fieldStart, end);
+      if (isNull(data, fieldStart, fieldEnd)) {
+        output.writeBytes(DISTINCT_NULL_BYTES);
+      } else {
+        byte[] value = decodeValue(data, fieldStart, fieldEnd);
+        writeValue(output, value, 0, value.length, false);
+      }
+      output.writeByte(fieldEnd < end ? delimiter : '\n');
+      fieldStart = fieldEnd + 1;
+    }
   }
 
   /** PostgreSQL ignores a backslash at the end of the input. */

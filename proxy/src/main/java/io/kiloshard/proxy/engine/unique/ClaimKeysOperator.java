@@ -103,6 +103,10 @@ final class ClaimKeysOperator implements Operator {
   private CompletableFuture<Result> runWrite(
       QueryContext context,
       BiFunction<QueryContext, ClaimingWrite, CompletableFuture<String>> body) {
+    if (node.readsOtherRows() && !context.getGateway().hasSingleSnapshot()) {
+      // Validation can reject a step that follows the claims.
+      context.getGateway().makeWritesUndoable();
+    }
     return SubstatementContext.runAtomically(
         context,
         transaction -> {

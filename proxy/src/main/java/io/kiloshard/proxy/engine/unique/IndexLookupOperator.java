@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.engine.unique;
 
+import io.kiloshard.proxy.routing.SessionGateway;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -52,14 +53,16 @@ record IndexLookupOperator(IndexLookupNode node, ClaimStore store, Operator rout
 
   /**
    * Between the two reads, one transaction may have given the key to a row of another shard key.
+   * A write whose triggers or functions can have run stands: PostgreSQL would miss that row too.
    */
   private CompletableFuture<Result> executeRouted(
       QueryContext context, Parameters parameters, UUID digest, List<@Nullable String> claim) {
-    return routed
+    SessionGateway.EffectMark mark = context.getGateway().markEffects();
+return routed
         .execute(context, appendShardKey(parameters, claim))
         .thenCompose(
             result ->
-                claim.isEmpty() || provesRow(result)
+                claim.isEmpty() || provesRow(result) || !mark.equals(context.getGateway().markEffects())
                     ? completedFuture(result)
                     : store
                         .readClaim(context.getGateway(), digest)

@@ -1,0 +1,46 @@
+package io.kiloshard.proxy.transaction;
+
+import io.kiloshard.core.shard.Effects;
+import io.kiloshard.core.shard.ShardReply;
+import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.core.shard.WriteScope;
+import java.util.List;
+import java.util.Set;
+
+/** Decides whether a request can have changed data, so that a repetition would be visible. */
+public final class WriteEffects {
+  private static final Set<String> EMPTY_WRITE_TAGS = Set.of("INSERT 0 0", "UPDATE 0", "DELETE 0");
+
+  private WriteEffects() {}
+
+  /** Locks and sequence values are no data. Unknown effects count as changes. */
+  static boolean mayHaveChangedData(ShardStatement statement, ShardReply reply) {
+    if (statement.access() == ShardStatement.Access.READ
+        || reply instanceof ShardReply.NotExecuted) {
+      return false;
+    }
+    if (statement.access().changesCatalog()) {
+      return true;
+    }
+    Effects effects = statement.effects();
+    if (effects.hasFlag(Effects.Flag.LOCKS_TABLES) || List.of().equals(effects.writtenTables())) {
+      return false;
+    }
+    WriteScope scope = statement.writeScope();
+    if (scope == null || effects.writtenTables() == null) {
+      return true;
+    }
+    return scope.tables().size() > 1
+        || scope.tables().size() == 1
+            && !(reply instanceof ShardReply.Completed completed
+                && EMPTY_WRITE_TAGS.contains(completed.commandTag()));
+  }
+
+  /**
+   * As {@link #mayHaveChangedData}, for a step of a client's data statement. A claim that precedes
+   * its row is no such step, and neither is a step of a schema change, which can be resumed.
+   */
+  public static boolean mayHaveChangedClientData(ShardStatement statement, ShardReply reply) {
+    return statement.effects().hasFlag(Effects.Flag.PLANNED) && mayHaveChangedData(statement, reply);
+  }
+}

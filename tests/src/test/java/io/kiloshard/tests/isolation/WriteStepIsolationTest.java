@@ -1,0 +1,67 @@
+package io.kiloshard.tests.isolation;
+
+import static io.kiloshard.tests.harness.Sql.executeSql;
+import static io.kiloshard.tests.harness.Sql.queryLong;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kiloshard.tests.harness.TestCluster;
+import java.sql.Connection;
+import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A statement sees whole transactions in the steps that follow or contain its writes. */
+class WriteStepIsolationTest {
+  private static final int STATEMENT_COUNT = 30;
+
+  private final Bank bank = new Bank(TestCluster.getShared());
+
+  WriteStepIsolationTest() throws SQLException {}
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          1 | WITH visit AS (UPDATE savings SET visits = visits + 1 WHERE id = KEY RETURNING id) SELECT sum(balance) FROM accounts
+          1 | WITH visit AS (UPDATE savings SET visits = visits + 1 WHERE id = KEY RETURNING id) SELECT sum(balance) FROM accounts WHERE id <> (SELECT -id FROM visit)
+          0 | WITH locked AS (SELECT id FROM savings WHERE id = KEY FOR UPDATE) SELECT sum(balance) FROM accounts, locked
+          1 | WITH own AS (SELECT balance FROM accounts WHERE id = KEY), visit AS (UPDATE savings SET visits = visits + 1 WHERE id = KEY RETURNING id) SELECT sum(balance) + (SELECT balance FROM own) FROM accounts WHERE id <> (SELECT id FROM visit)
+          1 | UPDATE savings SET visits = visits + 1, balance = (SELECT balance FROM accounts WHERE accounts.id = savings.id) + (SELECT sum(balance) FROM accounts WHERE id <> KEY) WHERE id = KEY RETURNING balance
+          0 | SELECT accounts.balance + (SELECT sum(balance) FROM accounts WHERE id <> KEY) FROM savings JOIN accounts USING (id) WHERE id = KEY FOR UPDATE OF savings
+          """)
+  void statementSeesWholeTransfersAndWritesOnce(int visitCount, String template) throws Exception {
+    String sql = template.replace("KEY", Integer.toString(bank.getKey(1)));
+    bank.runBeside(
+        bank::transferBetweenAccounts,
+        STATEMENT_COUNT,
+        connection -> {
+          assertThat(queryLong(connection, sql)).isZero();
+          executeSql(connection, "BEGIN");
+          assertThat(queryLong(connection, sql)).isZero();
+          executeSql(connection, "COMMIT");
+        });
+    try (Connection connection = bank.openConnection(0)) {
+      assertThat(queryLong(connection, "SELECT sum(visits) FROM savings"))
+          .isEqualTo(2L * STATEMENT_COUNT * visitCount);
+    }
+  }
+
+  @Test
+  void transfersInOneStatementDoNotRejectEachOther() throws Exception {
+    Bank.Task transfer =
+        connection ->
+            executeSql(
+                connection,
+                """
+                WITH debit AS (UPDATE accounts SET balance = balance - 1 WHERE id = %d RETURNING id)
+                UPDATE savings SET balance = balance + (SELECT count(*) FROM debit) WHERE id = %d"""
+                    .formatted(bank.getKey(0), bank.getKey(1)));
+    bank.runBeside(transfer, STATEMENT_COUNT, transfer);
+    try (Connection connection = bank.openConnection(0)) {
+      assertThat(queryLong(connection, "SELECT sum(balance) FROM savings"))
+          .isEqualTo(-queryLong(connection, "SELECT sum(balance) FROM accounts"));
+    }
+  }
+}
