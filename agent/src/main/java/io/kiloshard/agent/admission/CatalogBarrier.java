@@ -1,5 +1,6 @@
 package io.kiloshard.agent.admission;
 
+import io.kiloshard.agent.backend.RoutineTypes;
 import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.cache.PageCache;
 import io.kiloshard.agent.runtime.ShardRuntime;
@@ -36,6 +37,8 @@ public final class CatalogBarrier {
   }
 
   private record HeldAction(@Nullable PendingRequest request, Runnable action) {}
+
+  private record Schema(Catalog catalog, RoutineTypes routineTypes) {}
 
   private final ShardRuntime runtime;
   private final BackendPool pool;
@@ -147,23 +150,29 @@ public final class CatalogBarrier {
   /** The pool has no superuser backend as a rule, and statements would wait while one starts. */
   private CompletableFuture<Void> reloadCatalog(boolean changesSchema) {
     return CompletableFuture.supplyAsync(
-            this::readCatalog, task -> runtime.startThread("catalog-reload", task))
-        .thenAcceptAsync(catalog -> lowerBarrier(catalog, changesSchema), runtime.getEventLoop());
+            this::readSchema, task -> runtime.startThread("catalog-reload", task))
+        .thenAcceptAsync(schema -> lowerBarrier(schema, changesSchema), runtime.getEventLoop());
   }
 
-  private Catalog readCatalog() {
+  private Schema readSchema() {
     try {
-      return runtime.withConnection(ShardSchema::readCatalog);
+      return runtime.withConnection(
+          connection ->
+              new Schema(ShardSchema.readCatalog(connection), RoutineTypes.load(connection)));
     } catch (SQLException e) {
       throw new SqlException(SqlState.UNAVAILABLE, "cannot read the catalog: " + e.getMessage());
     }
   }
 
-  private void lowerBarrier(Catalog catalog, boolean changesSchema) {
+  private void lowerBarrier(Schema schema, boolean changesSchema) {
     if (!runtime.isOpen()) {
       throw runtime.createClosedError();
     }
     Catalog previous = runtime.getCatalog();
+    Catalog catalog = schema.catalog();
+    if (catalog.version() >= previous.version()) {
+      pool.setRoutineTypes(schema.routineTypes());
+    }
     if (catalog.version() > previous.version()) {
       runtime.setCatalog(catalog);
     }

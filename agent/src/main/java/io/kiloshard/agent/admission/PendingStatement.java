@@ -267,16 +267,11 @@ public final class PendingStatement extends PendingRequest {
     if (describeOnly) {
       return command.withDescribeOnly();
     }
-    applyParseSettings(command);
     if (!profile.isWorthPreparing()
         || (request.startTimes() != null && profile.hasContainerLiteral)) {
       command.withUnnamedStatement();
     }
     return command.withCopyData(request.call().copyData());
-  }
-
-  public Command applyParseSettings(Command command) {
-    return profile.hasStringLiteral ? command.withParseSettings(request.settings()) : command;
   }
 
   /** Whether a batch may run this and other executions of the statement as one command. */

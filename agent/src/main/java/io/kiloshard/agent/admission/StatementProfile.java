@@ -41,9 +41,6 @@ public final class StatementProfile {
 
   public final boolean callsNextval;
 
-  /** PostgreSQL converts a string literal once, with the TimeZone and DateStyle at Parse. */
-  final boolean hasStringLiteral;
-
   /** PostgreSQL checks the domains inside an array, row or range literal once, at Parse. */
   final boolean hasContainerLiteral;
 
@@ -78,7 +75,6 @@ public final class StatementProfile {
             || statement.access() == Access.DDL
             || statement.access() == Access.MAINTENANCE;
     callsNextval = effects.hasFlag(Effects.Flag.CALLS_NEXTVAL);
-    hasStringLiteral = effects.hasFlag(Effects.Flag.STRING_LITERAL);
     hasContainerLiteral = effects.hasFlag(Effects.Flag.CONTAINER_LITERAL);
     isQueuedByRow =
         effects.rowTarget() != null

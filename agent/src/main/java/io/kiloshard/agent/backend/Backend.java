@@ -1,5 +1,7 @@
 package io.kiloshard.agent.backend;
 
+import io.kiloshard.core.shard.ShardStatement.Access;
+import java.util.ArrayList;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.core.shard.ShardStatement;
@@ -33,6 +35,7 @@ public final class Backend {
   long idleSinceNanos;
   boolean hasBeenLeased;
   final BackendAffinity affinity;
+  final PlanSettings planSettings;
 
   private final Channel channel;
   private final int pid;
@@ -56,6 +59,7 @@ public final class Backend {
   private boolean cancellable;
   private byte transactionStatus = 'I';
   private boolean closed;
+  private boolean isRetired;
 
   Backend(
       Channel channel,
@@ -70,6 +74,7 @@ public final class Backend {
     this.cancelSender = cancelSender;
     this.lossListener = lossListener;
     settings = new SessionSettings(user, Map.of());
+    planSettings = new PlanSettings(settings);
     channel.pipeline().addLast(decoder);
     channel.closeFuture().addListener(_ -> reportLoss(decoder.describeClose()));
   }
@@ -142,12 +147,44 @@ public final class Backend {
   /** Discards all session state, such as settings and advisory locks. */
   public CompletableFuture<Void> resetSession() {
     invalidateStatements(_ -> true);
+    planSettings.markUnknown();
     settings = new SessionSettings(settings.getUser(), Map.of());
     return runCommands(List.of(Command.ofUnprepared("DISCARD ALL")));
   }
 
-  /** Must be called before any of {@code target} is set, for the session or for a transaction. */
-  public void recordCustomParameters(SessionSettings target) {
+  /** Makes the pool close the backend when it is released. */
+  public void retire() {
+    isRetired = true;
+  }
+
+  public boolean isRetired() {
+    return isRetired;
+  }
+
+  /**
+   * Must follow the commands that set {@code target}, for the session or for a transaction. Appends
+   * what removes the prepared statements and plans of other settings.
+   *
+   * @return whether there were any
+   */
+  public boolean adoptSettings(List<Command> commands, SessionSettings target) {
+    recordCustomParameters(target);
+    planSettings.recordSearchPath(target);
+    if (planSettings.isValidFor(target)) {
+      return false;
+    }
+    // A prepared statement keeps the types of its parameters and results when it is planned again.
+    invalidateStatements(statement -> statement.access() != Access.TRANSACTION_CONTROL);
+    planSettings.appendDiscard(commands, target);
+    return true;
+  }
+
+  /** Makes the next {@link #adoptSettings} remove all plans. */
+  public void invalidatePlans() {
+    planSettings.markUnknown();
+  }
+
+  private void recordCustomParameters(SessionSettings target) {
     for (String name : target.getValues().keySet()) {
       if (name.contains(".")) {
         customParameterNames.add(name);
@@ -164,8 +201,9 @@ public final class Backend {
    * timeouts among those settings belong to another session, so they cause a retry.
    */
   CompletableFuture<Void> applySettings(SessionSettings target) {
-    recordCustomParameters(target);
-    return runCommands(SettingCommands.changeSession(settings, target))
+    var commands = new ArrayList<>(SettingCommands.changeSession(settings, target));
+    adoptSettings(commands, target);
+    return runCommands(commands)
         .thenRun(() -> settings = target)
         .exceptionallyCompose(
             failure -> {

@@ -88,7 +88,7 @@ public final class BackendPool {
   }
 
   private record Waiter(
-      SessionSettings settings, CompletableFuture<Backend> lease, long startNanos) {}
+      SessionSettings settings, boolean needsUnused, CompletableFuture<Backend> lease, long startNanos) {}
 
   private static final class Quota {
     final Queue<Waiter> waiters = new ArrayDeque<>();
@@ -131,6 +131,7 @@ public final class BackendPool {
   /** The most recently used backend is last. */
   private final List<Backend> idleBackends = new ArrayList<>();
 
+  private RoutineTypes routineTypes = RoutineTypes.NONE;
   private int connectingCount;
   private long nextGrowthNanos = System.nanoTime();
   private long lastTransactionEndNanos = System.nanoTime() - TURNOVER_NANOS;
@@ -168,8 +169,40 @@ public final class BackendPool {
 
   /** Leases a backend that has {@code settings}. Failing the future withdraws the request. */
   public CompletableFuture<Backend> acquireBackend(Purpose purpose, SessionSettings settings) {
+    return addWaiter(purpose, settings, /* needsUnused= */ false);
+  }
+
+  /**
+   * Leases a backend for a transaction that begins with DDL. The backend has compiled no function
+   * with a declared type that the DDL could change.
+   */
+  public CompletableFuture<Backend> acquireForDdl(Purpose purpose, SessionSettings settings) {
+    return addWaiter(purpose, settings, routineTypes.hasDeclarations());
+  }
+
+  /** Replaces the clients' backends if their compiled functions may have obsolete types. */
+  public void setRoutineTypes(RoutineTypes types) {
+    boolean isCompatible = types.isCompatibleWith(routineTypes);
+    routineTypes = types;
+    if (isCompatible) {
+      return;
+    }
+    for (Backend backend : List.copyOf(openBackends)) {
+      if (!backend.getSettings().getUser().equals(ClusterConfig.SUPERUSER_NAME)) {
+        backend.retire();
+        if (idleBackends.remove(backend)) {
+          closeRetired(backend);
+        }
+      }
+    }
+    serveWaiters();
+  }
+
+  private CompletableFuture<Backend> addWaiter(
+      Purpose purpose, SessionSettings settings, boolean needsUnused) {
     var lease = new CompletableFuture<Backend>();
-    quotas[purpose.ordinal()].waiters.add(new Waiter(settings, lease, System.nanoTime()));
+    quotas[purpose.ordinal()].waiters.add(
+        new Waiter(settings, needsUnused, lease, System.nanoTime()));
     serveWaiters();
     return lease;
   }
@@ -307,9 +340,21 @@ public final class BackendPool {
   }
 
   private void addIdle(Backend backend) {
-    backend.idleSinceNanos = System.nanoTime();
-    idleBackends.add(backend);
+    if (backend.isRetired()) {
+      closeRetired(backend);
+    } else {
+      backend.idleSinceNanos = System.nanoTime();
+      idleBackends.add(backend);
+    }
     serveWaiters();
+  }
+
+  private void closeRetired(Backend backend) {
+    openBackends.remove(backend);
+    backend.close();
+    if (openBackends.isEmpty() && !closed) {
+      openBackend(ClusterConfig.SUPERUSER_NAME);
+    }
   }
 
   private void serveWaiters() {
@@ -321,9 +366,9 @@ public final class BackendPool {
           continue;
         }
         int index =
-            findIdleIndex(waiter.settings(), quota.equals(quotas[Purpose.REPORT.ordinal()]));
+            findIdleIndex(waiter, quota.equals(quotas[Purpose.REPORT.ordinal()]));
         if (index < 0) {
-          if (connectingCount < quota.waiters.size() && !defersGrowth(quota)) {
+          if (connectingCount < quota.waiters.size() && (waiter.needsUnused() || !defersGrowth(quota))) {
             openBackend(waiter.settings().getUser());
           }
           break;
@@ -351,11 +396,12 @@ public final class BackendPool {
   }
 
   /**
-   * Skips backends that define a custom parameter which the session must see as undefined. Only a
+   * Skips backends that define a custom parameter which the session must see as undefined, or whose compiled functions may have other types than the session's. Only a
    * report gets a backend with idle priority, and takes no other if it can. Prefers the most recent
    * backend with equal settings, then the user's least recent one with the most custom parameters.
    */
-  private int findIdleIndex(SessionSettings settings, boolean isReport) {
+  private int findIdleIndex(Waiter waiter, boolean isReport) {
+    SessionSettings settings = waiter.settings();
     int sameUserIndex = -1;
     int maxNameCount = 0;
     for (int index = idleBackends.size() - 1; index >= 0; index--) {
@@ -363,7 +409,10 @@ public final class BackendPool {
       SessionSettings candidate = backend.getSettings();
       Set<String> names = backend.getCustomParameterNames();
       if (backend.getProcess().hasIdlePriority() != isReport
-          || (!names.isEmpty() && !settings.getValues().keySet().containsAll(names))) {
+          || (!names.isEmpty() && !settings.getValues().keySet().containsAll(names))
+          || (waiter.needsUnused() && backend.hasBeenLeased)
+          || (routineTypes.dependsOnSearchPath()
+              && backend.planSettings.hasUsedOtherSearchPath(settings))) {
         continue;
       }
       if (candidate.equals(settings)) {
@@ -374,19 +423,22 @@ public final class BackendPool {
         maxNameCount = names.size();
       }
     }
-    return sameUserIndex < 0 && isReport ? findIdleIndex(settings, false) : sameUserIndex;
+    return sameUserIndex < 0 && isReport ? findIdleIndex(waiter, false) : sameUserIndex;
   }
 
   private void grantLease(Quota quota, Waiter waiter, Backend backend) {
     if (pinner.isEnabled()) {
       backend.affinity.excludeCpu(pinner.getCpu());
     }
-    if (backend.getSettings().equals(waiter.settings())) {
+    boolean hasEqualSettings = backend.getSettings().equals(waiter.settings());
+    if (hasEqualSettings && backend.planSettings.isValidFor(waiter.settings())) {
+      backend.planSettings.recordSearchPath(waiter.settings());
       waiter.lease().complete(backend);
       return;
     }
     // Two kinds of settings that alternate on one backend would add a round trip to every lease.
-    if (idleBackends.isEmpty()
+    if (!hasEqualSettings
+        && idleBackends.isEmpty()
         && connectingCount == 0
         && backend.hasBeenLeased
         && System.nanoTime() - backend.idleSinceNanos < RECENT_USE_NANOS) {

@@ -3,9 +3,7 @@ package io.kiloshard.agent.backend;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonValue;
-import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.SessionSettings;
-import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.protocol.StatementCodec;
 import java.util.List;
@@ -36,20 +34,15 @@ public record BackendProfile(
   }
 
   /**
-   * Prepares and plans each statement without running it, which loads the backend's catalog caches.
-   * Errors are ignored, because a client's statement will report them.
+   * Parses each statement, which loads the backend's catalog caches and evaluates nothing. Errors
+   * are ignored, because a client's statement will report them.
    */
   CompletableFuture<?> warmBackend(Backend backend) {
     CompletableFuture<?> steps = backend.applySettings(new SessionSettings(user, settings));
     for (ShardStatement statement : statements) {
       var preparation = new Command(statement);
       preparation.describeOnly = true;
-      // The plan for NULL parameters is cheap, and must not count among the statement's own.
-      Command planning =
-          new Command(statement, Parameters.ofText(new String[statement.parameterTypes().length]))
-              .withUnnamedStatement()
-              .withPortal(0, ShardCall.NO_ROWS);
-      steps = steps.thenCompose(_ -> backend.runExchange(List.of(preparation, planning)));
+      steps = steps.thenCompose(_ -> backend.runExchange(List.of(preparation)));
     }
     return steps.exceptionally(_ -> null);
   }

@@ -4,7 +4,6 @@ import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.RowBatch;
-import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.ShardStatement.Access;
@@ -29,7 +28,6 @@ public final class Command {
 
   final Parameters parameters;
   byte @Nullable [] copyData;
-  @Nullable SessionSettings parseSettings;
   boolean describeOnly;
   boolean unnamed;
   boolean isParsed;
@@ -72,7 +70,6 @@ public final class Command {
   /** Returns a command that prepares the same statement in the same way. */
   public Command copyWithParameters(UnaryOperator<Parameters> mapper) {
     var copy = new Command(statement, mapper.apply(parameters));
-    copy.parseSettings = parseSettings;
     copy.unnamed = unnamed;
     return copy;
   }
@@ -98,12 +95,6 @@ public final class Command {
     return this;
   }
 
-  /** Reuses a prepared statement only if it was parsed under equal {@code settings}. */
-  public Command withParseSettings(SessionSettings settings) {
-    parseSettings = settings;
-    return this;
-  }
-
   public Command withDescribeOnly() {
     describeOnly = true;
     return withUnnamedStatement();
@@ -116,7 +107,7 @@ public final class Command {
 
   public Command withPortal(int newPortalId, int newRowLimit) {
     portalId = newPortalId;
-    rowLimit = hasOnlyPartitionColumns() ? 0 : newRowLimit;
+    rowLimit = newRowLimit != ShardCall.NO_ROWS && hasOnlyPartitionColumns() ? 0 : newRowLimit;
     return this;
   }
 

@@ -1,6 +1,5 @@
 package io.kiloshard.agent.backend;
 
-import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.pgwire.client.FrontendMessages;
@@ -8,10 +7,8 @@ import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /** Encodes the exchanges of one backend, and tracks which statements it has prepared. */
 final class CommandEncoder {
@@ -23,11 +20,8 @@ final class CommandEncoder {
           ShardStatement.Access.BATCHED_WRITE,
           ShardStatement.Access.WRITE);
 
-  private record StatementKey(
-      @Nullable ShardStatement statement, @Nullable SessionSettings parseSettings) {}
-
   /** In order of last use. */
-  private final LinkedHashMap<StatementKey, String> preparedNames =
+  private final LinkedHashMap<ShardStatement, String> preparedNames =
       new LinkedHashMap<>(16, 0.75f, true);
 
   /** The commands of the current exchange that sent a Parse message. */
@@ -58,18 +52,15 @@ final class CommandEncoder {
   void endExchange() {
     for (Command command : parsingCommands) {
       if (!command.isParsed && !command.unnamed) {
-        preparedNames.remove(new StatementKey(command.statement, command.parseSettings));
+        preparedNames.remove(command.statement);
       }
     }
     parsingCommands.clear();
   }
 
-  /** Returns the last used statements that are planned, and do not depend on settings at Parse. */
+  /** Returns the last used statements that are planned. */
   List<ShardStatement> listRecentStatements(int maxCount) {
     return preparedNames.sequencedKeySet().reversed().stream()
-        .filter(key -> key.parseSettings() == null)
-        .map(StatementKey::statement)
-        .filter(Objects::nonNull)
         .filter(statement -> PLANNED_ACCESSES.contains(statement.access()))
         .limit(maxCount)
         .toList();
@@ -84,7 +75,7 @@ final class CommandEncoder {
         .entrySet()
         .removeIf(
             entry ->
-                isAffected.test(Objects.requireNonNull(entry.getKey().statement()))
+                isAffected.test(entry.getKey())
                     && obsoleteStatementNames.add(entry.getValue()));
   }
 
@@ -113,8 +104,7 @@ final class CommandEncoder {
   private String prepareStatement(ByteBuf output, Command command, ShardStatement statement) {
     String name = "";
     if (!command.unnamed) {
-      var key = new StatementKey(statement, command.parseSettings);
-      name = preparedNames.get(key);
+      name = preparedNames.get(statement);
       if (name != null) {
         return name;
       }
@@ -122,7 +112,7 @@ final class CommandEncoder {
         obsoleteStatementNames.add(preparedNames.pollFirstEntry().getValue());
       }
       name = "s" + ++lastStatementNumber;
-      preparedNames.put(key, name);
+      preparedNames.put(statement, name);
     }
     command.isParsed = false;
     parsingCommands.add(command);

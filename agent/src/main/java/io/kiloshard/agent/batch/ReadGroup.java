@@ -56,24 +56,23 @@ record ReadGroup(CombinationPolicy policy, List<PendingStatement> reads, Command
 
   /**
    * Replies to the reads once the command has completed. Returns false instead if only single
-   * executions can tell whose notice or whose large result it has.
+   * executions can tell whose notice, large result or rows it has.
    */
   boolean completeReads() {
-    if (command.hasOverflowed()
-        || !command.getNotices().isEmpty()
-        || reads.isEmpty() && command.getRows().rowCount() == 0) {
-      policy.recordFailure();
-      return false;
+    boolean isValid = !command.hasOverflowed() && command.getNotices().isEmpty();
+    if (isValid && (reads.isEmpty() ? command.getRows().rowCount() > 0 : sendReplies())) {
+      policy.recordSuccess();
+      return true;
     }
-    policy.recordSuccess();
-    if (!reads.isEmpty()) {
-      sendReplies();
-    }
-    return true;
+    policy.recordFailure();
+    return false;
   }
 
-  private void sendReplies() {
+  private boolean sendReplies() {
     RowBatch[] results = CombinedReads.splitRows(command.getRows(), reads.size());
+    if (results == null) {
+      return false;
+    }
     for (int index = 0; index < results.length; index++) {
       RowBatch rows = results[index];
       reads
@@ -81,6 +80,7 @@ record ReadGroup(CombinationPolicy policy, List<PendingStatement> reads, Command
           .completeWithReply(
               new ShardReply.Completed(rows, "SELECT " + rows.rowCount(), 0, List.of(), 0));
     }
+    return true;
   }
 
   private static void addCandidate(List<List<PendingStatement>> candidates, PendingStatement read) {
@@ -104,11 +104,9 @@ record ReadGroup(CombinationPolicy policy, List<PendingStatement> reads, Command
     var executions = new ArrayList<Parameters>(reads.size());
     reads.forEach(read -> executions.add(getParameters(read)));
     PendingStatement first = reads.getFirst();
-    return first
-        .applyParseSettings(
-            new Command(
-                first.profile.combinationPolicy.getStatement(capacity),
-                CombinedReads.combineParameters(executions, capacity)))
+    return new Command(
+            first.profile.combinationPolicy.getStatement(capacity),
+            CombinedReads.combineParameters(executions, capacity))
         .withByteLimit(PendingStatement.MAX_REPLY_BYTES);
   }
 

@@ -212,6 +212,11 @@ final class StatementBatcher {
   }
 
   private void sendBatch(Backend backend) {
+    if (backend.isRetired()) {
+      shard.pool().releaseBackend(BackendPool.Purpose.SHARED, backend);
+      acquireBackend();
+      return;
+    }
     dispatchPending = false;
     isExpedited = false;
     Batch batch = takeBatch();

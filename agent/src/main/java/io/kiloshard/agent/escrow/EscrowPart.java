@@ -77,6 +77,9 @@ public final class EscrowPart {
   private long sequenceNumber;
   private boolean sharesRow;
 
+  /** If so, the committed definitions of the escrow tables may not be the transaction's. */
+  private boolean changesCatalog;
+
   public EscrowPart(ShardEscrow escrow, TransactionId id, OwnBackend backend) {
     this.escrow = escrow;
     this.id = id;
@@ -123,6 +126,7 @@ public final class EscrowPart {
     if (statement.getAccess() == Access.TRANSACTION_CONTROL) {
       return ordinary.get().thenApply(reply -> followSavepoint(statement, reply));
     }
+    changesCatalog |= statement.getAccess().changesCatalog();
     if (statement.describeOnly || (!hasReservations() && escrow.getTables().isEmpty())) {
       return ordinary.get();
     }
@@ -226,6 +230,7 @@ public final class EscrowPart {
   private boolean mayReserve(PendingStatement statement) {
     Execute request = statement.request;
     return request.call().statement().effects().hasIncrements()
+        && !changesCatalog
         && (request.transaction() == null
             || request.transaction().isolation() == Isolation.READ_COMMITTED)
         && request.readScope() == null
@@ -264,11 +269,11 @@ public final class EscrowPart {
           awaitObstacles(statement, () -> findForeignReservations(statement))
               .thenRun(() -> escrow.startWriter(writer));
     }
-    return hasReservations() && ShardEscrow.usesExistingRows(statement)
+    return hasReservations() && (changesCatalog || ShardEscrow.usesExistingRows(statement))
         ? drained.thenCompose(
             _ ->
                 applyReservations(
-                    statement, row -> row.isReachedBy(statement, statement.getFootprint())))
+                    statement, row -> changesCatalog || row.isReachedBy(statement, statement.getFootprint())))
         : drained;
   }
 

@@ -1,5 +1,6 @@
 package io.kiloshard.agent.server;
 
+import io.kiloshard.agent.backend.RoutineTypes;
 import io.kiloshard.agent.admission.Admission;
 import io.kiloshard.agent.admission.CatalogBarrier;
 import io.kiloshard.agent.admission.DeferrableTables;
@@ -113,6 +114,7 @@ public final class ShardExecutor {
             runtime.getAgent().getConfig().getInt(Setting.SHARD_MAX_CONNECTIONS),
             pinner,
             pacer::isHostBusy);
+    pool.setRoutineTypes(runtime.withConnection(RoutineTypes::load));
     CommitCounter commitCounter =
         runtime.withConnection(connection -> CommitCounter.load(connection, runtime.getEpoch()));
     witness.checkShard(runtime, commitCounter);

@@ -35,14 +35,14 @@ record EscrowBackend(PinnedBackend backend) implements EscrowPart.OwnBackend {
           backend.runInternal(statement, settings, List.of(command)), backend::rollback);
     }
     return backend
-        .runUncancellable(List.of(new Command(SAVEPOINT)))
+        .runUncancellable(statement, List.of(new Command(SAVEPOINT)))
         .thenCompose(
             _ ->
                 runThenUndo(
                     backend.runInternal(statement, settings, List.of(command)),
                     () ->
                         backend.runUncancellable(
-                            List.of(new Command(ROLLBACK), new Command(RELEASE)))));
+ statement,                            List.of(new Command(ROLLBACK), new Command(RELEASE)))));
   }
 
   private static CompletableFuture<Void> runThenUndo(

@@ -72,6 +72,7 @@ final class PinnedBackend {
   private boolean needsReset;
   private boolean hasImportedSnapshot;
   private boolean hasWritten;
+  private boolean hasRunDdl;
 
   /** Whether the last statement is known to be a report. */
   private boolean isReport;
@@ -92,6 +93,10 @@ final class PinnedBackend {
   CompletableFuture<ShardReply> runStatement(PendingStatement statement, Command command) {
     var commands = new ArrayList<Command>(2);
     if (lease != null) {
+      if (!lease.backend().isInTransaction()) {
+        // A cancel request has hit BEGIN, so the statement would commit by itself.
+        return createFailure(Transaction.createUnknownError());
+      }
       if (statement.mayWrite()) {
         stopReportMonitor();
       }
@@ -145,7 +150,6 @@ final class PinnedBackend {
     return leased
         .thenCompose(
             current -> {
-              current.backend().recordCustomParameters(settings);
               current.settings().appendChanges(commands, settings);
               commands.addAll(writes);
               return commands.isEmpty()
@@ -162,14 +166,18 @@ final class PinnedBackend {
   }
 
   /** Runs savepoint commands in the open transaction. An error fails the future. */
-  CompletableFuture<Void> runUncancellable(List<Command> commands) {
+  CompletableFuture<Void> runUncancellable(PendingRequest request, List<Command> commands) {
+    request.running = true;
     Lease current = Objects.requireNonNull(lease);
     current.settings().markUnknown();
     return current.backend().runCommands(commands);
   }
 
   private CompletableFuture<Lease> acquireLease(PendingRequest request, SessionSettings settings) {
-    CompletableFuture<Backend> acquired = shard.pool().acquireBackend(purpose, settings);
+    CompletableFuture<Backend> acquired =
+        request instanceof PendingStatement statement && statement.getAccess() == Access.DDL
+            ? shard.pool().acquireForDdl(purpose, settings)
+            : shard.pool().acquireBackend(purpose, settings);
     acquiring = true;
     request.abortHandler = () -> acquired.completeExceptionally(request.abortError);
     return acquired
@@ -181,7 +189,7 @@ final class PinnedBackend {
         .thenApply(
             backend -> {
               lease =
-                  new Lease(backend, new TransactionSettings(backend.getSettings()), new Portals());
+                  new Lease(backend, new TransactionSettings(backend), new Portals());
               return lease;
             });
   }
@@ -238,12 +246,17 @@ final class PinnedBackend {
     }
     stopReportMonitor();
     Backend backend = lease.backend();
+    lease.settings().endTransaction();
     lease = null;
     hasImportedSnapshot = false;
     if (backend.isInTransaction()) {
+      if (hasRunDdl) {
+        // No reset removes the custom parameters that a refused function definition has named.
+        backend.retire();
+      }
       idle = backend.runCommands(List.of(new Command(ROLLBACK)));
     }
-    if (needsReset) {
+    if (needsReset && !backend.isRetired()) {
       idle = idle.thenCompose(_ -> backend.resetSession());
     }
     return idle.thenRun(() -> shard.pool().releaseBackend(purpose, backend));
@@ -315,8 +328,15 @@ final class PinnedBackend {
       new SnapshotProbe(shard, statement, getPid(), isFirstWrite).scheduleProbe();
     }
     hasWritten |= statement.mayWrite() && statement.getAccess() != Access.TRANSACTION_CONTROL;
+    if (hasRunDdl && statement.profile.statement.effects().hasFlag(Effects.Flag.PLANNED)
+        && !statement.getAccess().changesCatalog()) {
+      // Its functions must be planned for the uncommitted types, and no other client may get them.
+      current.backend().retire();
+      current.backend().invalidatePlans();
+      current.settings().markUnknown();
+    }
+    hasRunDdl |= statement.getAccess() == Access.DDL && !statement.profile.statement.isBookkeeping();
     if (statement.getAccess() != Access.TRANSACTION_CONTROL) {
-      current.backend().recordCustomParameters(statement.request.settings());
       current.settings().appendChanges(commands, statement.request.settings());
     } else {
       current.settings().markUnknown();
@@ -408,9 +428,11 @@ final class PinnedBackend {
       Backend backend, PendingRequest request, List<Command> commands) {
     request.running = true;
     request.abortHandler = backend::cancelExchange;
-    return backend
-        .runCancellableExchange(commands)
-        .whenComplete((_, _) -> request.abortHandler = null);
+    CompletableFuture<Outcome> exchange = backend.runCancellableExchange(commands);
+    if (request.abortError != null) {
+      backend.cancelExchange();
+    }
+    return exchange.whenComplete((_, _) -> request.abortHandler = null);
   }
 
   private static ShardReply createPortalReply(

@@ -177,7 +177,9 @@ public abstract class TransactionPart {
 
   final void endWithRollback(PendingRequest request, ShardReply reply) {
     state = State.COMMITTING;
-    endWithReply(request, sendRollback().thenApply(_ -> reply));
+    // An exception must restart the shard's runtime, since nothing else would end the transaction.
+    endWithReply(
+        request, CompletableFuture.allOf().thenCompose(_ -> sendRollback()).thenApply(_ -> reply));
   }
 
   final void endWithReply(PendingRequest request, CompletableFuture<ShardReply> lastStep) {

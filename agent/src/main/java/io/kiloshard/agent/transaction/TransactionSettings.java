@@ -1,5 +1,6 @@
 package io.kiloshard.agent.transaction;
 
+import io.kiloshard.agent.backend.Backend;
 import io.kiloshard.agent.backend.Command;
 import io.kiloshard.agent.backend.SettingCommands;
 import io.kiloshard.core.shard.SessionSettings;
@@ -10,19 +11,30 @@ import org.jspecify.annotations.Nullable;
 
 /** Follows a session's settings when they change inside a transaction. */
 final class TransactionSettings {
+  private final Backend backend;
   private final SessionSettings initial;
   private final Set<String> changedNames = new HashSet<>();
 
   /** Null after a rollback to a savepoint, which may have undone any change. */
   private @Nullable SessionSettings applied;
 
-  TransactionSettings(SessionSettings initial) {
-    this.initial = initial;
+  private boolean hasDiscardedPlans;
+
+  TransactionSettings(Backend backend) {
+    this.backend = backend;
+    initial = backend.getSettings();
     applied = initial;
   }
 
   void markUnknown() {
     applied = null;
+  }
+
+  /** Must be called when the transaction ends, which restores the backend's initial settings. */
+  void endTransaction() {
+    if (hasDiscardedPlans) {
+      backend.invalidatePlans();
+    }
   }
 
   /** Appends the commands that make {@code target} effective until the transaction ends. */
@@ -38,6 +50,7 @@ final class TransactionSettings {
         commands.add(SettingCommands.setForTransaction("transaction_read_only", value));
       }
     }
+    hasDiscardedPlans |= backend.adoptSettings(commands, target);
     applied = target;
   }
 }

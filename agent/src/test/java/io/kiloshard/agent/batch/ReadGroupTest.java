@@ -51,6 +51,14 @@ class ReadGroupTest extends AgentFixture {
   }
 
   @Test
+  void queryThatUsesNoParameterReturnsOnlyItsOwnRows() {
+    proxy.runWrite("INSERT INTO items SELECT generate_series(1, 3)");
+    ShardStatement query = prepareCombinedQuery("SELECT id FROM items ORDER BY id");
+
+    assertThat(sendReads(query, _ -> "1")).map(TestProxy::awaitText).containsOnly("1,2,3");
+  }
+
+  @Test
   void replyLimitAppliesToEachRead() {
     ShardStatement query = prepareCombinedQuery("SELECT repeat('a', $1)");
 

@@ -1,5 +1,6 @@
 package io.kiloshard.core.shard;
 
+import org.jspecify.annotations.Nullable;
 import io.kiloshard.core.catalog.TypeOids;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -46,11 +47,13 @@ public final class CombinedReads {
       names.add(formatColumnName(number));
     }
     // OFFSET keeps the query a separate plan, which runs to its end for one entry after another.
+    // The inner condition makes it lateral even if the query uses no parameter.
     String sql =
         """
         SELECT kiloshard_rows.*, %1$s FROM (VALUES %2$s) kiloshard_arguments (%3$s),
         LATERAL (SELECT * FROM (%4$s
-        ) kiloshard_query OFFSET 0) kiloshard_rows WHERE %1$s IS NOT NULL"""
+        ) kiloshard_query WHERE %1$s IS NOT NULL OFFSET 0) kiloshard_rows
+        WHERE %1$s IS NOT NULL"""
             .formatted(formatArgument(width), entries, names, query.lateralSql());
     return ShardStatement.of(ShardStatement.Access.READ, sql, types).withEffects(query.effects());
   }
@@ -78,13 +81,17 @@ public final class CombinedReads {
             : resultFormats);
   }
 
-  /** Returns the rows of each execution, without their last column. */
-  public static RowBatch[] splitRows(RowBatch rows, int executionCount) {
+  /**
+   * Returns the rows of each execution, without their last column. Returns null if the rows of an
+   * execution are not consecutive, or a row has no valid execution number.
+   */
+  public static RowBatch @Nullable [] splitRows(RowBatch rows, int executionCount) {
     var results = new RowBatch[executionCount];
     Arrays.fill(results, RowBatch.EMPTY);
     ByteBuffer input = ByteBuffer.wrap(rows.data());
     ByteBuffer output = ByteBuffer.allocate(rows.length() - rows.rowCount() * NUMBER_COLUMN_BYTES);
     int start = rows.offset();
+    int previousIndex = -1;
     while (output.hasRemaining()) {
       int end = rows.getRowEnd(start);
       int length = end - start - NUMBER_COLUMN_BYTES;
@@ -96,6 +103,12 @@ public final class CombinedReads {
               offset + COLUMN_COUNT_OFFSET,
               (short) (input.getShort(start + COLUMN_COUNT_OFFSET) - 1));
       int executionIndex = input.get(end - 1) - 1;
+      if (executionIndex < 0
+          || executionIndex >= executionCount
+          || executionIndex != previousIndex && results[executionIndex].rowCount() > 0) {
+        return null;
+      }
+      previousIndex = executionIndex;
       RowBatch earlier = results[executionIndex];
       results[executionIndex] =
           new RowBatch(

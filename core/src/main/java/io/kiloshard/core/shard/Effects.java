@@ -34,7 +34,10 @@ public record Effects(
     UNBATCHABLE,
     /** Advances a sequence. */
     CALLS_NEXTVAL,
-    /** PostgreSQL converts a string literal once, with the TimeZone and DateStyle at Parse. */
+    /**
+     * PostgreSQL converts a string literal once, with the TimeZone and DateStyle at Parse. Only the
+     * agents of earlier releases read this flag.
+     */
     STRING_LITERAL,
     /** PostgreSQL checks the domains inside an array, row or range literal once, at Parse. */
     CONTAINER_LITERAL,

@@ -1,5 +1,6 @@
 package io.kiloshard.sql.analysis;
 
+import java.util.regex.Pattern;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.shard.CombinedReads;
 import io.kiloshard.core.shard.ShardStatement;
@@ -18,6 +19,8 @@ public final class LateralQueries {
   /** Besides the volatile functions, these can differ between two executions in one snapshot. */
   private static final Set<String> EXECUTION_NAMES =
       Set.of("tablesample", "current_query", "statement_timestamp");
+
+  private static final Pattern CAST = Pattern.compile("(?i)\\bcast\\b");
 
   private LateralQueries() {}
 
@@ -66,13 +69,16 @@ public final class LateralQueries {
       Block subquery = source.getSubquery();
       if (subquery != null
           ? !preservesColumnNames(sql, subquery)
-          : source.getTable() == null
-              && sql.regionMatches(true, source.getItem().span().start(), "cast", 0, 4)) {
+          : source.getTable() == null && containsCast(sql, source.getItem().span())) {
         return false;
       }
     }
     return block.getNestedBlocks().stream()
         .allMatch(nested -> preservesColumnNames(sql, nested.block()));
+  }
+
+  private static boolean containsCast(String sql, Span span) {
+    return CAST.matcher(sql).region(span.start(), span.end()).find();
   }
 
   private static boolean variesByExecution(Token token) {

@@ -1,5 +1,6 @@
 package io.kiloshard.tests.escrow;
 
+import java.time.Duration;
 import static io.kiloshard.core.testing.Polling.waitUntil;
 import static io.kiloshard.tests.harness.Sql.assertSqlState;
 import static io.kiloshard.tests.harness.Sql.executeSql;
@@ -216,6 +217,53 @@ class EscrowTest {
   }
 
   @Test
+  void incrementsAndSchemaChangesOfOneTransactionApplyInOrder() throws SQLException {
+    takeStock(first, 1, 1);
+    executeSql(first, "ALTER TABLE escrow_stock ALTER n TYPE int USING n * 10");
+    assertThat(takeStock(first, 1, 50)).isOne();
+    assertThat(queryLong(first, READ)).isEqualTo(40);
+    first.rollback();
+
+    takeStock(first, 1, 1);
+    executeSql(first, "TRUNCATE escrow_stock", "INSERT INTO escrow_stock VALUES (1, 100)");
+    first.commit();
+    assertThat(queryLong(autocommit, READ)).isEqualTo(100);
+  }
+
+  @Test
+  void cancellationDuringTheAgentsSavepointReleasesTheLocks() throws Exception {
+    executeSql(autocommit, "INSERT INTO escrow_sales VALUES (1)");
+    executeSql(autocommit, "UPDATE escrow_stock SET n = n - 1 WHERE id = 2");
+    executeSql(first, "DELETE FROM escrow_sales WHERE id = 1");
+    executeSql(first, "SET LOCAL statement_timeout = 100");
+    String pid =
+        cluster
+            .queryShards(
+                "SELECT pid FROM pg_locks WHERE relation = 'escrow_sales'::regclass AND mode = 'RowExclusiveLock'")
+            .getFirst()
+            .getFirst();
+    Future<?> cancelled;
+    sendSignal("STOP", pid);
+    try {
+      cancelled =
+          executor.submit(
+              () -> {
+                assertSqlState("57014", first, "UPDATE escrow_stock SET n = n - 1 WHERE id = 1");
+                first.rollback();
+                return null;
+              });
+      assertThat(cancelled).failsWithin(Duration.ofMillis(500));
+    } finally {
+      sendSignal("CONT", pid);
+    }
+    cancelled.get();
+
+    executeSql(autocommit, "SET lock_timeout = '10s'");
+    assertThat(executeUpdate(autocommit, "DELETE FROM escrow_sales WHERE id = 1")).isOne();
+    assertThat(queryLong(autocommit, READ)).isEqualTo(10);
+  }
+
+  @Test
   void schemaChangeWaitsOnlyForTheReservationsOfItsTable() throws SQLException {
     takeStock(first, 1, 1);
 
@@ -320,6 +368,10 @@ class EscrowTest {
       executeSql(connection, random.nextInt(5) == 0 ? "ROLLBACK" : "COMMIT");
     }
     return null;
+  }
+
+  private static void sendSignal(String signal, String pid) throws Exception {
+    assertThat(new ProcessBuilder("kill", "-" + signal, pid).start().waitFor()).isZero();
   }
 
   private static int takeStock(Connection connection, int id, int amount) throws SQLException {

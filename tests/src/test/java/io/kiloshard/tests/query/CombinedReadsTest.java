@@ -59,6 +59,8 @@ class CombinedReadsTest {
       strings = {
         "SELECT *, id, '$1 %s;', NULL FROM items WHERE id = ? -- $1",
         "WITH RECURSIVE t AS (SELECT ? AS n UNION ALL SELECT n - 7 FROM t WHERE n > 0) SELECT n FROM t, categories WHERE id = 1 ORDER BY n",
+        "SELECT id, name FROM items ORDER BY id DESC LIMIT ?",
+        "SELECT id % 4, count(*) FROM items GROUP BY 1 HAVING count(*) > ? ORDER BY 1",
         "SELECT FROM items WHERE category = ? AND price > 0",
         "SELECT items FROM items WHERE price = ?",
         "SELECT id, upper(name) FROM items WHERE category = ? ORDER BY price DESC LIMIT 7",
@@ -80,6 +82,7 @@ class CombinedReadsTest {
   @ValueSource(
       strings = {
         "SELECT (SELECT random()) < 1 FROM items WHERE id = ?",
+        "SELECT to_json(t) FROM ROWS FROM (CAST(? AS int), abs(1)) t, categories WHERE id = 1",
         "SELECT sum(?) AS total FROM categories",
         "SELECT to_json(t) FROM (SELECT ?) t, categories WHERE id = 1",
         "SELECT to_json(t) FROM (SELECT * FROM CAST(? AS int)) t, categories WHERE id = 1"
