@@ -1,7 +1,7 @@
 package io.kiloshard.agent.admission;
 
-import io.kiloshard.agent.backend.RoutineTypes;
 import io.kiloshard.agent.backend.BackendPool;
+import io.kiloshard.agent.backend.RoutineTypes;
 import io.kiloshard.agent.cache.PageCache;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.agent.schema.ShardSchema;

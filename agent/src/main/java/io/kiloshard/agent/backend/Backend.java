@@ -1,12 +1,12 @@
 package io.kiloshard.agent.backend;
 
-import io.kiloshard.core.shard.ShardStatement.Access;
-import java.util.ArrayList;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.core.shard.ShardStatement.Access;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;

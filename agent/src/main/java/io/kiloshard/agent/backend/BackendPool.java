@@ -88,7 +88,10 @@ public final class BackendPool {
   }
 
   private record Waiter(
-      SessionSettings settings, boolean needsUnused, CompletableFuture<Backend> lease, long startNanos) {}
+      SessionSettings settings,
+      boolean needsUnused,
+      CompletableFuture<Backend> lease,
+      long startNanos) {}
 
   private static final class Quota {
     final Queue<Waiter> waiters = new ArrayDeque<>();
@@ -365,10 +368,10 @@ public final class BackendPool {
           quota.waiters.remove();
           continue;
         }
-        int index =
-            findIdleIndex(waiter, quota.equals(quotas[Purpose.REPORT.ordinal()]));
+        int index = findIdleIndex(waiter, quota.equals(quotas[Purpose.REPORT.ordinal()]));
         if (index < 0) {
-          if (connectingCount < quota.waiters.size() && (waiter.needsUnused() || !defersGrowth(quota))) {
+          if (connectingCount < quota.waiters.size()
+              && (waiter.needsUnused() || !defersGrowth(quota))) {
             openBackend(waiter.settings().getUser());
           }
           break;
@@ -396,9 +399,10 @@ public final class BackendPool {
   }
 
   /**
-   * Skips backends that define a custom parameter which the session must see as undefined, or whose compiled functions may have other types than the session's. Only a
-   * report gets a backend with idle priority, and takes no other if it can. Prefers the most recent
-   * backend with equal settings, then the user's least recent one with the most custom parameters.
+   * Skips backends that define a custom parameter which the session must see as undefined, or whose
+   * compiled functions may have other types than the session's. Only a report gets a backend with
+   * idle priority, and takes no other if it can. Prefers the most recent backend with equal
+   * settings, then the user's least recent one with the most custom parameters.
    */
   private int findIdleIndex(Waiter waiter, boolean isReport) {
     SessionSettings settings = waiter.settings();

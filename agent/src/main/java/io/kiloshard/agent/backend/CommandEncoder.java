@@ -75,8 +75,7 @@ final class CommandEncoder {
         .entrySet()
         .removeIf(
             entry ->
-                isAffected.test(entry.getKey())
-                    && obsoleteStatementNames.add(entry.getValue()));
+                isAffected.test(entry.getKey()) && obsoleteStatementNames.add(entry.getValue()));
   }
 
   private void encodeCommand(ByteBuf output, Command command) {

@@ -62,7 +62,9 @@ final class PlanSettings {
     firstSettings = Objects.requireNonNullElse(firstSettings, target);
   }
 
-  /** The role counts too, because it replaces {@code $user} and decides which schemas are usable. */
+  /**
+   * The role counts too, because it replaces {@code $user} and decides which schemas are usable.
+   */
   boolean hasUsedOtherSearchPath(SessionSettings target) {
     return hasSeveralSearchPaths
         || firstSettings != null

@@ -273,7 +273,8 @@ public final class EscrowPart {
         ? drained.thenCompose(
             _ ->
                 applyReservations(
-                    statement, row -> changesCatalog || row.isReachedBy(statement, statement.getFootprint())))
+                    statement,
+                    row -> changesCatalog || row.isReachedBy(statement, statement.getFootprint())))
         : drained;
   }
 

@@ -1,6 +1,5 @@
 package io.kiloshard.agent.server;
 
-import io.kiloshard.agent.backend.RoutineTypes;
 import io.kiloshard.agent.admission.Admission;
 import io.kiloshard.agent.admission.CatalogBarrier;
 import io.kiloshard.agent.admission.DeferrableTables;
@@ -16,6 +15,7 @@ import io.kiloshard.agent.admission.StatementProfile;
 import io.kiloshard.agent.backend.BackendConnector;
 import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.backend.Command;
+import io.kiloshard.agent.backend.RoutineTypes;
 import io.kiloshard.agent.batch.BatchQueues;
 import io.kiloshard.agent.cache.CommitObserver;
 import io.kiloshard.agent.cache.PageCache;

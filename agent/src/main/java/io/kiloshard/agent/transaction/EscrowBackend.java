@@ -42,7 +42,7 @@ record EscrowBackend(PinnedBackend backend) implements EscrowPart.OwnBackend {
                     backend.runInternal(statement, settings, List.of(command)),
                     () ->
                         backend.runUncancellable(
- statement,                            List.of(new Command(ROLLBACK), new Command(RELEASE)))));
+                            statement, List.of(new Command(ROLLBACK), new Command(RELEASE)))));
   }
 
   private static CompletableFuture<Void> runThenUndo(

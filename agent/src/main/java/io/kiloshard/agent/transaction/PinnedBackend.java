@@ -188,8 +188,7 @@ final class PinnedBackend {
             })
         .thenApply(
             backend -> {
-              lease =
-                  new Lease(backend, new TransactionSettings(backend), new Portals());
+              lease = new Lease(backend, new TransactionSettings(backend), new Portals());
               return lease;
             });
   }
@@ -328,14 +327,16 @@ final class PinnedBackend {
       new SnapshotProbe(shard, statement, getPid(), isFirstWrite).scheduleProbe();
     }
     hasWritten |= statement.mayWrite() && statement.getAccess() != Access.TRANSACTION_CONTROL;
-    if (hasRunDdl && statement.profile.statement.effects().hasFlag(Effects.Flag.PLANNED)
+    if (hasRunDdl
+        && statement.profile.statement.effects().hasFlag(Effects.Flag.PLANNED)
         && !statement.getAccess().changesCatalog()) {
       // Its functions must be planned for the uncommitted types, and no other client may get them.
       current.backend().retire();
       current.backend().invalidatePlans();
       current.settings().markUnknown();
     }
-    hasRunDdl |= statement.getAccess() == Access.DDL && !statement.profile.statement.isBookkeeping();
+    hasRunDdl |=
+        statement.getAccess() == Access.DDL && !statement.profile.statement.isBookkeeping();
     if (statement.getAccess() != Access.TRANSACTION_CONTROL) {
       current.settings().appendChanges(commands, statement.request.settings());
     } else {

@@ -1,25 +1,25 @@
 package io.kiloshard.agent.backend;
 
-import java.sql.SQLException;
-import java.sql.Connection;
-import io.kiloshard.agent.runtime.Queries;
-import io.kiloshard.core.shard.ShardReply;
 import static io.kiloshard.agent.TestProxy.awaitText;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.agent.AgentFixture;
 import io.kiloshard.agent.TestProxy;
+import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.server.AgentLoad;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.core.shard.ShardCall;
+import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardRequest.Participation;
 import io.kiloshard.core.shard.ShardRequest.Step;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.ShardStatement.Access;
 import io.kiloshard.core.shard.WriteScope;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -68,7 +68,8 @@ class SharedBackendTest extends AgentFixture {
 
   @Test
   void literalInFunctionFollowsDateStyle() {
-    createFunction("get_month() RETURNS int", "BEGIN RETURN extract(month FROM date '1/2/24'); END");
+    createFunction(
+        "get_month() RETURNS int", "BEGIN RETURN extract(month FROM date '1/2/24'); END");
     setParameter("datestyle", "ISO, DMY");
     assertThat(runQueries("SELECT routines.get_month()")).containsOnly("2");
     setParameter("datestyle", "ISO, MDY");
@@ -77,7 +78,8 @@ class SharedBackendTest extends AgentFixture {
 
   @Test
   void settingOfOneTransactionLeavesNoPlan() {
-    createFunction("get_month() RETURNS int", "BEGIN RETURN extract(month FROM date '1/2/24'); END");
+    createFunction(
+        "get_month() RETURNS int", "BEGIN RETURN extract(month FROM date '1/2/24'); END");
     SessionSettings defaults = proxy.settings;
     Participation first = TestProxy.createTransaction();
     proxy.runWrite(first, "SELECT");
@@ -116,7 +118,8 @@ class SharedBackendTest extends AgentFixture {
   @Test
   void declaredTypeFollowsSearchPath() {
     setParameter("search_path", "coarse");
-    createFunction("get_third() RETURNS numeric", "DECLARE v amount := 1 / 3.0; BEGIN RETURN v; END");
+    createFunction(
+        "get_third() RETURNS numeric", "DECLARE v amount := 1 / 3.0; BEGIN RETURN v; END");
     assertThat(runQueries("SELECT routines.get_third()")).containsOnly("0.33");
     setParameter("search_path", "fine");
     assertThat(runQueries("SELECT routines.get_third()")).containsOnly("0.3333");
@@ -149,7 +152,8 @@ class SharedBackendTest extends AgentFixture {
 
   @Test
   void triggerFollowsAlteredColumn() {
-    createFunction("double_id() RETURNS trigger", "BEGIN NEW.amount := NEW.id * 2; RETURN NEW; END");
+    createFunction(
+        "double_id() RETURNS trigger", "BEGIN NEW.amount := NEW.id * 2; RETURN NEW; END");
     runDdl(
         "CREATE TRIGGER double_id BEFORE INSERT ON items FOR EACH ROW"
             + " EXECUTE FUNCTION routines.double_id()");
@@ -217,6 +221,7 @@ class SharedBackendTest extends AgentFixture {
 
   private String runQuery(Participation transaction, String sql, String... arguments) {
     ShardStatement query = ShardStatement.of(Access.READ, sql).withEffects(NO_LITERALS);
-    return awaitText(proxy.sendCall(transaction, new ShardCall(query, Parameters.ofText(arguments))));
+    return awaitText(
+        proxy.sendCall(transaction, new ShardCall(query, Parameters.ofText(arguments))));
   }
 }

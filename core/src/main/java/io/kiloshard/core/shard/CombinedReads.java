@@ -1,11 +1,11 @@
 package io.kiloshard.core.shard;
 
-import org.jspecify.annotations.Nullable;
 import io.kiloshard.core.catalog.TypeOids;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A combined read runs several executions of one query as a lateral join to a list of their

@@ -1,6 +1,5 @@
 package io.kiloshard.sql.analysis;
 
-import java.util.regex.Pattern;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.shard.CombinedReads;
 import io.kiloshard.core.shard.ShardStatement;
@@ -13,6 +12,7 @@ import io.kiloshard.sql.syntax.Token;
 import io.kiloshard.sql.syntax.TokenKind;
 import java.util.Arrays;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /** Renders the text that {@link CombinedReads} joins to a list of arguments. */
 public final class LateralQueries {

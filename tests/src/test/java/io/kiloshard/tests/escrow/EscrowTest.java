@@ -1,6 +1,5 @@
 package io.kiloshard.tests.escrow;
 
-import java.time.Duration;
 import static io.kiloshard.core.testing.Polling.waitUntil;
 import static io.kiloshard.tests.harness.Sql.assertSqlState;
 import static io.kiloshard.tests.harness.Sql.executeSql;
@@ -13,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kiloshard.tests.harness.TestCluster;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
