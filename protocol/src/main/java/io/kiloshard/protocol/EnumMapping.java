@@ -1,5 +1,7 @@
 package io.kiloshard.protocol;
 
+import java.util.Set;
+import java.util.EnumSet;
 import java.util.EnumMap;
 import java.util.Map;
 
@@ -9,9 +11,13 @@ final class EnumMapping<E extends Enum<E>, W extends Enum<W>> {
   private final Map<W, E> values;
 
   EnumMapping(Class<E> type, Class<W> wireType) {
+    this(type, EnumSet.allOf(type), wireType);
+  }
+
+  EnumMapping(Class<E> type, Set<E> mappedValues, Class<W> wireType) {
     wireValues = new EnumMap<>(type);
     values = new EnumMap<>(wireType);
-    for (E value : type.getEnumConstants()) {
+    for (E value : mappedValues) {
       W wireValue = Enum.valueOf(wireType, value.name());
       wireValues.put(value, wireValue);
       values.put(wireValue, value);

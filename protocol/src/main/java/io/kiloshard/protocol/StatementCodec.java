@@ -1,5 +1,6 @@
 package io.kiloshard.protocol;
 
+import java.util.EnumSet;
 import static io.kiloshard.protocol.ValueCodec.ifPresent;
 import static io.kiloshard.protocol.ValueCodec.mapList;
 
@@ -17,8 +18,10 @@ import java.util.Set;
 public final class StatementCodec {
   private static final EnumMapping<ShardStatement.Access, Values.ShardStatement.Access> ACCESSES =
       new EnumMapping<>(ShardStatement.Access.class, Values.ShardStatement.Access.class);
+  private static final Set<Effects.Flag> SENT_FLAGS =
+      EnumSet.complementOf(EnumSet.of(Effects.Flag.SCANS_UNLOCKED_ROWS));
   private static final EnumMapping<Effects.Flag, Values.Effects.Flag> FLAGS =
-      new EnumMapping<>(Effects.Flag.class, Values.Effects.Flag.class);
+      new EnumMapping<>(Effects.Flag.class, SENT_FLAGS, Values.Effects.Flag.class);
 
   private StatementCodec() {}
 
@@ -63,7 +66,7 @@ public final class StatementCodec {
     var builder = Values.Effects.newBuilder();
     ifPresent(effects.readTables(), tables -> builder.setReadTables(encodeTables(tables)));
     ifPresent(effects.writtenTables(), tables -> builder.setWrittenTables(encodeTables(tables)));
-    effects.flags().forEach(flag -> builder.addFlags(FLAGS.encodeValue(flag)));
+    effects.flags().stream().filter(SENT_FLAGS::contains).forEach(flag -> builder.addFlags(FLAGS.encodeValue(flag)));
     ifPresent(effects.rowTarget(), row -> builder.setRowTarget(RowTargetCodec.encodeTarget(row)));
     return builder.build();
   }

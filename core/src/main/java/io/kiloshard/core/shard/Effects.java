@@ -47,6 +47,11 @@ public record Effects(
      * Selects user rows for a client under the statement's snapshot. An INSERT of values does not.
      */
     SCANS_ROWS,
+    /**
+     * Can select rows of a source that its client statement neither writes nor locks. Only proxies
+     * read this flag, and no message carries it.
+     */
+    SCANS_UNLOCKED_ROWS,
     /** Has ON CONFLICT DO UPDATE. */
     UPDATES_ON_CONFLICT,
     /** Is DDL or LOCK TABLE, and may need a lock on a table with an escrow column. */

@@ -27,7 +27,7 @@ public final class WriteEffects {
       return false;
     }
     WriteScope scope = statement.writeScope();
-    if (scope == null || effects.writtenTables() == null) {
+    if (scope == null || effects.writtenTables() == null || !effects.hasFlag(Effects.Flag.PLANNED)) {
       return true;
     }
     return scope.tables().size() > 1

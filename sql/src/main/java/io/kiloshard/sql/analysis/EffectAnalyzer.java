@@ -67,6 +67,11 @@ public final class EffectAnalyzer {
     if (sources.stream().anyMatch(source -> !isInsertTarget(source))) {
       flags.add(Effects.Flag.SCANS_ROWS);
     }
+    // A function that writes is volatile, so each of its statements has a snapshot of its own.
+    if (sources.stream().anyMatch(this::isUnlockedSource)
+        || analysis.routineCalls().readsTables() && !analysis.routineCalls().writesTables()) {
+      flags.add(Effects.Flag.SCANS_UNLOCKED_ROWS);
+    }
     if (analysis.writes().stream()
         .anyMatch(
             write ->
@@ -201,6 +206,19 @@ public final class EffectAnalyzer {
                 column ->
                     column.isIdentity()
                         || Objects.toString(column.defaultExpression(), "").contains("nextval("));
+  }
+
+  /** The subqueries in the VALUES of a sharded table run as statements of their own. */
+  private boolean isUnlockedSource(Source source) {
+    Table target = analysis.findTarget();
+    return !source.isLocked()
+        && analysis.writes().stream().noneMatch(write -> write.getSources().getFirst().equals(source))
+        && !(target != null
+            && target.isDistributed()
+            && analysis.root().getStatement() instanceof Insert insert
+            && insert.source() != null
+            && insert.source().body() instanceof QueryBody.Values
+            && source.getItem().span().start() < insert.sourceSpan().end());
   }
 
   private static boolean isInsertTarget(Source source) {

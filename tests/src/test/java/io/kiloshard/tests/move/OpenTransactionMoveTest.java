@@ -94,6 +94,13 @@ class OpenTransactionMoveTest {
     try (Connection connection = cluster.openConnection()) {
       moveDuringStatement(
           connection, keys[2], "UPDATE copied_first SET balance = 70 WHERE id = " + keys[2]);
+      // Other sessions follow the redirect, so that every event loop knows the new owner.
+      for (int index = 0; index < 32; index++) {
+        try (Connection reader = cluster.openConnection()) {
+          assertThat(queryLong(reader, "SELECT balance FROM copied_first WHERE id = ?", keys[2]))
+              .isEqualTo(100);
+        }
+      }
       assertSqlState("40001", connection, "SELECT balance FROM copied_first WHERE id = " + keys[2]);
     }
   }
