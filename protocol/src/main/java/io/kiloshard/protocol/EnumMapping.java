@@ -1,9 +1,9 @@
 package io.kiloshard.protocol;
 
-import java.util.Set;
-import java.util.EnumSet;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.Map;
+import java.util.Set;
 
 /** Pairs an enum's constants with those of its schema by name. Fails if the schema lacks one. */
 final class EnumMapping<E extends Enum<E>, W extends Enum<W>> {

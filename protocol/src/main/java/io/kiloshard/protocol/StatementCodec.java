@@ -1,6 +1,5 @@
 package io.kiloshard.protocol;
 
-import java.util.EnumSet;
 import static io.kiloshard.protocol.ValueCodec.ifPresent;
 import static io.kiloshard.protocol.ValueCodec.mapList;
 
@@ -11,6 +10,7 @@ import io.kiloshard.core.shard.WriteScope;
 import io.kiloshard.protocol.wire.Values;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 
@@ -66,7 +66,9 @@ public final class StatementCodec {
     var builder = Values.Effects.newBuilder();
     ifPresent(effects.readTables(), tables -> builder.setReadTables(encodeTables(tables)));
     ifPresent(effects.writtenTables(), tables -> builder.setWrittenTables(encodeTables(tables)));
-    effects.flags().stream().filter(SENT_FLAGS::contains).forEach(flag -> builder.addFlags(FLAGS.encodeValue(flag)));
+    effects.flags().stream()
+        .filter(SENT_FLAGS::contains)
+        .forEach(flag -> builder.addFlags(FLAGS.encodeValue(flag)));
     ifPresent(effects.rowTarget(), row -> builder.setRowTarget(RowTargetCodec.encodeTarget(row)));
     return builder.build();
   }

@@ -59,7 +59,7 @@ public final class ArrayValues {
   }
 
   /** Returns the text form of an array of {@code elements}. */
- public static byte[] encodeText(List<byte[]> elements) {
+  public static byte[] encodeText(List<byte[]> elements) {
     var text = new StringJoiner(",", "{", "}");
     for (byte[] element : elements) {
       text.add(

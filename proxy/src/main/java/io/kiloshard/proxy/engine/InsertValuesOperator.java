@@ -1,9 +1,9 @@
 package io.kiloshard.proxy.engine;
 
-import io.kiloshard.core.shard.Effects;
 import static java.util.Objects.requireNonNull;
 
 import io.kiloshard.core.shard.Description;
+import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.RowBatch;
@@ -121,26 +121,25 @@ final class InsertValuesOperator implements Operator {
     Parameters parameters = arguments.parameters().withResultFormats(Parameters.BINARY_FORMAT);
     var nextIndex = new AtomicInteger(arguments.types().length - plan.evaluatedCells().size());
     return Futures.runSequentially(
-            cellQueries,
-            query ->
-                query
-                    .execute(cellContext, parameters)
-                    .thenCompose(engine::collectRows)
-                    .thenAccept(
-                        result -> {
-                          if (result.rows().rowCount() != 1) {
-                            throw ValuesPlan.createCellError();
-                          }
-                          List<Description.Field> fields =
-                              requireNonNull(query.description().fields());
-                          byte[][] values = result.rows().decodeRows().getFirst();
-                          for (int index = 0; index < values.length; index++) {
-                            arguments.setValue(
-                                nextIndex.getAndIncrement(),
-                                fields.get(index).typeOid(),
-                                values[index]);
-                          }
-                        }));
+        cellQueries,
+        query ->
+            query
+                .execute(cellContext, parameters)
+                .thenCompose(engine::collectRows)
+                .thenAccept(
+                    result -> {
+                      if (result.rows().rowCount() != 1) {
+                        throw ValuesPlan.createCellError();
+                      }
+                      List<Description.Field> fields = requireNonNull(query.description().fields());
+                      byte[][] values = result.rows().decodeRows().getFirst();
+                      for (int index = 0; index < values.length; index++) {
+                        arguments.setValue(
+                            nextIndex.getAndIncrement(),
+                            fields.get(index).typeOid(),
+                            values[index]);
+                      }
+                    }));
   }
 
   private CompletableFuture<Result> insertRows(QueryContext context, InsertArguments arguments) {

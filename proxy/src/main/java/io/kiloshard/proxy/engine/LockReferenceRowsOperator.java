@@ -41,7 +41,12 @@ record LockReferenceRowsOperator(
                     _ ->
                         probe == null
                             ? completedFuture(List.<byte[][]>of())
-                            : readAndLockRows(probe, transaction, arguments, lockedKeys).thenApply(rows -> { transaction.getGateway().forgetReads(); return rows; }))
+                            : readAndLockRows(probe, transaction, arguments, lockedKeys)
+                                .thenApply(
+                                    rows -> {
+                                      transaction.getGateway().forgetReads();
+                                      return rows;
+                                    }))
                 .thenCompose(_ -> readAndLockRows(input, transaction, arguments, lockedKeys))
                 .thenApply(
                     rows ->

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 public final class SubstatementContext implements QueryContext {
   private final QueryContext session;
   private final ShardGateway gateway;
- private long lastId;
+  private long lastId;
 
   private SubstatementContext(QueryContext session, ShardGateway gateway) {
     this.session = session;

@@ -150,7 +150,7 @@ final class QueryProtocol {
 
   /** Aborts the statement and reports {@code error}. The future never fails. */
   CompletableFuture<Void> handleError(ClientMessage message, SqlException failure) {
- SqlException error = session.translateError(failure);
+    SqlException error = session.translateError(failure);
     isDescribeDeferred = false;
     copyStream.abortCopy(error);
     activity.finishStatement();

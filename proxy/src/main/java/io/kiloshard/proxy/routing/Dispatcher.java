@@ -1,7 +1,5 @@
 package io.kiloshard.proxy.routing;
 
-import io.kiloshard.proxy.transport.Futures;
-import io.kiloshard.proxy.transaction.WriteEffects;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.error.ReadConflictException;
 import io.kiloshard.core.error.SqlException;
@@ -12,7 +10,6 @@ import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.Effects;
-import io.kiloshard.core.shard.Isolation;
 import io.kiloshard.core.shard.PageCall;
 import io.kiloshard.core.shard.ReadScope;
 import io.kiloshard.core.shard.Result;
@@ -29,7 +26,9 @@ import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.ShardStatement.Access;
 import io.kiloshard.core.shard.StartTimes;
 import io.kiloshard.proxy.transaction.Transaction;
+import io.kiloshard.proxy.transaction.WriteEffects;
 import io.kiloshard.proxy.transport.ClusterView;
+import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.proxy.transport.LoadShedder;
 import io.kiloshard.proxy.transport.RetryState;
 import io.kiloshard.proxy.transport.RoutingIndex;
@@ -90,7 +89,8 @@ final class Dispatcher {
   CompletableFuture<Optional<Result>> tryExecute(int shardId, BucketSet buckets, ShardCall call) {
     CompletableFuture<ReadScope> admitted = statement.reads.admitCall(round, shardId, call);
     return admitted == null
-        ? Futures.callSafely(() -> executeCall(shardId, buckets, call)) : admitted.thenCompose(
+        ? Futures.callSafely(() -> executeCall(shardId, buckets, call))
+        : admitted.thenCompose(
             scope -> {
               readScope = scope;
               return executeCall(shardId, buckets, call);
@@ -167,26 +167,27 @@ final class Dispatcher {
     if (transaction != null) {
       transaction.checkBucketOwner(shardId, buckets);
     }
-    CompletableFuture<ShardReply> reply = sendRequest(
-        owner,
-        shardId,
-        call.statement(),
-        writes,
-        participation ->
-            new ShardRequest.Execute(
-                shardId,
-                call,
-                settings,
-                findStartTimes(call.statement()),
-                buckets,
-                getRequestVersion(buckets),
-                participation,
-                statement.queryId,
-                retryState.getHoldBudgetMillis(),
-                client.getCommitCounter(shardId),
-                readScope,
-                0,
-                statement.isMultiRound));
+    CompletableFuture<ShardReply> reply =
+        sendRequest(
+            owner,
+            shardId,
+            call.statement(),
+            writes,
+            participation ->
+                new ShardRequest.Execute(
+                    shardId,
+                    call,
+                    settings,
+                    findStartTimes(call.statement()),
+                    buckets,
+                    getRequestVersion(buckets),
+                    participation,
+                    statement.queryId,
+                    retryState.getHoldBudgetMillis(),
+                    client.getCommitCounter(shardId),
+                    readScope,
+                    0,
+                    statement.isMultiRound));
     if (!writes) {
       return reply;
     }

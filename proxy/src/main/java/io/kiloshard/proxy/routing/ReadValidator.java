@@ -104,8 +104,8 @@ final class ReadValidator {
   private boolean isSuperseded;
   private boolean hasValidatedWrite;
   private boolean hasWritten;
- private boolean hasWrittenAfterRead;
- private boolean readsAfterWrite;
+  private boolean hasWrittenAfterRead;
+  private boolean readsAfterWrite;
   private int savepointIndex = NO_SAVEPOINT;
 
   ReadValidator(SessionGateway session, @Nullable ReadPlan plan) {
@@ -221,7 +221,9 @@ final class ReadValidator {
     return new ReadPlan(
             tables,
             roundCount > 1,
-            hasValidatedWrite || readsAfterWrite, readsAfterWrite, Math.clamp(holdMillis, MIN_HOLD_MILLIS, MAX_HOLD_MILLIS),
+            hasValidatedWrite || readsAfterWrite,
+            readsAfterWrite,
+            Math.clamp(holdMillis, MIN_HOLD_MILLIS, MAX_HOLD_MILLIS),
             0)
         .union(plan == null ? ReadPlan.EMPTY : plan);
   }
@@ -267,7 +269,12 @@ final class ReadValidator {
             plan == null
                 ? null
                 : new ReadPlan(
-                    statement.effects().getAccessedTables(), false, writes, false, plan.holdMillis(), 0));
+                    statement.effects().getAccessedTables(),
+                    false,
+                    writes,
+                    false,
+                    plan.holdMillis(),
+                    0));
     round.ownValidator = validator;
     round.end.thenRun(validator::releaseCut);
     return validator.startRound(round, shardId, statement, writes);
@@ -283,7 +290,7 @@ final class ReadValidator {
     // skips.
     buckets = roundCount == 1 ? round.findBuckets() : BucketSet.ALL;
     hasValidatedWrite |= writes;
- readsAfterWrite |= hasWrittenAfterRead;
+    readsAfterWrite |= hasWrittenAfterRead;
     // A call in progress was sent with the narrower scope, so it cannot report these tables.
     CompletableFuture<Void> start =
         tables.equals(previousTables)
@@ -300,7 +307,10 @@ final class ReadValidator {
     if (current != null && !coversRound(current, writes)) {
       return CompletableFuture.failedFuture(new ReadConflictException());
     }
-    round.canBeRejected = roundCount > 1 || round.shardIds.size() > 1 || current != null && current.hasSeveralRounds();
+    round.canBeRejected =
+        roundCount > 1
+            || round.shardIds.size() > 1
+            || current != null && current.hasSeveralRounds();
     TableSet scopeTables = tables;
     BucketSet scopeBuckets = buckets;
     TableSet scopeEarlierTables = earlierTables;
@@ -374,7 +384,7 @@ final class ReadValidator {
         && current.tables().containsAll(tables)
         && (roundCount == 1 || current.hasSeveralRounds())
         && (!writes || current.writes())
- && (!readsAfterWrite || current.readsAfterWrite());
+        && (!readsAfterWrite || current.readsAfterWrite());
   }
 
   private static ReadScope repeatScope(ReadScope scope) {

@@ -1,12 +1,9 @@
 package io.kiloshard.proxy.routing;
 
 import io.kiloshard.core.catalog.Catalog;
-import io.kiloshard.core.error.SqlException;
-import io.kiloshard.core.error.StaleCatalogException;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.shard.Description;
-import io.kiloshard.core.shard.Isolation;
 import io.kiloshard.core.shard.PageCall;
 import io.kiloshard.core.shard.PageQuery;
 import io.kiloshard.core.shard.Result;
@@ -223,13 +220,14 @@ abstract class RoutingGateway implements ShardGateway {
       ReadValidator reads = getSession().getStatement().reads;
       return implicit.endAfter(
           Futures.callSafely(() -> body.apply(scope))
-              .thenApply(result -> {
-                if (implicit.hasWritten()) {
-                  // The cut must not hold the statement's own commit.
-                  reads.releaseCut();
-                }
-                return result;
-              }),
+              .thenApply(
+                  result -> {
+                    if (implicit.hasWritten()) {
+                      // The cut must not hold the statement's own commit.
+                      reads.releaseCut();
+                    }
+                    return result;
+                  }),
           getSession().getStatement()::getCancellation);
     }
     // The fixed scope keeps a late call out of autocommit after the session's transaction has

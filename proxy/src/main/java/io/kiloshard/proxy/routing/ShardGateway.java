@@ -112,7 +112,9 @@ public interface ShardGateway extends ScatterGateway {
   /** Returns a value that changes with each effect of the session that has not been undone. */
   SessionGateway.EffectMark markEffects();
 
-  /** Declares that the statement uses no row of its earlier calls except those that it has locked. */
+  /**
+   * Declares that the statement uses no row of its earlier calls except those that it has locked.
+   */
   void forgetReads();
 
   /** Lets a {@link ReadConflictException} undo the writes that the statement makes from now on. */

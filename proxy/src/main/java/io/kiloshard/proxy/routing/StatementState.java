@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class StatementState {
   final long queryId;
   final ReadValidator reads;
- private final SessionGateway.EffectMark startMark;
+  private final SessionGateway.EffectMark startMark;
 
   /** The committed catalog at the start, whose version every request carries. */
   ClusterView.Catalogs catalogs;
@@ -42,7 +42,7 @@ final class StatementState {
 
   StatementState(SessionGateway session, @Nullable ReadPlan readPlan) {
     queryId = session.allocateQueryId();
- startMark = session.markEffects();
+    startMark = session.markEffects();
     reads = new ReadValidator(session, readPlan);
     catalogs = session.getClient().getView().getCatalogs();
   }

@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.error.SqlException;
-import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
@@ -28,7 +27,8 @@ import java.util.concurrent.CompletableFuture;
  * A query whose binary results may contain OIDs of user-defined types. Each shard has its own, and
  * clients know only the home shard's. Parameters need no translation: PostgreSQL ignores such OIDs.
  */
-record BinaryOidQuery(PreparedQuery source, List<Description.Field> fields, Session session) implements PreparedQuery {
+record BinaryOidQuery(PreparedQuery source, List<Description.Field> fields, Session session)
+    implements PreparedQuery {
   /** Returns {@code query} itself if all its columns have built-in types. */
   static PreparedQuery wrapIfNeeded(PreparedQuery query, Session session) {
     List<Description.Field> fields = requireNonNullElse(query.getDescription().fields(), List.of());

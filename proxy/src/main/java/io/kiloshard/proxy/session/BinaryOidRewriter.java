@@ -27,7 +27,8 @@ final class BinaryOidRewriter {
   }
 
   static boolean mayContainUserOid(int typeOid) {
-    return TypeOids.isUserDefined(typeOid) || isAnonymousRecord(typeOid); }
+    return TypeOids.isUserDefined(typeOid) || isAnonymousRecord(typeOid);
+  }
 
   static boolean isAnonymousRecord(int typeOid) {
     return typeOid == RECORD || typeOid == RECORD_ARRAY;

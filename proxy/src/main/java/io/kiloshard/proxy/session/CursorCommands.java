@@ -116,7 +116,9 @@ final class CursorCommands {
         parameters -> {
           var converter = new FormatConverter(session, fields, portal.getParameters(), parameters);
           return converter.checkNeeded()
-              ? portal.readRows(command.rowCount(), "FETCH").thenCompose(result -> convertRows(portal, converter, result))
+              ? portal
+                  .readRows(command.rowCount(), "FETCH")
+                  .thenCompose(result -> convertRows(portal, converter, result))
               : portal.readRows(command.rowCount(), "FETCH");
         });
   }

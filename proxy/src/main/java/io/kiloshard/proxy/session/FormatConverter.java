@@ -1,12 +1,12 @@
 package io.kiloshard.proxy.session;
 
-import io.kiloshard.core.shard.RowBatch;
 import com.google.common.collect.Lists;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
+import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.pgwire.value.RowBatchBuilder;
@@ -56,7 +56,8 @@ record FormatConverter(
         Lists.partition(batch.decodeRows(), MAX_PARAMETER_COUNT / fields.size());
     return Futures.runSequentially(
             chunks,
-            rows -> convertChunk(rows).thenAccept(converted -> output.appendBatch(converted.rows())))
+            rows ->
+                convertChunk(rows).thenAccept(converted -> output.appendBatch(converted.rows())))
         .thenApply(_ -> output.build());
   }
 

@@ -1,7 +1,5 @@
 package io.kiloshard.proxy.session;
 
-import java.util.concurrent.TimeUnit;
-import java.util.Arrays;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.kiloshard.core.error.SqlException;
@@ -21,9 +19,11 @@ import io.kiloshard.proxy.session.setting.TransactionalSettings;
 import io.kiloshard.proxy.transport.Futures;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +49,7 @@ public final class Session implements QueryContext {
   private final TransactionBlock transaction;
   private final AdvisoryLocks advisoryLocks;
   private @Nullable SqlException cancellation;
-  
+
   private long fetchSize = ALL_ROWS;
   private boolean isFirstMessageOfTransaction;
 
@@ -143,7 +143,6 @@ public final class Session implements QueryContext {
                     : CompletableFuture.completedFuture(StatementGroup.Outcome.NONE))
         .thenApply(
             outcome -> {
-              
               checkNotCancelled();
               for (int index = 0; index < outcome.results().size(); index++) {
                 deferred.get(index).portal().setGroupResult(outcome.results().get(index));
@@ -314,7 +313,8 @@ public final class Session implements QueryContext {
 
   @Override
   public void startCopyIn(boolean isBinary, int columnCount) {
-    gateway.recordIrreversibleEffect(); client.startCopyIn(isBinary, columnCount);
+    gateway.recordIrreversibleEffect();
+    client.startCopyIn(isBinary, columnCount);
   }
 
   @Override
@@ -324,12 +324,13 @@ public final class Session implements QueryContext {
 
   @Override
   public void startCopyOut(boolean isBinary, int columnCount) {
-    gateway.recordIrreversibleEffect(); client.startCopyOut(isBinary, columnCount);
+    gateway.recordIrreversibleEffect();
+    client.startCopyOut(isBinary, columnCount);
   }
 
   /** Runs {@code attempt} with the current settings and catalog, again if the catalog was stale. */
   <T> CompletableFuture<T> runStatement(Supplier<CompletableFuture<T>> attempt) {
-    
+
     return advisoryLocks.runIfLocksHeld(
         () -> retryOnStaleCatalog(retryIndex -> startAttempt(attempt, retryIndex), 0));
   }
@@ -345,7 +346,7 @@ public final class Session implements QueryContext {
   private <T> CompletableFuture<T> startAttempt(
       Supplier<CompletableFuture<T>> attempt, int retryIndex) {
     checkNotCancelled();
-    
+
     gateway.setSettings(getSettings());
     // The first retry may follow a change that preceded the statement.
     return gateway.runStatement(

@@ -152,10 +152,11 @@ final class SessionFunctions {
                 .thenCompose(_ -> evaluateCall(call.kind(), arguments))
                 .thenAccept(
                     value -> {
-  // A repetition would count a lock twice, or read a changed setting.
-  session.getGateway().recordIrreversibleEffect();
-  row[columnIndex] = encodeValue(value, parameters.getResultFormat(columnIndex));
-});
+                      // A repetition would count a lock twice, or read a changed setting.
+                      session.getGateway().recordIrreversibleEffect();
+                      row[columnIndex] =
+                          encodeValue(value, parameters.getResultFormat(columnIndex));
+                    });
       }
     }
     return evaluated.thenApply(_ -> Result.ofRows(RowBatch.encodeRows(List.<byte[][]>of(row))));

@@ -1,6 +1,5 @@
 package io.kiloshard.proxy.session;
 
-import java.util.function.Supplier;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.kiloshard.core.error.SqlException;
@@ -16,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.Supplier;
 
 /** A session's transaction state, with PostgreSQL's rules for implicit and failed transactions. */
 public final class TransactionBlock {
@@ -47,8 +47,6 @@ public final class TransactionBlock {
   private boolean isDeferrable;
   private boolean hasRunQuery;
   private boolean isAdmitted;
-
-  
 
   /** Zero until the transaction starts or an autocommit statement asks for it. */
   private long startMicros;
@@ -138,7 +136,9 @@ public final class TransactionBlock {
 
   void admitStatement(StatementText text, boolean isLastStatement) {
     checkStatementAllowed(text);
-    if (!isLastStatement) { beginImplicit(); }
+    if (!isLastStatement) {
+      beginImplicit();
+    }
     Command command = text.command();
     if (command == null
         || command instanceof Command.Execute

@@ -23,7 +23,6 @@ final class Participant {
   /** The buckets of its completed writes and locks, which cannot move while the part is open. */
   BucketSet pinnedBuckets = BucketSet.EMPTY;
 
-
   final Set<CommitHint> hints = EnumSet.noneOf(CommitHint.class);
 
   /** Statements that were executed or are in flight. */

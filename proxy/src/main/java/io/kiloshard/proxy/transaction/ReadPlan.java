@@ -16,7 +16,10 @@ import java.util.concurrent.TimeUnit;
 public record ReadPlan(
     TableSet tables,
     boolean hasSeveralRounds,
-    boolean writes, boolean readsAfterWrite, int holdMillis, int briefHoldMillis) {
+    boolean writes,
+    boolean readsAfterWrite,
+    int holdMillis,
+    int briefHoldMillis) {
   public static final ReadPlan EMPTY = new ReadPlan(TableSet.EMPTY, false, false, false, 0, 0);
 
   private static final long MIN_BRIEF_HOLD_MILLIS = 5;
@@ -37,14 +40,20 @@ public record ReadPlan(
             && readNanos <= 2 * cutNanos
             && limitMillis <= MAX_BRIEF_HOLD_MILLIS;
     return new ReadPlan(
-        tables, hasSeveralRounds, writes, readsAfterWrite, holdMillis, isBrief ? (int) limitMillis : 0);
+        tables,
+        hasSeveralRounds,
+        writes,
+        readsAfterWrite,
+        holdMillis,
+        isBrief ? (int) limitMillis : 0);
   }
 
   public ReadPlan union(ReadPlan other) {
     return new ReadPlan(
         tables.union(other.tables),
         hasSeveralRounds || other.hasSeveralRounds,
-        writes || other.writes, readsAfterWrite || other.readsAfterWrite,
+        writes || other.writes,
+        readsAfterWrite || other.readsAfterWrite,
         Math.max(holdMillis, other.holdMillis),
         0);
   }

@@ -1,6 +1,5 @@
 package io.kiloshard.proxy.transaction;
 
-import java.util.Objects;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
@@ -24,6 +23,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -238,8 +238,9 @@ public final class Transaction {
                     }
                   } else if (writes) {
                     participant.written = true;
- changeCount += WriteEffects.mayHaveChangedData(statement, received) ? 1 : 0;
- hasChangedClientData |= WriteEffects.mayHaveChangedClientData(statement, received);
+                    changeCount += WriteEffects.mayHaveChangedData(statement, received) ? 1 : 0;
+                    hasChangedClientData |=
+                        WriteEffects.mayHaveChangedClientData(statement, received);
                     if (received instanceof ShardReply.Completed completed) {
                       participant.hints.addAll(completed.hints());
                     }
@@ -347,11 +348,11 @@ public final class Transaction {
 
   public CompletableFuture<Void> rollbackToSavepoint(int index) {
     Savepoint savepoint = savepoints.get(index);
- stagedCatalog = savepoint.stagedCatalog();
+    stagedCatalog = savepoint.stagedCatalog();
     // A failed statement can leave requests in flight, and those must be undone too.
     return awaitRequests()
         .thenCompose(_ -> truncateSavepoints(Action.ROLLBACK_TO, index, index + 1))
-.thenRun(() -> changeCount = savepoint.changeCount());
+        .thenRun(() -> changeCount = savepoint.changeCount());
   }
 
   private CompletableFuture<Void> truncateSavepoints(
@@ -444,8 +445,10 @@ public final class Transaction {
     }
     CompletableFuture<Void> commit =
         new CommitCoordinator(client, id, CommitPlan.choose(parts)).commit();
-    if (hasChangedClientData) { commit = commit.thenRun(commitListener); }
-Catalog catalog = stagedCatalog;
+    if (hasChangedClientData) {
+      commit = commit.thenRun(commitListener);
+    }
+    Catalog catalog = stagedCatalog;
     return catalog == null ? commit : commit.thenRun(() -> client.getView().updateCatalog(catalog));
   }
 

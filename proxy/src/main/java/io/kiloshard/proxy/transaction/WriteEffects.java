@@ -27,7 +27,9 @@ public final class WriteEffects {
       return false;
     }
     WriteScope scope = statement.writeScope();
-    if (scope == null || effects.writtenTables() == null || !effects.hasFlag(Effects.Flag.PLANNED)) {
+    if (scope == null
+        || effects.writtenTables() == null
+        || !effects.hasFlag(Effects.Flag.PLANNED)) {
       return true;
     }
     return scope.tables().size() > 1
@@ -41,6 +43,7 @@ public final class WriteEffects {
    * its row is no such step, and neither is a step of a schema change, which can be resumed.
    */
   public static boolean mayHaveChangedClientData(ShardStatement statement, ShardReply reply) {
-    return statement.effects().hasFlag(Effects.Flag.PLANNED) && mayHaveChangedData(statement, reply);
+    return statement.effects().hasFlag(Effects.Flag.PLANNED)
+        && mayHaveChangedData(statement, reply);
   }
 }

@@ -212,7 +212,8 @@ public final class EffectAnalyzer {
   private boolean isUnlockedSource(Source source) {
     Table target = analysis.findTarget();
     return !source.isLocked()
-        && analysis.writes().stream().noneMatch(write -> write.getSources().getFirst().equals(source))
+        && analysis.writes().stream()
+            .noneMatch(write -> write.getSources().getFirst().equals(source))
         && !(target != null
             && target.isDistributed()
             && analysis.root().getStatement() instanceof Insert insert

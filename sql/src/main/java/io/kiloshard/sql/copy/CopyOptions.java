@@ -33,7 +33,16 @@ public record CopyOptions(
 
   public CopyOptions withNullText(String text) {
     return new CopyOptions(
-        format, delimiter, text, header, quote, escape, forceQuoteAll, forceQuote, forceNotNull, forceNull);
+        format,
+        delimiter,
+        text,
+        header,
+        quote,
+        escape,
+        forceQuoteAll,
+        forceQuote,
+        forceNotNull,
+        forceNull);
   }
 
   public boolean isBinary() {

@@ -20,7 +20,8 @@ public record ClaimKeysNode(
     Statement statement,
     String sql,
     int[] parameterTypes,
-    int visibleColumnCount, boolean readsOtherRows,
+    int visibleColumnCount,
+    boolean readsOtherRows,
     PlanNode input)
     implements UniqueKeyNode {
   public boolean isDelete() {

@@ -39,7 +39,7 @@ final class ClaimFirstPlanner {
         // An INSERT that skips its row runs again, and so would its triggers.
         || insert.onConflict() != null && table.hasTrait(Table.Trait.TRIGGERS)
         || analysis.routineCalls().writesTables()
-|| analysis.root().getSubtreeSources().size() > 1
+        || analysis.root().getSubtreeSources().size() > 1
         || requireNonNull(InsertDefaults.findValuesRows(insert)).size() > 1
         || general.keys().stream().anyMatch(GlobalUniqueKey::isAssignedImplicitly)) {
       return general;

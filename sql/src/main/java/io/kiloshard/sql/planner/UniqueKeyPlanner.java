@@ -69,7 +69,9 @@ final class UniqueKeyPlanner {
             sql,
             description.parameterTypes(),
             description.fields() == null ? 0 : description.fields().size(),
- parsed.getAnalysis().root().getSubtreeSources().size() > 1 || parsed.getAnalysis().routineCalls().readsTables(), write.root());
+            parsed.getAnalysis().root().getSubtreeSources().size() > 1
+                || parsed.getAnalysis().routineCalls().readsTables(),
+            write.root());
     return new Plan(
         description, ClaimFirstPlanner.planInsert(planner, parsed.getAnalysis(), general));
   }

@@ -1,20 +1,20 @@
 package io.kiloshard.tests.recovery;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import java.sql.SQLException;
-import org.postgresql.copy.CopyIn;
-import org.postgresql.PGConnection;
 import static io.kiloshard.core.testing.Polling.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.id.Ids;
 import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
 import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyIn;
 
 class IdServerRestartTest {
   @Test
@@ -45,9 +45,11 @@ class IdServerRestartTest {
       assertThat(Sql.queryLong(connection, "SELECT min(id) FROM orders WHERE part = 2"))
           .isGreaterThan(Sql.queryLong(connection, "SELECT max(id) FROM orders WHERE part = 1"));
       assertThat(
-              Sql.queryLong(connection, "SELECT min(id) FROM orders WHERE buyer_id = 2 AND part = 1"))
+              Sql.queryLong(
+                  connection, "SELECT min(id) FROM orders WHERE buyer_id = 2 AND part = 1"))
           .isGreaterThan(
-              Sql.queryLong(connection, "SELECT max(id) FROM orders WHERE buyer_id = 1 AND part = 1"));
+              Sql.queryLong(
+                  connection, "SELECT max(id) FROM orders WHERE buyer_id = 1 AND part = 1"));
     }
   }
 

@@ -1,14 +1,14 @@
 package io.kiloshard.proxy.engine.copy;
 
-import io.kiloshard.core.catalog.TypeOids;
-import io.kiloshard.core.shard.ShardStatement;
-import io.kiloshard.core.shard.ShardCall;
-import io.kiloshard.pgwire.value.ArrayValues;
 import static java.util.stream.Collectors.joining;
 
 import io.kiloshard.core.catalog.SqlText;
+import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
+import io.kiloshard.core.shard.ShardCall;
+import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.pgwire.value.ArrayValues;
 import io.kiloshard.proxy.engine.QueryContext;
 import io.kiloshard.proxy.transport.Futures;
 import java.util.Arrays;
@@ -31,13 +31,16 @@ record CopyAsInsert(CopyIn plan, QueryContext context) {
                 .gather(Gatherers.windowFixed(VALUES_PER_STATEMENT / plan.columns().size()))
                 .toList(),
             chunk ->
-                normalizeIntervals(chunk).thenCompose(_ -> insertChunk(chunk)).thenAccept(result -> rowCount.addAndGet(result.getAffectedRowCount())))
+                normalizeIntervals(chunk)
+                    .thenCompose(_ -> insertChunk(chunk))
+                    .thenAccept(result -> rowCount.addAndGet(result.getAffectedRowCount())))
         .thenApply(_ -> rowCount.get());
   }
 
   /**
-   * COPY reads 30 as 30 days in an {@code interval day} column, but a parameter has no type modifier
-   * and means 30 seconds. So the fields of such columns are replaced by texts with explicit units.
+   * COPY reads 30 as 30 days in an {@code interval day} column, but a parameter has no type
+   * modifier and means 30 seconds. So the fields of such columns are replaced by texts with
+   * explicit units.
    */
   private CompletableFuture<Void> normalizeIntervals(List<byte[][]> rows) {
     return Futures.runSequentially(

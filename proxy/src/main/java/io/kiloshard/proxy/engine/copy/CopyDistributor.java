@@ -43,7 +43,7 @@ final class CopyDistributor {
   private final CopyCodec codec;
   private final SuppliedColumns supplied;
   private final ShardStatement statement;
-  
+
   /** Set if a supplied value could equal the client's NULL marker, which text cannot escape. */
   private final @Nullable TextCodec nullConverter;
 

@@ -1,6 +1,7 @@
 package io.kiloshard.proxy.engine.copy;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import io.kiloshard.sql.copy.CopyOptions;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
@@ -40,7 +41,9 @@ final class TextCodec extends LineCodec {
     return offset;
   }
 
-  /** As {@link #writeExtendedRow}, for a reader whose NULL marker is {@link #DISTINCT_NULL_TEXT}. */
+  /**
+   * As {@link #writeExtendedRow}, for a reader whose NULL marker is {@link #DISTINCT_NULL_TEXT}.
+   */
   void writeWithDistinctNulls(
       ByteBuf output, byte[][] leadingValues, byte[] data, int start, int end) {
     for (byte[] value : leadingValues) {

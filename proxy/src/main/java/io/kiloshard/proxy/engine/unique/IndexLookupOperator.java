@@ -1,6 +1,5 @@
 package io.kiloshard.proxy.engine.unique;
 
-import io.kiloshard.proxy.routing.SessionGateway;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -12,6 +11,7 @@ import io.kiloshard.proxy.engine.Explanation;
 import io.kiloshard.proxy.engine.Operator;
 import io.kiloshard.proxy.engine.QueryContext;
 import io.kiloshard.proxy.engine.merge.Results;
+import io.kiloshard.proxy.routing.SessionGateway;
 import io.kiloshard.sql.plan.IndexLookupNode;
 import io.kiloshard.sql.plan.KeySql;
 import java.util.List;
@@ -52,17 +52,19 @@ record IndexLookupOperator(IndexLookupNode node, ClaimStore store, Operator rout
   }
 
   /**
-   * Between the two reads, one transaction may have given the key to a row of another shard key.
-   * A write whose triggers or functions can have run stands: PostgreSQL would miss that row too.
+   * Between the two reads, one transaction may have given the key to a row of another shard key. A
+   * write whose triggers or functions can have run stands: PostgreSQL would miss that row too.
    */
   private CompletableFuture<Result> executeRouted(
       QueryContext context, Parameters parameters, UUID digest, List<@Nullable String> claim) {
     SessionGateway.EffectMark mark = context.getGateway().markEffects();
-return routed
+    return routed
         .execute(context, appendShardKey(parameters, claim))
         .thenCompose(
             result ->
-                claim.isEmpty() || provesRow(result) || !mark.equals(context.getGateway().markEffects())
+                claim.isEmpty()
+                        || provesRow(result)
+                        || !mark.equals(context.getGateway().markEffects())
                     ? completedFuture(result)
                     : store
                         .readClaim(context.getGateway(), digest)
