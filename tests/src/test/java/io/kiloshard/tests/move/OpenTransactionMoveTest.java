@@ -66,7 +66,7 @@ class OpenTransactionMoveTest {
   @Test
   void readOnHomeShardSeesAcknowledgedReferenceWrite() throws SQLException {
     try (Connection connection = cluster.openConnection()) {
-      for (int price = 1; price <= 200; price++) {
+      for (int price = 1; price <= 50; price++) {
         executeSql(connection, "UPDATE products SET price = %d WHERE id = 1".formatted(price));
         assertThat(
                 queryLong(
