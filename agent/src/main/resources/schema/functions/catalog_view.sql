@@ -56,7 +56,7 @@ RETURNS text[] STABLE
 RETURN stored || (options_by_key ->> (relation || '.' || number))::text[];
 
 -- Global IDs ignore their column's sequence, so a new position would have no effect. A restored
--- dump sets the position that the sequence already has.
+-- dump or an import, which turn check_function_bodies off, set it for the sequence's other callers.
 CREATE OR REPLACE FUNCTION kiloshard.setval(sequence_name regclass, value bigint, is_used boolean = true)
 RETURNS bigint LANGUAGE plpgsql STRICT SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
@@ -69,7 +69,7 @@ BEGIN
      JOIN kiloshard.list_tables() ON (table_schema, table_name) = (nspname::text, relname::text)
     WHERE classid = 'pg_class'::regclass AND objid = sequence_name
       AND refclassid = 'pg_class'::regclass AND attname = ANY (global_id_columns);
-  IF FOUND THEN
+  IF FOUND AND current_setting('check_function_bodies')::boolean THEN
     EXECUTE format('SELECT (last_value, is_called) = ($1, $2) FROM %s', sequence_name)
        INTO is_unchanged USING value, is_used;
     IF NOT is_unchanged THEN

@@ -7,6 +7,9 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -27,8 +30,13 @@ public final class ChangedRows {
   /** PostgreSQL's limit on the arguments of a function. */
   private static final int MAX_COLUMN_COUNT = 100;
 
-  /** Beyond this, the condition has no value lists and takes one scan of the table. */
+  /**
+   * The limits of all value lists together. Beyond one, the longest list is left out, and without
+   * any the condition takes one scan of the table.
+   */
   private static final int MAX_VALUE_CHARACTERS = 1 << 20;
+
+  private static final int MAX_VALUE_COUNT = 60_000;
 
   private final MessageDigest digest = createDigest();
   private final List<String> columnNames;
@@ -41,13 +49,11 @@ public final class ChangedRows {
     boolean hasNull;
     int characterCount;
 
-    /** Returns false once the list is too long. */
-    boolean tryAddValue(@Nullable String value) {
+    void addValue(@Nullable String value) {
       hasNull |= value == null;
       if (value != null && literals.add(SqlText.quoteLiteral(value))) {
         characterCount += value.length() + 8;
       }
-      return characterCount <= MAX_VALUE_CHARACTERS;
     }
 
     String formatCondition(String column) {
@@ -87,9 +93,12 @@ public final class ChangedRows {
       digest.update(Objects.requireNonNullElse(row.get(name), "").getBytes(StandardCharsets.UTF_8));
     }
     hashes.set(ByteBuffer.wrap(digest.digest()).getInt() & HASH_MASK);
-    valuesByColumn
-        .entrySet()
-        .removeIf(list -> !list.getValue().tryAddValue(row.get(list.getKey())));
+    valuesByColumn.forEach((name, list) -> list.addValue(row.get(name)));
+    Collection<ValueList> lists = valuesByColumn.values();
+    while (lists.stream().mapToLong(list -> list.characterCount).sum() > MAX_VALUE_CHARACTERS
+        || lists.stream().mapToInt(list -> list.literals.size()).sum() > MAX_VALUE_COUNT) {
+      lists.remove(Collections.max(lists, Comparator.comparingInt(list -> list.characterCount)));
+    }
   }
 
   /** Returns the condition, for the alias {@code t}. */
@@ -102,7 +111,7 @@ public final class ChangedRows {
         (name, list) -> conditions.add(list.formatCondition(formatColumn(name))));
     // concat prints values as logical decoding does.
     conditions.add(
-        "(('x' || pg_catalog.md5(pg_catalog.concat(%s)))::bit(32)::int4 & %d) = ANY ('{%s}'::int4[])"
+        "(('x' || pg_catalog.md5(pg_catalog.convert_to(pg_catalog.concat(%s), 'UTF8')))::bit(32)::int4 & %d) = ANY ('{%s}'::int4[])"
             .formatted(
                 columnNames.stream()
                     .map(ChangedRows::formatColumn)

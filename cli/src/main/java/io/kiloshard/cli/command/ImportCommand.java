@@ -150,7 +150,7 @@ final class ImportCommand {
   }
 
   @Command(name = "abort", description = "Drop the replication slot and the imported tables.")
-  void abortImport(@Mixin SourceOptions options) throws IOException, SQLException {
+  void abortImport(@Mixin SourceOptions options) throws IOException, SQLException, InterruptedException {
     options.createImporter().abortImport();
   }
 

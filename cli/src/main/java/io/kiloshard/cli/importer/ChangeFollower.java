@@ -95,6 +95,19 @@ final class ChangeFollower implements AutoCloseable {
     }
   }
 
+  /**
+   * Applies all remaining changes in one round, while the source's writes are blocked. It neither
+   * retries nor waits long for a lock, whose queue may be waiting for the blocker.
+   */
+  void applyLastChanges() throws SQLException {
+    Connections current = getConnections();
+    for (Connection connection : List.of(current.reader, current.decoder)) {
+      TargetCluster.executeScript(
+          connection, "SET lock_timeout = " + SourceDatabase.LOCK_TIMEOUT_MILLIS);
+    }
+    runRound(current, Integer.MAX_VALUE);
+  }
+
   void releaseSnapshot() throws SQLException {
     getConnections().reader.commit();
   }

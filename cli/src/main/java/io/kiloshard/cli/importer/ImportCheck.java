@@ -62,7 +62,7 @@ public final class ImportCheck {
     this.target = target;
   }
 
-  static Report checkPlan(ImportPlan plan, SourceDatabase database, TargetCluster cluster)
+  static Report checkPlan(ImportPlan plan, SourceDatabase database, TargetCluster cluster, SourcePrivileges privileges)
       throws SQLException {
     try (Connection source = database.openConnection();
         Connection target = cluster.openOwnerConnection()) {
@@ -73,6 +73,11 @@ public final class ImportCheck {
       check.checkPlacement();
       for (SourceTable table : plan.listLeafTables()) {
         check.checkTable(table);
+      }
+      for (String name : privileges.listUsersWithoutRole(source)) {
+        check.notes.add(
+            "the source has no role %1$s, so the user %1$s gets only the privileges of PUBLIC; GRANT it others before the cutover"
+                .formatted(name));
       }
       check.checkLocale();
       check.checkSchema();

@@ -26,8 +26,7 @@ record ImportPlan(
     List<SourceTable> tables,
     Map<TableName, String> shardKeys,
     List<Entry> beforeRows,
-    List<Entry> afterRows,
-    List<String> dropStatements) {
+    List<Entry> afterRows) {
 
   private static final String FIND_REFERENCING_COLUMN_SQL =
       """
@@ -38,7 +37,7 @@ record ImportPlan(
   static ImportPlan createPlan(SourceDatabase source, PlacementFile placement)
       throws IOException, SQLException {
     try (Connection connection = source.openConnection()) {
-      SchemaDump dump = SchemaDump.dumpSchema(source.endpoint(), placement.skip());
+      SchemaDump dump = SchemaDump.dumpSchema(source.endpoint(), connection, placement.skip());
       List<SourceTable> tables = SourceTable.listTables(connection, dump.listTableNames());
       var beforeRows = new ArrayList<>(dump.preData());
       var afterRows = new ArrayList<>(dump.postData());
@@ -66,7 +65,7 @@ record ImportPlan(
         }
       }
       return new ImportPlan(
-          placement, tables, shardKeys, beforeRows, afterRows, dump.dropStatements());
+          placement, tables, shardKeys, beforeRows, afterRows);
     }
   }
 

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -22,11 +23,18 @@ public final class Importer {
   // The steps whose values describe the import.
   private static final String SOURCE_STEP = "source";
   private static final String SCRIPT_STEP = "script";
+  private static final String ID_STEP = "id";
+
+  /** In an import that commit 593509b0 began, this replaces the values of the entries' steps. */
   private static final String DROP_SCRIPT_STEP = "drop script";
+
+  private static final String COPY_STEP = "copy";
   private static final String ANALYZE_STEP = "analyze";
 
   /** The cutover begins once catching up is this fast, or no longer gets faster. */
   private static final Duration MAX_CUTOVER_LAG = Duration.ofMillis(200);
+
+  private static final int MAX_CUTOVER_TRY_COUNT = 10;
 
   private static final Duration FOLLOW_INTERVAL = Duration.ofSeconds(1);
 
@@ -39,19 +47,21 @@ public final class Importer {
 
   private final SourceDatabase source;
   private final TargetCluster target;
+  private final SourcePrivileges privileges;
   private final Progress progress;
 
   public Importer(Endpoint source, ClusterConfig config, Progress progress) {
     this.source = new SourceDatabase(source);
     this.progress = progress;
     target = new TargetCluster(config);
+    privileges = new SourcePrivileges(config.users());
   }
 
   public ImportCheck.Report checkImport(PlacementFile placement) throws IOException, SQLException {
     if (isInProgress()) {
       throw new IllegalStateException("an import is in progress; continue it with 'import start'");
     }
-    return ImportCheck.checkPlan(ImportPlan.createPlan(source, placement), source, target);
+    return ImportCheck.checkPlan(ImportPlan.createPlan(source, placement), source, target, privileges);
   }
 
   public boolean isInProgress() throws SQLException {
@@ -73,7 +83,12 @@ public final class Importer {
     }
     Map<String, String> steps = readValidSteps(plan);
     applyEntries(plan.beforeRows(), "before", steps, "Creating the tables");
-    new TableCopier(source, target, plan).copyTables(jobCount, steps.keySet(), progress);
+    applyPrivileges(plan, steps);
+    // The follower fills pages that the tables have gained since, so no copy may come after it.
+    if (!steps.containsKey(COPY_STEP) && !steps.containsKey(ANALYZE_STEP)) {
+      new TableCopier(source, target, plan).copyTables(jobCount, steps.keySet(), progress);
+      TargetCluster.runStep(target::openOwnerConnection, COPY_STEP, "", _ -> {});
+    }
     try (var follower = new ChangeFollower(source, target, plan)) {
       progress.reportPhase("Applying the changes since the copy began");
       follower.catchUp();
@@ -108,51 +123,108 @@ public final class Importer {
   /** Stops the source's writes for good, once the cluster has them all. Returns their pause. */
   public Duration cutOver(PlacementFile placement)
       throws IOException, SQLException, InterruptedException, ExecutionException {
-    ImportPlan plan = ImportPlan.createPlan(source, placement);
-    try (var follower = new ChangeFollower(source, target, plan);
-        Connection blocker = source.lockImport();
-        Connection owner = target.openOwnerConnection()) {
-      if (!readValidSteps(plan).containsKey(ANALYZE_STEP)) {
-        throw new IllegalStateException("the copy is incomplete; continue it with 'import start'");
+    try (Connection lock = source.lockImport()) {
+      Duration pause =
+          isCutOver(target.readSteps()) ? Duration.ZERO : verifyAndStopWrites(lock, placement);
+      try {
+        SourceDatabase.stopReplication(lock);
+        TargetCluster.runTransaction(target::openOwnerConnection, TargetCluster::dropStepTable);
+      } catch (SQLException e) {
+        progress.reportPhase(
+            "The cutover is complete, but its cleanup failed; repeat 'import cutover': "
+                + e.getMessage());
       }
-      verifyRows(plan, follower);
-      // Verification can take hours.
-      readValidSteps(ImportPlan.createPlan(source, placement));
-      List<String> sequenceNames = Sequences.listUsedSequences(blocker, owner, plan);
-      progress.reportPhase("Stopping the source's writes");
-      reduceLag(follower);
-      long startNanos = SourceDatabase.blockWrites(blocker, plan.tables());
-      follower.catchUp();
-      Sequences.copyPositions(blocker, owner, sequenceNames);
-      blocker.commit();
-      Duration pause = Duration.ofNanos(System.nanoTime() - startNanos);
-      blocker.setAutoCommit(true);
-      follower.releaseSnapshot();
-      TargetCluster.dropStepTable(owner);
-      SourceDatabase.stopReplication(blocker);
       return pause;
     }
   }
 
-  /** Removes the slot from the source, and what an unfinished import has created in the cluster. */
-  public void abortImport() throws SQLException {
-    Map<String, String> steps = target.readSteps();
-    if (!steps.isEmpty()) {
-      checkSource(steps);
+  private Duration verifyAndStopWrites(Connection connection, PlacementFile placement)
+      throws IOException, SQLException, InterruptedException, ExecutionException {
+    SchemaFingerprint fingerprint = SchemaFingerprint.queryFingerprint(connection, placement);
+    ImportPlan plan = ImportPlan.createPlan(source, placement);
+    Map<String, String> steps = readValidSteps(plan);
+    if (!steps.containsKey(ANALYZE_STEP)) {
+      throw new IllegalStateException("the copy is incomplete; continue it with 'import start'");
     }
-    try (Connection connection = source.lockImport();
-        Connection owner = target.openOwnerConnection()) {
-      SourceDatabase.stopReplication(connection);
-      owner.setAutoCommit(false);
-      for (String sql : steps.getOrDefault(DROP_SCRIPT_STEP, "").lines().toList()) {
-        // The cluster may have had the schema or the extension before.
-        if (!sql.matches("DROP (SCHEMA|EXTENSION) .*")) {
-          TargetCluster.executeScript(owner, sql.replaceFirst(";$", " CASCADE"));
+    applyPrivileges(plan, steps);
+    try (var follower = new ChangeFollower(source, target, plan)) {
+      verifyRows(plan, follower);
+      progress.reportPhase("Stopping the source's writes");
+      for (int tryNumber = 1; ; tryNumber++) {
+        reduceLag(follower);
+        try (Connection blocker = source.openConnection();
+            Connection owner = target.openOwnerConnection()) {
+          List<String> sequenceNames = Sequences.listImportedSequences(blocker, plan);
+          long startNanos = SourceDatabase.blockWrites(blocker, plan.tables());
+          if (!SchemaFingerprint.queryFingerprint(blocker, placement).equals(fingerprint)) {
+            throw new IllegalStateException(
+                "the source's schema or privileges changed during the cutover; its writes continue. Repeat 'import cutover'");
+          }
+          follower.applyLastChanges();
+          Sequences.copyPositions(blocker, owner, sequenceNames);
+          SourceDatabase.commitCutover(blocker, steps.get(ID_STEP));
+          return Duration.ofNanos(System.nanoTime() - startNanos);
+        } catch (SQLException e) {
+          follower.close();
+          // The reply to the commit can be lost.
+          if (isCutOver(steps)) {
+            return Duration.ZERO;
+          }
+          if (!TargetCluster.isTransient(e) || tryNumber == MAX_CUTOVER_TRY_COUNT) {
+            throw e;
+          }
         }
       }
-      TargetCluster.dropStepTable(owner);
-      owner.commit();
     }
+  }
+
+  /** Tests whether the source rejects writes because of the import that {@code steps} describe. */
+  private boolean isCutOver(Map<String, String> steps) throws SQLException {
+    if (!steps.containsKey(ANALYZE_STEP)) {
+      return false;
+    }
+    checkSource(steps);
+    try (Connection connection = source.openConnection()) {
+      return SourceDatabase.hasCutover(connection, steps.get(ID_STEP));
+    }
+  }
+
+  /** Checks that {@code steps} belong to this source, and that it is still the one in use. */
+  private void checkUnfinished(Map<String, String> steps) throws SQLException {
+    checkSource(steps);
+    if (isCutOver(steps)) {
+      throw new IllegalStateException(
+          "the source has been cut over, and the cluster may have later writes; repeat 'import cutover' to finish its cleanup");
+    }
+  }
+
+  /** Removes the slot from the source, and what an unfinished import has created in the cluster. */
+  public void abortImport() throws SQLException, InterruptedException {
+    try (Connection connection = source.lockImport()) {
+      Map<String, String> steps = target.readSteps();
+      if (!steps.isEmpty()) {
+        checkUnfinished(steps);
+        TargetCluster.runTransaction(
+            target::openOwnerConnection,
+            owner -> {
+              ImportedObjects.dropObjects(owner, listDropStatements(steps));
+              TargetCluster.dropStepTable(owner);
+            });
+      }
+      SourceDatabase.stopReplication(connection);
+    }
+  }
+
+  private static List<String> listDropStatements(Map<String, String> steps) {
+    var statements = new ArrayList<String>();
+    for (int index = 0; steps.containsKey(formatEntryStep("before", index)); index++) {
+      statements.addFirst(steps.get(formatEntryStep("before", index)));
+    }
+    statements.removeIf(String::isEmpty);
+    statements.addAll(
+        ImportedObjects.selectDropStatements(
+            steps.getOrDefault(DROP_SCRIPT_STEP, ""), steps.getOrDefault(SCRIPT_STEP, "")));
+    return statements;
   }
 
   static IllegalStateException createSchemaChangeError() {
@@ -170,7 +242,7 @@ public final class Importer {
         Map.of(
             SOURCE_STEP, queryIdentity(),
             SCRIPT_STEP, plan.formatScript(),
-            DROP_SCRIPT_STEP, String.join("\n", plan.dropStatements()));
+            ID_STEP, UUID.randomUUID().toString());
     TargetCluster.runTransaction(
         target::openOwnerConnection, owner -> TargetCluster.createStepTable(owner, values));
   }
@@ -180,7 +252,7 @@ public final class Importer {
     if (steps.isEmpty()) {
       throw new IllegalStateException("no import is in progress; begin one with 'import start'");
     }
-    checkSource(steps);
+    checkUnfinished(steps);
     if (!plan.formatScript().equals(steps.get(SCRIPT_STEP))) {
       throw createSchemaChangeError();
     }
@@ -188,6 +260,9 @@ public final class Importer {
       if (!SourceDatabase.hasSlot(connection)) {
         throw new IllegalStateException(
             "the source has lost the import's replication slot; run 'import abort'");
+      }
+      if (!SourceDatabase.isPublished(connection, plan.listLeafTables())) {
+        throw createSchemaChangeError();
       }
     }
     return steps;
@@ -215,16 +290,36 @@ public final class Importer {
     progress.reportPhase(description);
     for (int index = 0; index < entries.size(); index++) {
       Entry entry = entries.get(index);
-      String step = section + " rows " + index;
+      String step = formatEntryStep(section, index);
       try {
         if (!steps.containsKey(step)) {
           TargetCluster.runStep(
               target::openOwnerConnection,
               step,
+              section.equals("before") ? ImportedObjects.formatDropStatement(entry) : "",
               owner -> TargetCluster.executeScript(owner, entry.sql()));
         }
       } catch (SQLException e) {
         throw new SQLException(entry.getLabel() + " failed", e.getSQLState(), e);
+      }
+    }
+  }
+
+  private static String formatEntryStep(String section, int index) {
+    return section + " rows " + index;
+  }
+
+  /** Leaves an object alone while its privileges on the source are those that it last got. */
+  private void applyPrivileges(ImportPlan plan, Map<String, String> steps)
+      throws SQLException, InterruptedException {
+    for (Map.Entry<String, String> script : privileges.readScripts(source, plan).entrySet()) {
+      String step = "privileges of " + script.getKey();
+      if (!script.getValue().equals(steps.get(step))) {
+        TargetCluster.runStep(
+            target::openOwnerConnection,
+            step,
+            script.getValue(),
+            owner -> TargetCluster.executeScript(owner, script.getValue()));
       }
     }
   }
@@ -235,7 +330,7 @@ public final class Importer {
         TargetCluster.executeScript(owner, "ANALYZE " + table.name().toSql());
       }
     }
-    TargetCluster.runStep(target::openOwnerConnection, ANALYZE_STEP, _ -> {});
+    TargetCluster.runStep(target::openOwnerConnection, ANALYZE_STEP, "", _ -> {});
   }
 
   /** Compares each table under one snapshot of the source, and returns the number of rows. */
@@ -243,18 +338,22 @@ public final class Importer {
       throws SQLException, InterruptedException, ExecutionException {
     progress.reportPhase("Comparing checksums");
     Connection snapshot = follower.catchUp();
+    // A hash covers the bytes of its server's encoding.
+    boolean isUtf8 =
+        Queries.queryValue(snapshot, Boolean.class, "SELECT getdatabaseencoding() = 'UTF8'");
     long rowCount = 0;
     var differences = new ArrayList<String>();
     try (Connection reader = target.openDataConnection();
         ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       for (SourceTable table : plan.listLeafTables()) {
+        String values =
+            isUtf8
+                ? table.formatValues()
+                : "pg_catalog.convert_to(ROW(%s)::text, 'UTF8')".formatted(table.formatValues());
         Future<Checksum> actual =
             executor.submit(
-                () ->
-                    Checksum.queryChecksum(
-                        reader, table.formatValues(), table.formatSelection("true")));
-        Checksum expected =
-            Checksum.queryChecksum(snapshot, table.formatValues(), table.formatSelection("true"));
+                () -> Checksum.queryChecksum(reader, values, table.formatSelection("true")));
+        Checksum expected = Checksum.queryChecksum(snapshot, values, table.formatSelection("true"));
         if (!actual.get().equals(expected)) {
           differences.add(actual.get().formatDifference(table.name(), expected));
         }

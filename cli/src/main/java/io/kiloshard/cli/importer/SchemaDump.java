@@ -2,12 +2,15 @@ package io.kiloshard.cli.importer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.bench.data.Endpoint;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.postgres.PostgresInstallation;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -20,9 +23,8 @@ import java.util.stream.Stream;
  *
  * @param preData what must exist before the rows
  * @param postData indexes, constraints and triggers
- * @param dropStatements the statements that remove {@code preData}
  */
-record SchemaDump(List<Entry> preData, List<Entry> postData, List<String> dropStatements) {
+record SchemaDump(List<Entry> preData, List<Entry> postData) {
   private static final Pattern HEADER =
       Pattern.compile("\n--\n-- Name: (.*); Type: (.*); Schema: (.*); Owner: .*\n--\n\n");
   private static final Pattern TRAILER =
@@ -34,19 +36,40 @@ record SchemaDump(List<Entry> preData, List<Entry> postData, List<String> dropSt
       return type + " " + (schema.equals("-") ? "" : schema + ".") + name;
     }
 
+    /** Tests a name with or without a schema. pg_dump itself omits the skipped tables. */
     boolean matchesName(String other) {
-      return Stream.of(name, name.replaceFirst("\\(.*", ""), name.substring(name.indexOf(' ') + 1))
-          .anyMatch(candidate -> other.equals(candidate) || other.equals(schema + "." + candidate));
+      return !type.startsWith("TABLE")
+          && Stream.of(name, name.replaceFirst("\\(.*", ""), name.substring(name.indexOf(' ') + 1))
+              .anyMatch(
+                  candidate -> other.equals(candidate) || other.equals(schema + "." + candidate));
+    }
+
+    boolean isInOtherSchema() {
+      return !schema.equals("public") && !schema.equals("-");
     }
   }
 
-  static SchemaDump dumpSchema(Endpoint source, List<String> skippedNames) throws IOException {
-    String preData = runDump(source, skippedNames, "--section=pre-data", "--clean", "--if-exists");
-    String postData = runDump(source, skippedNames, "--section=post-data");
-    return new SchemaDump(
-        splitEntries(preData, skippedNames),
-        splitEntries(postData, skippedNames),
-        HEADER.split(preData, 2)[0].lines().filter(line -> line.startsWith("DROP ")).toList());
+  static SchemaDump dumpSchema(Endpoint source, Connection connection, List<String> skippedNames)
+      throws IOException, SQLException {
+    List<Entry> preData =
+        splitEntries(
+            runDump(source, skippedNames, "--section=pre-data", "--clean", "--if-exists"));
+    List<Entry> postData = splitEntries(runDump(source, skippedNames, "--section=post-data"));
+    for (String name : skippedNames) {
+      // A name without a schema applies to other schemas only if public has no such object.
+      boolean isInPublic =
+          Stream.concat(preData.stream(), postData.stream())
+                  .anyMatch(entry -> !entry.isInOtherSchema() && entry.matchesName(name))
+              || Queries.queryValue(
+                  connection,
+                  Boolean.class,
+                  "SELECT EXISTS (SELECT FROM pg_class WHERE relname = ? AND relnamespace = to_regnamespace('public'))",
+                  name);
+      for (List<Entry> entries : List.of(preData, postData)) {
+        entries.removeIf(entry -> entry.matchesName(name) && !(isInPublic && entry.isInOtherSchema()));
+      }
+    }
+    return new SchemaDump(preData, postData);
   }
 
   Set<TableName> listTableNames() {
@@ -94,7 +117,7 @@ record SchemaDump(List<Entry> preData, List<Entry> postData, List<String> dropSt
     }
   }
 
-  private static List<Entry> splitEntries(String dump, List<String> skippedNames) {
+  private static List<Entry> splitEntries(String dump) {
     String body = TRAILER.split(dump, 2)[0];
     List<MatchResult> headers = HEADER.matcher(body).results().toList();
     var entries = new ArrayList<Entry>();
@@ -107,7 +130,7 @@ record SchemaDump(List<Entry> preData, List<Entry> postData, List<String> dropSt
               header.group(2),
               header.group(3),
               body.substring(header.end(), end).strip());
-      if (!isBuiltIn(entry) && skippedNames.stream().noneMatch(entry::matchesName)) {
+      if (!isBuiltIn(entry)) {
         entries.add(entry);
       }
     }
@@ -118,6 +141,6 @@ record SchemaDump(List<Entry> preData, List<Entry> postData, List<String> dropSt
   private static boolean isBuiltIn(Entry entry) {
     return entry.type.equals("SCHEMA") && entry.name.equals("public")
         || entry.type.equals("COMMENT") && entry.name.matches("EXTENSION .*|SCHEMA public")
-        || entry.name.endsWith(" " + SourceDatabase.OBJECT_NAME);
+        || entry.name.matches(".* " + SourceDatabase.OBJECT_NAME + "(_row)?");
   }
 }

@@ -8,7 +8,6 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -41,25 +40,18 @@ final class Sequences {
     return columns;
   }
 
-  /** Returns the quoted names of the imported sequences that the cluster draws values from. */
-  static List<String> listUsedSequences(Connection source, Connection target, ImportPlan plan)
+  /**
+   * Returns the quoted names of the imported sequences. That of a global ID column counts too,
+   * since other tables and the application can call it.
+   */
+  static List<String> listImportedSequences(Connection source, ImportPlan plan)
       throws SQLException {
-    var unusedNames = new HashSet<String>();
-    for (IdColumn column : listGlobalIdColumns(target, plan)) {
-      unusedNames.add(
-          Queries.queryValue(
-              source,
-              String.class,
-              "SELECT pg_get_serial_sequence(?, ?)",
-              column.table().toSql(),
-              column.name()));
-    }
-    String listSql =
-        "SELECT pg_catalog.format('%I.%I', schemaname, sequencename) FROM pg_catalog.pg_sequences";
-    Set<String> targetNames = Set.copyOf(Queries.queryColumn(target, String.class, listSql));
-    return Queries.queryColumn(source, String.class, listSql).stream()
-        .filter(name -> targetNames.contains(name) && !unusedNames.contains(name))
-        .toList();
+    return Queries.queryColumn(
+        source,
+        String.class,
+        "SELECT format('%I.%I', schemaname, sequencename) FROM pg_sequences"
+            + " WHERE format('SEQUENCE %s.%s', schemaname, sequencename) = ANY (?::text[])",
+        (Object) plan.beforeRows().stream().map(SchemaDump.Entry::getLabel).toArray(String[]::new));
   }
 
   static void copyPositions(Connection source, Connection target, List<String> names)

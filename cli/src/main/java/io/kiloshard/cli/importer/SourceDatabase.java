@@ -9,7 +9,9 @@ import io.kiloshard.core.catalog.SqlText;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The imported database, and the objects that an import creates in it. */
 record SourceDatabase(Endpoint endpoint) {
@@ -22,7 +24,7 @@ record SourceDatabase(Endpoint endpoint) {
           .formatted(OBJECT_NAME);
 
   /** Below the default deadlock timeout, so that the application's transaction never fails. */
-  private static final int LOCK_TIMEOUT_MILLIS = 500;
+  static final int LOCK_TIMEOUT_MILLIS = 500;
 
   private static final int MAX_LOCK_TRY_COUNT = 40;
   private static final Set<String> LOCK_SQL_STATES = Set.of("57014", "40P01");
@@ -50,6 +52,39 @@ record SourceDatabase(Endpoint endpoint) {
         source,
         Boolean.class,
         "SELECT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = " + SLOT_NAME_SQL + ")");
+  }
+
+  /** Returns false if one of {@code tables} has been replaced by another of the same name. */
+  static boolean isPublished(Connection source, List<SourceTable> tables) throws SQLException {
+    return Queries.queryValue(
+        source,
+        Boolean.class,
+        """
+        SELECT ?::text[]::regclass[] <@ ARRAY(
+          SELECT prrelid::regclass FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid WHERE pubname = ?)
+        """,
+        tables.stream().map(table -> table.name().toSql()).toArray(String[]::new),
+        OBJECT_NAME);
+  }
+
+  /** Commits the transaction of {@link #blockWrites}, with a mark for {@link #hasCutover}. */
+  static void commitCutover(Connection blocker, @Nullable String importId) throws SQLException {
+    Queries.execute(
+        blocker,
+        "COMMENT ON SCHEMA %s IS %s"
+            .formatted(OBJECT_NAME, importId == null ? "NULL" : SqlText.quoteLiteral(importId)));
+    blocker.commit();
+  }
+
+  /** An import that commit 593509b0 began has no {@code importId}. */
+  static boolean hasCutover(Connection source, @Nullable String importId) throws SQLException {
+    return Queries.queryValue(
+        source,
+        Boolean.class,
+        "SELECT EXISTS (SELECT FROM pg_namespace WHERE nspname = ?"
+            + " AND concat(obj_description(oid, 'pg_namespace')) = ?)",
+        OBJECT_NAME,
+        Objects.requireNonNullElse(importId, ""));
   }
 
   /** Makes the source retain all later changes. It waits for the open write transactions. */
@@ -114,13 +149,19 @@ record SourceDatabase(Endpoint endpoint) {
                 .formatted(OBJECT_NAME);
     return "CREATE SCHEMA IF NOT EXISTS %1$s; CREATE OR REPLACE FUNCTION %1$s.reject_write() RETURNS trigger LANGUAGE plpgsql AS %2$s"
             .formatted(OBJECT_NAME, SqlText.quoteLiteral(body))
-        + tables.stream()
-            .map(
-                table ->
-                    ("; CREATE OR REPLACE TRIGGER %1$s BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %2$s"
-                            + " EXECUTE FUNCTION %1$s.reject_write()")
-                        .formatted(OBJECT_NAME, table.name().toSql()))
-            .collect(joining());
+        + tables.stream().map(SourceDatabase::formatRejectingTriggers).collect(joining());
+  }
+
+  /** A subscription writes in replica mode, and fires only row triggers. */
+  private static String formatRejectingTriggers(SourceTable table) {
+    String template =
+        "; CREATE OR REPLACE TRIGGER %1$s BEFORE INSERT OR UPDATE OR DELETE %2$s ON %3$s %4$s"
+            + " EXECUTE FUNCTION %5$s.reject_write(); ALTER TABLE %3$s ENABLE ALWAYS TRIGGER %1$s";
+    String name = table.name().toSql();
+    return template.formatted(OBJECT_NAME, "OR TRUNCATE", name, "", OBJECT_NAME)
+        + (table.isPartitioned()
+            ? ""
+            : template.formatted(OBJECT_NAME + "_row", "", name, "FOR EACH ROW", OBJECT_NAME));
   }
 
   private static String formatNames(List<SourceTable> tables) {

@@ -68,6 +68,7 @@ record TableCopier(SourceDatabase source, TargetCluster target, ImportPlan plan)
     TargetCluster.runStep(
         target::openDataConnection,
         step,
+        "",
         connection -> {
           try (Connection reader = source.openConnection()) {
             rowCount.addAndGet(copyRows(reader, connection, table, condition));

@@ -119,8 +119,8 @@ final class TargetCluster {
     return String.valueOf(error.getSQLState()).matches(TRANSIENT_SQL_STATES);
   }
 
-  /** Commits {@code work} together with its {@code name}, unless that is recorded. */
-  static void runStep(Connector connector, String name, Work work)
+  /** Commits {@code work} together with {@code name} and {@code value}, unless they are recorded. */
+  static void runStep(Connector connector, String name, String value, Work work)
       throws SQLException, InterruptedException {
     runTransaction(
         connector,
@@ -128,8 +128,9 @@ final class TargetCluster {
           String sql =
               "INSERT INTO "
                   + STEP_TABLE
-                  + " (name) VALUES (?) ON CONFLICT DO NOTHING RETURNING name";
-          if (!Queries.queryColumn(connection, String.class, sql, name).isEmpty()) {
+                  + " VALUES (?, ?) ON CONFLICT (name) DO UPDATE SET value = excluded.value"
+                  + " WHERE steps.value <> excluded.value RETURNING name";
+          if (!Queries.queryColumn(connection, String.class, sql, name, value).isEmpty()) {
             work.run(connection);
           }
         });

@@ -1,0 +1,97 @@
+package io.kiloshard.cli.importer;
+
+import io.kiloshard.agent.runtime.Queries;
+import io.kiloshard.core.config.AccessLevel;
+import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.config.UserConfig;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Gives each user what its access level allows and the source grants to the role of the same name.
+ * What the source grants to PUBLIC goes to the access levels.
+ */
+record SourcePrivileges(List<UserConfig> users) {
+  private static final String LIST_SQL =
+      """
+      WITH grantees (source_role, name, can_write) AS (
+        SELECT 'public', 'kiloshard_read_only', false UNION ALL SELECT 'public', 'kiloshard_application', true
+        UNION ALL
+        SELECT name, name, can_write FROM unnest(?::text[], ?::bool[]) users (name, can_write) JOIN pg_roles ON rolname = name
+      ), objects AS (
+        SELECT * FROM (
+          SELECT oid, CASE relkind WHEN 'S' THEN 'SEQUENCE' ELSE 'TABLE' END, relnamespace, relname::text, oid::regclass::text,
+                 CASE relkind WHEN 'S' THEN 'SEQUENCE' WHEN 'v' THEN 'VIEW' ELSE 'TABLE' END
+            FROM pg_class WHERE relkind IN ('r', 'p', 'v', 'S')
+          UNION ALL
+          SELECT oid, 'ROUTINE', pronamespace, proname || '(' || oidvectortypes(proargtypes) || ')', oid::regprocedure::text,
+                 CASE prokind WHEN 'p' THEN 'PROCEDURE' WHEN 'a' THEN 'AGGREGATE' ELSE 'FUNCTION' END
+            FROM pg_proc WHERE proacl IS NOT NULL
+        ) o (oid, kind, namespace, entry_name, name, entry_type)
+         WHERE format('%s %s.%s', entry_type, (SELECT nspname FROM pg_namespace WHERE oid = namespace), entry_name) = ANY (?::text[])
+      ), grants AS (
+        SELECT o.name, format('; GRANT %s%s ON %s %s TO %I', privilege, CASE WHEN NOT is_whole THEN columns END, kind, o.name, g.name) AS sql
+          FROM objects o
+          JOIN (VALUES ('TABLE', 'SELECT', false), ('TABLE', 'INSERT', true), ('TABLE', 'UPDATE', true), ('TABLE', 'DELETE', true),
+                       ('SEQUENCE', 'SELECT', false), ('SEQUENCE', 'USAGE', true), ('ROUTINE', 'EXECUTE', false)
+               ) p (kind, privilege, is_write) USING (kind)
+          JOIN grantees g ON (can_write OR NOT is_write) AND has_schema_privilege(source_role, namespace, 'USAGE'),
+               LATERAL (SELECT CASE kind
+                   WHEN 'TABLE' THEN has_table_privilege(source_role, o.oid, privilege)
+                   WHEN 'ROUTINE' THEN has_function_privilege(source_role, o.oid, privilege)
+                   -- The cluster calls nextval for an identity column with the writer's privileges.
+                   ELSE has_sequence_privilege(source_role, o.oid, privilege) OR is_write AND (
+                     has_sequence_privilege(source_role, o.oid, 'UPDATE') OR EXISTS (
+                       SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = o.oid AND deptype = 'i'
+                          AND has_any_column_privilege(source_role, refobjid, 'INSERT'))) END) whole (is_whole),
+               LATERAL (SELECT ' (' || string_agg(quote_ident(attname), ', ' ORDER BY attnum) || ')' FROM pg_attribute
+                         WHERE attrelid = o.oid AND attnum > 0 AND CASE WHEN kind = 'TABLE' AND privilege <> 'DELETE'
+                               THEN has_column_privilege(source_role, o.oid, attnum, privilege) END) part (columns)
+         WHERE is_whole OR columns IS NOT NULL
+      )
+      SELECT o.name, format('REVOKE ALL ON %s %s FROM PUBLIC, %s', kind, o.name,
+                            (SELECT string_agg(quote_ident(name), ', ' ORDER BY name) FROM grantees))
+                     || format('; GRANT ALL ON %s %s TO %I', kind, o.name, ?::text)
+                     || coalesce(string_agg(sql, '' ORDER BY sql), '')
+        FROM objects o LEFT JOIN grants USING (name) GROUP BY kind, o.name ORDER BY 1
+      """;
+
+  /** Migration users own every object. */
+  SourcePrivileges {
+    users = users.stream().filter(user -> user.access() != AccessLevel.MIGRATION).toList();
+  }
+
+  /** Returns the script that sets each imported object's privileges, by the object's name. */
+  Map<String, String> readScripts(SourceDatabase database, ImportPlan plan) throws SQLException {
+    try (Connection source = database.openConnection();
+        PreparedStatement statement = source.prepareStatement(LIST_SQL)) {
+      Queries.execute(source, "SET search_path = pg_catalog");
+      statement.setObject(1, users.stream().map(UserConfig::name).toArray(String[]::new));
+      statement.setObject(
+          2,
+          users.stream()
+              .map(user -> user.access() == AccessLevel.APPLICATION)
+              .toArray(Boolean[]::new));
+      statement.setObject(
+          3, plan.beforeRows().stream().map(SchemaDump.Entry::getLabel).toArray(String[]::new));
+      statement.setString(4, ClusterConfig.IMPORT_USER_NAME);
+      var scripts = new LinkedHashMap<String, String>();
+      for (ResultSet row = statement.executeQuery(); row.next(); ) {
+        scripts.put(row.getString(1), row.getString(2));
+      }
+      return scripts;
+    }
+  }
+
+  /** Returns the users that get only the privileges of PUBLIC. */
+  List<String> listUsersWithoutRole(Connection source) throws SQLException {
+    List<String> roles =
+        Queries.queryColumn(source, String.class, "SELECT rolname::text FROM pg_roles");
+    return users.stream().map(UserConfig::name).filter(name -> !roles.contains(name)).toList();
+  }
+}

@@ -1,0 +1,398 @@
+package io.kiloshard.tests.move;
+
+import static io.kiloshard.tests.harness.Sql.assertSqlState;
+import static io.kiloshard.tests.harness.Sql.executeSql;
+import static io.kiloshard.tests.harness.Sql.queryLong;
+import static io.kiloshard.tests.harness.Sql.queryRows;
+import static io.kiloshard.tests.harness.Sql.queryString;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kiloshard.core.config.AccessLevel;
+import io.kiloshard.core.testing.Polling;
+import io.kiloshard.core.testing.TestPostgres;
+import io.kiloshard.tests.harness.CommandResult;
+import io.kiloshard.tests.harness.Sql;
+import io.kiloshard.tests.harness.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.Collections;
+import java.util.List;
+import java.util.Properties;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An import loses nothing of either database, whatever happens between its steps. */
+class ImportSafetyTest {
+  private static final String PASSWORD = "user-password";
+
+  private static TestCluster cluster;
+  @TempDir Path directory;
+  private TestPostgres postgres;
+  private String sourceUrl;
+  private Connection source;
+  private Connection application;
+  private Connection target;
+
+  @BeforeAll
+  static void startCluster() {
+    cluster =
+        TestCluster.builder()
+            .withShards(2)
+            .withAgents(1)
+            .withProxies(1)
+            .withUser("reporting", PASSWORD, AccessLevel.READ_ONLY)
+            .withUser("shop", PASSWORD, AccessLevel.APPLICATION)
+            .withUser("stranger", PASSWORD, AccessLevel.APPLICATION)
+            .start();
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @BeforeEach
+  void startSource() throws SQLException, IOException {
+    postgres = TestPostgres.start();
+    sourceUrl = postgres.getUrl();
+    source = postgres.openConnection();
+    application = postgres.openConnection();
+    target = cluster.openConnection();
+    writePlacement("tables: {}");
+  }
+
+  @AfterEach
+  void stopSource() throws SQLException {
+    try {
+      application.close();
+      source.close();
+      postgres.close();
+      executeSql(target, "DROP SCHEMA IF EXISTS import_progress CASCADE");
+    } finally {
+      target.close();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void abortDropsOnlyWhatTheImportCreated(boolean hasReleasedSteps) throws Exception {
+    String shared =
+        """
+        CREATE TYPE payment_state AS ENUM ('paid');
+        CREATE FUNCTION raise_version() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.version = OLD.version + 1; RETURN NEW; END';
+        CREATE TABLE %1$s (id bigserial PRIMARY KEY, state payment_state, version int DEFAULT 0);
+        CREATE TRIGGER raise BEFORE UPDATE ON %1$s FOR EACH ROW EXECUTE FUNCTION raise_version();
+        INSERT INTO %1$s (state) VALUES ('paid')
+        """;
+    executeSql(target, shared.formatted("payments"));
+    executeSql(
+        source,
+        shared.formatted("invoices"),
+        "CREATE DOMAIN amount AS numeric",
+        "CREATE FUNCTION \"Round up\"(value amount, digits int = 2) RETURNS amount IMMUTABLE RETURN round(value, digits)",
+        "CREATE TABLE lines (id serial PRIMARY KEY, invoice bigint REFERENCES invoices, price amount DEFAULT \"Round up\"(1))",
+        "ALTER TABLE invoices ADD first_line int REFERENCES lines",
+        "CREATE VIEW prices AS SELECT price FROM lines");
+    writePlacement("skip: [payment_state, raise_version]");
+    runImport("start");
+    if (hasReleasedSteps) {
+      // Commit 593509b0 recorded one script, which includes the skipped objects.
+      executeSql(
+          target,
+          "UPDATE import_progress.steps SET value = '' WHERE name LIKE 'before rows %'",
+          "DELETE FROM import_progress.steps WHERE name = 'drop script'",
+          """
+          INSERT INTO import_progress.steps VALUES ('drop script', 'DROP VIEW IF EXISTS public.prices;
+          DROP SEQUENCE IF EXISTS public.lines_id_seq;
+          DROP TABLE IF EXISTS public.lines;
+          DROP TABLE IF EXISTS public.invoices;
+          DROP FUNCTION IF EXISTS public.raise_version();
+          DROP FUNCTION IF EXISTS public."Round up"(value public.amount, digits integer);
+          DROP TYPE IF EXISTS public.payment_state;
+          DROP DOMAIN IF EXISTS public.amount;')""");
+    }
+    executeSql(target, "ALTER TABLE payments ADD total amount DEFAULT 7");
+
+    assertThat(tryImport("abort").errorOutput()).contains("column total of table public.payments");
+    assertThat(queryLong(target, "SELECT total FROM payments")).isEqualTo(7);
+    executeSql(target, "ALTER TABLE payments DROP total");
+    runImport("abort");
+
+    assertThat(queryRows(target, "UPDATE payments SET id = id RETURNING state, version"))
+        .containsExactly(List.of("paid", "1"));
+    assertSqlState("42P01", target, "TABLE invoices");
+    assertSqlState("42704", target, "SELECT 1::amount");
+    assertThat(queryRows(source, "TABLE pg_replication_slots")).isEmpty();
+    executeSql(
+        target, "DROP TABLE payments", "DROP FUNCTION raise_version", "DROP TYPE payment_state");
+  }
+
+  @Test
+  void continuesTheSequenceOfAGlobalIdColumn() throws Exception {
+    executeSql(
+        source,
+        "CREATE TABLE orders (id bigserial PRIMARY KEY, buyer_id bigint NOT NULL)",
+        "CREATE TABLE draft_orders (LIKE orders INCLUDING ALL)",
+        "INSERT INTO orders (buyer_id) VALUES (1), (2)",
+        "INSERT INTO draft_orders (buyer_id) VALUES (3)");
+    writePlacement("orders: {shard_key: buyer_id}");
+
+    runImport("start");
+    runImport("cutover");
+
+    assertThat(queryLong(target, "INSERT INTO draft_orders (buyer_id) VALUES (4) RETURNING id"))
+        .isEqualTo(4);
+    assertSqlState("0A000", target, "SELECT setval('orders_id_seq', 100)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE events_2 PARTITION OF events FOR VALUES IN (2); INSERT INTO events VALUES (2, 2)",
+        "ALTER TABLE events ALTER id TYPE int USING id + 1",
+        "DROP TABLE events_1; CREATE TABLE events_1 PARTITION OF events FOR VALUES IN (1)"
+      })
+  void cutoverFailsAfterASchemaChangeWhileItWaits(String change) throws Exception {
+    executeSql(
+        source,
+        "CREATE TABLE buyers (id int PRIMARY KEY)",
+        "CREATE TABLE events (id int, day int, PRIMARY KEY (id, day)) PARTITION BY LIST (day)",
+        "CREATE TABLE events_1 PARTITION OF events FOR VALUES IN (1)",
+        "INSERT INTO events VALUES (1, 1)");
+    runImport("start");
+    try {
+      Future<CommandResult> cutover = startCutoverBehind("INSERT INTO buyers VALUES (1)");
+      executeSql(source, change);
+      executeSql(application, "COMMIT");
+
+      assertThat(cutover.get().errorOutput()).contains("schema", "changed");
+      executeSql(source, "INSERT INTO buyers VALUES (2)");
+      assertThat(tryImport("cutover").exitCode()).isOne();
+    } finally {
+      executeSql(target, "DROP TABLE buyers, events");
+    }
+  }
+
+  @Test
+  void importsAnotherEncoding() throws Exception {
+    executeSql(source, "CREATE DATABASE latin TEMPLATE template0 LOCALE 'C' ENCODING 'LATIN1'");
+    sourceUrl = sourceUrl.replaceFirst("/\\w+$", "/latin");
+    String user = source.getMetaData().getUserName();
+    source.close();
+    application.close();
+    String jdbcUrl = "jdbc:postgresql://%s:%d/latin".formatted(TestPostgres.HOST, postgres.getPort());
+    source = DriverManager.getConnection(jdbcUrl, user, TestPostgres.PASSWORD);
+    application = DriverManager.getConnection(jdbcUrl, user, TestPostgres.PASSWORD);
+    executeSql(
+        source, "CREATE TABLE logins (name text PRIMARY KEY)", "INSERT INTO logins VALUES ('rené')");
+    writePlacement("logins: {shard_key: name}");
+    runImport("start");
+
+    Future<CommandResult> cutover = startCutoverBehind("INSERT INTO logins VALUES ('zoë')");
+    executeSql(application, "COMMIT");
+
+    assertSuccess(cutover.get());
+    assertThat(queryRows(target, "TABLE logins ORDER BY 1"))
+        .containsExactly(List.of("rené"), List.of("zoë"));
+  }
+
+  @Test
+  void cutoverYieldsToAQueuedExclusiveLock() throws Exception {
+    executeSql(source, "CREATE TABLE rates (id int PRIMARY KEY)");
+    runImport("start");
+
+    Future<CommandResult> cutover = startCutoverBehind("INSERT INTO rates VALUES (1)");
+    executeSql(application, "COMMIT; BEGIN; LOCK rates; COMMIT");
+
+    assertSuccess(cutover.get(60, SECONDS));
+    assertThat(queryLong(target, "SELECT count(*) FROM rates")).isOne();
+    executeSql(source, "SET session_replication_role = replica");
+    assertSqlState("25006", source, "INSERT INTO rates VALUES (2)");
+  }
+
+  @Test
+  void cutoverThatStoppedTheSourceIsNeitherRepeatedNorAborted() throws Exception {
+    executeSql(source, "CREATE TABLE carts (id serial PRIMARY KEY)");
+    runImport("start");
+    List<List<String>> steps = queryRows(target, "TABLE import_progress.steps");
+    runImport("cutover");
+    executeSql(target, "INSERT INTO carts DEFAULT VALUES");
+    // A command that is killed before its cleanup leaves the steps.
+    executeSql(
+        target,
+        "CREATE SCHEMA import_progress",
+        "CREATE TABLE import_progress.steps (name text PRIMARY KEY, value text)");
+    for (List<String> step : steps) {
+      Sql.executeUpdate(target, "INSERT INTO import_progress.steps VALUES (?, ?)", step.toArray());
+    }
+
+    assertThat(tryImport("abort").errorOutput()).contains("has been cut over");
+    assertThat(tryImport("start").errorOutput()).contains("has been cut over");
+    runImport("cutover");
+
+    assertThat(queryLong(target, "INSERT INTO carts DEFAULT VALUES RETURNING id")).isEqualTo(2);
+    assertSqlState("42P01", target, "TABLE import_progress.steps");
+  }
+
+  @Test
+  void repeatedStartCopiesNoRowTwice() throws Exception {
+    executeSql(source, "CREATE TABLE refunds (id int PRIMARY KEY)");
+    runImport("start");
+    executeSql(source, "INSERT INTO refunds VALUES (1)");
+    // A cutover that fails has applied the row, as 'start --follow' does.
+    executeSql(target, "INSERT INTO refunds VALUES (2)");
+    assertThat(tryImport("cutover").errorOutput()).contains("differs");
+    executeSql(target, "DELETE FROM refunds WHERE id = 2");
+
+    assertThat(runImport("start")).contains("verified 1 rows");
+  }
+
+  @Test
+  void followsManyChangesOfAWideTable() throws Exception {
+    executeSql(
+        source,
+        IntStream.range(0, 16)
+            .mapToObj(index -> "c" + index + " int")
+            .collect(joining(", ", "CREATE TABLE measurements (", ")")),
+        "ALTER TABLE measurements REPLICA IDENTITY FULL");
+    runImport("start");
+    executeSql(
+        source,
+        "INSERT INTO measurements SELECT %s FROM generate_series(1, 20000) n"
+            .formatted(String.join(", ", Collections.nCopies(16, "n"))));
+
+    runImport("cutover");
+
+    assertThat(queryLong(target, "SELECT count(*) FROM measurements")).isEqualTo(20_000);
+  }
+
+  @Test
+  void skipsOnlyTheNamedObjects() throws Exception {
+    executeSql(
+        source,
+        "CREATE SCHEMA audit",
+        "CREATE TABLE sessions (id int)",
+        "CREATE TABLE audit.sessions (id int CONSTRAINT audit_key PRIMARY KEY)",
+        "CREATE TABLE \"old sessions\" (id int PRIMARY KEY)",
+        "CREATE FUNCTION audit.sessions() RETURNS int RETURN 1",
+        "ALTER TABLE audit.sessions REPLICA IDENTITY FULL",
+        "INSERT INTO audit.sessions VALUES (1)");
+    writePlacement("skip: [sessions, audit_key]");
+
+    runImport("start");
+
+    assertSqlState("42P01", target, "TABLE sessions");
+    executeSql(target, "TABLE \"old sessions\"", "INSERT INTO audit.sessions VALUES (1)");
+    assertThat(queryLong(target, "SELECT audit.sessions()")).isOne();
+  }
+
+  @Test
+  void grantsNoMoreThanTheSource() throws Exception {
+    executeSql(
+        source,
+        """
+        CREATE ROLE reporting; CREATE ROLE writers; CREATE ROLE shop IN ROLE writers;
+        CREATE TABLE cards (id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY, number serial,
+          position int GENERATED ALWAYS AS IDENTITY, owner int NOT NULL, token text UNIQUE);
+        CREATE TABLE countries (id int PRIMARY KEY);
+        CREATE TABLE notes (id int PRIMARY KEY);
+        CREATE SCHEMA vault; CREATE TABLE vault.keys (id int PRIMARY KEY);
+        CREATE FUNCTION get_pepper(int, text) RETURNS int RETURN 7;
+        INSERT INTO cards (owner, token) VALUES (1, 'a');
+        GRANT SELECT (id, owner) ON cards TO reporting;
+        GRANT SELECT, INSERT ON cards TO writers; GRANT USAGE ON cards_number_seq TO writers;
+        GRANT SELECT ON countries, vault.keys TO PUBLIC;
+        GRANT ALL ON notes TO reporting, shop;
+        REVOKE ALL ON FUNCTION get_pepper FROM PUBLIC; GRANT ALL ON FUNCTION get_pepper TO shop
+        """);
+    writePlacement("cards: {shard_key: owner}");
+    try (Connection reporting = openUserConnection("reporting");
+        Connection shop = openUserConnection("shop");
+        Connection stranger = openUserConnection("stranger")) {
+      assertThat(runImport("check")).contains("no role stranger");
+      runImport("start");
+      assertSqlState("42501", reporting, "SELECT token FROM cards");
+      executeSql(source, "REVOKE ALL ON notes FROM shop");
+      executeSql(target, "GRANT INSERT ON countries TO shop");
+      runImport("cutover");
+
+      assertThat(queryString(reporting, "SELECT owner FROM cards")).isEqualTo("1");
+      executeSql(reporting, "TABLE countries", "TABLE notes");
+      executeSql(stranger, "TABLE countries");
+      executeSql(
+          shop,
+          "INSERT INTO cards (owner, token) VALUES (2, 'b')",
+          "INSERT INTO countries VALUES (1)",
+          "SELECT get_pepper(1, '')");
+      assertSqlState("42501", reporting, "INSERT INTO notes VALUES (1)");
+      assertSqlState("42501", reporting, "SELECT get_pepper(1, '')");
+      assertSqlState("42501", reporting, "SELECT last_value FROM cards_number_seq");
+      assertSqlState("42501", shop, "DELETE FROM cards");
+      assertSqlState("42501", shop, "TABLE notes");
+      assertSqlState("42501", shop, "TABLE vault.keys");
+      assertSqlState("42501", stranger, "TABLE cards");
+      assertSqlState("42501", stranger, "DELETE FROM countries");
+    }
+  }
+
+  private static Connection openUserConnection(String name) throws SQLException {
+    var credentials = new Properties();
+    credentials.setProperty("user", name);
+    credentials.setProperty("password", PASSWORD);
+    return cluster.openConnection(0, credentials);
+  }
+
+  /** Returns a cutover that waits for the application's open transaction with {@code write}. */
+  private Future<CommandResult> startCutoverBehind(String write) throws SQLException {
+    executeSql(application, "BEGIN", write);
+    Future<CommandResult> cutover = startTask(() -> tryImport("cutover"));
+    Polling.waitUntil(
+        "the cutover waits for a lock",
+        () -> !queryRows(source, "SELECT FROM pg_locks WHERE NOT granted").isEmpty());
+    return cutover;
+  }
+
+  private static <T> Future<T> startTask(Callable<T> callable) {
+    var task = new FutureTask<>(callable);
+    Thread.startVirtualThread(task);
+    return task;
+  }
+
+  private void writePlacement(String placement) throws IOException {
+    Files.writeString(directory.resolve("placement.yaml"), placement);
+  }
+
+  private CommandResult tryImport(String subcommand) {
+    return cluster.tryCommand(
+        "import",
+        subcommand,
+        "--source=" + sourceUrl,
+        "--placement=" + directory.resolve("placement.yaml"));
+  }
+
+  private String runImport(String subcommand) {
+    CommandResult result = tryImport(subcommand);
+    assertSuccess(result);
+    return result.output();
+  }
+
+  private static void assertSuccess(CommandResult result) {
+    assertThat(result.exitCode()).as(result.toString()).isZero();
+  }
+}
