@@ -13,6 +13,7 @@ import io.kiloshard.core.rpc.RpcSecurity;
 import io.kiloshard.core.rpc.RpcServer;
 import io.kiloshard.id.IdClient;
 import io.kiloshard.metadata.MetadataStore;
+import io.kiloshard.metadata.RestartNotice;
 import io.kiloshard.proxy.ddl.DdlEngine;
 import io.kiloshard.proxy.ddl.IndexService;
 import io.kiloshard.proxy.ddl.MembershipService;
@@ -55,6 +56,8 @@ public final class ProxyServer implements AutoCloseable {
         .register(metrics.getRegistry());
     metadata = MetadataStore.connect(config);
     metadata.watchRoutingTable(view::updateRouting);
+    metadata.watchRecord(
+ RestartNotice.RECORD_PATH, RestartNotice.class, notice -> view.expectRestart(notice.shardIds()));
 
     RpcSecurity security = RpcSecurity.from(config);
     Map<EventLoop, SessionServices> services = createServices(config, group, view, security);

@@ -90,11 +90,15 @@ final class BackupCommand {
               paramLabel = "PORT",
               description = "Port of the first proxy (default: the original's).")
           @Nullable Integer port,
+      @Option(
+              names = "--reuse-id-numbers",
+              description = "Confirm that each related cluster with this one's ID server numbers has stopped for good.")
+          boolean reusesIdNumbers,
       @Mixin ClusterOptions options)
       throws IOException {
     Archive archive = Archive.open(source.directory);
     RestorePoint point = archive.readPoint(findPoint(archive, source, time));
-    var restorer = new ClusterRestorer(archive, point);
+    var restorer = new ClusterRestorer(archive, point, reusesIdNumbers);
     ClusterConfig config;
     if (options.configFile == null) {
       int firstPort = port == null ? restorer.getOriginalPort() : port;
@@ -107,12 +111,17 @@ final class BackupCommand {
     } else {
       throw new IllegalArgumentException("--port and --config cannot be combined");
     }
+    ClusterConfig restoredConfig;
     try (var progress = new ProgressBar(options.getProgressOutput(), "Restoring")) {
-      restorer.restoreNodes(
+      restoredConfig = restorer.restoreNodes(
           config, count -> progress.updateProgress(count, point.shards().size(), "shards"));
     }
     if (options.configFile == null) {
-      ConfigFile.writeConfig(options.getConfigFile(), config);
+      ConfigFile.writeConfig(options.getConfigFile(), restoredConfig);
+    } else if (!restoredConfig.equals(config)) {
+      throw new IOException(
+          "the shards are restored, but cannot serve until the section 'locale' of %s says %s"
+              .formatted(options.configFile, restoredConfig.locale()));
     }
     options.getOutput().println(Instant.ofEpochMilli(point.timeMillis()));
   }

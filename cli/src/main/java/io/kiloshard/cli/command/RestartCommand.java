@@ -12,6 +12,8 @@ import io.kiloshard.core.routing.Address;
 import io.kiloshard.core.rpc.ControlClient;
 import io.kiloshard.core.rpc.Empty;
 import io.kiloshard.core.rpc.RpcSecurity;
+import io.kiloshard.metadata.MetadataStore;
+import io.kiloshard.metadata.RestartNotice;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -32,6 +34,7 @@ import picocli.CommandLine.Mixin;
         "Restart this host's nodes one at a time, with this build and the current configuration.")
 final class RestartCommand implements Callable<Integer> {
   private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(5);
+  private static final Duration PEER_TIMEOUT = Duration.ofSeconds(10);
   private static final int CHECKPOINT_TIMEOUT_SECONDS = 600;
 
   @Mixin ClusterOptions options;
@@ -39,7 +42,8 @@ final class RestartCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException, SQLException {
     LocalCluster cluster = options.openCluster();
-    try (AdminJob job = AdminJob.connect(options)) {
+    try (AdminJob job = AdminJob.connect(options);
+ MetadataStore store = MetadataStore.connect(cluster.getConfig())) {
       var processes = new HashMap<NodeConfig, Optional<ProcessIdentity>>();
       for (NodeConfig node : cluster.getLocalNodes()) {
         if (cluster.isRunning(node)) {
@@ -57,7 +61,7 @@ final class RestartCommand implements Callable<Integer> {
         for (NodeConfig node : cluster.getConfig().getNodes(role)) {
           // A switchover has restarted the former primary.
           if (cluster.getRunDirectory().findProcess(node.name()).equals(processes.get(node))) {
-            restartWithSwitchovers(cluster, job, node);
+            restartWithSwitchovers(cluster, job, store, node);
           }
         }
       }
@@ -67,9 +71,10 @@ final class RestartCommand implements Callable<Integer> {
   }
 
   /** Standbys take over from the primaries that depend on {@code node}, until it is back. */
-  private void restartWithSwitchovers(LocalCluster cluster, AdminJob job, NodeConfig node)
+  private void restartWithSwitchovers(LocalCluster cluster, AdminJob job, MetadataStore store, NodeConfig node)
       throws IOException, InterruptedException, SQLException {
     ClusterConfig config = cluster.getConfig();
+    waitForPeers(cluster, node);
     List<ClusterStatus.Shard> dependentShards =
         waitForShards(job).shards().stream()
             .filter(
@@ -80,6 +85,34 @@ final class RestartCommand implements Callable<Integer> {
                             .filter(primary -> node.name().equals(primary.agent()))
                             .isPresent())
             .toList();
+    if (dependentShards.isEmpty()) {
+      replaceProcess(cluster, job, node, dependentShards);
+    } else {
+      RestartNotice.publishNotice(store, dependentShards.stream().map(ClusterStatus.Shard::id).toList());
+      try (var _ = new ExitCleanup(() -> RestartNotice.publishNotice(store, List.of()))) {
+        replaceProcess(cluster, job, node, dependentShards);
+      }
+    }
+    options.getProgressOutput().println("Restarted " + node.name());
+  }
+
+  /** A restarted metadata node waits for every other member, so none may be down. */
+  private static void waitForPeers(LocalCluster cluster, NodeConfig node)
+      throws IOException, InterruptedException {
+    if (node.role() != Role.METADATA) {
+      return;
+    }
+    List<NodeConfig> unreadyNodes =
+        cluster.waitForNodes(cluster.getConfig().getNodes(Role.METADATA), PEER_TIMEOUT, _ -> {});
+    if (!unreadyNodes.isEmpty()) {
+      throw new IOException(
+          "restarting %s could end ZooKeeper's quorum, because %s is not ready; start that first"
+              .formatted(node.name(), unreadyNodes.getFirst().name()));
+    }
+  }
+
+  private static void replaceProcess(LocalCluster cluster, AdminJob job, NodeConfig node, List<ClusterStatus.Shard> dependentShards)
+      throws IOException, InterruptedException, SQLException {
     List<ClusterStatus.Shard> replicatedShards =
         dependentShards.stream().filter(shard -> shard.nodes().size() > 1).toList();
     for (ClusterStatus.Shard shard : replicatedShards) {
@@ -87,17 +120,16 @@ final class RestartCommand implements Callable<Integer> {
     }
     if (node.role() != Role.SHARD || replicatedShards.isEmpty()) {
       if (node.role() == Role.SHARD && !dependentShards.isEmpty()) {
-        drainShard(config, node, dependentShards.getFirst().id());
+        drainShard(cluster.getConfig(), node, dependentShards.getFirst().id());
       }
-      cluster.stopNodes(List.of(node));
-      cluster.startNodes(List.of(node));
+      cluster.restartNode(node);
       cluster.waitUntilReady(List.of(node), _ -> {});
     }
     for (ClusterStatus.Shard shard : replicatedShards) {
       ShardSwitchoverCommand.switchPrimary(
           job, waitForShards(job).getShard(shard.name()), shard.primary(), false);
     }
-    options.getProgressOutput().println("Restarted " + node.name());
+    waitForShards(job);
   }
 
   private static void drainShard(ClusterConfig config, NodeConfig node, int shardId)

@@ -16,7 +16,11 @@ import io.kiloshard.id.IdServer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashSet;
+import java.util.Collections;
+import java.util.NavigableSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import io.kiloshard.core.config.DatabaseLocale;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -28,11 +32,17 @@ import java.util.stream.Collectors;
 
 /** Restores the nodes of this host from an archive. It starts none of them. */
 public final class ClusterRestorer {
+  /** How far the IDs of a cluster that has just stopped can be ahead of the clock. */
+  private static final long ID_LEAD_MILLIS = 10_000;
+
   private final Archive archive;
   private final RestorePoint point;
   private final ClusterConfig original;
+  private final boolean reusesIdNumbers;
 
-  public ClusterRestorer(Archive archive, RestorePoint point) throws IOException {
+  /** With {@code reusesIdNumbers}, the operator has stopped each cluster with equal ID numbers. */
+  public ClusterRestorer(Archive archive, RestorePoint point, boolean reusesIdNumbers) throws IOException {
+    this.reusesIdNumbers = reusesIdNumbers;
     this.archive = archive;
     this.point = point;
     original = archive.readConfig();
@@ -43,7 +53,7 @@ public final class ClusterRestorer {
   }
 
   /** Returns the original's users and settings on one host, with a new secret. */
-  public ClusterConfig createLocalConfig(Path directory, int firstPort) {
+  public ClusterConfig createLocalConfig(Path directory, int firstPort) throws IOException {
     LocalTopology topology =
         LocalTopology.create(
             firstPort, original.getNodes(Role.PROXY).size(), original.getNodes(Role.AGENT).size());
@@ -61,12 +71,15 @@ public final class ClusterRestorer {
     return Json.MAPPER
         .convertValue(tree, ClusterConfig.class)
         .withOverrides(
-            Map.of(Setting.FIRST_ID_SERVER_NUMBER, Integer.toString(getFirstUnusedIdNumber())),
+            Map.of(Setting.FIRST_ID_SERVER_NUMBER, Integer.toString(selectFirstIdNumber(local))),
             Map.of());
   }
 
-  /** Creates the directories of this host's nodes, or none of them. */
-  public void restoreNodes(ClusterConfig config, IntConsumer progressListener) throws IOException {
+  /**
+   * Creates the directories of this host's nodes, or none of them. Returns {@code config} with the
+   * locale that the shards had at the point.
+   */
+  public ClusterConfig restoreNodes(ClusterConfig config, IntConsumer progressListener) throws IOException {
     checkConfig(config);
     List<NodeConfig> nodes =
         config.nodes().stream().filter(node -> NodeProbe.isLocalHost(node.host())).toList();
@@ -75,15 +88,32 @@ public final class ClusterRestorer {
         throw new IOException(config.getNodeDirectory(node.name()) + " already exists");
       }
     }
-    // The original went on issuing IDs after the point.
-    long idCeilingMillis = archive.readPoint(archive.listPoints().last()).idCeilingMillis();
+    try {
+      claimIdNumbers(config);
+      return createDirectories(config, nodes, progressListener);
+    } catch (IOException | RuntimeException e) {
+      // Otherwise the restore on another host may rely on the claims.
+      if (nodes.equals(config.nodes())) {
+        archive.getIdNumberClaims().removeClaims(config);
+      }
+      throw e;
+    }
+  }
+
+  private ClusterConfig createDirectories(ClusterConfig config, List<NodeConfig> nodes, IntConsumer progressListener) throws IOException {
+    // The original went on issuing IDs after the point, and so did earlier restores.
+    long idCeilingMillis =
+        Math.max(
+            archive.readPoint(archive.listPoints().last()).idCeilingMillis(),
+            reusesIdNumbers ? System.currentTimeMillis() + ID_LEAD_MILLIS : 0);
     Path root = Files.createDirectories(Path.of(config.dataDirectory()));
     Path staging = root.resolve(".restore");
     DurableFiles.deleteTree(staging);
     try {
       List<ShardInfo> shards =
           nodes.stream().flatMap(node -> point.routing().findShard(node.name()).stream()).toList();
-      restoreShards(config, shards, Files.createDirectory(staging), progressListener);
+      Set<DatabaseLocale> locales =
+ restoreShards(config, shards, Files.createDirectory(staging), progressListener);
       for (NodeConfig node : nodes) {
         if (node.role() == Role.CONTROLLER) {
           RestoredState.writePoint(config, node.name(), point);
@@ -95,15 +125,19 @@ public final class ClusterRestorer {
         Files.move(staging.resolve(shard.name()), config.getNodeDirectory(shard.name()));
       }
       DurableFiles.syncPath(root);
+      // Several locales remain from an interrupted 'locale set', which the configured one resumes.
+      return config.locale() != null && locales.size() == 1
+ ? config.withLocale(locales.iterator().next()) : config;
     } finally {
       DurableFiles.deleteTree(staging);
     }
   }
 
-  private void restoreShards(
+  private Set<DatabaseLocale> restoreShards(
       ClusterConfig config, List<ShardInfo> shards, Path staging, IntConsumer progressListener)
       throws IOException {
     var restorer = new ShardRestorer(config, archive, point);
+    Set<DatabaseLocale> locales = ConcurrentHashMap.newKeySet();
     var restoredCount = new AtomicInteger();
     List<IOException> failures = new CopyOnWriteArrayList<>();
     shards.parallelStream()
@@ -111,7 +145,7 @@ public final class ClusterRestorer {
         .forEach(
             shard -> {
               try {
-                restorer.restoreShard(shard, staging.resolve(shard.name()));
+                locales.add(restorer.restoreShard(shard, staging.resolve(shard.name())));
                 synchronized (restoredCount) {
                   progressListener.accept(restoredCount.incrementAndGet());
                 }
@@ -122,6 +156,7 @@ public final class ClusterRestorer {
     if (!failures.isEmpty()) {
       throw failures.getFirst();
     }
+    return locales;
   }
 
   private void checkConfig(ClusterConfig config) {
@@ -136,18 +171,48 @@ public final class ClusterRestorer {
     if (Archive.identifyCluster(config).equals(original.secret())) {
       throw new IllegalArgumentException("the restored cluster needs another secret");
     }
-    Set<Integer> numbers = new HashSet<>(listIdNumbers(original));
-    int serverCount = numbers.size() + listIdNumbers(config).size();
-    numbers.addAll(listIdNumbers(config));
-    if (numbers.size() < Math.min(serverCount, IdServer.NUMBER_COUNT)) {
+  }
+
+  private void claimIdNumbers(ClusterConfig config) throws IOException {
+    List<Integer> numbers = listIdNumbers(config);
+    try {
+      archive.getIdNumberClaims().addClaims(config, numbers);
+    } catch (IOException e) {
+      if (!reusesIdNumbers) {
+        throw new IOException(
+            "cannot record the ID server numbers in the archive; make it writable, or pass --reuse-id-numbers if no other restore of it runs",
+            e);
+      }
+    }
+    NavigableSet<Integer> usedNumbers = listUsedIdNumbers(config);
+    int firstNumber = selectFirstIdNumber(config);
+    if (!Collections.disjoint(numbers, usedNumbers) && numbers.getFirst() != firstNumber) {
       throw new IllegalArgumentException(
-          "set %s to %d, so that no ID equals one of the original cluster"
-              .formatted(Setting.FIRST_ID_SERVER_NUMBER, getFirstUnusedIdNumber()));
+          "set %s to %d, so that no ID equals one of a related cluster"
+              .formatted(Setting.FIRST_ID_SERVER_NUMBER, firstNumber));
+    }
+    if (!Collections.disjoint(numbers, usedNumbers) && !reusesIdNumbers) {
+      throw new IllegalArgumentException(
+          ("the original, its own originals and earlier restores use the ID server numbers %s of %d, which leaves too few for %d servers."
+                  + " Stop for good each cluster that uses one of %s, and pass --reuse-id-numbers")
+              .formatted(usedNumbers, IdServer.NUMBER_COUNT, numbers.size(), numbers));
     }
   }
 
-  private int getFirstUnusedIdNumber() {
-    return (listIdNumbers(original).getLast() + 1) % IdServer.NUMBER_COUNT;
+  /** Prefers unused numbers, and otherwise those that follow the original's. */
+  private int selectFirstIdNumber(ClusterConfig config) throws IOException {
+    int firstUnused = listUsedIdNumbers(config).last() + 1;
+    return firstUnused + config.getNodes(Role.ID_SERVER).size() <= IdServer.NUMBER_COUNT
+        ? firstUnused
+        : (listIdNumbers(original).getLast() + 1) % IdServer.NUMBER_COUNT;
+  }
+
+  /** If the original is a restored cluster, the numbers before its own are its predecessors'. */
+  private NavigableSet<Integer> listUsedIdNumbers(ClusterConfig config) throws IOException {
+    NavigableSet<Integer> numbers = archive.getIdNumberClaims().listOtherNumbers(config);
+    numbers.addAll(listIdNumbers(original));
+    IntStream.range(0, original.getInt(Setting.FIRST_ID_SERVER_NUMBER)).forEach(numbers::add);
+    return numbers;
   }
 
   private static List<Integer> listIdNumbers(ClusterConfig config) {

@@ -174,6 +174,16 @@ public final class LocalCluster {
   /** Stops {@code nodes} gracefully and keeps them stopped. */
   public void stopNodes(List<NodeConfig> nodes) throws IOException, InterruptedException {
     markStopped(nodes);
+    stopNodeProcesses(nodes);
+  }
+
+  /** The supervisor starts {@code node} again even if this command is killed. */
+  public void restartNode(NodeConfig node) throws IOException, InterruptedException {
+    stopNodeProcesses(List.of(node));
+    startNodes(List.of(node));
+  }
+
+  private void stopNodeProcesses(List<NodeConfig> nodes) throws InterruptedException {
     for (List<Role> roles : STOP_ORDER) {
       Map<ProcessIdentity, String> signals = new HashMap<>();
       for (NodeConfig node : nodes) {

@@ -5,7 +5,9 @@ import io.kiloshard.controller.backup.RestorePoint;
 import io.kiloshard.controller.backup.RestoredState;
 import io.kiloshard.controller.backup.WalChain;
 import io.kiloshard.controller.backup.WalSegment;
+import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.config.DatabaseLocale;
 import io.kiloshard.core.postgres.PostgresInstallation;
 import io.kiloshard.core.replication.RestartRequest;
 import io.kiloshard.core.routing.ShardInfo;
@@ -26,6 +28,8 @@ public final class ShardRestorer {
           RestartRequest.FILE_NAME,
           RecoveryWatchdog.REQUEST_FILE_NAME);
 
+  private static final String LOCALE_FILE_NAME = "kiloshard-locale";
+
   private final ClusterConfig config;
   private final PostgresInstallation installation;
   private final Archive archive;
@@ -39,8 +43,11 @@ public final class ShardRestorer {
     this.point = point;
   }
 
-  /** Creates {@code directory} with the state of {@code shard} at the point, cleanly shut down. */
-  public void restoreShard(ShardInfo shard, Path directory) throws IOException {
+  /**
+   * Creates {@code directory} with the state of {@code shard} at the point, cleanly shut down.
+   * Returns the locale of its database.
+   */
+  public DatabaseLocale restoreShard(ShardInfo shard, Path directory) throws IOException {
     RestorePoint.Position position = Objects.requireNonNull(point.shards().get(shard.id()));
     WalChain chain = archive.getChain(shard.id(), position.chainMillis());
     Path base = chain.getBaseDirectory(position.baseMillis());
@@ -70,6 +77,10 @@ public final class ShardRestorer {
       }
     }
     recoverShard(shard, position, directory);
+    Path localeFile = directory.resolve(LOCALE_FILE_NAME);
+    List<String> localeRow = List.of(Files.readString(localeFile).split("\t", -1));
+    Files.delete(localeFile);
+    return DatabaseLocale.fromRow(localeRow);
   }
 
   /** PostgreSQL exits with an error unless it reaches the point. */
@@ -83,6 +94,7 @@ public final class ShardRestorer {
             "--single",
             "--exit_on_error=on",
             "--hot_standby=off",
+            "--search_path=pg_catalog,pg_temp",
             "--restore_command=false",
             "--recovery_target_name=" + point.name(),
             "--recovery_target_timeline=" + timeline,
@@ -91,10 +103,13 @@ public final class ShardRestorer {
         """
         ALTER ROLE %s PASSWORD '%s'
         UPDATE kiloshard.shard SET identity = '%s'
+        COPY (%s) TO %s
         """
             .formatted(
                 ClusterConfig.SUPERUSER_NAME,
                 config.deriveShardPassword(ClusterConfig.SUPERUSER_NAME),
-                RestoredState.deriveIdentity(config, shard)));
+                RestoredState.deriveIdentity(config, shard),
+                DatabaseLocale.QUERY.replace('\n', ' '),
+                SqlText.quoteLiteral(installation.getProcessPath(directory) + "/" + LOCALE_FILE_NAME)));
   }
 }

@@ -88,6 +88,10 @@ public final class Archive {
     return config.deriveSecret("backup");
   }
 
+  public IdNumberClaims getIdNumberClaims() {
+    return new IdNumberClaims(directory.resolve("id-numbers"));
+  }
+
   /** Returns the times of the restore points, in milliseconds. */
   public NavigableSet<Long> listPoints() throws IOException {
     return listNumbers(getPointDirectory(), POINT_PREFIX);

@@ -35,6 +35,9 @@ final class ClusterArchiver implements AutoCloseable {
   private final ClusterState state;
   private final Map<ShardInfo, ShardArchiver> archivers = new HashMap<>();
 
+  /** The time of the archive's last point, or 0 before it has been read. */
+  private long lastPointMillis;
+
   ClusterArchiver(ClusterConfig config, MetadataStore store, ClusterState state) {
     this.config = config;
     this.store = store;
@@ -54,9 +57,13 @@ final class ClusterArchiver implements AutoCloseable {
     if (!hasBases || !archivers.keySet().equals(Set.copyOf(routing.shards()))) {
       return Optional.empty();
     }
+    if (lastPointMillis == 0) {
+      lastPointMillis = archive.listPoints().stream().max(Long::compare).orElse(0L);
+    }
     String name = "kiloshard-" + UUID.randomUUID();
     Map<Integer, Long> endLsns = createShardPoints(name);
-    long timeMillis = System.currentTimeMillis() + 1;
+    // Restoring and pruning rely on the order of the times, whatever the clocks do.
+    lastPointMillis = Math.max(System.currentTimeMillis(), lastPointMillis) + 1;
     MovePlan laterPlan = state.readPlan();
     if (!state.readTable().shards().equals(routing.shards())) {
       return Optional.empty();
@@ -65,7 +72,7 @@ final class ClusterArchiver implements AutoCloseable {
         new RestorePoint(
             RestorePoint.FORMAT_VERSION,
             name,
-            timeMillis,
+            lastPointMillis,
             routing,
             plan.withMoves(laterPlan.targetsByBucket()),
             readIdCeiling(),
@@ -92,6 +99,7 @@ final class ClusterArchiver implements AutoCloseable {
   public void close() {
     archivers.values().forEach(ShardArchiver::close);
     archivers.clear();
+    lastPointMillis = 0;
   }
 
   private Map<Integer, Long> createShardPoints(String name)

@@ -14,6 +14,7 @@ import io.kiloshard.core.routing.ShardInfo;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
@@ -28,6 +29,11 @@ public final class ClusterView {
    */
   public record Catalogs(Catalog newest, Catalog planning, List<Catalog> earlier) {}
 
+  private record Restart(List<Integer> shardIds, long startNanos) {}
+
+  /** Bounds the wait for a node that a planned restart does not bring back. */
+  private static final long RESTART_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
+
   private final Map<Integer, AtomicLong> commitCounters = new ConcurrentHashMap<>();
   private final int sharedCacheMinAgentCount;
   private final int agentLoopCount;
@@ -40,6 +46,7 @@ public final class ClusterView {
 
   private volatile RoutingIndex routing;
   private volatile Catalogs catalogs;
+  private volatile Restart restart = new Restart(List.of(), 0);
 
   public ClusterView(ClusterConfig config) {
     sharedCacheMinAgentCount = config.computeSharedCacheMinAgentCount();
@@ -129,6 +136,17 @@ public final class ClusterView {
                           earlier -> earlier.schemaVersion() >= committed.history().baseVersion())
                       .toList());
     }
+  }
+
+  public void expectRestart(List<Integer> shardIds) {
+    restart = new Restart(shardIds, System.nanoTime());
+  }
+
+  /** Tests whether an outage of the shard is planned, so that statements wait for its end. */
+  public boolean isRestarting(int shardId) {
+    Restart current = restart;
+    return current.shardIds().contains(shardId)
+        && System.nanoTime() - current.startNanos() < RESTART_TIMEOUT_NANOS;
   }
 
   /** Returns the highest commit counter seen from a shard, which exposes a stale disk. */

@@ -13,6 +13,7 @@ public final class RetryState {
   private static final long MAX_BACKOFF_MILLIS = 60;
 
   private final long startNanos = System.nanoTime();
+  private long deadlineNanos = startNanos + TIMEOUT_NANOS;
   private long backoffMillis;
   private boolean retried;
 
@@ -25,7 +26,11 @@ public final class RetryState {
   /** Records a failed attempt, and returns whether another one is allowed. */
   public boolean allowRetry() {
     retried = true;
-    return System.nanoTime() - startNanos < TIMEOUT_NANOS;
+    return System.nanoTime() - deadlineNanos < 0;
+  }
+
+  public void resetTimeout() {
+    deadlineNanos = System.nanoTime() + TIMEOUT_NANOS;
   }
 
   public long increaseBackoffMillis() {

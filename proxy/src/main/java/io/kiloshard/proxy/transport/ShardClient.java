@@ -178,6 +178,7 @@ public final class ShardClient implements ShardTransport {
   public boolean permitsWaiting(LoadShedder.WaitPermit permit, int shardId) {
     Endpoint endpoint = findEndpoint(shardId);
     return endpoint == null
+        || view.isRestarting(shardId)
         || ((!endpoint.hasLostAgent(view.lostAgentMillis)
                 || loadShedder.permitsFailoverWait(permit))
             && loadShedder.permitsWaiting(
@@ -385,6 +386,9 @@ public final class ShardClient implements ShardTransport {
         outageStartNanos = now - agent.getSilenceNanos();
         agentWasSilent = outageStartNanos != now;
         agentHasExited = false;
+      }
+      if (view.isRestarting(shard.id())) {
+        outageStartNanos = now;
       }
       agentHasExited |= !agentWasSilent && !agent.isOpen();
       lastFailureNanos = now;

@@ -179,7 +179,7 @@ class BackupTest {
 
     EmptyCluster empty = EmptyCluster.create();
     try (TestCluster restored = empty.cluster()) {
-      restored.runCommand("backup", "restore", "--from=" + archive, "--port=" + empty.firstPort());
+      restored.runCommand("backup", "restore", "--from=" + archive, "--port=" + empty.firstPort(), "--reuse-id-numbers");
       restored.runCommand("up");
       assertThat(checkResolvedState(restored)).isGreaterThanOrEqualTo(stepCount);
       assertThat(restored.getStatus().at("/shards/0/promotable_standbys")).hasSize(1);
@@ -217,7 +217,7 @@ class BackupTest {
   private static void assertRefused(String expectedMessage, Path target) {
     CommandResult result =
         CommandResult.executeCommand(
-            "backup", "restore", "--from=" + archive, "--data-dir=" + target);
+            "backup", "restore", "--from=" + archive, "--data-dir=" + target, "--reuse-id-numbers");
     assertThat(result.exitCode()).isNotZero();
     assertThat(result.errorOutput()).contains(expectedMessage);
     assertThat(target).isEmptyDirectory();

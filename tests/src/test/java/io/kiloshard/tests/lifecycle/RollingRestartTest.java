@@ -13,6 +13,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import io.kiloshard.core.testing.Polling;
 import java.util.Map;
 import java.util.Properties;
 import java.util.stream.Collectors;
@@ -87,6 +91,32 @@ class RollingRestartTest {
       credentials.setProperty("password", "neither-password");
       assertThatThrownBy(() -> cluster.openConnection(0, credentials).close())
           .hasMessageContaining("password authentication failed");
+    }
+  }
+
+  @Test
+  void keepsTheQuorumAndHoldsStatementsForASlowAgent() throws Exception {
+    try (TestCluster cluster = TestCluster.builder().withShards(2).withAgents(1).withProxies(1).start();
+        var load = TransferLoad.start(cluster, new Properties())) {
+      long metadataPid = cluster.getPid("metadata-0");
+      cluster.stopNode("metadata-2");
+      assertThat(cluster.tryCommand("restart").errorOutput()).contains("quorum", "metadata-2");
+      assertThat(cluster.getPid("metadata-0")).isEqualTo(metadataPid);
+      cluster.startNode("metadata-2");
+      cluster.waitUntilReady();
+
+      long agentPid = cluster.getPid("agent-0");
+      var restart = CompletableFuture.runAsync(() -> cluster.runCommand("restart"));
+      Polling.waitUntil(
+          "the agent has a new process", Duration.ofMinutes(5), () -> cluster.getPid("agent-0") != agentPid);
+      cluster.pauseNode("agent-0");
+      // Longer than a statement waits for an unplanned outage.
+      Thread.sleep(Duration.ofSeconds(11));
+      cluster.resumeNode("agent-0");
+      restart.join();
+
+      load.waitForProgress();
+      assertThat(load.getErrors()).extracting(SQLException::getSQLState).isSubsetOf("57P01", "57P03", "08001", "08006");
     }
   }
 

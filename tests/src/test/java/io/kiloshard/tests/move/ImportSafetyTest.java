@@ -218,7 +218,7 @@ class ImportSafetyTest {
     runImport("start");
 
     Future<CommandResult> cutover = startCutoverBehind("INSERT INTO rates VALUES (1)");
-    executeSql(application, "COMMIT; BEGIN; LOCK rates; COMMIT");
+    executeSql(application, "COMMIT; BEGIN; SET lock_timeout = '60s'; LOCK rates; COMMIT");
 
     assertSuccess(cutover.get(60, SECONDS));
     assertThat(queryLong(target, "SELECT count(*) FROM rates")).isOne();

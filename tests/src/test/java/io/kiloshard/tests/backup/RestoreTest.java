@@ -1,0 +1,115 @@
+package io.kiloshard.tests.backup;
+
+import static io.kiloshard.tests.harness.Sql.executeSql;
+import static io.kiloshard.tests.harness.Sql.queryString;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kiloshard.controller.backup.Archive;
+import io.kiloshard.core.config.ConfigFile;
+import io.kiloshard.core.config.Setting;
+import io.kiloshard.core.testing.Polling;
+import io.kiloshard.tests.harness.CommandResult;
+import io.kiloshard.tests.harness.EmptyCluster;
+import io.kiloshard.tests.harness.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.time.Duration;
+import java.util.NavigableSet;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Restores an archive that has outlasted a change of locale and a clock that was ahead. */
+class RestoreTest {
+  @TempDir static Path originalArchive;
+  private static String firstPointTime;
+  private static long futurePointMillis;
+
+  @TempDir Path directory;
+
+  @BeforeAll
+  static void createArchive() throws Exception {
+    try (TestCluster cluster =
+        TestCluster.builder()
+            .withShards(1)
+            .withAgents(1)
+            .withProxies(1)
+            .withSetting(Setting.BACKUP_POINT_INTERVAL_MILLIS, 200)
+            .start()) {
+      try (Connection connection = cluster.openConnection()) {
+        executeSql(connection, "CREATE TABLE buyers (name text)", "INSERT INTO buyers VALUES ('É')");
+      }
+      firstPointTime = cluster.runCommand("backup", "create", "--to=" + originalArchive).strip();
+      NavigableSet<Long> points = listPoints(originalArchive);
+      futurePointMillis = points.last() + Duration.ofHours(1).toMillis();
+      Path pointDirectory = originalArchive.resolve("points");
+      Files.copy(
+          pointDirectory.resolve("point-" + points.last()),
+          pointDirectory.resolve("point-" + futurePointMillis));
+      // The controllers restart, as in a change of leader.
+      cluster.runCommand("locale", "set", "--lc-ctype=C");
+      int pointCount = listPoints(originalArchive).size();
+      Polling.waitUntil("there is a new point", () -> listPoints(originalArchive).size() > pointCount);
+    }
+  }
+
+  @Test
+  void laterPointFollowsOneFromTheFuture() throws IOException {
+    assertThat(listPoints(originalArchive).last()).isGreaterThan(futurePointMillis);
+  }
+
+  @Test
+  void restoredClusterHasTheLocaleOfItsPoint() throws Exception {
+    EmptyCluster empty = EmptyCluster.create();
+    try (TestCluster restored = empty.cluster()) {
+      restored.runCommand(
+          "backup", "restore", "--from=" + copyArchive("archive"), "--time=" + firstPointTime);
+      assertThat(restored.getConfig().locale().lcCtype()).isEqualTo("C.UTF-8");
+      restored.runCommand("up", "--port=" + empty.firstPort());
+      try (Connection connection = restored.openConnection()) {
+        assertThat(queryString(connection, "SELECT lower(name) FROM buyers")).isEqualTo("é");
+      }
+    }
+  }
+
+  @Test
+  void secondRestoreIsRefusedWithoutFreeIdNumbers() throws Exception {
+    Path archive = copyArchive("archive");
+    assertThat(tryRestore(archive, "first").exitCode()).isZero();
+
+    assertThat(tryRestore(archive, "second").errorOutput()).contains("[3, 4, 5]", "--reuse-id-numbers");
+    assertThat(directory.resolve("second")).isEmptyDirectory();
+  }
+
+  @Test
+  @ExpectedToFail("journal/bug-two-restores-issue-same-ids.md")
+  void restoresFromTwoCopiesHaveDifferentIdNumbers() throws Exception {
+    tryRestore(copyArchive("archive"), "first");
+    CommandResult second = tryRestore(copyArchive("copy"), "second");
+
+    assertThat(second.exitCode() != 0 || readFirstIdNumber("first") != readFirstIdNumber("second")).isTrue();
+  }
+
+  private int readFirstIdNumber(String name) throws IOException {
+    return ConfigFile.readConfig(directory.resolve(name).resolve("cluster.yaml"))
+        .getInt(Setting.FIRST_ID_SERVER_NUMBER);
+  }
+
+  private CommandResult tryRestore(Path archive, String name) {
+    return CommandResult.executeCommand(
+        "backup", "restore", "--from=" + archive, "--data-dir=" + directory.resolve(name));
+  }
+
+  private Path copyArchive(String name) throws IOException, InterruptedException {
+    Path copy = directory.resolve(name);
+    assertThat(new ProcessBuilder("cp", "-al", originalArchive.toString(), copy.toString()).start().waitFor()).isZero();
+    return copy;
+  }
+
+  private static NavigableSet<Long> listPoints(Path archive) throws IOException {
+    return Archive.open(archive).listPoints();
+  }
+}
