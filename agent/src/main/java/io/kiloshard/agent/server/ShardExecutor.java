@@ -15,6 +15,7 @@ import io.kiloshard.agent.admission.StatementProfile;
 import io.kiloshard.agent.backend.BackendConnector;
 import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.backend.Command;
+import io.kiloshard.agent.backend.RoutineTypes;
 import io.kiloshard.agent.batch.BatchQueues;
 import io.kiloshard.agent.cache.CommitObserver;
 import io.kiloshard.agent.cache.PageCache;
@@ -113,6 +114,7 @@ public final class ShardExecutor {
             runtime.getAgent().getConfig().getInt(Setting.SHARD_MAX_CONNECTIONS),
             pinner,
             pacer::isHostBusy);
+    pool.setRoutineTypes(runtime.withConnection(RoutineTypes::load));
     CommitCounter commitCounter =
         runtime.withConnection(connection -> CommitCounter.load(connection, runtime.getEpoch()));
     witness.checkShard(runtime, commitCounter);
