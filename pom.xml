@@ -213,7 +213,7 @@
       <!-- Also runs the tests tagged "long". -->
       <id>long</id>
       <properties>
-        <excludedGroups />
+        <excludedGroups>no-such-tag</excludedGroups>
       </properties>
     </profile>
     <profile>

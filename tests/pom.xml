@@ -62,11 +62,29 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <forkCount>${cluster.test.forks}</forkCount>
           <systemPropertyVariables>
             <distribution.archive>${project.parent.basedir}/cli/target/kiloshard-${project.version}.tar.gz</distribution.archive>
           </systemPropertyVariables>
         </configuration>
+        <executions>
+          <execution>
+            <id>default-test</id>
+            <configuration>
+              <forkCount>${cluster.test.forks}</forkCount>
+              <excludedGroups>timed,${excludedGroups}</excludedGroups>
+            </configuration>
+          </execution>
+          <execution>
+            <!-- The tests of time bounds run without other clusters beside them. -->
+            <id>timed-test</id>
+            <goals>
+              <goal>test</goal>
+            </goals>
+            <configuration>
+              <groups>timed</groups>
+            </configuration>
+          </execution>
+        </executions>
       </plugin>
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>

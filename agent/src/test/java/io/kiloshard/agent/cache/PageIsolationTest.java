@@ -8,14 +8,14 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
 class PageIsolationTest {
-  @Property(tries = 200, seed = "1")
+  @Property(tries = 500, seed = "1")
   void localPagesAreAtomicAndMonotonic(@ForAll long seed) {
     var random = new Random(seed);
     var simulation = new PageSimulation(random, 2 + random.nextInt(3), chooseCacheBytes(random), 0);
     runSimulation(new PageIsolationSimulation(simulation), simulation, () -> {});
   }
 
-  @Property(tries = 600, seed = "1")
+  @Property(tries = 1_500, seed = "1")
   void sharedPagesAreAtomicAndMonotonicThroughNetworkFaults(@ForAll long seed) {
     var random = new Random(seed);
     int shardCount = 2 + random.nextInt(3);

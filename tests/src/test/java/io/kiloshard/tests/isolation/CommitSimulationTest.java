@@ -9,7 +9,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class CommitSimulationTest {
-  private static final int SEED_COUNT = Integer.getInteger("simulation.seeds", 1500);
+  private static final int SEED_COUNT = Integer.getInteger("simulation.seeds", 3000);
 
   @Test
   void endsEveryTransactionWithAllPartsOrNone() {

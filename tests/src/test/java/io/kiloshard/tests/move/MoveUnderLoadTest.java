@@ -32,7 +32,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
@@ -40,14 +40,13 @@ import org.postgresql.PGConnection;
 /**
  * Drives the agents directly, with the controllers stopped, so no routing update is ever published.
  */
+@Tag(TimeBounds.TAG)
 class MoveUnderLoadTest {
   private static final int SHARD_COUNT = 3;
   private static final int SLOW_ROWS_PER_SECOND = 10;
   private static TestCluster cluster;
   private static ControlClient client;
   private static RoutingTable routing;
-
-  @RegisterExtension final TimeBounds timeBounds = new TimeBounds();
 
   @BeforeAll
   static void startCluster() {
@@ -145,7 +144,7 @@ class MoveUnderLoadTest {
         long startNanos = System.nanoTime();
         Sql.executeSql(blocker, "COMMIT");
         Polling.waitUntil("no part is prepared", () -> countPreparedTransactions() == 0);
-        timeBounds.checkBound(
+        TimeBounds.checkBound(
             "orphaned COPY", System.nanoTime() - startNanos, Duration.ofSeconds(5));
         moveBucket((sourceShardId + 1) % SHARD_COUNT);
       } finally {
@@ -177,7 +176,7 @@ class MoveUnderLoadTest {
 
   private void verifyLoad(MoveLoad load) throws Exception {
     load.stopAndVerify();
-    timeBounds.checkBound("slowest write", load.getMaxWriteNanos(), Duration.ofSeconds(2));
+    TimeBounds.checkBound("slowest write", load.getMaxWriteNanos(), Duration.ofSeconds(2));
   }
 
   private static long countPreparedTransactions() throws SQLException {

@@ -50,6 +50,7 @@ class PlacementByLoadTest {
                     .map(JsonNode::asInt)
                     .filter(hotBuckets::contains))
             .hasSize(2);
+        assertThat(shard.at("/load/relative_load").asDouble()).isBetween(0.9, 1.1);
         assertThat(shard.get("buckets").size()).isBetween(330, 350);
       }
       Polling.waitUntil(

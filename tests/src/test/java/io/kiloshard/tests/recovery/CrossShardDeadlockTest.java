@@ -22,13 +22,12 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Tag(TimeBounds.TAG)
 class CrossShardDeadlockTest {
-  @RegisterExtension final TimeBounds timeBounds = new TimeBounds();
-
   private volatile long cycleStartNanos;
   private final TestCluster cluster = TestCluster.getShared();
 
@@ -86,7 +85,7 @@ class CrossShardDeadlockTest {
       return "committed";
     } catch (SQLException e) {
       allLocked.forceTermination();
-      timeBounds.checkBound("deadlock", System.nanoTime() - cycleStartNanos, Duration.ofSeconds(2));
+      TimeBounds.checkBound("deadlock", System.nanoTime() - cycleStartNanos, Duration.ofSeconds(2));
       return e.getSQLState();
     }
   }

@@ -38,16 +38,15 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the proxy's commit coordinator against real agents, and stops it before a chosen step. */
+@Tag(TimeBounds.TAG)
 class InterruptedCommitTest {
   private static final int ROW_COUNT = 40;
-
-  @RegisterExtension final TimeBounds timeBounds = new TimeBounds();
 
   private final TestCluster cluster = TestCluster.getShared();
   private final EventLoopGroup group = Transport.createEventLoopGroup("coordinator", 1);
@@ -166,7 +165,7 @@ class InterruptedCommitTest {
     waitUntil(
         "all locks are released",
         () -> Sql.executeUpdate(connection, "UPDATE interrupted SET held = held") == ROW_COUNT);
-    timeBounds.checkBound(
+    TimeBounds.checkBound(
         "orphaned transaction", System.nanoTime() - startNanos, Duration.ofSeconds(5));
     return countHeldRows();
   }
