@@ -57,7 +57,9 @@ public final class ProxyServer implements AutoCloseable {
     metadata = MetadataStore.connect(config);
     metadata.watchRoutingTable(view::updateRouting);
     metadata.watchRecord(
- RestartNotice.RECORD_PATH, RestartNotice.class, notice -> view.expectRestart(notice.shardIds()));
+        RestartNotice.RECORD_PATH,
+        RestartNotice.class,
+        notice -> view.expectRestart(notice.shardIds()));
 
     RpcSecurity security = RpcSecurity.from(config);
     Map<EventLoop, SessionServices> services = createServices(config, group, view, security);

@@ -92,7 +92,8 @@ final class BackupCommand {
           @Nullable Integer port,
       @Option(
               names = "--reuse-id-numbers",
-              description = "Confirm that each related cluster with this one's ID server numbers has stopped for good.")
+              description =
+                  "Confirm that each related cluster with this one's ID server numbers has stopped for good.")
           boolean reusesIdNumbers,
       @Mixin ClusterOptions options)
       throws IOException {
@@ -113,8 +114,9 @@ final class BackupCommand {
     }
     ClusterConfig restoredConfig;
     try (var progress = new ProgressBar(options.getProgressOutput(), "Restoring")) {
-      restoredConfig = restorer.restoreNodes(
-          config, count -> progress.updateProgress(count, point.shards().size(), "shards"));
+      restoredConfig =
+          restorer.restoreNodes(
+              config, count -> progress.updateProgress(count, point.shards().size(), "shards"));
     }
     if (options.configFile == null) {
       ConfigFile.writeConfig(options.getConfigFile(), restoredConfig);

@@ -150,7 +150,8 @@ final class ImportCommand {
   }
 
   @Command(name = "abort", description = "Drop the replication slot and the imported tables.")
-  void abortImport(@Mixin SourceOptions options) throws IOException, SQLException, InterruptedException {
+  void abortImport(@Mixin SourceOptions options)
+      throws IOException, SQLException, InterruptedException {
     options.createImporter().abortImport();
   }
 

@@ -43,7 +43,7 @@ final class RestartCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException, SQLException {
     LocalCluster cluster = options.openCluster();
     try (AdminJob job = AdminJob.connect(options);
- MetadataStore store = MetadataStore.connect(cluster.getConfig())) {
+        MetadataStore store = MetadataStore.connect(cluster.getConfig())) {
       var processes = new HashMap<NodeConfig, Optional<ProcessIdentity>>();
       for (NodeConfig node : cluster.getLocalNodes()) {
         if (cluster.isRunning(node)) {
@@ -71,7 +71,8 @@ final class RestartCommand implements Callable<Integer> {
   }
 
   /** Standbys take over from the primaries that depend on {@code node}, until it is back. */
-  private void restartWithSwitchovers(LocalCluster cluster, AdminJob job, MetadataStore store, NodeConfig node)
+  private void restartWithSwitchovers(
+      LocalCluster cluster, AdminJob job, MetadataStore store, NodeConfig node)
       throws IOException, InterruptedException, SQLException {
     ClusterConfig config = cluster.getConfig();
     waitForPeers(cluster, node);
@@ -88,7 +89,8 @@ final class RestartCommand implements Callable<Integer> {
     if (dependentShards.isEmpty()) {
       replaceProcess(cluster, job, node, dependentShards);
     } else {
-      RestartNotice.publishNotice(store, dependentShards.stream().map(ClusterStatus.Shard::id).toList());
+      RestartNotice.publishNotice(
+          store, dependentShards.stream().map(ClusterStatus.Shard::id).toList());
       try (var _ = new ExitCleanup(() -> RestartNotice.publishNotice(store, List.of()))) {
         replaceProcess(cluster, job, node, dependentShards);
       }
@@ -111,7 +113,11 @@ final class RestartCommand implements Callable<Integer> {
     }
   }
 
-  private static void replaceProcess(LocalCluster cluster, AdminJob job, NodeConfig node, List<ClusterStatus.Shard> dependentShards)
+  private static void replaceProcess(
+      LocalCluster cluster,
+      AdminJob job,
+      NodeConfig node,
+      List<ClusterStatus.Shard> dependentShards)
       throws IOException, InterruptedException, SQLException {
     List<ClusterStatus.Shard> replicatedShards =
         dependentShards.stream().filter(shard -> shard.nodes().size() > 1).toList();

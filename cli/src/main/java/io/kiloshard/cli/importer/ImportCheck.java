@@ -62,7 +62,8 @@ public final class ImportCheck {
     this.target = target;
   }
 
-  static Report checkPlan(ImportPlan plan, SourceDatabase database, TargetCluster cluster, SourcePrivileges privileges)
+  static Report checkPlan(
+      ImportPlan plan, SourceDatabase database, TargetCluster cluster, SourcePrivileges privileges)
       throws SQLException {
     try (Connection source = database.openConnection();
         Connection target = cluster.openOwnerConnection()) {

@@ -64,8 +64,7 @@ record ImportPlan(
                   table, "keep_ids = true, shard_key = " + SqlText.quoteLiteral(keys.getFirst())));
         }
       }
-      return new ImportPlan(
-          placement, tables, shardKeys, beforeRows, afterRows);
+      return new ImportPlan(placement, tables, shardKeys, beforeRows, afterRows);
     }
   }
 

@@ -61,7 +61,8 @@ public final class Importer {
     if (isInProgress()) {
       throw new IllegalStateException("an import is in progress; continue it with 'import start'");
     }
-    return ImportCheck.checkPlan(ImportPlan.createPlan(source, placement), source, target, privileges);
+    return ImportCheck.checkPlan(
+        ImportPlan.createPlan(source, placement), source, target, privileges);
   }
 
   public boolean isInProgress() throws SQLException {

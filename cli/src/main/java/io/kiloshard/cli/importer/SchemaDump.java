@@ -52,8 +52,7 @@ record SchemaDump(List<Entry> preData, List<Entry> postData) {
   static SchemaDump dumpSchema(Endpoint source, Connection connection, List<String> skippedNames)
       throws IOException, SQLException {
     List<Entry> preData =
-        splitEntries(
-            runDump(source, skippedNames, "--section=pre-data", "--clean", "--if-exists"));
+        splitEntries(runDump(source, skippedNames, "--section=pre-data", "--clean", "--if-exists"));
     List<Entry> postData = splitEntries(runDump(source, skippedNames, "--section=post-data"));
     for (String name : skippedNames) {
       // A name without a schema applies to other schemas only if public has no such object.
@@ -66,7 +65,8 @@ record SchemaDump(List<Entry> preData, List<Entry> postData) {
                   "SELECT EXISTS (SELECT FROM pg_class WHERE relname = ? AND relnamespace = to_regnamespace('public'))",
                   name);
       for (List<Entry> entries : List.of(preData, postData)) {
-        entries.removeIf(entry -> entry.matchesName(name) && !(isInPublic && entry.isInOtherSchema()));
+        entries.removeIf(
+            entry -> entry.matchesName(name) && !(isInPublic && entry.isInOtherSchema()));
       }
     }
     return new SchemaDump(preData, postData);

@@ -119,7 +119,9 @@ final class TargetCluster {
     return String.valueOf(error.getSQLState()).matches(TRANSIENT_SQL_STATES);
   }
 
-  /** Commits {@code work} together with {@code name} and {@code value}, unless they are recorded. */
+  /**
+   * Commits {@code work} together with {@code name} and {@code value}, unless they are recorded.
+   */
   static void runStep(Connector connector, String name, String value, Work work)
       throws SQLException, InterruptedException {
     runTransaction(

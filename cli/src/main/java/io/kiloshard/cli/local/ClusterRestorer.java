@@ -6,6 +6,7 @@ import io.kiloshard.controller.backup.Archive;
 import io.kiloshard.controller.backup.RestorePoint;
 import io.kiloshard.controller.backup.RestoredState;
 import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.config.DatabaseLocale;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Role;
 import io.kiloshard.core.config.Setting;
@@ -17,18 +18,17 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
-import java.util.NavigableSet;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.IntStream;
-import io.kiloshard.core.config.DatabaseLocale;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Restores the nodes of this host from an archive. It starts none of them. */
 public final class ClusterRestorer {
@@ -41,7 +41,8 @@ public final class ClusterRestorer {
   private final boolean reusesIdNumbers;
 
   /** With {@code reusesIdNumbers}, the operator has stopped each cluster with equal ID numbers. */
-  public ClusterRestorer(Archive archive, RestorePoint point, boolean reusesIdNumbers) throws IOException {
+  public ClusterRestorer(Archive archive, RestorePoint point, boolean reusesIdNumbers)
+      throws IOException {
     this.reusesIdNumbers = reusesIdNumbers;
     this.archive = archive;
     this.point = point;
@@ -79,7 +80,8 @@ public final class ClusterRestorer {
    * Creates the directories of this host's nodes, or none of them. Returns {@code config} with the
    * locale that the shards had at the point.
    */
-  public ClusterConfig restoreNodes(ClusterConfig config, IntConsumer progressListener) throws IOException {
+  public ClusterConfig restoreNodes(ClusterConfig config, IntConsumer progressListener)
+      throws IOException {
     checkConfig(config);
     List<NodeConfig> nodes =
         config.nodes().stream().filter(node -> NodeProbe.isLocalHost(node.host())).toList();
@@ -100,7 +102,9 @@ public final class ClusterRestorer {
     }
   }
 
-  private ClusterConfig createDirectories(ClusterConfig config, List<NodeConfig> nodes, IntConsumer progressListener) throws IOException {
+  private ClusterConfig createDirectories(
+      ClusterConfig config, List<NodeConfig> nodes, IntConsumer progressListener)
+      throws IOException {
     // The original went on issuing IDs after the point, and so did earlier restores.
     long idCeilingMillis =
         Math.max(
@@ -113,7 +117,7 @@ public final class ClusterRestorer {
       List<ShardInfo> shards =
           nodes.stream().flatMap(node -> point.routing().findShard(node.name()).stream()).toList();
       Set<DatabaseLocale> locales =
- restoreShards(config, shards, Files.createDirectory(staging), progressListener);
+          restoreShards(config, shards, Files.createDirectory(staging), progressListener);
       for (NodeConfig node : nodes) {
         if (node.role() == Role.CONTROLLER) {
           RestoredState.writePoint(config, node.name(), point);
@@ -127,7 +131,8 @@ public final class ClusterRestorer {
       DurableFiles.syncPath(root);
       // Several locales remain from an interrupted 'locale set', which the configured one resumes.
       return config.locale() != null && locales.size() == 1
- ? config.withLocale(locales.iterator().next()) : config;
+          ? config.withLocale(locales.iterator().next())
+          : config;
     } finally {
       DurableFiles.deleteTree(staging);
     }

@@ -110,6 +110,7 @@ public final class ShardRestorer {
                 config.deriveShardPassword(ClusterConfig.SUPERUSER_NAME),
                 RestoredState.deriveIdentity(config, shard),
                 DatabaseLocale.QUERY.replace('\n', ' '),
-                SqlText.quoteLiteral(installation.getProcessPath(directory) + "/" + LOCALE_FILE_NAME)));
+                SqlText.quoteLiteral(
+                    installation.getProcessPath(directory) + "/" + LOCALE_FILE_NAME)));
   }
 }

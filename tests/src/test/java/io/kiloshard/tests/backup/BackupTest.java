@@ -179,7 +179,12 @@ class BackupTest {
 
     EmptyCluster empty = EmptyCluster.create();
     try (TestCluster restored = empty.cluster()) {
-      restored.runCommand("backup", "restore", "--from=" + archive, "--port=" + empty.firstPort(), "--reuse-id-numbers");
+      restored.runCommand(
+          "backup",
+          "restore",
+          "--from=" + archive,
+          "--port=" + empty.firstPort(),
+          "--reuse-id-numbers");
       restored.runCommand("up");
       assertThat(checkResolvedState(restored)).isGreaterThanOrEqualTo(stepCount);
       assertThat(restored.getStatus().at("/shards/0/promotable_standbys")).hasSize(1);

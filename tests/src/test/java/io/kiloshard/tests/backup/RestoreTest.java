@@ -40,7 +40,8 @@ class RestoreTest {
             .withSetting(Setting.BACKUP_POINT_INTERVAL_MILLIS, 200)
             .start()) {
       try (Connection connection = cluster.openConnection()) {
-        executeSql(connection, "CREATE TABLE buyers (name text)", "INSERT INTO buyers VALUES ('É')");
+        executeSql(
+            connection, "CREATE TABLE buyers (name text)", "INSERT INTO buyers VALUES ('É')");
       }
       firstPointTime = cluster.runCommand("backup", "create", "--to=" + originalArchive).strip();
       NavigableSet<Long> points = listPoints(originalArchive);
@@ -52,7 +53,8 @@ class RestoreTest {
       // The controllers restart, as in a change of leader.
       cluster.runCommand("locale", "set", "--lc-ctype=C");
       int pointCount = listPoints(originalArchive).size();
-      Polling.waitUntil("there is a new point", () -> listPoints(originalArchive).size() > pointCount);
+      Polling.waitUntil(
+          "there is a new point", () -> listPoints(originalArchive).size() > pointCount);
     }
   }
 
@@ -80,7 +82,8 @@ class RestoreTest {
     Path archive = copyArchive("archive");
     assertThat(tryRestore(archive, "first").exitCode()).isZero();
 
-    assertThat(tryRestore(archive, "second").errorOutput()).contains("[3, 4, 5]", "--reuse-id-numbers");
+    assertThat(tryRestore(archive, "second").errorOutput())
+        .contains("[3, 4, 5]", "--reuse-id-numbers");
     assertThat(directory.resolve("second")).isEmptyDirectory();
   }
 
@@ -90,7 +93,8 @@ class RestoreTest {
     tryRestore(copyArchive("archive"), "first");
     CommandResult second = tryRestore(copyArchive("copy"), "second");
 
-    assertThat(second.exitCode() != 0 || readFirstIdNumber("first") != readFirstIdNumber("second")).isTrue();
+    assertThat(second.exitCode() != 0 || readFirstIdNumber("first") != readFirstIdNumber("second"))
+        .isTrue();
   }
 
   private int readFirstIdNumber(String name) throws IOException {
@@ -105,7 +109,11 @@ class RestoreTest {
 
   private Path copyArchive(String name) throws IOException, InterruptedException {
     Path copy = directory.resolve(name);
-    assertThat(new ProcessBuilder("cp", "-al", originalArchive.toString(), copy.toString()).start().waitFor()).isZero();
+    assertThat(
+            new ProcessBuilder("cp", "-al", originalArchive.toString(), copy.toString())
+                .start()
+                .waitFor())
+        .isZero();
     return copy;
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Role;
 import io.kiloshard.core.config.TlsConfig;
+import io.kiloshard.core.testing.Polling;
 import io.kiloshard.tests.harness.TestCertificates;
 import io.kiloshard.tests.harness.TestCluster;
 import io.kiloshard.tests.harness.TransferLoad;
@@ -15,10 +16,9 @@ import java.nio.file.StandardCopyOption;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
-import io.kiloshard.core.testing.Polling;
 import java.util.Map;
 import java.util.Properties;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -96,7 +96,8 @@ class RollingRestartTest {
 
   @Test
   void keepsTheQuorumAndHoldsStatementsForASlowAgent() throws Exception {
-    try (TestCluster cluster = TestCluster.builder().withShards(2).withAgents(1).withProxies(1).start();
+    try (TestCluster cluster =
+            TestCluster.builder().withShards(2).withAgents(1).withProxies(1).start();
         var load = TransferLoad.start(cluster, new Properties())) {
       long metadataPid = cluster.getPid("metadata-0");
       cluster.stopNode("metadata-2");
@@ -108,7 +109,9 @@ class RollingRestartTest {
       long agentPid = cluster.getPid("agent-0");
       var restart = CompletableFuture.runAsync(() -> cluster.runCommand("restart"));
       Polling.waitUntil(
-          "the agent has a new process", Duration.ofMinutes(5), () -> cluster.getPid("agent-0") != agentPid);
+          "the agent has a new process",
+          Duration.ofMinutes(5),
+          () -> cluster.getPid("agent-0") != agentPid);
       cluster.pauseNode("agent-0");
       // Longer than a statement waits for an unplanned outage.
       Thread.sleep(Duration.ofSeconds(11));
@@ -116,7 +119,9 @@ class RollingRestartTest {
       restart.join();
 
       load.waitForProgress();
-      assertThat(load.getErrors()).extracting(SQLException::getSQLState).isSubsetOf("57P01", "57P03", "08001", "08006");
+      assertThat(load.getErrors())
+          .extracting(SQLException::getSQLState)
+          .isSubsetOf("57P01", "57P03", "08001", "08006");
     }
   }
 

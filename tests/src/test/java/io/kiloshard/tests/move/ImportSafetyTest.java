@@ -196,11 +196,14 @@ class ImportSafetyTest {
     String user = source.getMetaData().getUserName();
     source.close();
     application.close();
-    String jdbcUrl = "jdbc:postgresql://%s:%d/latin".formatted(TestPostgres.HOST, postgres.getPort());
+    String jdbcUrl =
+        "jdbc:postgresql://%s:%d/latin".formatted(TestPostgres.HOST, postgres.getPort());
     source = DriverManager.getConnection(jdbcUrl, user, TestPostgres.PASSWORD);
     application = DriverManager.getConnection(jdbcUrl, user, TestPostgres.PASSWORD);
     executeSql(
-        source, "CREATE TABLE logins (name text PRIMARY KEY)", "INSERT INTO logins VALUES ('rené')");
+        source,
+        "CREATE TABLE logins (name text PRIMARY KEY)",
+        "INSERT INTO logins VALUES ('rené')");
     writePlacement("logins: {shard_key: name}");
     runImport("start");
 
