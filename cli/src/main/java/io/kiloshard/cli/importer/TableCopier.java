@@ -22,7 +22,6 @@ import org.postgresql.copy.PGCopyOutputStream;
  */
 record TableCopier(SourceDatabase source, TargetCluster target, ImportPlan plan) {
   private static final int PAGES_PER_RANGE = 2048;
-  private static final int BUFFER_BYTES = 256 * 1024;
 
   /** Copies the ranges that are not in {@code completedSteps}. */
   void copyTables(int jobCount, Set<String> completedSteps, Importer.Progress progress)
@@ -80,27 +79,7 @@ record TableCopier(SourceDatabase source, TargetCluster target, ImportPlan plan)
   /** Streams the rows that match {@code condition}, and returns their count. */
   static long copyRows(Connection source, Connection target, SourceTable table, String condition)
       throws SQLException {
-    CopyOut rows =
-        source
-            .unwrap(PGConnection.class)
-            .getCopyAPI()
-            .copyOut(
-                "COPY (SELECT %s %s) TO STDOUT"
-                    .formatted(table.formatValues(), table.formatSelection(condition)));
-    byte[] row = rows.readFromCopy();
-    if (row == null) {
-      return 0;
-    }
-    var output =
-        new PGCopyOutputStream(
-            target.unwrap(PGConnection.class), table.formatCopyIn(), BUFFER_BYTES);
-    try {
-      for (; row != null; row = rows.readFromCopy()) {
-        output.write(row);
-      }
-    } catch (IOException e) {
-      throw e.getCause() instanceof SQLException cause ? cause : new SQLException(e);
-    }
-    return output.endCopy();
+    String query = "SELECT " + table.formatValues() + " " + table.formatSelection(condition);
+    return CopyPipe.copyRows(source, query, target, table.formatCopyIn());
   }
 }

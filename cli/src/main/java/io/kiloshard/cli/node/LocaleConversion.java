@@ -4,6 +4,9 @@ import static io.kiloshard.core.config.ClusterConfig.DATABASE_NAME;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.catalog.Column;
+import io.kiloshard.core.catalog.GlobalIndexSql;
+import java.util.stream.Stream;
 import io.kiloshard.core.catalog.GlobalUniqueKey;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.DatabaseLocale;
@@ -149,27 +152,38 @@ public final class LocaleConversion {
     }
     executeSql(MAINTENANCE_NAME, locale.formatCreateDatabase(COPY_NAME));
     executeSql(MAINTENANCE_NAME, String.join(";", queryValues(MAINTENANCE_NAME, LIST_PROPERTIES)));
-    restoreDump();
+    DatabaseCopier.copyDatabase(config, primary.address(), COPY_NAME);
     executeSql(COPY_NAME, "ANALYZE");
     hasCopy = true;
   }
 
   /**
-   * The claims of a global unique key hold digests of its values, which a dump does not compute
-   * again.
+   * The claims of a global unique key and the entries of a global index repeat values of another
+   * shard's rows, so a copy does not compute them again.
    */
   private void checkGlobalKeys() throws SQLException {
     String document =
         queryValues(DATABASE_NAME, "SELECT document FROM kiloshard.catalog").getFirst();
-    List<String> names =
-        Json.decode(document.getBytes(UTF_8), Catalog.class).tables().stream()
+    Catalog catalog = Json.decode(document.getBytes(UTF_8), Catalog.class);
+    Stream<String> indexNames =
+        GlobalIndexSql.listIndexes(catalog)
+            .filter(
+                sql ->
+                    sql.table().columns().stream()
+                        .anyMatch(
+                            column ->
+                                column.generation() == Column.Generation.COMPUTED
+                                    && sql.findEntryColumn(column.name()).isPresent()))
+            .map(sql -> sql.index().name());
+    Stream<String> keyNames =
+        catalog.tables().stream()
             .flatMap(table -> table.globalUniqueKeys().stream())
             .filter(LocaleConversion::mayDependOnLocale)
-            .map(GlobalUniqueKey::name)
-            .toList();
+            .map(GlobalUniqueKey::name);
+    List<String> names = Stream.concat(keyNames, indexNames).toList();
     if (!names.isEmpty()) {
       throw new SQLException(
-          "drop the global unique indexes "
+          "drop the global indexes "
               + names
               + ", which may depend on the locale, and create them again afterwards");
     }
@@ -181,34 +195,6 @@ public final class LocaleConversion {
         || key.parts().stream()
             .anyMatch(
                 part -> part.column() == null || !part.operandType().schema().equals("pg_catalog"));
-  }
-
-  private void restoreDump() throws IOException {
-    var tools = new SuperuserTools(config, PostgresInstallation.findInstallation());
-    String source = Replication.formatConnectionString(config, primary.address());
-    ProcessBuilder dump =
-        tools.createProcess(
-            "pg_dump", config.getSocketDirectory(), "--load-via-partition-root", source);
-    ProcessBuilder restore =
-        tools.createProcess(
-            "psql",
-            config.getSocketDirectory(),
-            "--no-psqlrc",
-            "--quiet",
-            "--output=/dev/null",
-            "--set=ON_ERROR_STOP=1",
-            source + " dbname=" + COPY_NAME);
-    List<Process> pipeline =
-        ProcessBuilder.startPipeline(List.of(dump, restore.redirectErrorStream(true)));
-    // The restore comes first, because its failure also breaks the dump's pipe.
-    for (Process process : pipeline.reversed()) {
-      InputStream errors =
-          process.equals(pipeline.getLast()) ? process.getInputStream() : process.getErrorStream();
-      String message = new String(errors.readAllBytes(), UTF_8);
-      if (process.onExit().join().exitValue() != 0) {
-        throw new IOException(message.strip());
-      }
-    }
   }
 
   private void dropDatabase(String name) throws SQLException {

@@ -29,6 +29,7 @@ import org.junit.jupiter.api.TestMethodOrder;
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class LocaleTest {
   private static final String LETTERS = "aAbBeéÉzZßøİı_ -1订";
+  private static final String XML_TEXT = "<?xml version=\"1.0\"?><a/>";
   private static final List<String> ORDERED_QUERIES =
       List.of(
           "SELECT name FROM %s ORDER BY name",
@@ -66,7 +67,16 @@ class LocaleTest {
       executeSql(
           connection,
           "CREATE TABLE unsharded (team int, name text)",
-          "INSERT INTO unsharded SELECT team, name FROM people");
+          "INSERT INTO unsharded SELECT team, name FROM people",
+          "CREATE EXTENSION citext",
+          "CREATE TYPE mood AS ENUM ('calm')",
+          "CREATE FUNCTION get_superuser(int) RETURNS bool IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN session_user = ''kiloshard_admin''; END'",
+          """
+          CREATE TABLE samples (id int PRIMARY KEY, number serial, invoice xml, login citext, mood mood,
+            is_superuser bool GENERATED ALWAYS AS (get_superuser(id)) STORED) PARTITION BY HASH (id) WITH (shard_key = 'id')""",
+          "CREATE TABLE all_samples PARTITION OF samples FOR VALUES WITH (MODULUS 1, REMAINDER 0)",
+          "REVOKE SELECT ON samples FROM kiloshard_read_only",
+          "INSERT INTO samples (id, invoice, login, mood) VALUES (1, '" + XML_TEXT + "', 'Ann', 'calm')");
     }
   }
 
@@ -92,6 +102,13 @@ class LocaleTest {
 
     checkAnswers(0);
     checkLocaleOfAllNodes(new DatabaseLocale("C", "C", null, null));
+    try (Connection connection = cluster.openConnection()) {
+      executeSql(connection, "INSERT INTO samples (id, login, mood) VALUES (2, 'ANN', 'calm')");
+      assertThat(queryRows(connection, "SELECT number, concat(invoice::text), is_superuser FROM samples WHERE login = 'ann' AND mood = 'calm' ORDER BY mood, id"))
+          .containsExactly(List.of("1", XML_TEXT, "f"), List.of("2", "", "f"));
+      assertThat(queryString(connection, "SELECT has_table_privilege('kiloshard_read_only', 'samples', 'SELECT')")).isEqualTo("f");
+      executeSql(connection, "DROP EXTENSION citext CASCADE");
+    }
   }
 
   @Test
@@ -115,15 +132,16 @@ class LocaleTest {
       executeSql(
           connection,
           "DROP TABLE logins",
-          "CREATE UNIQUE INDEX folded_name ON people (lower(name))");
+          "CREATE UNIQUE INDEX folded_name ON people (lower(name))",
+          "CREATE INDEX by_team ON people (team, id) INCLUDE (folded) WITH (global = true)");
     }
 
     assertThat(cluster.tryCommand("locale", "set", "--icu-locale=en-US").errorOutput())
-        .contains("no shard was changed", "folded_name");
+        .contains("no shard was changed", "folded_name", "by_team");
 
     cluster.waitUntilReady();
     try (Connection connection = cluster.openConnection()) {
-      executeSql(connection, "DROP INDEX folded_name");
+      executeSql(connection, "DROP INDEX folded_name", "DROP INDEX by_team");
     }
   }
 
