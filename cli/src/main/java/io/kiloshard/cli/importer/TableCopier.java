@@ -1,7 +1,6 @@
 package io.kiloshard.cli.importer;
 
 import io.kiloshard.agent.move.BucketRows;
-import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -12,9 +11,6 @@ import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
-import org.postgresql.PGConnection;
-import org.postgresql.copy.CopyOut;
-import org.postgresql.copy.PGCopyOutputStream;
 
 /**
  * Copies tables in ranges of pages, each under its own snapshot. A row that an update moves between

@@ -11,10 +11,10 @@ import io.kiloshard.cli.importer.CopyPipe;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.move.ExactText;
-import io.kiloshard.core.routing.Address;
 import io.kiloshard.core.postgres.PostgresInstallation;
 import io.kiloshard.core.postgres.SuperuserConnections;
 import io.kiloshard.core.replication.Replication;
+import io.kiloshard.core.routing.Address;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -39,7 +39,8 @@ final class DatabaseCopier {
   private static final int NO_TIMEOUT = 0;
 
   /** The lines of {@code pg_restore --list}. The owner is last, but an extension has none. */
-  private static final Pattern ENTRY = Pattern.compile("\\d+; \\d+ \\d+ (.* (\\S*))", Pattern.DOTALL);
+  private static final Pattern ENTRY =
+      Pattern.compile("\\d+; \\d+ \\d+ (.* (\\S*))", Pattern.DOTALL);
 
   private static final Pattern EXTENSION_ENTRY =
       Pattern.compile("(?:EXTENSION -|COMMENT - EXTENSION) \"?(\\S+?)\"? ");
@@ -100,7 +101,13 @@ final class DatabaseCopier {
           .unwrap(PGConnection.class)
           .alterUserPassword(
               COPIER_NAME, config.deriveShardPassword(COPIER_NAME).toCharArray(), "scram-sha-256");
-      runTool(SUPERUSER_NAME, DATABASE_NAME, "pg_dump", "--schema-only", "--format=custom", "--file=" + getToolPath("dump"));
+      runTool(
+          SUPERUSER_NAME,
+          DATABASE_NAME,
+          "pg_dump",
+          "--schema-only",
+          "--format=custom",
+          "--file=" + getToolPath("dump"));
       List<String> privilegeEntries = new ArrayList<>(restoreSection("pre-data"));
       copyRows();
       privilegeEntries.addAll(restoreSection("post-data"));
@@ -117,7 +124,11 @@ final class DatabaseCopier {
     String listing =
         PostgresInstallation.runToCompletion(
             installation.createProcess(
-                "pg_restore", config.getSocketDirectory(), "--list", "--section=" + section, getToolPath("dump")),
+                "pg_restore",
+                config.getSocketDirectory(),
+                "--list",
+                "--section=" + section,
+                getToolPath("dump")),
             "");
     var privilegeEntries = new ArrayList<String>();
     var pendingEntries = new ArrayList<String>();
@@ -149,7 +160,9 @@ final class DatabaseCopier {
                 "SELECT pg_get_userbyid(extowner)::text FROM pg_extension WHERE extname = ?",
                 extension.group(1))
             : entry.group(2);
-    return owner.isEmpty() ? ShardRoles.OWNER_ROLE : userRoles.contains(owner) ? owner : SUPERUSER_NAME;
+    return owner.isEmpty()
+        ? ShardRoles.OWNER_ROLE
+        : userRoles.contains(owner) ? owner : SUPERUSER_NAME;
   }
 
   private void restoreEntries(String owner, List<String> entries) throws IOException {
@@ -159,7 +172,9 @@ final class DatabaseCopier {
     // Only the numbers are read, and a long line would be taken for several.
     installation.writePrivateFile(
         getFile("list"),
-        String.join("\n", entries.stream().map(line -> line.substring(0, line.indexOf(';'))).toList()) + "\n");
+        String.join(
+                "\n", entries.stream().map(line -> line.substring(0, line.indexOf(';'))).toList())
+            + "\n");
     runTool(
         owner.equals(SUPERUSER_NAME) ? SUPERUSER_NAME : COPIER_NAME,
         copyName,
@@ -186,9 +201,12 @@ final class DatabaseCopier {
         }
       }
       List<String> sequenceNames =
-          Queries.queryColumn(original, String.class, "SELECT seqrelid::regclass::text FROM pg_sequence");
+          Queries.queryColumn(
+              original, String.class, "SELECT seqrelid::regclass::text FROM pg_sequence");
       for (String name : sequenceNames) {
-        Queries.execute(copy, "SELECT " + SequencePositions.listSetvalCalls(original, List.of(name)).getFirst());
+        Queries.execute(
+            copy,
+            "SELECT " + SequencePositions.listSetvalCalls(original, List.of(name)).getFirst());
       }
     }
   }
@@ -200,7 +218,9 @@ final class DatabaseCopier {
             .createProcess(program, config.getSocketDirectory(), arguments);
     process
         .command()
-        .add("--dbname=%s dbname=%s user=%s".formatted(Replication.formatConnectionString(config, server), databaseName, user));
+        .add(
+            "--dbname=%s dbname=%s user=%s"
+                .formatted(Replication.formatConnectionString(config, server), databaseName, user));
     process.environment().put("PGPASSWORD", config.deriveShardPassword(user));
     PostgresInstallation.runToCompletion(process, "");
   }
@@ -211,7 +231,9 @@ final class DatabaseCopier {
 
   private String getToolPath(String suffix) throws IOException {
     installation.createPrivateDirectory(config.getSocketDirectory());
-    return installation.getProcessPath(config.getSocketDirectory()) + "/" + getFile(suffix).getFileName();
+    return installation.getProcessPath(config.getSocketDirectory())
+        + "/"
+        + getFile(suffix).getFileName();
   }
 
   private static Connection openConnection(

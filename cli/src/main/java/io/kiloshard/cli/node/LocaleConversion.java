@@ -6,17 +6,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.catalog.GlobalIndexSql;
-import java.util.stream.Stream;
 import io.kiloshard.core.catalog.GlobalUniqueKey;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.DatabaseLocale;
 import io.kiloshard.core.json.Json;
-import io.kiloshard.core.postgres.PostgresInstallation;
 import io.kiloshard.core.postgres.SuperuserConnections;
-import io.kiloshard.core.replication.Replication;
 import io.kiloshard.core.routing.ShardNode;
 import java.io.IOException;
-import java.io.InputStream;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -27,6 +23,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 
 /**
  * Gives one shard another locale. Its database is dumped into a new one, so PostgreSQL rebuilds the

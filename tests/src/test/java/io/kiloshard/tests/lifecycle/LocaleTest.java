@@ -76,7 +76,9 @@ class LocaleTest {
             is_superuser bool GENERATED ALWAYS AS (get_superuser(id)) STORED) PARTITION BY HASH (id) WITH (shard_key = 'id')""",
           "CREATE TABLE all_samples PARTITION OF samples FOR VALUES WITH (MODULUS 1, REMAINDER 0)",
           "REVOKE SELECT ON samples FROM kiloshard_read_only",
-          "INSERT INTO samples (id, invoice, login, mood) VALUES (1, '" + XML_TEXT + "', 'Ann', 'calm')");
+          "INSERT INTO samples (id, invoice, login, mood) VALUES (1, '"
+              + XML_TEXT
+              + "', 'Ann', 'calm')");
     }
   }
 
@@ -104,9 +106,16 @@ class LocaleTest {
     checkLocaleOfAllNodes(new DatabaseLocale("C", "C", null, null));
     try (Connection connection = cluster.openConnection()) {
       executeSql(connection, "INSERT INTO samples (id, login, mood) VALUES (2, 'ANN', 'calm')");
-      assertThat(queryRows(connection, "SELECT number, concat(invoice::text), is_superuser FROM samples WHERE login = 'ann' AND mood = 'calm' ORDER BY mood, id"))
+      assertThat(
+              queryRows(
+                  connection,
+                  "SELECT number, concat(invoice::text), is_superuser FROM samples WHERE login = 'ann' AND mood = 'calm' ORDER BY mood, id"))
           .containsExactly(List.of("1", XML_TEXT, "f"), List.of("2", "", "f"));
-      assertThat(queryString(connection, "SELECT has_table_privilege('kiloshard_read_only', 'samples', 'SELECT')")).isEqualTo("f");
+      assertThat(
+              queryString(
+                  connection,
+                  "SELECT has_table_privilege('kiloshard_read_only', 'samples', 'SELECT')"))
+          .isEqualTo("f");
       executeSql(connection, "DROP EXTENSION citext CASCADE");
     }
   }
