@@ -23,6 +23,8 @@ WITH RECURSIVE user_check AS MATERIALIZED (
          ARRAY(SELECT coalesce(name, '') FROM unnest(proargnames, proargmodes, coalesce(proallargtypes, proargtypes::oid[])) a(name, mode)
                 WHERE coalesce(mode, 'i') IN ('i', 'b', 'v')) AS argument_names,
          proargtypes::oid[]::int4[] AS argument_types,
+         ARRAY(SELECT position FROM generate_series(1, coalesce(cardinality(proargmodes), pronargs)) position
+                WHERE coalesce(proargmodes[position], 'i') IN ('i', 'b', 'v')) AS argument_positions,
          (SELECT substr(setting, 13) FROM unnest(proconfig) setting
            WHERE starts_with(setting, 'search_path=')) AS search_path
     FROM pg_catalog.pg_proc p JOIN pg_catalog.pg_language l ON l.oid = prolang
@@ -212,7 +214,7 @@ WITH RECURSIVE user_check AS MATERIALIZED (
            SELECT json_build_object(
                     'name', tgname, 'function_oid', tgfoid::int8, 'function_name', proname,
                     'first_argument', split_part(encode(tgargs, 'escape'), E'\\000', 1),
-                    'is_row_level', tgtype & 1 <> 0,
+                    'is_row_level', tgtype & 1 <> 0, 'type', tgtype, 'definition', pg_get_triggerdef(t.oid),
                     'precedes_insert', tgtype & 6 = 6, 'precedes_update', tgtype & 18 = 18,
                     'has_guard', pg_get_triggerdef(t.oid) ~ 'kiloshard\.applies_copy', 'fires_on_replica', tgenabled <> 'O')
              FROM user_trigger t JOIN pg_catalog.pg_proc p ON p.oid = tgfoid

@@ -13,6 +13,7 @@ import io.kiloshard.core.rpc.RpcSecurity;
 import io.kiloshard.core.rpc.RpcServer;
 import io.kiloshard.id.IdClient;
 import io.kiloshard.metadata.MetadataStore;
+import io.kiloshard.proxy.ddl.AnalysisUpgrade;
 import io.kiloshard.proxy.ddl.DdlEngine;
 import io.kiloshard.proxy.ddl.IndexService;
 import io.kiloshard.proxy.ddl.MembershipService;
@@ -68,7 +69,10 @@ public final class ProxyServer implements AutoCloseable {
             config, node, group, services::get, metrics.getRegistry(), methods, controlClient);
     rpcServer = RpcServer.start(group, node.getListenAddress(node.rpcPort()), security, methods);
     CompletableFuture<?> catalog = shardClient.loadCatalog();
-    metrics.setReadinessCheck(catalog::isDone);
+    CompletableFuture<?> analysis =
+        catalog.thenCompose(
+            _ -> AnalysisUpgrade.upgradeCatalog(new OwnerSession(config, shardClient)));
+    metrics.setReadinessCheck(analysis::isDone);
     catalog.thenRun(() -> IndexService.upgradeIndexes(new OwnerSession(config, shardClient)));
   }
 

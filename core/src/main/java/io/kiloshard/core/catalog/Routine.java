@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param acceptsRow whether {@code row.name} can be a call
  * @param key the argument that gives the bucket, for {@link Scope#BUCKET}
  * @param refusalReason why it could leave its bucket, for {@link Scope#REFUSED}
+ * @param access null if it is unknown
  */
 public record Routine(
     String name,
@@ -22,7 +23,8 @@ public record Routine(
     boolean isAggregate,
     boolean acceptsRow,
     @Nullable Key key,
-    @Nullable String refusalReason) {
+    @Nullable String refusalReason,
+    @Nullable TableAccess access) {
   /** The data that a function needs. */
   public enum Scope {
     /** Only reference tables, if any. */
@@ -39,7 +41,7 @@ public record Routine(
 
   public static Routine createRefused(String name, boolean acceptsRow, String reason) {
     return new Routine(
-        name, Scope.REFUSED, true, true, true, false, false, acceptsRow, null, reason);
+        name, Scope.REFUSED, true, true, true, false, false, acceptsRow, null, reason, null);
   }
 
   /** Creates the 0A000 error for a use of this function that its scope does not allow. */

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param hasDeferrableConstraints if so, writes to the table never share a commit
  * @param hasCascades whether a foreign key action can write other rows when this table is written
  * @param foreignKeys null if the release that stored the catalog did not record them
+ * @param writeRules null if there are none, or if that release did not record them
  */
 public record Table(
     TableName name,
@@ -37,7 +38,8 @@ public record Table(
     @Nullable List<ForeignKey> foreignKeys,
     List<GlobalUniqueKey> globalUniqueKeys,
     List<Trait> traits,
-    List<EscrowColumn> escrowColumns) {
+    List<EscrowColumn> escrowColumns,
+    @Nullable WriteRules writeRules) {
   /** Properties that few tables have. */
   public enum Trait {
     /** Declared with {@code keep_ids}, so it never gets a routing ID. */
@@ -57,6 +59,86 @@ public record Table(
     globalUniqueKeys = Objects.requireNonNullElse(globalUniqueKeys, List.of());
     traits = Objects.requireNonNullElse(traits, List.of());
     escrowColumns = Objects.requireNonNullElse(escrowColumns, List.of());
+  }
+
+  /** Creates a table without write rules. */
+  public Table(
+      TableName name,
+      Kind kind,
+      @Nullable String shardKey,
+      @Nullable String routingId,
+      @Nullable TableName parent,
+      List<Column> columns,
+      List<Index> indexes,
+      boolean hasDeferrableConstraints,
+      boolean hasCascades,
+      List<GlobalIndex> globalIndexes,
+      @Nullable List<ForeignKey> foreignKeys,
+      List<GlobalUniqueKey> globalUniqueKeys,
+      List<Trait> traits,
+      List<EscrowColumn> escrowColumns) {
+    this(
+        name,
+        kind,
+        shardKey,
+        routingId,
+        parent,
+        columns,
+        indexes,
+        hasDeferrableConstraints,
+        hasCascades,
+        globalIndexes,
+        foreignKeys,
+        globalUniqueKeys,
+        traits,
+        escrowColumns,
+        null);
+  }
+
+  public Table withWriteRules(@Nullable WriteRules newRules) {
+    return new Table(
+        name,
+        kind,
+        shardKey,
+        routingId,
+        parent,
+        columns,
+        indexes,
+        hasDeferrableConstraints,
+        hasCascades,
+        globalIndexes,
+        foreignKeys,
+        globalUniqueKeys,
+        traits,
+        escrowColumns,
+        newRules);
+  }
+
+  /** Tests whether a row can belong to both tables, as to a partition and its partitioned table. */
+  public boolean mayShareRows(Table other) {
+    return name.equals(other.name) || mayContain(other) || other.mayContain(this);
+  }
+
+  private boolean mayContain(Table partition) {
+    if (!hasTrait(Trait.PARTITIONED) || !partition.hasTrait(Trait.PARTITION)) {
+      return false;
+    }
+    TableName root = findPartitionRoot();
+    TableName otherRoot = partition.findPartitionRoot();
+    return root == null || otherRoot == null || root.equals(otherRoot);
+  }
+
+  private @Nullable TableName findPartitionRoot() {
+    return !hasTrait(Trait.PARTITION)
+        ? name
+        : writeRules == null ? null : writeRules.partitionRoot();
+  }
+
+  /** Tests whether two rows can have equal keys in the unique {@code index} until it is checked. */
+  public boolean isDeferrable(Index index) {
+    return writeRules == null
+        ? hasDeferrableConstraints
+        : writeRules.deferrableKeys().contains(index.name());
   }
 
   public boolean hasTrait(Trait trait) {
@@ -97,7 +179,8 @@ public record Table(
         foreignKeys,
         globalUniqueKeys,
         Stream.concat(traits.stream(), Stream.of(trait)).toList(),
-        escrowColumns);
+        escrowColumns,
+        writeRules);
   }
 
   public Table withGlobalIndexes(List<GlobalIndex> newIndexes) {
@@ -120,7 +203,8 @@ public record Table(
         foreignKeys,
         globalUniqueKeys,
         traits,
-        escrowColumns);
+        escrowColumns,
+        writeRules);
   }
 
   /** Where the rows are. */
@@ -201,19 +285,21 @@ public record Table(
   }
 
   /**
-   * Returns the definition without defaults and non-unique indexes, which no copied row depends on.
+   * Returns the definition without defaults, non-unique indexes and write rules, which no copied
+   * row depends on.
    */
   public Table extractLayout() {
     return withDefinition(
-        columns.stream()
-            .map(
-                column ->
-                    column.generation() == Column.Generation.NONE
-                        ? column.withGeneration(Column.Generation.NONE, null)
-                        : column)
-            .toList(),
-        indexes.stream().filter(Index::unique).toList(),
-        globalIndexes);
+            columns.stream()
+                .map(
+                    column ->
+                        column.generation() == Column.Generation.NONE
+                            ? column.withGeneration(Column.Generation.NONE, null)
+                            : column)
+                .toList(),
+            indexes.stream().filter(Index::unique).toList(),
+            globalIndexes)
+        .withWriteRules(null);
   }
 
   private List<String> listLeadingColumns() {

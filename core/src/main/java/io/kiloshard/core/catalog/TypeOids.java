@@ -26,6 +26,7 @@ public final class TypeOids {
   public static final int INTERVAL = 1186;
   public static final int TIMETZ = 1266;
   public static final int NUMERIC = 1700;
+  public static final int VOID = 2278;
   public static final int UUID = 2950;
 
   public static final int INT2_ARRAY = 1005;

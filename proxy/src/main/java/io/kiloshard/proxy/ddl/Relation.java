@@ -42,13 +42,20 @@ record Relation(
   /** A CHECK constraint, with the {@code numbers} of the columns that it reads. */
   record Check(String name, String expression, List<Integer> numbers) {}
 
-  /** A user's trigger that is not disabled. */
+  /**
+   * A user's trigger that is not disabled.
+   *
+   * @param type as in {@code pg_trigger.tgtype}
+   * @param definition its CREATE TRIGGER statement
+   */
   record Trigger(
       String name,
       long functionOid,
       String functionName,
       String firstArgument,
       boolean isRowLevel,
+      int type,
+      String definition,
       boolean precedesInsert,
       boolean precedesUpdate,
       boolean hasGuard,

@@ -75,8 +75,8 @@ final class RoutineRules {
   }
 
   /**
-   * Returns the tables of {@code catalog}, with {@link Table.Trait#ROW_LOCAL_TRIGGERS} where it
-   * applies.
+   * Returns the tables of {@code catalog}, with their write rules and with {@link
+   * Table.Trait#ROW_LOCAL_TRIGGERS} where it applies.
    */
   static List<Table> markRowLocalTriggers(Catalog catalog, ShardSchema schema) {
     var analyzer = new RoutineAnalyzer(catalog, schema.routines(), schema.sequenceNames());
@@ -96,6 +96,7 @@ final class RoutineRules {
                               column -> isAssignedByTrigger(relation, schema, column.name()));
               return isRowLocal ? table.withTrait(Table.Trait.ROW_LOCAL_TRIGGERS) : table;
             })
+        .map(new WriteRulesBuilder(schema, analyzer)::addRules)
         .toList();
   }
 
@@ -105,7 +106,7 @@ final class RoutineRules {
         .anyMatch(trigger -> findAssignments(trigger, schema).test(column));
   }
 
-  private static Predicate<String> findAssignments(Relation.Trigger trigger, ShardSchema schema) {
+  static Predicate<String> findAssignments(Relation.Trigger trigger, ShardSchema schema) {
     if (!trigger.precedesInsert() && !trigger.precedesUpdate()) {
       return _ -> false;
     }

@@ -54,7 +54,19 @@ public record Analysis(
 
   public static Analysis analyzeStatement(
       String sql, Statement statement, Catalog catalog, List<String> searchPath) {
-    var binder = new Binder(sql, catalog, searchPath);
+    return analyzeStatement(sql, statement, new int[0], catalog, searchPath);
+  }
+
+  /**
+   * Missing and zero entries of {@code declaredTypes} stand for parameters whose type is inferred.
+   */
+  public static Analysis analyzeStatement(
+      String sql,
+      Statement statement,
+      int[] declaredTypes,
+      Catalog catalog,
+      List<String> searchPath) {
+    var binder = new Binder(sql, declaredTypes, catalog, searchPath);
     var root = new Block(statement, null);
     binder.bindBlock(root, null);
     SystemColumns.checkCopies(binder.features, root);

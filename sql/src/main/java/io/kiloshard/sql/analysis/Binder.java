@@ -50,11 +50,11 @@ final class Binder {
   private int relationCount;
   private int depth;
 
-  Binder(String sql, Catalog catalog, List<String> searchPath) {
+  Binder(String sql, int[] declaredTypes, Catalog catalog, List<String> searchPath) {
     this.sql = sql;
     this.catalog = catalog;
     this.searchPath = searchPath;
-    routineCalls = new RoutineCalls(sql);
+    routineCalls = new RoutineCalls(sql, declaredTypes);
   }
 
   void bindBlock(Block block, @Nullable Scope outer) {
@@ -135,6 +135,11 @@ final class Binder {
           source ->
               source.isLocked =
                   LockingClause.findClause(clauses, source.item.getVisibleName()) != null);
+      if (query.hasRowLimit()) {
+        // The rows to be locked are identified by the primary keys of all joined tables.
+        block.sources.forEach(
+            source -> source.getPrimaryKey().forEach(column -> column.isReferenced = true));
+      }
     }
   }
 

@@ -13,6 +13,7 @@ import io.kiloshard.sql.syntax.FromItem;
 import io.kiloshard.sql.syntax.FromItem.Alias;
 import io.kiloshard.sql.syntax.FromItem.Join;
 import io.kiloshard.sql.syntax.FromItem.TableReference;
+import io.kiloshard.sql.syntax.Modification;
 import io.kiloshard.sql.syntax.Parser;
 import io.kiloshard.sql.syntax.Query;
 import java.util.ArrayList;
@@ -99,7 +100,7 @@ final class FromBinder {
 
   private Namespace bindCommonTable(Source source, CommonTable entry, Scope bodyScope) {
     if (!(entry.body() instanceof Query)) {
-      return createNamespace(source, entry.name(), entry.columnNames(), true);
+      return bindWriteResult(source, entry);
     }
 
     for (Block enclosing = source.block; enclosing != null; enclosing = enclosing.parent) {
@@ -112,6 +113,34 @@ final class FromBinder {
     body.commonTable = entry;
     binder.bindBlock(body, bodyScope);
     return bindSubquery(source, body, entry.name(), entry.columnNames());
+  }
+
+  /** No write changes a key, so RETURNING has the keys of the rows that the write selects. */
+  private Namespace bindWriteResult(Source source, CommonTable entry) {
+    source.isWriteResult = true;
+    Block write =
+        binder.writes.stream()
+            .filter(
+                block ->
+                    block.statement.span().equals(entry.body().span())
+                        && !block.hasTrait(Trait.UNKNOWN_OUTPUTS))
+            .findFirst()
+            .orElse(null);
+    if (write == null || !(write.statement instanceof Modification)) {
+      return createNamespace(source, entry.name(), entry.columnNames(), true);
+    }
+    Namespace namespace =
+        createNamespace(
+            source, entry.name(), renameColumns(write.getOutputNames(), entry.columnNames()), true);
+    for (int index = 0; index < write.outputs.size(); index++) {
+      SourceColumn origin = write.outputs.get(index).term().column();
+      SourceColumn.Key key = origin == null ? null : origin.key;
+      if (key != null && key.table() == write.sources.getFirst()) {
+        // The write changes its rows whatever a reader selects from them.
+        source.columns.get(index).key = new SourceColumn.Key(key.table(), key.kind(), false);
+      }
+    }
+    return namespace;
   }
 
   /** The non-recursive operand, which is already bound, names the columns. */

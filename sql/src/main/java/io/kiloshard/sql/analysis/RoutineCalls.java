@@ -2,6 +2,7 @@ package io.kiloshard.sql.analysis;
 
 import io.kiloshard.core.catalog.Routine;
 import io.kiloshard.core.catalog.Table;
+import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.sql.syntax.Expression;
 import io.kiloshard.sql.syntax.Expression.FunctionCall;
 import io.kiloshard.sql.syntax.Insert;
@@ -15,14 +16,17 @@ import org.jspecify.annotations.Nullable;
 
 /** The calls of the user's functions in one statement, and what they require of its plan. */
 public final class RoutineCalls {
-  private record Call(Routine routine, Expression expression, Block block) {}
+  /** {@code expression} calls {@code routine} in {@code block}. */
+  public record Call(Routine routine, Expression expression, Block block) {}
 
   private final String sql;
+  private final int[] declaredTypes;
   private final List<Call> calls = new ArrayList<>();
   private final List<BucketConstraint> buckets = new ArrayList<>();
 
-  RoutineCalls(String sql) {
+  RoutineCalls(String sql, int[] declaredTypes) {
     this.sql = sql;
+    this.declaredTypes = declaredTypes;
   }
 
   /** {@code expression} is a call, or a field selection that PostgreSQL may read as one. */
@@ -47,12 +51,10 @@ public final class RoutineCalls {
 
   private BucketConstraint findBucket(Routine routine, Routine.Key key, Expression expression) {
     KeyKind kind = KeyKind.valueOf(key.kind());
+    List<Expression> arguments = listPositionalArguments(expression);
     KeyValue value =
-        expression instanceof FunctionCall call
-                && Lexer.tokenize(call.span().getText(sql)).stream()
-                    .noneMatch(token -> token.is("=>") || token.is(":="))
-                && key.argumentIndex() < call.arguments().size()
-            ? KeyValue.extractValue(call.arguments().get(key.argumentIndex()), kind)
+        key.argumentIndex() < arguments.size()
+            ? KeyValue.extractValue(arguments.get(key.argumentIndex()), kind)
             : null;
     if (value == null) {
       throw routine.createRefusal(
@@ -60,6 +62,32 @@ public final class RoutineCalls {
               .formatted(key.argumentIndex() + 1));
     }
     return new BucketConstraint.Key(kind, value);
+  }
+
+  /** Returns the leading arguments whose position in the function's signature is certain. */
+  private List<Expression> listPositionalArguments(Expression expression) {
+    return expression instanceof FunctionCall call
+            && Lexer.tokenize(call.span().getText(sql)).stream()
+                .noneMatch(token -> token.is("=>") || token.is(":="))
+        ? call.arguments().stream()
+            .filter(argument -> !isVoidParameter(argument))
+            .takeWhile(
+                argument ->
+                    !(argument instanceof Expression.Cast cast && cast.typeName().equals("void")))
+            .toList()
+        : List.of();
+  }
+
+  /** PostgreSQL removes such an argument, which is how the JDBC driver passes an OUT parameter. */
+  private boolean isVoidParameter(Expression argument) {
+    return argument instanceof Expression.Parameter parameter
+        && parameter.number() >= 1
+        && parameter.number() <= declaredTypes.length
+        && declaredTypes[parameter.number() - 1] == TypeOids.VOID;
+  }
+
+  public List<Call> getCalls() {
+    return calls;
   }
 
   /** Returns the buckets in which the functions must run. */

@@ -9,6 +9,8 @@ import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.catalog.View;
 import io.kiloshard.sql.syntax.Expression;
 import io.kiloshard.sql.syntax.FromItem;
+import io.kiloshard.sql.syntax.Insert;
+import io.kiloshard.sql.syntax.Query;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -57,6 +59,7 @@ public final class Source {
   boolean isNullable;
   boolean isLocked;
   boolean isReadAsWhole;
+  boolean isWriteResult;
 
   Source(Block block, FromItem item) {
     this.block = block;
@@ -128,6 +131,21 @@ public final class Source {
     return isReadAsWhole
         && (block.hasTrait(Block.Trait.INDIVISIBLE)
             || !block.hasTrait(Block.Trait.TESTED_FOR_EXISTENCE));
+  }
+
+  /** Tests for the table that an INSERT, UPDATE or DELETE writes. */
+  public boolean isWriteTarget() {
+    return !(block.statement instanceof Query) && block.sources.getFirst() == this;
+  }
+
+  /** Tests for the target of an INSERT without ON CONFLICT, whose existing rows are not read. */
+  public boolean isPlainInsertTarget() {
+    return block.statement instanceof Insert insert && insert.onConflict() == null;
+  }
+
+  /** Tests for a reference to a write inside WITH. */
+  public boolean isWriteResult() {
+    return isWriteResult;
   }
 
   /** Tests whether an outer join can replace this source's columns by NULL. */

@@ -7,6 +7,7 @@ import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.catalog.Routine;
 import io.kiloshard.core.catalog.Routine.Scope;
 import io.kiloshard.core.catalog.Table;
+import io.kiloshard.core.catalog.TableAccess;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.sql.analysis.Functions;
@@ -113,7 +114,8 @@ public final class RoutineAnalyzer {
         first.isAggregate(),
         acceptsRow,
         first.key(),
-        null);
+        null,
+        requireNonNull(first.access()).addAccess(requireNonNull(second.access())));
   }
 
   /** Tries without a key, and then with each argument that could be one. */
@@ -124,7 +126,9 @@ public final class RoutineAnalyzer {
         unkeyed.scope() == Scope.REFUSED && index < definition.argumentTypes().size();
         index++) {
       String name = definition.argumentNames().get(index);
-      String number = "$" + (index + 1);
+      // PL/pgSQL counts the OUT arguments too.
+      String number =
+          "$" + (definition.isPlpgsql() ? definition.argumentPositions().get(index) : index + 1);
       if (definition.isPlpgsql() && (body.assignsVariable(name) || body.assignsVariable(number))) {
         continue;
       }
@@ -191,7 +195,8 @@ public final class RoutineAnalyzer {
         definition.isAggregate(),
         definition.acceptsRow(),
         reach.usesBucket ? key : null,
-        null);
+        null,
+        reach.access);
   }
 
   private void addCall(RoutineDefinition caller, String name, RoutineStatements reach) {
@@ -219,6 +224,8 @@ public final class RoutineAnalyzer {
       reach.readsTables |= callee.readsTables();
       reach.writesTables |= callee.writesTables();
       reach.isVolatile |= callee.isVolatile();
+      reach.access =
+          reach.access.addAccess(Objects.requireNonNullElse(callee.access(), TableAccess.NONE));
     }
   }
 }

@@ -92,6 +92,22 @@ public final class RoutineBody {
     return targets.stream().anyMatch(target -> target.contains(name));
   }
 
+  /**
+   * Tests whether the body can read {@code column} of NEW or OLD, also as part of the whole row.
+   */
+  public boolean readsField(String column) {
+    return IntStream.range(0, tokens.size())
+        .filter(
+            index ->
+                tokens.get(index).isIdentifier() && tokens.get(index).value().matches("new|old"))
+        .anyMatch(
+            index ->
+                isTokenAt(index + 1, ".")
+                    ? isTokenAt(index + 2, "*")
+                        || index + 2 < tokens.size() && tokens.get(index + 2).value().equals(column)
+                    : !isTokenAt(index - 1, "return"));
+  }
+
   /** Tests whether a trigger can change {@code column} in the row that it returns. */
   public boolean assignsColumn(String column) {
     return returnsComputedRow || assignsField(column);

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param signature the arguments with their defaults, as SQL
  * @param argumentNames of the input arguments; an empty string for one without a name
+ * @param argumentPositions of the input arguments among all arguments, counted from 1
  * @param searchPath the function's own setting, if it has one
  */
 public record RoutineDefinition(
@@ -22,4 +23,5 @@ public record RoutineDefinition(
     String signature,
     List<String> argumentNames,
     List<Integer> argumentTypes,
+    List<Integer> argumentPositions,
     @Nullable String searchPath) {}

@@ -3,6 +3,7 @@ package io.kiloshard.sql.ddl;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.catalog.Table;
+import io.kiloshard.core.catalog.TableAccess;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.catalog.View;
 import io.kiloshard.core.error.SqlException;
@@ -59,6 +60,7 @@ final class RoutineStatements {
   final List<String> expandedTexts = new ArrayList<>();
 
   private boolean usesKeyName;
+  TableAccess access = TableAccess.NONE;
   boolean readsTables;
   boolean writesTables;
   boolean usesHome;
@@ -173,6 +175,14 @@ final class RoutineStatements {
       Table table = source.getTable();
       boolean isInsertTarget = source.getBlock().getStatement() instanceof Insert;
       readsTables |= table != null;
+      if (table != null) {
+        Set<TableName> names = Set.of(table.name());
+        access =
+            access.addAccess(
+                new TableAccess(
+                    source.isPlainInsertTarget() ? Set.of() : names,
+                    source.isWriteTarget() ? names : Set.of()));
+      }
       usesHome |= table == null ? isHomeRelation(source) : table.kind() == Table.Kind.UNSHARDED;
       usesBucket |= source.isDistributed();
       if (table != null

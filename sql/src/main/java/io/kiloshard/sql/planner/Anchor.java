@@ -31,7 +31,7 @@ record Anchor(List<Source> tables) {
   }
 
   /** PostgreSQL calls a function in FROM once, whereas each shard would call it again. */
-  private static boolean isVolatileFunction(Source source) {
+  static boolean isVolatileFunction(Source source) {
     return source.getItem() instanceof FromItem.FunctionTable function
         && function.calls().stream().anyMatch(call -> call.containsMatch(Functions::isVolatile));
   }

@@ -89,7 +89,8 @@ final class DistributedPlanner {
     Analysis bounded =
         new StatementPlanner(context)
             .parseText(
-                WhereClauses.restrictStatement(analysis, driver.formatBound(clientTypes.length)),
+                WhereClauses.restrictStatement(
+                    analysis, driver.source(), driver.formatBound(clientTypes.length)),
                 types)
             .getAnalysis();
     List<String> columns =
@@ -110,9 +111,11 @@ final class DistributedPlanner {
     var planner = new DistributedPlanner(analysis, description, context);
     planner.checkSupported();
     List<DistributedPlan> plans =
-        analysis.root().getStatement() instanceof Query
-            ? planner.planAlternatives()
-            : List.of(planner.planModification());
+        ColocatedWrites.isApplicable(analysis)
+            ? List.of(planner.planColocatedWrites())
+            : analysis.root().getStatement() instanceof Query
+                ? planner.planAlternatives()
+                : List.of(planner.planModification());
     CacheablePage page = CacheablePagePlanner.planPage(analysis, description.parameterTypes());
     BitSet singleUseParameters = PlanLowering.findSingleUseParameters(analysis);
     List<PlanNode> trees =
@@ -137,7 +140,8 @@ final class DistributedPlanner {
 
   private void checkSupported() {
     analysis.routineCalls().checkDistributable(root);
-    if (analysis.writes().stream().anyMatch(write -> write != root)) {
+    if (analysis.writes().stream().anyMatch(write -> write != root)
+        && !ColocatedWrites.isApplicable(analysis)) {
       throw SqlException.unsupported(
           "a write inside WITH is not supported across shards", SINGLE_KEY_HINT);
     }
@@ -152,6 +156,11 @@ final class DistributedPlanner {
           "an unqualified column in a subquery over a function or system relation is not supported across shards",
           "Qualify the subquery's columns with their table's name.");
     }
+  }
+
+  private DistributedPlan planColocatedWrites() {
+    PlanBuilder builder = createPlanner(true).getBuilder();
+    return builder.buildPlan(ColocatedWrites.createStep(analysis, builder), null);
   }
 
   private DistributedPlan planModification() {

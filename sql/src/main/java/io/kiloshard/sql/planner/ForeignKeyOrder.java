@@ -1,11 +1,13 @@
 package io.kiloshard.sql.planner;
 
+import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.ForeignKey;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.sql.analysis.Analysis;
 import io.kiloshard.sql.analysis.Block;
+import io.kiloshard.sql.analysis.WriteReach;
 import io.kiloshard.sql.plan.PlanNode;
 import io.kiloshard.sql.plan.TranslateErrorNode;
 import io.kiloshard.sql.syntax.Insert;
@@ -14,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -56,8 +59,7 @@ final class ForeignKeyOrder {
       if (write != analysis.root()
           && table != null
           && isDelete(write)
-          && RowIdentity.findIdentity(table) != null
-          && laterWrites.stream().noneMatch(later -> table.equals(later.findWrittenTable()))
+          && canDefer(analysis.catalog(), table, laterWrites)
           && !findDependentKeys(
                   write, Stream.concat(laterWrites.stream(), deferred.stream()).toList())
               .isEmpty()) {
@@ -65,6 +67,36 @@ final class ForeignKeyOrder {
       }
     }
     return deferred;
+  }
+
+  /**
+   * Tests whether a query can tell which rows will be deleted from {@code table}, and no trigger or
+   * foreign key action of {@code laterWrites} can notice that they still exist.
+   */
+  private static boolean canDefer(Catalog catalog, Table table, List<Block> laterWrites) {
+    RowIdentity identity = RowIdentity.findIdentity(table);
+    return identity != null
+        && !identity.isDeferrable()
+        && !WriteReach.hasBeforeDeleteTrigger(catalog, table)
+        && laterWrites.stream()
+            .flatMap(
+                later ->
+                    Stream.of(
+                        WriteReach.findRowPhase(catalog, later),
+                        WriteReach.findEndPhase(catalog, later)))
+            .noneMatch(reach -> reach.mayRead(table) || reach.mayChange(table));
+  }
+
+  /**
+   * Returns the earliest offset in the text at which the deferred DELETE {@code write} can have
+   * run.
+   */
+  static int findDeleteOffset(Analysis analysis, Block write) {
+    return listLaterWrites(analysis, write).stream()
+        .filter(later -> !findDependentKeys(write, List.of(later)).isEmpty())
+        .mapToInt(later -> later.getStatement().span().end())
+        .max()
+        .orElse(write.getStatement().span().end());
   }
 
   /** Returns the writes after the WITH entry {@code write}, the outermost statement included. */
@@ -79,17 +111,30 @@ final class ForeignKeyOrder {
    * not report.
    */
   static PlanNode refuseViolations(PlanNode input, Set<String> keyNames) {
+    return refuseViolations(
+        input,
+        keyNames,
+        name ->
+            SqlException.unsupported(
+                "a write inside WITH that violates foreign key \"%s\" until a later write is not supported across shards"
+                    .formatted(name),
+                "Insert the referenced rows in an earlier WITH entry, or make the constraint DEFERRABLE INITIALLY DEFERRED."));
+  }
+
+  /**
+   * The same with the error that {@code refusalFactory} creates for the name of the violated key.
+   */
+  static PlanNode refuseViolations(
+      PlanNode input, Set<String> keyNames, Function<String, SqlException> refusalFactory) {
     return keyNames.isEmpty()
         ? input
         : new TranslateErrorNode(
-            error ->
-                error.hasSqlState(SqlState.FOREIGN_KEY_VIOLATION)
-                        && keyNames.contains(error.getFields().get('n'))
-                    ? SqlException.unsupported(
-                        "a write inside WITH that violates foreign key \"%s\" until a later write is not supported across shards"
-                            .formatted(error.getFields().get('n')),
-                        "Insert the referenced rows in an earlier WITH entry, or make the constraint DEFERRABLE INITIALLY DEFERRED.")
-                    : error,
+            error -> {
+              String name = error.getFields().getOrDefault('n', "");
+              return error.hasSqlState(SqlState.FOREIGN_KEY_VIOLATION) && keyNames.contains(name)
+                  ? refusalFactory.apply(name)
+                  : error;
+            },
             input);
   }
 

@@ -41,7 +41,9 @@ final class HomeCallHoister {
     }
     RowIdentity identity = RowIdentity.findIdentity(table);
     List<Expression> values = listHomeValues(update);
-    if (identity == null || values.isEmpty() || !canRepeatJoin(root, update)) {
+    if (identity == null
+        || values.isEmpty()
+        || repeatsCondition(update, identity) && !canRepeatJoin(root, update)) {
       return null;
     }
     String sql = analysis.sql();
@@ -67,7 +69,7 @@ final class HomeCallHoister {
                 qualifier,
                 VALUES_NAME,
                 identity.formatJoin(qualifier, VALUES_NAME),
-                fromItems.isEmpty() ? "" : " AND (" + condition + ')'));
+                repeatsCondition(update, identity) ? " AND (" + condition + ')' : ""));
     update.returning().stream()
         .filter(HomeCallHoister::isBareStar)
         .forEach(item -> splicer.replaceSpan(item.span(), qualifier + ".*"));
@@ -88,20 +90,27 @@ final class HomeCallHoister {
         .toList();
   }
 
-  /** With a FROM list, the subquery and the UPDATE both evaluate it and the condition. */
+  /** Tests whether the identity of the locked rows cannot replace the condition. */
+  private static boolean repeatsCondition(Modification update, RowIdentity identity) {
+    return !update.from().isEmpty() || identity.isDeferrable();
+  }
+
+  /**
+   * Tests whether the subquery and the UPDATE may both evaluate the FROM list and the condition.
+   */
   private static boolean canRepeatJoin(Block root, Modification update) {
-    return update.from().isEmpty()
-        || update.returning().stream().noneMatch(HomeCallHoister::isBareStar)
-            && (update.where() == null || !update.where().containsMatch(Functions::isVolatile))
-            && root.getSubtreeSources().stream()
-                .map(Source::getSubquery)
-                .allMatch(
-                    subquery ->
-                        subquery == null
-                            || subquery.isEvaluatedOnce()
-                            || !subquery.hasTrait(Block.Trait.NONDETERMINISTIC))
-            && root.getNestedBlocks().stream()
-                .noneMatch(nested -> nested.block().hasTrait(Block.Trait.NONDETERMINISTIC));
+    return (update.from().isEmpty()
+            || update.returning().stream().noneMatch(HomeCallHoister::isBareStar))
+        && (update.where() == null || !update.where().containsMatch(Functions::isVolatile))
+        && root.getSubtreeSources().stream()
+            .map(Source::getSubquery)
+            .allMatch(
+                subquery ->
+                    subquery == null
+                        || subquery.isEvaluatedOnce()
+                        || !subquery.hasTrait(Block.Trait.NONDETERMINISTIC))
+        && root.getNestedBlocks().stream()
+            .noneMatch(nested -> nested.block().hasTrait(Block.Trait.NONDETERMINISTIC));
   }
 
   private static boolean isBareStar(SelectItem item) {

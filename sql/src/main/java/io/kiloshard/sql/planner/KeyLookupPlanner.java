@@ -52,7 +52,9 @@ record KeyLookupPlanner(
     var candidates = new ArrayList<KeyLookupPlanner>();
     for (Source source : root.getSources()) {
       Table table = source.getTable();
-      if (table != null && source.getConstraint().equals(BucketConstraint.ALL)) {
+      if (table != null
+          && !source.isNullable()
+          && source.getConstraint().equals(BucketConstraint.ALL)) {
         for (GlobalUniqueKey key : table.globalUniqueKeys()) {
           candidates.add(new KeyLookupPlanner(planner, analysis, plain, source, table, key));
         }
@@ -166,7 +168,9 @@ record KeyLookupPlanner(
     int[] types = Arrays.copyOf(clientTypes, clientTypes.length + 1);
     types[clientTypes.length] = parameterType;
     String condition = source.getShardKey().getSql() + comparisonFormat.formatted(types.length);
-    return planner.planStatement(WhereClauses.restrictStatement(analysis, condition), types).root();
+    return planner
+        .planStatement(WhereClauses.restrictStatement(analysis, source, condition), types)
+        .root();
   }
 
   private @Nullable KeyValue findEqualValue(String columnName, KeyKind kind) {

@@ -179,7 +179,9 @@ final class LocatePlanner {
 
   private static DeferredPlan restrictStatement(
       Analysis analysis, String condition, int[] clientTypes, IntStream addedTypes) {
-    String sql = WhereClauses.restrictStatement(analysis, condition);
+    String sql =
+        WhereClauses.restrictStatement(
+            analysis, analysis.root().getSources().getFirst(), condition);
     int[] types = IntStream.concat(IntStream.of(clientTypes), addedTypes).toArray();
     return context -> new StatementPlanner(context).planStatement(sql, types).root();
   }

@@ -6,16 +6,21 @@ import static java.util.stream.Collectors.joining;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.sql.analysis.Analysis;
+import io.kiloshard.sql.analysis.Block;
 import io.kiloshard.sql.plan.MergeNode;
 import io.kiloshard.sql.plan.Plan;
-import io.kiloshard.sql.plan.PlanNode;
 import io.kiloshard.sql.plan.PlanningContext;
 import io.kiloshard.sql.plan.ResultColumn;
 import io.kiloshard.sql.plan.TranslateErrorNode;
 import io.kiloshard.sql.syntax.Assignment;
+import io.kiloshard.sql.syntax.CommonTable;
 import io.kiloshard.sql.syntax.Expression;
+import io.kiloshard.sql.syntax.Lexer;
 import io.kiloshard.sql.syntax.MergeStatement;
 import io.kiloshard.sql.syntax.Query;
+import io.kiloshard.sql.syntax.Span;
+import io.kiloshard.sql.syntax.Splicer;
 import io.kiloshard.sql.syntax.Token;
 import io.kiloshard.sql.syntax.TokenCursor;
 import java.util.ArrayList;
@@ -23,12 +28,14 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.StringJoiner;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
  * Plans MERGE as stages. They read the source, lock the matching rows of the target, choose a
- * clause for each source row, and then run one UPDATE, DELETE or INSERT for each clause. Inserted
- * rows can therefore belong to any bucket, whatever the join condition says.
+ * clause for each source row, and then run one UPDATE, DELETE or INSERT for each clause, as {@link
+ * MergeActions} groups them. Inserted rows can therefore belong to any bucket, whatever the join
+ * condition says.
  */
 final class MergePlanner {
   private static final String MATCHES_NAME = "kiloshard_matches";
@@ -42,7 +49,8 @@ final class MergePlanner {
   private final String withClause;
   private final String targetQualifier;
   private final String sourceQualifier;
-  private final List<PlanNode> actions = new ArrayList<>();
+  private final String target;
+  private final List<MergeActions.Action> actions = new ArrayList<>();
 
   private MergePlanner(StatementPlanner planner, ParsedStatement statement, MergeStatement merge) {
     PlanningContext context = planner.getContext();
@@ -59,10 +67,11 @@ final class MergePlanner {
     if (!merge.with().stream().allMatch(entry -> entry.body() instanceof Query)) {
       throw createError("with a write inside WITH");
     }
-    withClause =
-        merge.with().isEmpty()
-            ? ""
-            : sql.substring(merge.span().start(), merge.with().getLast().bodySpan().end()) + ' ';
+    withClause = merge.with().isEmpty() ? "" : evaluateWithClause() + ' ';
+    // A WITH query can have the name of the target.
+    var splicer = new Splicer(sql);
+    splicer.replaceSpan(merge.target().nameSpan(), table.name().toSql());
+    target = splicer.renderSpan(merge.target().span());
     targetQualifier = quoteIdentifier(merge.target().getVisibleName());
     if (merge.source().getVisibleName().isEmpty()) {
       throw createError("with a source that has no alias");
@@ -74,6 +83,52 @@ final class MergePlanner {
     return new MergePlanner(planner, statement, merge).planStages();
   }
 
+  /**
+   * Returns the WITH clause, which each stage repeats. If the clauses read a query that can give
+   * another result each time, all such queries are replaced by the result of one evaluation.
+   */
+  private String evaluateWithClause() {
+    var span = new Span(merge.span().start(), merge.with().getLast().bodySpan().end());
+    String clause = span.getText(sql);
+    List<CommonTable> entries =
+        merge.with().stream()
+            .filter(entry -> isNamedAfter(entry, entry.span().end()))
+            .filter(
+                entry ->
+                    analyzeText(clause + formatRead(entry))
+                        .root()
+                        .hasTrait(Block.Trait.NONDETERMINISTIC))
+            .toList();
+    var splicer = new Splicer(sql);
+    if (entries.stream().anyMatch(entry -> isNamedAfter(entry, merge.source().span().end()))) {
+      for (CommonTable entry : entries) {
+        splicer.replaceSpan(
+            entry.bodySpan(),
+            stages.addQuery(splicer.renderSpan(span) + formatRead(entry)).formatQuery());
+      }
+    }
+    return splicer.renderSpan(span);
+  }
+
+  private static String formatRead(CommonTable entry) {
+    return " SELECT * FROM " + quoteIdentifier(entry.name());
+  }
+
+  /** Tests whether the text from {@code offset} on can have {@code entry} in a FROM list. */
+  private boolean isNamedAfter(CommonTable entry, int offset) {
+    List<Token> tokens = Lexer.tokenize(sql.substring(offset));
+    return IntStream.range(0, tokens.size())
+        .anyMatch(
+            index ->
+                tokens.get(index).isIdentifier()
+                    && tokens.get(index).value().equals(entry.name())
+                    && (index + 1 == tokens.size() || !tokens.get(index + 1).is(".")));
+  }
+
+  private Analysis analyzeText(String text) {
+    return planner.parseText(text, new int[0]).getAnalysis();
+  }
+
   private Plan planStages() {
     StageBuilder.Rows sourceRows =
         stages.addQuery(
@@ -82,25 +137,73 @@ final class MergePlanner {
     checkSourceReferences(sourceRows.columns());
     String source = sourceRows.formatQuery() + " AS " + sourceQualifier;
     String matches = hasAction(true) ? addLockedMatches(source) : addMatches(source, "", "");
-    if (hasAction(false)) {
-      String unmatched =
-          stages
-                  .addQuery(
-                      "%sSELECT %s AS kiloshard_clause, %s.* FROM %s WHERE kiloshard_row NOT IN (SELECT kiloshard_row FROM %s)"
-                          .formatted(
-                              withClause,
-                              formatClauseChoice(false),
-                              sourceQualifier,
-                              source,
-                              matches))
-                  .formatQuery()
-              + " AS "
-              + sourceQualifier;
-      planActions(source, matches, unmatched);
-    } else {
-      planActions(source, matches, "");
+    String unmatched =
+        !hasAction(false)
+            ? ""
+            : stages
+                    .addQuery(
+                        "%sSELECT %s AS kiloshard_clause, %s.* FROM %s WHERE kiloshard_row NOT IN (SELECT kiloshard_row FROM %s)"
+                            .formatted(
+                                withClause,
+                                formatClauseChoice(false),
+                                sourceQualifier,
+                                source,
+                                matches))
+                    .formatQuery()
+                + " AS "
+                + sourceQualifier;
+    planActions(source, matches, unmatched);
+    var ordered = new MergeActions(table, actions);
+    List<List<MergeActions.Action>> groups = ordered.listGroups();
+    if (MergeActions.hasDependency(groups)) {
+      requireOneGroup(groups, matches, unmatched);
     }
-    return stages.buildPlan(new MergeNode(actions));
+    return stages.buildPlan(
+        new MergeNode(
+            groups.stream()
+                .map(
+                    group ->
+                        ForeignKeyOrder.refuseViolations(
+                            stages.planStatement(MergeActions.formatGroup(withClause, group)),
+                            ordered.findDependentKeys(group),
+                            name ->
+                                createError(
+                                    "with a clause that violates foreign key \"%s\" until a later clause"
+                                        .formatted(name))))
+                .toList()));
+  }
+
+  /** Adds a stage that fails with 0A000 if more than one of {@code groups} has rows. */
+  private void requireOneGroup(
+      List<List<MergeActions.Action>> groups, String matches, String unmatched) {
+    var operands = new StringJoiner(" UNION ALL ");
+    for (List<MergeActions.Action> group : groups) {
+      operands.add(
+          group.stream()
+              .map(
+                  action ->
+                      "EXISTS (SELECT FROM %s WHERE kiloshard_clause = %d)"
+                          .formatted(
+                              merge.clauses().get(action.clauseIndex()).isMatched()
+                                  ? matches
+                                  : unmatched,
+                              action.clauseIndex()))
+              .collect(joining(" OR ", "SELECT false WHERE ", "")));
+    }
+    requireOneRow(
+        operands.toString(),
+        () ->
+            createError(
+                "with several actions and a value, trigger or foreign key action that depends on their order"));
+  }
+
+  /** Adds a stage that fails with {@code error} if the Boolean {@code query} has several rows. */
+  private void requireOneRow(String query, Supplier<SqlException> error) {
+    stages.addStage(
+        new TranslateErrorNode(
+            failure -> failure.hasSqlState(SqlState.CARDINALITY_VIOLATION) ? error.get() : failure,
+            stages.planStatement("SELECT WHERE (" + query + ")")),
+        List.of());
   }
 
   /** The lock makes the conditions see the newest version of each row, as in PostgreSQL. */
@@ -109,26 +212,24 @@ final class MergePlanner {
     String matches =
         addMatches(
             source,
-            ", %s AS kiloshard_clause, %s"
-                .formatted(formatClauseChoice(true), identity.formatSelectList(targetQualifier)),
+            ", %s AS kiloshard_clause, %s%s"
+                .formatted(
+                    formatClauseChoice(true),
+                    identity.formatSelectList(targetQualifier),
+                    identity.isDeferrable()
+                        ? ", " + formatRowDigest() + " AS kiloshard_digest"
+                        : ""),
             " FOR NO KEY UPDATE OF " + targetQualifier);
-    // A scalar subquery with several rows fails with the SQLSTATE that MERGE reports.
-    PlanNode check =
-        stages.planStatement(
-            "SELECT WHERE (SELECT false FROM (SELECT FROM %s WHERE kiloshard_clause >= 0 GROUP BY %s HAVING pg_catalog.count(*) > 1) duplicates, (VALUES (1), (2)) pair)"
-                .formatted(matches, identity.formatNames()));
-    stages.addStage(
-        new TranslateErrorNode(
-            error ->
-                error.hasSqlState(SqlState.CARDINALITY_VIOLATION)
-                    ? new SqlException(
-                            SqlState.CARDINALITY_VIOLATION,
-                            "MERGE command cannot affect row a second time")
-                        .withHint(
-                            "Ensure that not more than one source row matches any one target row.")
-                    : error,
-            check),
-        List.of());
+    requireOneRow(
+        "SELECT false FROM (SELECT FROM %s WHERE kiloshard_clause >= 0 GROUP BY %s%s HAVING pg_catalog.count(*) > 1) duplicates, (VALUES (1), (2)) pair"
+            .formatted(
+                matches,
+                identity.formatNames(),
+                identity.isDeferrable() ? ", kiloshard_digest" : ""),
+        () ->
+            new SqlException(
+                    SqlState.CARDINALITY_VIOLATION, "MERGE command cannot affect row a second time")
+                .withHint("Ensure that not more than one source row matches any one target row."));
     return matches;
   }
 
@@ -141,7 +242,7 @@ final class MergePlanner {
                         withClause,
                         sourceQualifier,
                         addedItems,
-                        merge.target().span().getText(sql),
+                        target,
                         source,
                         merge.condition().span().getText(sql),
                         locking))
@@ -152,7 +253,7 @@ final class MergePlanner {
 
   /** Deletes and updates come first, since they can free the unique keys of the inserted rows. */
   private void planActions(String source, String matches, String unmatched) {
-    String target = merge.target().span().getText(sql);
+
     List<MergeStatement.Clause> clauses = merge.clauses();
     for (int index :
         IntStream.range(0, clauses.size())
@@ -163,9 +264,11 @@ final class MergePlanner {
         case MergeStatement.DoNothing _ -> {}
         case MergeStatement.Delete _ ->
             addAction(
+                index,
                 "DELETE FROM %s USING %s WHERE %s".formatted(target, matches, formatMatch(index)));
         case MergeStatement.Update(List<Assignment> assignments) ->
             addAction(
+                index,
                 "UPDATE %s SET %s FROM %s, %s WHERE %s AND %s.kiloshard_row = %s.kiloshard_row"
                     .formatted(
                         target,
@@ -179,32 +282,16 @@ final class MergePlanner {
                         sourceQualifier));
         case MergeStatement.InsertRow insert ->
             addAction(
+                index,
                 "%s FROM %s WHERE kiloshard_clause = %d"
                     .formatted(formatInsert(insert), unmatched, index));
       }
     }
   }
 
-  private void addAction(String statement) {
-    String actionSql = withClause + statement;
-    boolean seesEarlierActions =
-        !actions.isEmpty()
-            && planner
-                .parseText(actionSql, new int[0])
-                .getAnalysis()
-                .root()
-                .getSubtreeSources()
-                .stream()
-                .skip(1)
-                .anyMatch(
-                    source ->
-                        source.getView() != null
-                            || source.getTable() != null
-                                && (table.hasIndirectWrites() || table.equals(source.getTable())));
-    if (seesEarlierActions) {
-      throw createError("with several actions and a value that reads a changed table");
-    }
-    actions.add(stages.planStatement(actionSql));
+  private void addAction(int clauseIndex, String statement) {
+    actions.add(
+        new MergeActions.Action(clauseIndex, statement, analyzeText(withClause + statement)));
   }
 
   private String formatInsert(MergeStatement.InsertRow insert) {
@@ -229,9 +316,23 @@ final class MergePlanner {
   }
 
   private String formatMatch(int clauseIndex) {
-    return "%s.kiloshard_clause = %d AND %s"
+    RowIdentity identity = getIdentity();
+    return "%s.kiloshard_clause = %d AND %s%s"
         .formatted(
-            MATCHES_NAME, clauseIndex, getIdentity().formatJoin(targetQualifier, MATCHES_NAME));
+            MATCHES_NAME,
+            clauseIndex,
+            identity.formatJoin(targetQualifier, MATCHES_NAME),
+            identity.isDeferrable()
+                ? " AND %s = %s.kiloshard_digest".formatted(formatRowDigest(), MATCHES_NAME)
+                : "");
+  }
+
+  /** Returns an expression that tells apart the locked rows that share a deferrable key. */
+  private String formatRowDigest() {
+    return table.columns().stream()
+        .map(column -> targetQualifier + '.' + quoteIdentifier(column.name()))
+        .collect(
+            joining(", ", "pg_catalog.sha256(pg_catalog.textsend(ROW(", ")::pg_catalog.text))"));
   }
 
   /**

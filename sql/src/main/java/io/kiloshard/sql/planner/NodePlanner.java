@@ -27,6 +27,7 @@ import io.kiloshard.sql.syntax.Insert;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Chooses the nodes for a statement that no longer has views, session values or time calls. */
 record NodePlanner(StatementPlanner planner) {
@@ -43,7 +44,7 @@ record NodePlanner(StatementPlanner planner) {
       return () -> planner.planRewritten(statement, checkedSql);
     }
     String hoistedSql = ReadHoister.hoistReads(analysis);
-    if (hoistedSql != null) {
+    if (hoistedSql != null && !ReadHoister.mayRunUnchanged(analysis)) {
       return () -> planReordered(statement, hoistedSql);
     }
     if (StagedWritePlanner.isApplicable(analysis)) {
@@ -71,8 +72,25 @@ record NodePlanner(StatementPlanner planner) {
     return () ->
         checkTimeText(
             KeyLookupPlanner.addLookup(
-                planner, analysis, LocatePlanner.addLocation(planner, statement, planning.get())),
+                planner,
+                analysis,
+                LocatePlanner.addLocation(
+                    planner, statement, addHoistedPlan(planning.get(), hoistedSql))),
             timeGuard.getParameterCasts());
+  }
+
+  /**
+   * Makes {@code plan} run {@code hoistedSql}, if there is one, for parameters of several buckets.
+   */
+  private static Plan addHoistedPlan(Plan plan, @Nullable String hoistedSql) {
+    int[] types = plan.description().parameterTypes();
+    return hoistedSql != null && plan.root() instanceof ChooseRouteNode choice
+        ? plan.withRoot(
+            new ChooseRouteNode(
+                choice.route(),
+                context -> new StatementPlanner(context).planStatement(hoistedSql, types).root(),
+                choice.hasRowSideEffects()))
+        : plan;
   }
 
   /** The first use of a parameter decides its type, and the rewrite changes the order of uses. */

@@ -58,7 +58,7 @@ public final class ParsedStatement {
 
   Analysis getAnalysis() {
     if (analysis == null) {
-      analysis = Analysis.analyzeStatement(sql, getStatement(), catalog, searchPath);
+      analysis = Analysis.analyzeStatement(sql, getStatement(), declaredTypes, catalog, searchPath);
     }
     return analysis;
   }

@@ -26,13 +26,15 @@ final class ReadHoister {
 
   /** Returns the equivalent statement, or null if no read needs to move or one of them cannot. */
   static @Nullable String hoistReads(Analysis analysis) {
-    List<Source> reads = StagedWritePlanner.findDependentSources(analysis);
+    List<Source> reads =
+        StagedWritePlanner.canSplit(analysis)
+            ? new StageDependencies(analysis).listDependentSources()
+            : List.of();
     if (reads.isEmpty()
-        || !StagedWritePlanner.canSplit(analysis)
-        || mayRunUnchanged(analysis)
         || analysis.hasFeature(Analysis.Feature.AMBIGUOUS_NAMES)
         || analysis.hasFeature(Analysis.Feature.SHARD_LOCAL_VALUE)
         || !analysis.lockingBlocks().isEmpty()
+        || hasWritingCall(analysis)
         || !reads.stream().allMatch(read -> canHoist(analysis, read))) {
       return null;
     }
@@ -55,9 +57,19 @@ final class ReadHoister {
   }
 
   /** With parameters of one bucket, such a statement has one snapshot and no size limit. */
-  private static boolean mayRunUnchanged(Analysis analysis) {
+  static boolean mayRunUnchanged(Analysis analysis) {
     return !Routing.analyzeRouting(analysis).buckets().equals(BucketConstraint.ALL)
-        && !StagedWritePlanner.writesReferenceTable(analysis);
+        && !StagedWritePlanner.needsStages(analysis);
+  }
+
+  /** Such a function could run before the entries that this class adds. */
+  private static boolean hasWritingCall(Analysis analysis) {
+    return analysis.routineCalls().getCalls().stream()
+        .anyMatch(
+            call ->
+                call.routine().readsTables()
+                    && call.routine().writesTables()
+                    && call.expression().span().start() < findFirstWriteOffset(analysis));
   }
 
   private static int findFirstWriteOffset(Analysis analysis) {
@@ -88,10 +100,19 @@ final class ReadHoister {
             String.join(" AND ", listConditions(analysis, read)));
   }
 
+  /** Returns the conditions that hold for {@code read} in every reference to its WITH entry. */
+  private static List<String> listConditions(Analysis analysis, Source read) {
+    List<String> conditions = listOwnConditions(analysis, read);
+    analysis.root().getSubtreeSources().stream()
+        .filter(other -> other.getItem().span().equals(read.getItem().span()))
+        .forEach(other -> conditions.retainAll(listOwnConditions(analysis, other)));
+    return conditions;
+  }
+
   /**
    * Returns the conditions on {@code read} alone, and its joins to entries before the first write.
    */
-  private static List<String> listConditions(Analysis analysis, Source read) {
+  private static List<String> listOwnConditions(Analysis analysis, Source read) {
     var conditions = new ArrayList<>(read.formatFilters(analysis.sql()));
     for (Source.Lookup lookup : read.getLookups()) {
       Source partner = lookup.partner().getSource();

@@ -7,6 +7,7 @@ import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.catalog.Index;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.sql.analysis.KeyKind;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -17,26 +18,30 @@ import org.jspecify.annotations.Nullable;
  * The columns by which a later statement finds a row again: its shard key and a unique key. Rows
  * that pass between statements carry them as {@code kiloshard_key_1}, {@code kiloshard_key_2} and
  * so on.
+ *
+ * @param isDeferrable whether two rows can have the same identity until the key is checked
  */
-record RowIdentity(Table table, List<Column> columns) {
+record RowIdentity(Table table, List<Column> columns, boolean isDeferrable) {
   /** Returns null unless {@code table} has a unique index on NOT NULL columns. */
   static @Nullable RowIdentity findIdentity(Table table) {
     return Stream.concat(table.findPrimaryKey().stream(), table.indexes().stream())
         .filter(Index::unique)
         .map(
             index ->
-                Stream.concat(
-                        Stream.ofNullable(table.isDistributed() ? table.shardKey() : null),
-                        index.getColumnNames().stream())
-                    .distinct()
-                    .map(name -> table.findColumn(name).orElseThrow())
-                    .toList())
+                new RowIdentity(
+                    table,
+                    Stream.concat(
+                            Stream.ofNullable(table.isDistributed() ? table.shardKey() : null),
+                            index.getColumnNames().stream())
+                        .distinct()
+                        .map(name -> table.findColumn(name).orElseThrow())
+                        .toList(),
+                    table.isDeferrable(index)))
         .filter(
-            columns ->
-                columns.stream()
+            identity ->
+                identity.columns.stream()
                     .allMatch(column -> column.notNull() || column.name().equals(table.shardKey())))
-        .findFirst()
-        .map(columns -> new RowIdentity(table, columns))
+        .min(Comparator.comparing(RowIdentity::isDeferrable))
         .orElse(null);
   }
 

@@ -3,6 +3,7 @@ package io.kiloshard.sql.planner;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
+import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.shard.ShardStatement.Access;
 import io.kiloshard.sql.analysis.Block;
 import io.kiloshard.sql.analysis.Block.Trait;
@@ -133,8 +134,19 @@ final class ScatterPlanner {
           || (alias != null && !alias.columnNames().isEmpty())) {
         throw QueryPlanner.createLockError();
       }
-      columns.addAll(
-          key.isEmpty() ? List.of("ctid") : key.stream().map(SourceColumn::getSql).toList());
+      List<String> values = key.stream().map(SourceColumn::getSql).toList();
+      if (key.isEmpty()) {
+        // Each partition numbers its rows by itself.
+        columns.add(
+            source.getTable().hasTrait(Table.Trait.PARTITIONED)
+                ? "ctid, tableoid::pg_catalog.int8"
+                : "ctid");
+      } else if (source.isNullable()) {
+        // A NULL key would equal no candidate.
+        columns.add("ROW(" + String.join(", ", values) + ")::pg_catalog.text");
+      } else {
+        columns.addAll(values);
+      }
     }
     Source first = anchor.tables().getFirst();
     return "(%s)::int4, %s"

@@ -3,7 +3,6 @@ package io.kiloshard.sql.planner;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
-import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.sql.analysis.Analysis;
 import io.kiloshard.sql.analysis.Block;
@@ -14,7 +13,6 @@ import io.kiloshard.sql.plan.Plan;
 import io.kiloshard.sql.plan.PlanNode;
 import io.kiloshard.sql.syntax.CommonTable;
 import io.kiloshard.sql.syntax.FromItem;
-import io.kiloshard.sql.syntax.Insert;
 import io.kiloshard.sql.syntax.Modification;
 import io.kiloshard.sql.syntax.Query;
 import io.kiloshard.sql.syntax.Span;
@@ -47,7 +45,7 @@ final class StagedWritePlanner {
 
   /** Tests whether the statement can be split, and cannot run unchanged in one bucket. */
   static boolean isApplicable(Analysis analysis) {
-    return canSplit(analysis) && findDependentSources(analysis).isEmpty();
+    return canSplit(analysis) && new StageDependencies(analysis).listDependentSources().isEmpty();
   }
 
   static boolean canSplit(Analysis analysis) {
@@ -55,38 +53,8 @@ final class StagedWritePlanner {
         && analysis.writes().stream().allMatch(write -> write.findWrittenTable() != null)
         && !runsInOneBucket(analysis)
         && analysis.root().getStatement().with().stream()
-            .noneMatch(entry -> entry.isRecursive() || !entry.body().with().isEmpty());
-  }
-
-  /** Returns the uses of tables that an earlier write inside WITH can change. */
-  static List<Source> findDependentSources(Analysis analysis) {
-    List<Block> deferred = ForeignKeyOrder.findDeferredDeletes(analysis);
-    return analysis.writes().stream()
-        .filter(write -> write != analysis.root() && !deferred.contains(write))
-        .flatMap(write -> findDependentSources(analysis, write))
-        .toList();
-  }
-
-  private static Stream<Source> findDependentSources(Analysis analysis, Block write) {
-    Table table = write.findWrittenTable();
-    if (table == null) {
-      return Stream.empty();
-    }
-    boolean cascades =
-        table.hasTrait(Table.Trait.TRIGGERS)
-            || table.hasCascades()
-                && !(write.getStatement() instanceof Insert insert
-                    && insert.getAssignments().isEmpty());
-    return analysis.root().getSubtreeSources().stream()
-        .filter(
-            source ->
-                source.getTable() != null
-                    && source.getItem().span().start() >= write.getStatement().span().end())
-        .filter(
-            source ->
-                table.equals(source.getTable())
-                    ? cascades || !isPlainInsertTarget(source)
-                    : cascades);
+            .noneMatch(entry -> entry.isRecursive() || !entry.body().with().isEmpty())
+        && !new StageDependencies(analysis).hasIndirectDependency();
   }
 
   static Plan planStages(StatementPlanner planner, TypedStatement statement) {
@@ -228,17 +196,18 @@ final class StagedWritePlanner {
   private static boolean runsInOneBucket(Analysis analysis) {
     BucketConstraint buckets = Routing.analyzeRouting(analysis).buckets();
     return (buckets instanceof BucketConstraint.Key || buckets instanceof BucketConstraint.Home)
-        && !writesReferenceTable(analysis);
+        && !needsStages(analysis);
   }
 
-  static boolean writesReferenceTable(Analysis analysis) {
+  /** Tests for a write that the proxy must also apply to other copies, or to claims. */
+  static boolean needsStages(Analysis analysis) {
     return analysis.writes().stream()
-        .map(write -> write.getSources().getFirst())
-        .anyMatch(target -> !target.isHome() && !target.isDistributed());
-  }
-
-  private static boolean isPlainInsertTarget(Source source) {
-    return source.getBlock().getStatement() instanceof Insert insert && insert.onConflict() == null;
+        .anyMatch(
+            write -> {
+              Source target = write.getSources().getFirst();
+              return !target.isHome() && !target.isDistributed()
+                  || write != analysis.root() && UniqueKeyPlanner.changesKeys(write);
+            });
   }
 
   /**

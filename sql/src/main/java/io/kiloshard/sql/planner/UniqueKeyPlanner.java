@@ -27,9 +27,7 @@ final class UniqueKeyPlanner {
    */
   static boolean needsClaims(Analysis analysis) {
     for (Block write : analysis.writes()) {
-      if (!write.equals(analysis.root())
-          && !isDelete(write.getStatement())
-          && !listAffectedKeys(write).isEmpty()) {
+      if (!write.equals(analysis.root()) && changesKeys(write)) {
         throw SqlException.unsupported(
             "changing the key of unique constraint \"%s\" is not supported inside WITH"
                 .formatted(listAffectedKeys(write).getFirst().name()),
@@ -72,6 +70,11 @@ final class UniqueKeyPlanner {
             write.root());
     return new Plan(
         description, ClaimFirstPlanner.planInsert(planner, parsed.getAnalysis(), general));
+  }
+
+  /** Tests whether {@code write} can store a global unique key, which needs a claim. */
+  static boolean changesKeys(Block write) {
+    return !isDelete(write.getStatement()) && !listAffectedKeys(write).isEmpty();
   }
 
   private static boolean isDelete(Statement statement) {

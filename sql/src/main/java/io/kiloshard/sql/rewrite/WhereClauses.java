@@ -2,6 +2,7 @@ package io.kiloshard.sql.rewrite;
 
 import io.kiloshard.sql.analysis.Analysis;
 import io.kiloshard.sql.analysis.Block;
+import io.kiloshard.sql.analysis.Source;
 import io.kiloshard.sql.syntax.Expression;
 import io.kiloshard.sql.syntax.Modification;
 import io.kiloshard.sql.syntax.QueryBody;
@@ -12,8 +13,16 @@ import io.kiloshard.sql.syntax.Splicer;
 public final class WhereClauses {
   private WhereClauses() {}
 
-  /** Returns the statement with {@code condition} added to its outermost block. */
-  public static String restrictStatement(Analysis analysis, String condition) {
+  /**
+   * Returns the statement with {@code condition} on {@code source} added to its outermost block.
+   * The source must not be nullable, since WHERE would also remove the rows that an outer join
+   * adds.
+   */
+  public static String restrictStatement(Analysis analysis, Source source, String condition) {
+    if (source.isNullable() || source.getBlock() != analysis.root()) {
+      throw new IllegalArgumentException(
+          "source " + source.getQualifier() + " is nullable or not in the outermost block");
+    }
     var splicer = new Splicer(analysis.sql());
     addCondition(splicer, analysis.root(), condition);
     return splicer.renderSpan(new Span(0, analysis.sql().length()));

@@ -8,7 +8,16 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class QueryScriptTest {
   @ParameterizedTest
-  @ValueSource(strings = {"merge", "dependent-writes", "implied-conditions", "page-joins"})
+  @ValueSource(
+      strings = {
+        "merge",
+        "dependent-writes",
+        "implied-conditions",
+        "page-joins",
+        "outer-joins",
+        "merge-clauses",
+        "write-visibility"
+      })
   void matchesOnePostgresql(String name) throws SQLException, IOException {
     StatementScripts.assertSameOutcomes(getClass(), name);
   }

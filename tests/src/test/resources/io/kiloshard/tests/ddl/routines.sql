@@ -144,3 +144,16 @@ INSERT INTO members VALUES (3, 'ANN')
 INSERT INTO members VALUES (4, 'Bob')
 INSERT INTO members VALUES (5, 'bob')
 REFUSED WITH changed AS (UPDATE sales SET amount = 1 RETURNING buyer) SELECT count(*) FROM changed, totals
+-- PL/pgSQL counts OUT arguments in $n, and the language SQL does not.
+CREATE TABLE credits (buyer_id bigint PRIMARY KEY, amount bigint) WITH (shard_key = 'buyer_id')
+CREATE FUNCTION add_credit(OUT stored bigint, bigint, bigint) LANGUAGE plpgsql AS $$ BEGIN INSERT INTO credits VALUES ($2, $3) RETURNING amount INTO stored; END $$
+CREATE FUNCTION get_credit(bigint, OUT total bigint, bigint) LANGUAGE plpgsql AS $$ BEGIN SELECT amount + $1 INTO total FROM credits WHERE buyer_id = $3; END $$
+CREATE FUNCTION read_credit(OUT total bigint, bigint, bigint) LANGUAGE sql AS 'SELECT amount + $1 FROM credits WHERE buyer_id = $2'
+SELECT add_credit(1, 500)
+SELECT add_credit(2, 500)
+SELECT add_credit(3, 500)
+SELECT add_credit(4, 500)
+SELECT get_credit(500, 1), read_credit(500, 1)
+SELECT get_credit(500, 2), read_credit(500, 2)
+SELECT get_credit(500, 3), read_credit(500, 3)
+SELECT get_credit(500, 4), read_credit(500, 4)

@@ -1,0 +1,206 @@
+package io.kiloshard.sql.analysis;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.catalog.Column;
+import io.kiloshard.core.catalog.ForeignKey;
+import io.kiloshard.core.catalog.Routine;
+import io.kiloshard.core.catalog.Table;
+import io.kiloshard.core.catalog.TableAccess;
+import io.kiloshard.core.catalog.TableName;
+import io.kiloshard.core.catalog.WriteRules;
+import io.kiloshard.core.catalog.WriteRules.Event;
+import io.kiloshard.sql.syntax.Insert;
+import io.kiloshard.sql.syntax.Modification;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * The tables that one phase of a write can read and change, through foreign key actions and
+ * triggers at any depth. PostgreSQL runs the first phase of all writes in a statement before the
+ * second phase of any.
+ */
+public final class WriteReach {
+  private record Write(Table table, Event event) {}
+
+  private final Catalog catalog;
+  private final Set<Table> readTables = new HashSet<>();
+  private final Set<Table> changedTables = new HashSet<>();
+  private final Set<Write> visitedWrites = new HashSet<>();
+  private boolean mayReadAnyTable;
+  private boolean mayChangeAnyTable;
+
+  private WriteReach(Catalog catalog) {
+    this.catalog = catalog;
+  }
+
+  /** Returns the reach of the first phase: the changes to the target, and its BEFORE triggers. */
+  public static WriteReach findRowPhase(Catalog catalog, Block write) {
+    var reach = new WriteReach(catalog);
+    listWrites(write).forEach(reach::addRowPhase);
+    if (!write.sources.getFirst().isPlainInsertTarget()) {
+      reach.readTables.add(requireNonNull(write.findWrittenTable()));
+    }
+    return reach;
+  }
+
+  /** Returns the reach of the second phase: foreign key actions and AFTER triggers. */
+  public static WriteReach findEndPhase(Catalog catalog, Block write) {
+    var reach = new WriteReach(catalog);
+    listWrites(write).forEach(part -> reach.addEndPhase(part, write.statement::assignsAny));
+    return reach;
+  }
+
+  /** Returns the reach of a call of {@code routine}. */
+  public static WriteReach findCall(Catalog catalog, Routine routine) {
+    var reach = new WriteReach(catalog);
+    TableAccess access = routine.access();
+    if (access != null) {
+      reach.addAccess(access);
+    } else {
+      reach.mayReadAnyTable = routine.readsTables();
+      reach.mayChangeAnyTable = routine.readsTables() && routine.writesTables();
+    }
+    return reach;
+  }
+
+  /**
+   * Tests whether a BEFORE trigger can skip, or act on, a row that is deleted from {@code table}.
+   */
+  public static boolean hasBeforeDeleteTrigger(Catalog catalog, Table table) {
+    var reach = new WriteReach(catalog);
+    return !reach.listTriggers(new Write(table, Event.DELETE), true).isEmpty()
+        || reach.mayChangeAnyTable;
+  }
+
+  public boolean mayChange(Table table) {
+    return mayChangeAnyTable || changedTables.stream().anyMatch(table::mayShareRows);
+  }
+
+  public boolean mayRead(Table table) {
+    return mayReadAnyTable || readTables.stream().anyMatch(table::mayShareRows);
+  }
+
+  /** Tests whether {@code reader} can read a table that this phase changes. */
+  public boolean isVisibleTo(WriteReach reader) {
+    return mayChangeAnyTable
+        ? reader.mayReadAnyTable || !reader.readTables.isEmpty()
+        : changedTables.stream().anyMatch(reader::mayRead);
+  }
+
+  /** Tests whether the order of this phase and {@code other} can matter. */
+  public boolean conflictsWith(WriteReach other) {
+    return isVisibleTo(other) || other.isVisibleTo(this);
+  }
+
+  private static List<Write> listWrites(Block write) {
+    Table table = requireNonNull(write.findWrittenTable());
+    var writes = new ArrayList<Write>();
+    if (write.statement instanceof Insert) {
+      writes.add(new Write(table, Event.INSERT));
+    }
+    if (!write.statement.getAssignments().isEmpty()) {
+      writes.add(new Write(table, Event.UPDATE));
+      if (table.hasTrait(Table.Trait.PARTITIONED) && write.statement instanceof Modification) {
+        // A row that changes its partition is deleted and inserted.
+        writes.addAll(List.of(new Write(table, Event.DELETE), new Write(table, Event.INSERT)));
+      }
+    }
+    return writes.isEmpty() ? List.of(new Write(table, Event.DELETE)) : writes;
+  }
+
+  private void addRowPhase(Write write) {
+    changedTables.add(write.table);
+    listTriggers(write, true).forEach(trigger -> addAccess(trigger.access()));
+  }
+
+  private void addEndPhase(Write write, Predicate<List<String>> assignsAny) {
+    listTriggers(write, false).forEach(trigger -> addAccess(trigger.access()));
+    if (write.event == Event.INSERT) {
+      return;
+    }
+    for (Table child : catalog.tables()) {
+      List<ForeignKey> keys = child.foreignKeys();
+      if (keys == null && write.table.hasCascades()) {
+        markUnknown();
+      }
+      for (ForeignKey key : Objects.requireNonNullElse(keys, List.<ForeignKey>of())) {
+        if (key.hasAction()
+            && catalog.findTable(key.target()).filter(write.table::mayShareRows).isPresent()) {
+          boolean isDelete = write.event == Event.DELETE;
+          if (isDelete && key.cascadesDeletes()) {
+            addNestedWrite(new Write(child, Event.DELETE));
+          } else if (isDelete
+              ? key.assignsColumns()
+              : (key.assignsColumns() || key.cascadesUpdates())
+                  && (assignsAny.test(key.targetColumns())
+                      || assignsImplicitly(write, key.targetColumns()))) {
+            addNestedWrite(new Write(child, Event.UPDATE));
+          }
+        }
+      }
+    }
+  }
+
+  private boolean assignsImplicitly(Write write, List<String> columnNames) {
+    return write.table.columns().stream()
+            .anyMatch(
+                column ->
+                    column.generation() == Column.Generation.COMPUTED
+                        && columnNames.contains(column.name()))
+        || listTriggers(write, true).stream()
+            .anyMatch(trigger -> !Collections.disjoint(trigger.assignedColumns(), columnNames));
+  }
+
+  private void addAccess(TableAccess access) {
+    access.reads().forEach(name -> catalog.findTable(name).ifPresent(readTables::add));
+    for (TableName name : access.writes()) {
+      List<Event> events =
+          access.reads().contains(name) ? List.of(Event.values()) : List.of(Event.INSERT);
+      catalog
+          .findTable(name)
+          .ifPresent(table -> events.forEach(event -> addNestedWrite(new Write(table, event))));
+    }
+  }
+
+  /** A statement of a trigger or of a foreign key action runs both its phases at once. */
+  private void addNestedWrite(Write write) {
+    if (visitedWrites.add(write)) {
+      if (write.event != Event.INSERT) {
+        readTables.add(write.table);
+      }
+      addRowPhase(write);
+      addEndPhase(write, _ -> true);
+    }
+  }
+
+  private List<WriteRules.Trigger> listTriggers(Write write, boolean isBefore) {
+    var triggers = new ArrayList<WriteRules.Trigger>();
+    for (Table table : catalog.tables()) {
+      if (table.hasTrait(Table.Trait.TRIGGERS) && table.mayShareRows(write.table)) {
+        WriteRules rules = table.writeRules();
+        if (rules == null) {
+          markUnknown();
+        } else {
+          rules.triggers().stream()
+              .filter(
+                  trigger ->
+                      trigger.isBefore() == isBefore && trigger.events().contains(write.event))
+              .forEach(triggers::add);
+        }
+      }
+    }
+    return triggers;
+  }
+
+  private void markUnknown() {
+    mayReadAnyTable = true;
+    mayChangeAnyTable = true;
+  }
+}
