@@ -87,6 +87,16 @@ final class ForeignKeyOrder {
             .noneMatch(reach -> reach.mayRead(table) || reach.mayChange(table));
   }
 
+  /** Tests whether a stage could violate a foreign key that a later stage would satisfy. */
+  static boolean hasEarlyCheck(Analysis analysis) {
+    List<Block> deferred = findDeferredDeletes(analysis);
+    return analysis.writes().stream()
+        .anyMatch(
+            write ->
+                !deferred.contains(write)
+                    && !findDependentKeys(write, listLaterWrites(analysis, write)).isEmpty());
+  }
+
   /**
    * Returns the earliest offset in the text at which the deferred DELETE {@code write} can have
    * run.

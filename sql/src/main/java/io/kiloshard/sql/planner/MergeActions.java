@@ -9,6 +9,7 @@ import io.kiloshard.sql.analysis.WriteReach;
 import io.kiloshard.sql.rewrite.InsertDefaults;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.stream.Collectors;
@@ -22,6 +23,14 @@ import java.util.stream.Stream;
 final class MergeActions {
   /** The statement {@code sql} of the clause at {@code clauseIndex}, without the WITH clause. */
   record Action(int clauseIndex, String sql, Analysis analysis) {}
+
+  /**
+   * Two actions whose result can depend on whether a statement ends between them.
+   *
+   * @param isLocal whether only a trigger or foreign key action connects them, which stays with the
+   *     shard key of its row
+   */
+  record Dependency(Action earlier, Action later, boolean isLocal) {}
 
   private final Table table;
   private final List<Action> actions;
@@ -38,7 +47,7 @@ final class MergeActions {
     int combinedCount =
         table.kind() == Table.Kind.UNSHARDED
                 || hasDependentChecks()
-                || hasDependency(splitActions(combinable))
+                || !listDependencies(splitActions(combinable)).isEmpty()
             ? combinable.size()
             : 0;
     var groups = new ArrayList<>(splitActions(actions.subList(combinedCount, actions.size())));
@@ -63,17 +72,18 @@ final class MergeActions {
     return entries.toString() + operands;
   }
 
-  /** Tests whether the result can depend on where the statements of {@code groups} end. */
-  static boolean hasDependency(List<List<Action>> groups) {
-    var earlier = new ArrayList<Action>();
+  /** Returns the dependencies between actions of different {@code groups}. */
+  static List<Dependency> listDependencies(List<List<Action>> groups) {
+    var dependencies = new ArrayList<Dependency>();
+    var earlierActions = new ArrayList<Action>();
     for (List<Action> group : groups) {
-      if (group.stream()
-          .anyMatch(later -> earlier.stream().anyMatch(action -> dependsOn(later, action)))) {
-        return true;
+      for (Action later : group) {
+        earlierActions.forEach(
+            earlier -> findDependency(earlier, later).ifPresent(dependencies::add));
       }
-      earlier.addAll(group);
+      earlierActions.addAll(group);
     }
-    return false;
+    return dependencies;
   }
 
   /** Returns the foreign keys that {@code group} can violate until the later actions have run. */
@@ -89,14 +99,16 @@ final class MergeActions {
         .collect(Collectors.toSet());
   }
 
-  private static boolean dependsOn(Action later, Action earlier) {
+  private static Optional<Dependency> findDependency(Action earlier, Action later) {
     Catalog catalog = earlier.analysis.catalog();
     WriteReach endPhase = WriteReach.findEndPhase(catalog, earlier.analysis.root());
-    if (endPhase.conflictsWith(WriteReach.findRowPhase(catalog, later.analysis.root()))) {
-      return true;
-    }
-    return Stream.of(WriteReach.findRowPhase(catalog, earlier.analysis.root()), endPhase)
-        .anyMatch(reach -> readsChange(later.analysis, reach));
+    boolean isReadByValue =
+        Stream.of(WriteReach.findRowPhase(catalog, earlier.analysis.root()), endPhase)
+            .anyMatch(reach -> readsChange(later.analysis, reach));
+    return isReadByValue
+            || endPhase.conflictsWith(WriteReach.findRowPhase(catalog, later.analysis.root()))
+        ? Optional.of(new Dependency(earlier, later, !isReadByValue))
+        : Optional.empty();
   }
 
   /** Tests whether a value of the action {@code analysis} can read what {@code reach} changes. */

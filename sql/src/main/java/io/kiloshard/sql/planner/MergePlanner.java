@@ -3,6 +3,7 @@ package io.kiloshard.sql.planner;
 import static io.kiloshard.core.catalog.SqlText.quoteIdentifier;
 import static java.util.stream.Collectors.joining;
 
+import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
@@ -10,6 +11,7 @@ import io.kiloshard.sql.analysis.Analysis;
 import io.kiloshard.sql.analysis.Block;
 import io.kiloshard.sql.plan.MergeNode;
 import io.kiloshard.sql.plan.Plan;
+import io.kiloshard.sql.plan.PlanNode;
 import io.kiloshard.sql.plan.PlanningContext;
 import io.kiloshard.sql.plan.ResultColumn;
 import io.kiloshard.sql.plan.TranslateErrorNode;
@@ -30,6 +32,7 @@ import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Plans MERGE as stages. They read the source, lock the matching rows of the target, choose a
@@ -155,8 +158,15 @@ final class MergePlanner {
     planActions(source, matches, unmatched);
     var ordered = new MergeActions(table, actions);
     List<List<MergeActions.Action>> groups = ordered.listGroups();
-    if (MergeActions.hasDependency(groups)) {
-      requireOneGroup(groups, matches, unmatched);
+    List<MergeActions.Dependency> dependencies = MergeActions.listDependencies(groups);
+    if (!dependencies.isEmpty()) {
+      requireNoRow(
+          dependencies.stream()
+              .map(dependency -> formatConflicts(dependency, matches, unmatched))
+              .collect(joining(" UNION ALL ")),
+          () ->
+              createError(
+                  "with several actions and a value, trigger or foreign key action that depends on their order"));
     }
     return stages.buildPlan(
         new MergeNode(
@@ -173,36 +183,74 @@ final class MergePlanner {
                 .toList()));
   }
 
-  /** Adds a stage that fails with 0A000 if more than one of {@code groups} has rows. */
-  private void requireOneGroup(
-      List<List<MergeActions.Action>> groups, String matches, String unmatched) {
-    var operands = new StringJoiner(" UNION ALL ");
-    for (List<MergeActions.Action> group : groups) {
-      operands.add(
-          group.stream()
-              .map(
-                  action ->
-                      "EXISTS (SELECT FROM %s WHERE kiloshard_clause = %d)"
-                          .formatted(
-                              merge.clauses().get(action.clauseIndex()).isMatched()
-                                  ? matches
-                                  : unmatched,
-                              action.clauseIndex()))
-              .collect(joining(" OR ", "SELECT false WHERE ", "")));
-    }
-    requireOneRow(
-        operands.toString(),
-        () ->
-            createError(
-                "with several actions and a value, trigger or foreign key action that depends on their order"));
+  /** Returns a query that has a row if the two actions write rows that can affect each other. */
+  private String formatConflicts(
+      MergeActions.Dependency dependency, String matches, String unmatched) {
+    List<Integer> indexes =
+        List.of(dependency.earlier().clauseIndex(), dependency.later().clauseIndex());
+    boolean comparesKeys =
+        dependency.isLocal()
+            && table.isDistributed()
+            && indexes.stream().allMatch(index -> findKeyValue(index) != null);
+    // Through its parent, a row of a child table can reach other shard keys of its bucket.
+    String item =
+        !comparesKeys
+            ? "true"
+            : table.kind() == Table.Kind.CHILD ? table.formatBucketExpression("written") : "*";
+    return indexes.stream()
+        .map(
+            index ->
+                "SELECT %s FROM (SELECT %s FROM %s WHERE kiloshard_clause = %d) written"
+                    .formatted(
+                        item,
+                        comparesKeys
+                            ? "CAST((%s) AS %s) AS %s"
+                                .formatted(
+                                    findKeyValue(index),
+                                    table.getShardKeyColumn().typeName(),
+                                    quoteIdentifier(table.getShardKeyColumn().name()))
+                            : "",
+                        merge.clauses().get(index).isMatched() ? matches : unmatched,
+                        index))
+        .collect(joining(" INTERSECT ", "SELECT FROM (", ") shared"));
   }
 
-  /** Adds a stage that fails with {@code error} if the Boolean {@code query} has several rows. */
-  private void requireOneRow(String query, Supplier<SqlException> error) {
+  /**
+   * Returns SQL for the shard key of a row that a clause writes, or null if it is not repeatable.
+   */
+  private @Nullable String findKeyValue(int clauseIndex) {
+    if (!(merge.clauses().get(clauseIndex).action() instanceof MergeStatement.InsertRow insert)) {
+      return RowIdentity.formatName(0);
+    }
+    Column key = table.getShardKeyColumn();
+    int index =
+        insert.columns().isEmpty()
+            ? table.columns().indexOf(key)
+            : insert.columns().indexOf(key.name());
+    Expression value =
+        index >= 0 && index < insert.values().size() && !"user".equals(insert.overriding())
+            ? insert.values().get(index)
+            : null;
+    return value == null
+            || value.containsMatch(
+                node ->
+                    node instanceof Expression.DefaultValue
+                        || node instanceof Expression.Subquery
+                        || node instanceof Expression.FunctionCall)
+        ? null
+        : value.span().getText(sql);
+  }
+
+  /** Adds a stage that fails with {@code error} if {@code query} has a row. */
+  private void requireNoRow(String query, Supplier<SqlException> error) {
+    // A scalar subquery fails if it has several rows.
+    PlanNode check =
+        stages.planStatement(
+            "SELECT WHERE (SELECT false FROM (" + query + ") conflicts, (VALUES (1), (2)) pair)");
     stages.addStage(
         new TranslateErrorNode(
             failure -> failure.hasSqlState(SqlState.CARDINALITY_VIOLATION) ? error.get() : failure,
-            stages.planStatement("SELECT WHERE (" + query + ")")),
+            check),
         List.of());
   }
 
@@ -220,8 +268,8 @@ final class MergePlanner {
                         ? ", " + formatRowDigest() + " AS kiloshard_digest"
                         : ""),
             " FOR NO KEY UPDATE OF " + targetQualifier);
-    requireOneRow(
-        "SELECT false FROM (SELECT FROM %s WHERE kiloshard_clause >= 0 GROUP BY %s%s HAVING pg_catalog.count(*) > 1) duplicates, (VALUES (1), (2)) pair"
+    requireNoRow(
+        "SELECT FROM %s WHERE kiloshard_clause >= 0 GROUP BY %s%s HAVING pg_catalog.count(*) > 1"
             .formatted(
                 matches,
                 identity.formatNames(),

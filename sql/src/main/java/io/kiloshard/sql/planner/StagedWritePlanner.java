@@ -45,7 +45,11 @@ final class StagedWritePlanner {
 
   /** Tests whether the statement can be split, and cannot run unchanged in one bucket. */
   static boolean isApplicable(Analysis analysis) {
-    return canSplit(analysis) && new StageDependencies(analysis).listDependentSources().isEmpty();
+    return canSplit(analysis)
+        && new StageDependencies(analysis).listDependentSources().isEmpty()
+        && !(ForeignKeyOrder.hasEarlyCheck(analysis)
+            && ColocatedWrites.isApplicable(analysis)
+            && !needsStages(analysis));
   }
 
   static boolean canSplit(Analysis analysis) {

@@ -155,6 +155,39 @@ class ReleasedDataTest {
     }
   }
 
+  /** A function that is replaced on the shards stands for one that another release has analyzed. */
+  @Test
+  void startingProxyRepeatsTheAnalysisOfFunctions() throws SQLException, IOException {
+    waitForMove();
+    String definition =
+        """
+        CREATE OR REPLACE FUNCTION public.get_credit(OUT total bigint, bigint, bigint) LANGUAGE plpgsql
+          AS $$ BEGIN SELECT amount INTO total FROM public.credits WHERE buyer_id = $%d; END $$""";
+    try (Connection connection = cluster.openConnection()) {
+      executeSql(
+          connection,
+          "CREATE TABLE credits (buyer_id bigint, amount bigint) WITH (shard_key = 'buyer_id')",
+          "INSERT INTO credits SELECT n, 10 * n FROM generate_series(1, 20) n",
+          definition.formatted(3));
+    }
+
+    for (NodeConfig shard : cluster.getConfig().getNodes(Role.SHARD)) {
+      try (Connection connection = cluster.openShardConnection(shard.name())) {
+        executeSql(connection, definition.formatted(2));
+      }
+    }
+    String proxyName = cluster.getConfig().getNodes(Role.PROXY).getFirst().name();
+    cluster.stopNode(proxyName);
+    cluster.startNode(proxyName);
+    cluster.waitUntilReady();
+    try (Connection connection = cluster.openConnection()) {
+      for (long buyerId = 1; buyerId <= 20; buyerId++) {
+        assertThat(queryLong(connection, "SELECT get_credit(?, 500)", buyerId))
+            .isEqualTo(10 * buyerId);
+      }
+    }
+  }
+
   private static void waitForMove() {
     Polling.waitUntil(
         "the move has ended", () -> cluster.getStatus().at("/plan/targets_by_bucket").isEmpty());
