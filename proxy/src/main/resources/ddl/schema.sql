@@ -172,7 +172,7 @@ WITH RECURSIVE user_check AS MATERIALIZED (
              JOIN pg_catalog.pg_type t ON t.oid = a.atttypid
              LEFT JOIN pg_catalog.pg_collation l ON l.oid = a.attcollation
              LEFT JOIN pg_catalog.pg_attrdef d ON d.adrelid = c.oid AND d.adnum = a.attnum
-            CROSS JOIN LATERAL (SELECT coalesce(pg_get_expr(d.adbin, c.oid), t.typdefault) AS sql) e
+            CROSS JOIN LATERAL (SELECT pg_get_expr(coalesce(d.adbin, t.typdefaultbin), c.oid) AS sql) e
             WHERE a.attrelid = c.oid AND a.attnum > 0 AND NOT a.attisdropped
             ORDER BY a.attnum) AS attributes,
          ARRAY(
@@ -284,6 +284,8 @@ SELECT json_build_object('relations', coalesce(json_agg(relation), '[]'),
                             WHERE t.oid >= 16384 AND typdefaultbin IS NOT NULL),
                          'target_oid', coalesce(to_regclass($1)::oid::int8, 0),
                          'parent_oid', coalesce(to_regclass($2)::oid::int8, 0),
+                         'settings', (SELECT json_object_agg(name, current_setting(name)) FROM string_to_table(
+                           'search_path timezone timezone_abbreviations datestyle intervalstyle xmloption', ' ') name),
                          'is_owner', current_user = 'kiloshard',
                          'uses_row_types', EXISTS (
                            SELECT FROM pg_catalog.pg_class c

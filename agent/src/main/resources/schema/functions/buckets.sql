@@ -29,3 +29,24 @@ END
 $$;
 
 REVOKE EXECUTE ON FUNCTION kiloshard.record_import_batch FROM PUBLIC;
+GRANT EXECUTE ON FUNCTION kiloshard.record_import_batch TO kiloshard_mover;
+
+-- Lets moves use the tables whose owner has revoked its own privileges.
+CREATE OR REPLACE FUNCTION kiloshard.grant_row_access() RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  relation regclass;
+BEGIN
+  FOR relation IN
+    SELECT DISTINCT oid FROM pg_class, unnest(ARRAY['SELECT', 'INSERT', 'UPDATE', 'DELETE']) privilege
+     WHERE oid >= 16384 AND relkind = 'r' AND relnamespace <> 'kiloshard'::regnamespace
+       AND NOT has_table_privilege('kiloshard_mover', oid, privilege)
+  LOOP
+    -- Excludes schema changes, which fail on a concurrently updated row of a system catalog.
+    PERFORM FROM kiloshard.catalog FOR UPDATE;
+    EXECUTE format('GRANT SELECT, INSERT, UPDATE, DELETE ON %s TO kiloshard_mover', relation);
+  END LOOP;
+END
+$$;
+REVOKE EXECUTE ON FUNCTION kiloshard.grant_row_access FROM PUBLIC;
+GRANT EXECUTE ON FUNCTION kiloshard.grant_row_access TO kiloshard_mover;

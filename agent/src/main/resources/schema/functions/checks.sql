@@ -16,6 +16,11 @@ BEGIN
     UPDATE pg_type SET typnotnull = is_enforced WHERE oid = object_oid;
     RETURN;
   END IF;
+  IF catalog = 'pg_attrdef'::regclass THEN
+    UPDATE pg_attribute SET attgenerated = CASE WHEN is_enforced THEN 's' ELSE '' END
+      FROM pg_attrdef d WHERE d.oid = object_oid AND (attrelid, attnum) = (adrelid, adnum);
+    RETURN;
+  END IF;
   IF catalog = 'pg_index'::regclass THEN
     UPDATE pg_index SET indisunique = is_enforced WHERE indexrelid = object_oid;
     RETURN;
@@ -71,4 +76,22 @@ LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
   SELECT kiloshard.check_internal_call();
   SELECT kiloshard.suspend_checks();
   SELECT set_config('session_replication_role', 'replica', true);
+$$;
+
+-- Makes the stored generated columns of a table accept values, until the transaction ends. Every
+-- write of the table in that transaction must supply them. Returns their names.
+CREATE OR REPLACE FUNCTION kiloshard.suspend_generation(relation regclass) RETURNS json
+LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+  SELECT kiloshard.check_internal_call() WHERE session_user <> 'kiloshard_mover';
+  SELECT FROM kiloshard.catalog FOR UPDATE;
+  WITH saved AS (
+    INSERT INTO kiloshard.suspended_checks
+    SELECT d.tableoid, d.oid FROM pg_attrdef d JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum)
+     WHERE adrelid = relation AND attgenerated = 's'
+    RETURNING *)
+  SELECT count(kiloshard.replace_check(catalog, object_oid, NULL, false)) FROM saved;
+  SELECT coalesce(json_agg(attname), '[]')
+    FROM kiloshard.suspended_checks JOIN pg_attrdef d ON (d.tableoid, d.oid) = (catalog, object_oid)
+    JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum)
+   WHERE adrelid = relation;
 $$;

@@ -62,19 +62,23 @@ public final class BackendConnector {
   }
 
   private ClientConnector createConnector(String user) {
-    Map<String, String> parameters =
-        Map.of(
-            "user",
-            user,
-            "database",
-            ClusterConfig.DATABASE_NAME,
-            "application_name",
-            ShardDatabase.APPLICATION_NAME,
-            "client_encoding",
-            "UTF8",
-            // The proxies apply the configured default; an attached server may have it too.
-            "default_transaction_isolation",
-            "read committed");
+    var parameters =
+        new HashMap<>(
+            Map.of(
+                "user",
+                user,
+                "database",
+                ClusterConfig.DATABASE_NAME,
+                "application_name",
+                ShardDatabase.APPLICATION_NAME,
+                "client_encoding",
+                "UTF8",
+                // The proxies apply the configured default; an attached server may have it too.
+                "default_transaction_isolation",
+                "read committed"));
+    if (user.equals(ClusterConfig.SUPERUSER_NAME)) {
+      parameters.put("search_path", ClusterConfig.SUPERUSER_SEARCH_PATH);
+    }
     return new ClientConnector(
         address, tls, parameters, runtime.getAgent().getConfig().deriveShardPassword(user));
   }

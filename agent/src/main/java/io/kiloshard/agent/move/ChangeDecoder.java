@@ -93,8 +93,8 @@ final class ChangeDecoder {
     return referenceActionCount;
   }
 
-  /** Returns null unless the message changes a moving row. */
-  @Nullable Change decodeMessage(ByteBuf message) throws SQLException {
+  /** Returns the message's changes of moving rows. */
+  List<Change> decodeMessage(ByteBuf message) throws SQLException {
     byte type = message.readByte();
     if (type == 'R') {
       PublishedRelation published = PublishedRelation.readRelation(message);
@@ -108,10 +108,30 @@ final class ChangeDecoder {
         referenceActionCount++;
       }
       MovingTable moving = movingTables.get(published.name());
-      return moving == null ? null : decodeChange(type, new Relation(moving, published), message);
+      return moving == null
+          ? List.of()
+          : decodeChange(type, new Relation(moving, published), message);
     }
-    // The target runs a TRUNCATE itself, and the catalog records it.
-    return null;
+    return type == 'T' ? decodeTruncate(message) : List.of();
+  }
+
+  /**
+   * The target runs a TRUNCATE itself, but before it gets the rows that the same transaction wrote.
+   * The catalog records only a transaction's first TRUNCATE of a table, and none of a new table.
+   */
+  private List<Change> decodeTruncate(ByteBuf message) {
+    var changes = new ArrayList<Change>();
+    int relationCount = message.readInt();
+    message.skipBytes(1);
+    for (int index = 0; index < relationCount; index++) {
+      PublishedRelation published = Objects.requireNonNull(relations.get(message.readInt()));
+      MovingTable moving = movingTables.get(published.name());
+      if (moving != null) {
+        changes.add(
+            new Change((byte) 'T', new Relation(moving, published), new Rows(Map.of(), Map.of())));
+      }
+    }
+    return changes;
   }
 
   /** Returns the statement that repeats {@code change}, or null if it needs none. */
@@ -121,8 +141,14 @@ final class ChangeDecoder {
     if (moving.isObsolete(getCatalog())) {
       return null;
     }
+    if (change.type == 'T') {
+      // The result set exempts the statement from the row count check of ImportWriter.
+      return "WITH deleted AS (DELETE "
+          + BucketRows.formatSelection(moving.table(), buckets)
+          + ") SELECT 1";
+    }
     // An insert could conflict with an outdated row that is about to be copied again.
-    if (!moving.inexactColumns().isEmpty()
+    if (!moving.isDecodedExactly()
         || relation.published.hasFullIdentity()
             && (change.type != 'I' || changedRows.containsKey(moving.table().name()))) {
       changedRows
@@ -193,15 +219,15 @@ final class ChangeDecoder {
     return known == null || known.table().columns().size() != table.columns().size();
   }
 
-  private @Nullable Change decodeChange(byte type, Relation relation, ByteBuf message) {
+  private List<Change> decodeChange(byte type, Relation relation, ByteBuf message) {
     Rows rows = relation.published.readRows(message);
     // PostgreSQL 18 also sends computed columns, which the target computes itself.
     relation.getTable().columns().stream()
         .filter(column -> column.generation() == Column.Generation.COMPUTED)
         .forEach(column -> rows.newRow().remove(column.name()));
     return buckets.contains(BucketRows.computeBucket(relation.getTable(), rows.oldRow()))
-        ? new Change(type, relation, rows)
-        : null;
+        ? List.of(new Change(type, relation, rows))
+        : List.of();
   }
 
   private static @Nullable String formatUpdate(
@@ -209,13 +235,17 @@ final class ChangeDecoder {
       Map<String, @Nullable String> oldRow,
       Map<String, @Nullable String> newRow) {
     var assignments = new ArrayList<String>();
-    var condition = new StringBuilder(formatRowCondition(relation, oldRow));
+    String condition = formatRowCondition(relation, oldRow);
     for (Column column : relation.getTable().columns()) {
+      String name = column.name();
       if (column.isAlwaysIdentity()) {
-        // It cannot be assigned. If its value changed, no row matches and the attempt restarts.
-        condition.append(" AND ").append(formatEquality(column.name(), newRow));
-      } else if (newRow.containsKey(column.name())) {
-        assignments.add(formatEquality(column.name(), newRow));
+        // It cannot be assigned, and only the old values of the replica identity are known.
+        if (!relation.published.identity().contains(name)
+            || !Objects.equals(oldRow.get(name), newRow.get(name))) {
+          return formatReplacement(relation.getTable(), condition, newRow);
+        }
+      } else if (newRow.containsKey(name)) {
+        assignments.add(formatEquality(name, newRow));
       }
     }
     return assignments.isEmpty() && oldRow.equals(newRow)
@@ -226,6 +256,24 @@ final class ChangeDecoder {
             + String.join(",", assignments)
             + " WHERE "
             + condition;
+  }
+
+  /** Deletes a row and inserts its new version, with the old values that {@code newRow} lacks. */
+  private static String formatReplacement(
+      Table table, String condition, Map<String, @Nullable String> newRow) {
+    List<String> names = table.listStoredColumnNames();
+    return "WITH deleted AS (DELETE FROM %1$s WHERE %2$s RETURNING *) INSERT INTO %1$s %3$s OVERRIDING SYSTEM VALUE SELECT %4$s FROM deleted"
+        .formatted(
+            table.name().toSql(),
+            condition,
+            SqlText.formatColumnList(names.stream()),
+            names.stream()
+                .map(
+                    name ->
+                        newRow.containsKey(name)
+                            ? formatValue(newRow.get(name))
+                            : SqlText.quoteIdentifier(name))
+                .collect(Collectors.joining(",")));
   }
 
   private static String formatRowCondition(Relation relation, Map<String, @Nullable String> row) {

@@ -82,7 +82,7 @@ final class ChangeStream {
 
   /** Waits for open write transactions, and starts one on the source with the slot's snapshot. */
   void createSlot() throws SQLException {
-    TransferSettings.applySettings(connection);
+    TransferSettings.applySuperuserSettings(connection);
     try (Statement statement = connection.createStatement()) {
       statement.execute("SET wal_sender_timeout = 0");
       ResultSet row =
@@ -163,13 +163,14 @@ final class ChangeStream {
       if (message.getByte(0) == 'B') {
         currentTransactionId = message.getInt(1 + 2 * Long.BYTES);
       }
-      Change change = decoder.decodeMessage(message);
-      if (change != null && snapshot.seesTransaction(currentTransactionId)) {
-        applyChange(change);
-      } else if (change != null) {
-        deferredChanges.add(change);
-        deferredTransactionIds.add(currentTransactionId);
-        deferredBytes += message.writerIndex();
+      for (Change change : decoder.decodeMessage(message)) {
+        if (snapshot.seesTransaction(currentTransactionId)) {
+          applyChange(change);
+        } else {
+          deferredChanges.add(change);
+          deferredTransactionIds.add(currentTransactionId);
+          deferredBytes += message.writerIndex();
+        }
       }
       // An attempt never resumes, so the source need not keep WAL that has been received.
       changes.setFlushedLSN(changes.getLastReceiveLSN());

@@ -130,9 +130,9 @@ final class Export {
             new ImportWriter(
                 peers.getDatabase(attempt.targetShardId()), attempt.id(), initialCatalog);
         Connection replication = runtime.openReplicationConnection();
-        Connection source = runtime.openConnection();
+        Connection source = runtime.openMoverConnection();
         var _ = SnapshotWatchdog.watchConnection(runtime, source)) {
-      TransferSettings.applySettings(source);
+      TransferSettings.applyMoverSettings(source);
       source.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
       source.setAutoCommit(false);
       var decoder = new ChangeDecoder(baseVersion, attempt.buckets(), this::describeChangedTables);
@@ -148,7 +148,7 @@ final class Export {
           MovingTable.describeTables(
               source, catalog, BucketRows.listTables(catalog, attempt.buckets()));
       decoder.addTables(tables);
-      Queries.execute(source, TransferSettings.SET_OWNER_SQL);
+
       phase = Phase.COPYING;
       Map<MovingTable, Long> copiedRowCounts = copier.copyTables(source, tables, null, writer);
       phase = Phase.VERIFYING;

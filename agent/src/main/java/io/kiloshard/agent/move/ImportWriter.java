@@ -4,6 +4,7 @@ import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.ShardDatabase;
 import io.kiloshard.agent.schema.ShardSchema;
 import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.shard.InternalCall;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.sql.Connection;
@@ -16,6 +17,7 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 import org.postgresql.ds.PGSimpleDataSource;
@@ -30,11 +32,15 @@ final class ImportWriter implements AutoCloseable {
   /** Bounds both the wait for a silent target and the locks that a silent source holds there. */
   static final int TIMEOUT_SECONDS = 30;
 
-  /** A NOT NULL, global UNIQUE or CHECK violation, which a row that the source stores can cause. */
-  private static final Set<String> VIOLATION_SQL_STATES = Set.of("23502", "23505", "23514");
+  /**
+   * The SQLSTATE classes of connections, conflicts, resources and the server. Any other error can
+   * come from a constraint that a stored row violates, or whose expression fails on it.
+   */
+  private static final Pattern NON_VIOLATION_SQL_STATE =
+      Pattern.compile("(08|28|40|53|55|57|58)...");
 
   private static final String CHANGE_BATCH_KIND = "changes";
-  private static final String SUSPEND_CHECKS_SQL = createSuperuserCall("suspend_checks()");
+  private static final String SUSPEND_CHECKS_SQL = InternalCall.createSql("suspend_constraints()");
 
   /** For a statement that may scan a whole table. */
   static final int SCAN_TIMEOUT_MILLIS = 600_000;
@@ -55,7 +61,7 @@ final class ImportWriter implements AutoCloseable {
   record RowChange(MovingTable moving, String sql) {}
 
   ImportWriter(ShardDatabase database, UUID attemptId, Catalog catalog) throws SQLException {
-    target = database.createDataSource();
+    target = database.createMoverDataSource();
     target.setApplicationName(ImportWatchdog.APPLICATION_NAME_PREFIX + attemptId);
     target.setPreferQueryMode(PreferQueryMode.SIMPLE);
     target.setSocketTimeout(TIMEOUT_SECONDS);
@@ -65,26 +71,19 @@ final class ImportWriter implements AutoCloseable {
   }
 
   private String formatRecordBatch(Catalog catalog) {
-    return createSuperuserCall(
-        "record_import_batch('" + attemptId + "', " + catalog.getLayoutVersion() + ")");
+    return "SELECT kiloshard.record_import_batch('%s', %d)"
+        .formatted(attemptId, catalog.getLayoutVersion());
   }
 
-  private static String createSuperuserCall(String call) {
-    return "RESET SESSION AUTHORIZATION; SELECT kiloshard."
-        + call
-        + "; "
-        + TransferSettings.SET_OWNER_SQL;
-  }
-
-  /** Opens a connection as the tables' owner, in replica mode, which skips foreign keys. */
+  /** Opens a connection in replica mode, which skips foreign keys. */
   Connection openConnection() throws SQLException {
     Connection connection = target.getConnection();
     try {
-      TransferSettings.applySettings(connection);
+      TransferSettings.applyMoverSettings(connection);
       Queries.execute(
           connection,
-          "SET session_replication_role = replica; SET idle_in_transaction_session_timeout = '%ds'; %s"
-              .formatted(TIMEOUT_SECONDS, TransferSettings.SET_OWNER_SQL));
+          "SET session_replication_role = replica; SET idle_in_transaction_session_timeout = '%ds'"
+              .formatted(TIMEOUT_SECONDS));
       return connection;
     } catch (SQLException e) {
       connection.close();
@@ -120,6 +119,12 @@ final class ImportWriter implements AutoCloseable {
         (statement, catalog) -> {
           statement.getConnection().setAutoCommit(false);
           statement.execute("SET LOCAL synchronous_commit = off");
+          if (!moving.copiedGeneratedColumns().isEmpty()) {
+            Queries.execute(
+                statement.getConnection(),
+                "SELECT kiloshard.suspend_generation(?::pg_catalog.regclass)",
+                moving.table().name().toSql());
+          }
           try {
             statement
                 .getConnection()
@@ -189,7 +194,8 @@ final class ImportWriter implements AutoCloseable {
         writeBatch(moving, batch);
         return;
       } catch (SQLException e) {
-        if (!VIOLATION_SQL_STATES.contains(String.valueOf(e.getSQLState()))) {
+        if (!isServerError(e)
+            || NON_VIOLATION_SQL_STATE.matcher(String.valueOf(e.getSQLState())).matches()) {
           throw e;
         }
         violatingBatchKinds.add(batchKind);

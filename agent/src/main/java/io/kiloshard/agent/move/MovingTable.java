@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * A table with rows in an attempt's buckets, and what the source's system catalogs say about it.
@@ -26,6 +27,9 @@ import java.util.stream.Collectors;
  *     then changes them on the target too, independently of the stream
  * @param hasCascadedDeletes whether such a write can only delete rows. After an updating action, a
  *     row that is not found could still exist with other values
+ * @param copiedGeneratedColumns all stored generated columns, if the target might compute another
+ *     value for one, because a function can have been replaced or a conversion to text depends on
+ *     settings
  */
 record MovingTable(
     Table table,
@@ -34,7 +38,8 @@ record MovingTable(
     Set<String> compositeColumns,
     Set<String> actionColumns,
     boolean followsReferenceTable,
-    boolean hasCascadedDeletes) {
+    boolean hasCascadedDeletes,
+    Set<String> copiedGeneratedColumns) {
 
   /** Comparing these is much faster than hashing a row, even without an index. */
   private static final Set<Integer> FAST_TYPES =
@@ -52,7 +57,7 @@ record MovingTable(
   private static final String DESCRIBE_SQL =
       """
       WITH RECURSIVE follower(table_oid, is_delete_only) AS (
-        SELECT to_regclass(name)::oid, true FROM unnest(?::text[]) name
+        SELECT to_regclass(name)::oid, true FROM pg_catalog.unnest(?::text[]) name
          UNION
         SELECT conrelid, is_delete_only AND confdeltype = 'c'
                          AND conrelid NOT IN (SELECT conrelid FROM pg_constraint WHERE %1$s)
@@ -66,9 +71,15 @@ record MovingTable(
                      JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey)
                     WHERE conrelid = t.oid AND %1$s),
              t.oid IN (SELECT table_oid FROM follower),
-             t.oid IN (SELECT table_oid FROM follower WHERE is_delete_only)
+             t.oid IN (SELECT table_oid FROM follower WHERE is_delete_only),
+             ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = t.oid AND attgenerated = 's' AND EXISTS (
+                     SELECT FROM pg_attrdef d JOIN pg_attribute a ON (a.attrelid, a.attnum) = (adrelid, adnum)
+                      WHERE adrelid = t.oid AND a.attgenerated = 's'
+                        AND (adbin::text ~ 'XMLEXPR|:resultcollid [1-9][0-9]* :coerceformat'
+                             OR EXISTS (SELECT FROM pg_depend WHERE (classid, objid) = (d.tableoid, d.oid)
+                                           AND refclassid = 'pg_proc'::regclass))))
         FROM (SELECT to_regclass(name)::oid, number
-            FROM unnest(?::text[]) WITH ORDINALITY n(name, number)) t(oid, number)
+            FROM pg_catalog.unnest(?::text[]) WITH ORDINALITY n(name, number)) t(oid, number)
       ORDER BY number
       """
           .formatted(BucketRows.UPDATING_FOREIGN_KEY_CONDITION);
@@ -92,7 +103,8 @@ record MovingTable(
                 readNames(row, 2),
                 readNames(row, 3),
                 row.getBoolean(4),
-                row.getBoolean(5)));
+                row.getBoolean(5),
+                readNames(row, 6)));
       }
       return described;
     }
@@ -101,6 +113,17 @@ record MovingTable(
   /** Tests whether the table has been dropped or truncated since its description. */
   boolean isObsolete(Catalog catalog) {
     return catalog.getRowHistory().getResetVersion(table.name()) > resetVersion;
+  }
+
+  /** Tests whether the stream has the exact value of each column that the target must be sent. */
+  boolean isDecodedExactly() {
+    return inexactColumns.isEmpty() && copiedGeneratedColumns.isEmpty();
+  }
+
+  List<String> listCopiedColumnNames() {
+    return Stream.concat(
+            table.listStoredColumnNames().stream(), copiedGeneratedColumns.stream().sorted())
+        .toList();
   }
 
   /** Returns expressions whose text reads back as the values of {@code columnNames}. */

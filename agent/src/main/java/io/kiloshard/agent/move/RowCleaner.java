@@ -54,11 +54,11 @@ final class RowCleaner {
     }
     store.publishToGate();
     store.waitForAdmittedStatements();
-    try (Connection connection = runtime.openConnection()) {
+    try (Connection connection = runtime.openMoverConnection()) {
       // An import can have written a table that the runtime has not loaded yet.
       Catalog catalog = ShardSchema.readCatalog(connection);
 
-      TransferSettings.applySettings(connection);
+      TransferSettings.applyMoverSettings(connection);
       // The commit of the ownership record makes all of these durable.
       Queries.execute(
           connection, "SET session_replication_role = replica; SET synchronous_commit = off");

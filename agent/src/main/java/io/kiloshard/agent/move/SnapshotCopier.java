@@ -1,6 +1,7 @@
 package io.kiloshard.agent.move;
 
 import io.kiloshard.agent.runtime.ShardRuntime;
+import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.routing.BucketSet;
@@ -162,7 +163,7 @@ final class SnapshotCopier {
             .copyOut(
                 "COPY (SELECT %s %s%s) TO STDOUT"
                     .formatted(
-                        moving.formatExactValues(table.listStoredColumnNames()),
+                        moving.formatExactValues(moving.listCopiedColumnNames()),
                         BucketRows.formatSelection(table, buckets),
                         conditionSuffix));
     for (byte[] row = rows.readFromCopy(); row != null; row = rows.readFromCopy()) {
@@ -177,11 +178,12 @@ final class SnapshotCopier {
       MovingTable moving, int maxRemainingBytes, ImportWriter writer, ExecutorService executor)
       throws InterruptedException, ExecutionException {
     while (bufferedBytes > maxRemainingBytes) {
-      String columns = moving.table().formatStoredColumns();
+
       String copyInSql =
           "COPY "
               + moving.table().name().toSql()
-              + (columns.isEmpty() ? "" : " (" + columns + ")")
+              + " "
+              + SqlText.formatColumnList(moving.listCopiedColumnNames().stream())
               + " FROM STDIN";
       double streamCount = sampleStreamCount();
       int concurrency = (int) Math.ceil(streamCount);

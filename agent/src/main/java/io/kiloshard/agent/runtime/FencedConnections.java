@@ -36,6 +36,10 @@ final class FencedConnections {
     return checkEpoch(database.openConnection());
   }
 
+  Connection openMoverConnection() throws SQLException {
+    return checkEpoch(database.createMoverDataSource().getConnection());
+  }
+
   Connection openReplicationConnection() throws SQLException {
     PGSimpleDataSource source = database.createDataSource();
     source.setReplication("database");

@@ -7,7 +7,10 @@ import java.sql.SQLException;
 import java.util.Properties;
 import org.postgresql.ds.PGSimpleDataSource;
 
-/** Opens blocking superuser connections to one PostgreSQL server. They are not fenced. */
+/**
+ * Opens blocking connections to one PostgreSQL server, by default as its superuser. They are not
+ * fenced.
+ */
 public record ShardDatabase(ClusterConfig config, ShardNode node) {
   /** Starts the application name of the superuser backends that a starting agent terminates. */
   public static final String APPLICATION_NAME = "kiloshard-agent";
@@ -32,6 +35,14 @@ public record ShardDatabase(ClusterConfig config, ShardNode node) {
     source.setAssumeMinServerVersion("15");
     source.setConnectTimeout(CONNECT_TIMEOUT_SECONDS);
     source.setTcpKeepAlive(true);
+    return source;
+  }
+
+  /** As {@link #createDataSource}, for {@link ClusterConfig#MOVER_NAME}, which is no superuser. */
+  public PGSimpleDataSource createMoverDataSource() throws SQLException {
+    PGSimpleDataSource source = createDataSource();
+    source.setUser(ClusterConfig.MOVER_NAME);
+    source.setPassword(config.deriveShardPassword(ClusterConfig.MOVER_NAME));
     return source;
   }
 }

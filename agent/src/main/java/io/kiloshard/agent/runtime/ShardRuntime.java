@@ -122,6 +122,11 @@ public final class ShardRuntime {
     return connections.openConnection();
   }
 
+  /** Like {@link #openConnection}, without superuser rights, for statements on users' tables. */
+  public Connection openMoverConnection() throws SQLException {
+    return connections.openMoverConnection();
+  }
+
   /** Like {@link #openConnection}, in logical replication mode. */
   public Connection openReplicationConnection() throws SQLException {
     return connections.openReplicationConnection();

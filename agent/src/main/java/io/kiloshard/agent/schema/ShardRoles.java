@@ -40,6 +40,7 @@ public final class ShardRoles {
       setPassword(connection, config, user.name());
     }
     setPassword(connection, config, ClusterConfig.IMPORT_USER_NAME);
+    setPassword(connection, config, ClusterConfig.MOVER_NAME);
     connection.setAutoCommit(true);
   }
 

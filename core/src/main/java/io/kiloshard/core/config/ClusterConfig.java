@@ -54,6 +54,12 @@ public record ClusterConfig(
   /** The built-in user of "kiloshard import", which may skip foreign keys and triggers. */
   public static final String IMPORT_USER_NAME = "kiloshard_import";
 
+  /** The PostgreSQL role that reads and writes the rows of moving buckets. */
+  public static final String MOVER_NAME = "kiloshard_mover";
+
+  /** Keeps the objects of clients out of a superuser's name resolution. */
+  public static final String SUPERUSER_SEARCH_PATH = "pg_catalog,pg_temp";
+
   private static final int MIN_SECRET_LENGTH = 32;
 
   public ClusterConfig {
@@ -202,11 +208,12 @@ public record ClusterConfig(
         : getInt(Setting.SHARED_PAGE_CACHE_MIN_AGENTS);
   }
 
-  /** Returns pgjdbc's credential and TLS properties for a superuser connection to a shard. */
+  /** Returns pgjdbc's properties for a superuser connection to a shard. */
   public Properties createSuperuserProperties() {
     Properties properties = new Properties();
     properties.setProperty("user", SUPERUSER_NAME);
     properties.setProperty("password", deriveShardPassword(SUPERUSER_NAME));
+    properties.setProperty("options", "-c search_path=" + SUPERUSER_SEARCH_PATH);
     properties.setProperty("sslmode", tls.internal() ? "verify-full" : "disable");
     if (tls.internal()) {
       properties.setProperty("sslrootcert", tls.caFile());

@@ -71,6 +71,8 @@ public final class Replication {
     Properties properties = config.createSuperuserProperties();
     properties.remove("password");
     properties.remove("sslrootcert");
+    // PostgreSQL's own replication clients and tools secure their search path.
+    properties.remove("options");
     properties.setProperty("host", server.host());
     properties.setProperty("port", String.valueOf(server.port()));
     properties.setProperty("dbname", ClusterConfig.DATABASE_NAME);

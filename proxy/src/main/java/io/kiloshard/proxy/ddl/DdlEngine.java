@@ -59,6 +59,13 @@ public final class DdlEngine {
   }
 
   CompletableFuture<Result> executeStatement(QueryContext context, DdlStatement statement) {
+    // The parser refuses only the names of internal objects that the statement qualifies.
+    if (context.getSearchPath().contains(GlobalUniqueKey.CLAIM_SCHEMA)) {
+      throw SqlException.unsupported(
+          "a schema statement is not supported while search_path contains the internal schema "
+              + GlobalUniqueKey.CLAIM_SCHEMA,
+          "Remove it from search_path.");
+    }
     return switch (statement) {
       case DdlStatement.SchemaChange change -> changeSchema(context, change, List.of(change.sql()));
       case DdlStatement.Truncate(DdlStatement.SchemaChange change) ->

@@ -39,6 +39,9 @@ final class ForeignRows {
   private @Nullable TableName target;
   private boolean hasDeletedRows;
 
+  /** The first member's, because the defaults of the shards can differ. */
+  private Map<String, String> changeSettings = Map.of();
+
   /** {@code catalog} is the one before the change, by which the rows were placed. */
   ForeignRows(CatalogAccess access, Catalog catalog) {
     this.access = access;
@@ -50,6 +53,7 @@ final class ForeignRows {
    * locked: a later import then copies nothing, because its slot waits for this transaction.
    */
   CompletableFuture<Void> findShards(ChangeKind kind, ShardSchema before) {
+    changeSettings = before.settings();
     target = before.findRelation(before.targetOid()).map(Relation::name).orElse(null);
     if (target == null && !SCANNING_KINDS.contains(kind)) {
       return CompletableFuture.allOf();
@@ -81,14 +85,19 @@ final class ForeignRows {
   CompletableFuture<Result> executeChange(int shardId, String sql) {
     return affectedShardIds.contains(shardId)
         ? executeInSavepoint(shardId, sql, new HashSet<>())
-        : access.executeChange(shardId, sql);
+        : executeWithSettings(shardId, sql);
+  }
+
+  private CompletableFuture<Result> executeWithSettings(int shardId, String sql) {
+    return new CatalogAccess(access.gateway().withSettings(changeSettings))
+        .executeChange(shardId, sql);
   }
 
   private CompletableFuture<Result> executeInSavepoint(
       int shardId, String sql, Set<TableName> cleanedTables) {
     return access
         .sendSavepointCommand(shardId, Action.SAVEPOINT)
-        .thenCompose(_ -> access.executeChange(shardId, sql))
+        .thenCompose(_ -> executeWithSettings(shardId, sql))
         .exceptionallyCompose(
             failure -> retryChange(shardId, sql, cleanedTables, SqlException.from(failure)))
         .thenCompose(

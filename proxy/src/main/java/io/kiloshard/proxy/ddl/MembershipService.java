@@ -138,6 +138,12 @@ public final class MembershipService {
             .createStoreCall(ShardStatement.Access.MEMBERSHIP, next)
             .withWriteScope(WriteScope.EMPTY);
     return (member ? copySchemas(access, catalog, change) : CompletableFuture.allOf())
+        .thenCompose(
+            _ ->
+                Futures.mapConcurrently(
+                    joiningIds,
+                    id ->
+                        SchemaComparison.compareSchemas(access, catalog.shardIds().getFirst(), id)))
         // Writes to reference tables wait from here on, so all shards copy them at once.
         .thenCompose(
             _ ->

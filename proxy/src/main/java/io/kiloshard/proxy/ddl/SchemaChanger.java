@@ -165,13 +165,8 @@ final class SchemaChanger {
   }
 
   private String substituteTime(String sql, ShardSchema before) {
-    Optional<Relation> target = before.findRelation(before.targetOid());
     return BackfillTime.substituteTime(
-        sql,
-        catalog,
-        startTimes,
-        column -> target.flatMap(relation -> relation.findAttribute(column)).isPresent(),
-        before.domainDefaults());
+        sql, catalog, startTimes, before::hasTargetColumn, before.domainDefaults());
   }
 
   /**
@@ -230,7 +225,9 @@ final class SchemaChanger {
           "only a migration user, in the role kiloshard, may change the schema or its privileges");
     }
     DdlLogEntry entry =
-        statements.isEmpty() ? null : DdlLogEntry.createEntry(next.version(), settings, statements);
+        statements.isEmpty()
+            ? null
+            : DdlLogEntry.createEntry(next.version(), settings, before.settings(), statements);
     // A row check deletes foreign rows, which requires a replica identity.
     return Futures.runSequentially(identityStatements, this::executeOnMembers)
         .thenCompose(

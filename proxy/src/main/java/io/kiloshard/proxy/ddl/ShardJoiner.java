@@ -3,21 +3,35 @@ package io.kiloshard.proxy.ddl;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.Table;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.json.Json;
 import io.kiloshard.core.move.ExactText;
 import io.kiloshard.core.shard.InternalCall;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.sql.ddl.CheckTime;
+import io.kiloshard.sql.ddl.ReplayFallback;
 import io.kiloshard.sql.ddl.SequenceRestarts;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Gives a new shard the schema and the reference rows. */
 final class ShardJoiner {
   private static final int BYTES_PER_INSERT = 256 * 1024;
+
+  /** Writes of a reference table queue behind the request for its lock. */
+  private static final Map<String, String> LOCK_TIMEOUT = Map.of("lock_timeout", "1s");
+
+  /** The SQLSTATE classes of undefined objects, and of the errors of an expression. */
+  private static final Pattern FALLBACK_SQL_STATE = Pattern.compile("(22|23|42|P0)...");
 
   private final CatalogAccess access;
   private final Catalog catalog;
@@ -97,8 +111,9 @@ final class ShardJoiner {
                 Futures.runSequentially(
                     referenceTables,
                     table ->
-                        access.execute(
-                            sourceShardId, "LOCK " + table.name().toSql() + " IN SHARE MODE")))
+                        new CatalogAccess(access.gateway().withSettings(LOCK_TIMEOUT))
+                            .execute(
+                                sourceShardId, "LOCK " + table.name().toSql() + " IN SHARE MODE")))
         .thenCompose(_ -> Futures.runSequentially(referenceTables, this::copyRows));
   }
 
@@ -139,6 +154,16 @@ final class ShardJoiner {
 
   /** Each entry commits by itself, because a new enum value is unusable until it is committed. */
   private CompletableFuture<Result> replayEntry(DdlLogEntry entry) {
+    return replayEntry(entry, this::replayStatement)
+        .exceptionallyCompose(
+            failure ->
+                FALLBACK_SQL_STATE.matcher(SqlException.from(failure).getSqlState()).matches()
+                    ? replayEntry(entry, this::replayFallback)
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  private CompletableFuture<Result> replayEntry(
+      DdlLogEntry entry, BiFunction<CatalogAccess, String, CompletableFuture<?>> action) {
     return access
         .gateway()
         .withoutTransaction()
@@ -146,19 +171,66 @@ final class ShardJoiner {
         .runAtomically(
             transaction -> {
               var replay = new CatalogAccess(transaction);
-              return Futures.runSequentially(
-                      entry.statements(),
-                      sql ->
-                          replay.execute(
-                              newShardId,
-                              SequenceRestarts.addRestarts(CheckTime.rewriteChecks(sql))))
+              return Futures.runSequentially(entry.statements(), sql -> action.apply(replay, sql))
                   .thenCompose(_ -> replay.appendLogEntry(newShardId, entry));
             });
   }
 
+  private CompletableFuture<Result> replayStatement(CatalogAccess replay, String sql) {
+    return replay.execute(newShardId, SequenceRestarts.addRestarts(CheckTime.rewriteChecks(sql)));
+  }
+
+  private CompletableFuture<Void> replayFallback(CatalogAccess replay, String sql) {
+    return ShardSchema.readSchema(replay, newShardId, ReplayFallback.parseChange(sql))
+        .thenCompose(
+            schema ->
+                Futures.runSequentially(
+                    ReplayFallback.rewriteStatement(
+                        sql, catalog, schema::hasTargetColumn, schema.domainDefaults()),
+                    statement -> replayStatement(replay, statement)));
+  }
+
+  /** A generated column's function can have been replaced since it computed the stored values. */
   private CompletableFuture<Void> copyRows(Table table) {
+    CompletableFuture<List<String>> generatedNames =
+        table.listStoredColumnNames().size() == table.columns().size()
+            ? CompletableFuture.completedFuture(List.of())
+            : access
+                .queryValue(
+                    newShardId,
+                    InternalCall.createSql("suspend_generation($1)"),
+                    table.name().toSql())
+                .thenApply(
+                    json ->
+                        List.of(
+                            Json.decode(json.getBytes(StandardCharsets.UTF_8), String[].class)));
+    var exact = new CatalogAccess(access.gateway().withSettings(ExactText.SETTINGS));
+    return generatedNames
+        .thenCompose(
+            names ->
+                copyColumns(
+                    exact,
+                    table,
+                    Stream.concat(table.listStoredColumnNames().stream(), names.stream()).toList()))
+        .thenCompose(
+            _ ->
+                RowCheck.requireEqualCopies(
+                        table,
+                        new SqlException(
+                            SqlState.INTERNAL_ERROR,
+                            "the copy of reference table %s on shard %d differs from its source"
+                                .formatted(table.name(), newShardId)))
+                    .verifyRows(
+                        exact,
+                        List.of(sourceShardId, newShardId),
+                        new ForeignRows(exact, catalog)));
+  }
+
+  private CompletableFuture<Void> copyColumns(
+      CatalogAccess exact, Table table, List<String> columnNames) {
     String name = table.name().toSql();
-    String columns = table.formatStoredColumns();
+    String columns =
+        columnNames.stream().map(SqlText::quoteIdentifier).collect(Collectors.joining(", "));
     String select =
         """
       SELECT array_agg(value)
@@ -170,13 +242,8 @@ final class ShardJoiner {
       """
             .formatted(name, BYTES_PER_INSERT);
     String insert =
-        "INSERT INTO %s %s OVERRIDING SYSTEM VALUE SELECT %s FROM unnest($1::%s[])"
-            .formatted(
-                name,
-                SqlText.formatColumnList(table.listStoredColumnNames().stream()),
-                columns,
-                name);
-    var exact = new CatalogAccess(access.gateway().withSettings(ExactText.SETTINGS));
+        "INSERT INTO %s %s OVERRIDING SYSTEM VALUE SELECT %s FROM pg_catalog.unnest($1::%s[])"
+            .formatted(name, SqlText.formatColumnList(columnNames.stream()), columns, name);
     return exact.visitValues(
         exact.execute(sourceShardId, select),
         rows -> exact.execute(newShardId, insert, new String(rows, StandardCharsets.UTF_8)));

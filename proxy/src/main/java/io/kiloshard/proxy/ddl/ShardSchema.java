@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param targetOid the table that the statement names, or 0
  * @param parentOid the table that its parent option names, or 0
  * @param isRestoringDump whether {@code check_function_bodies} is off, as pg_dump sets it
+ * @param settings the values in effect of the settings that change how a statement is read
  * @param isOwner whether the current role owns the schema
  * @param usesRowTypes whether a column, type or function depends on the row type of a table
  */
@@ -42,6 +44,7 @@ record ShardSchema(
     long targetOid,
     long parentOid,
     boolean isRestoringDump,
+    Map<String, String> settings,
     boolean isOwner,
     boolean usesRowTypes) {
   /**
@@ -52,7 +55,7 @@ record ShardSchema(
    */
   record RoutineUse(String name, String user, long defaultTableOid) {}
 
-  private static final String QUERY = loadQuery();
+  private static final String QUERY = loadQuery("schema.sql");
 
   static CompletableFuture<ShardSchema> readSchema(
       CatalogAccess access, int shardId, DdlStatement.SchemaChange change) {
@@ -68,6 +71,10 @@ record ShardSchema(
         .thenApply(json -> Json.decode(json.getBytes(StandardCharsets.UTF_8), ShardSchema.class));
   }
 
+  boolean hasTargetColumn(String name) {
+    return findRelation(targetOid).flatMap(relation -> relation.findAttribute(name)).isPresent();
+  }
+
   Optional<RoutineDefinition> findRoutine(long oid) {
     return routines.stream().filter(routine -> routine.oid() == oid).findAny();
   }
@@ -80,9 +87,9 @@ record ShardSchema(
     return relations.stream().filter(relation -> relation.name().equals(name)).findAny();
   }
 
-  private static String loadQuery() {
+  static String loadQuery(String fileName) {
     try (var input =
-        Objects.requireNonNull(ShardSchema.class.getResourceAsStream("/ddl/schema.sql"))) {
+        Objects.requireNonNull(ShardSchema.class.getResourceAsStream("/ddl/" + fileName))) {
       // With its indentation, the text is too long for an agent to prepare it.
       return new String(input.readAllBytes(), StandardCharsets.UTF_8).replaceAll("(?m)^ +", "");
     } catch (IOException e) {

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class BackfillTime {
   private final String sql;
   private final Catalog catalog;
-  private final StartTimes times;
+  private final UnaryOperator<String> substitution;
   private final Predicate<String> isExistingColumn;
   private final List<DomainDefault> domainDefaults;
   private final TokenCursor cursor;
@@ -37,12 +37,12 @@ public final class BackfillTime {
   private BackfillTime(
       String sql,
       Catalog catalog,
-      StartTimes times,
+      UnaryOperator<String> substitution,
       Predicate<String> isExistingColumn,
       List<DomainDefault> domainDefaults) {
     this.sql = sql;
     this.catalog = catalog;
-    this.times = times;
+    this.substitution = substitution;
     this.isExistingColumn = isExistingColumn;
     this.domainDefaults = domainDefaults;
     cursor = new TokenCursor(sql);
@@ -56,10 +56,25 @@ public final class BackfillTime {
       StartTimes times,
       Predicate<String> isExistingColumn,
       List<DomainDefault> domainDefaults) {
+    return substituteValues(
+        sql,
+        catalog,
+        expression -> TransactionTime.substituteTimes(expression, times),
+        isExistingColumn,
+        domainDefaults);
+  }
+
+  /** As {@link #substituteTime}, where {@code substitution} replaces each whole expression. */
+  static String substituteValues(
+      String sql,
+      Catalog catalog,
+      UnaryOperator<String> substitution,
+      Predicate<String> isExistingColumn,
+      List<DomainDefault> domainDefaults) {
     return DoBlockParser.rewriteStatement(
         sql,
         statement ->
-            new BackfillTime(statement, catalog, times, isExistingColumn, domainDefaults)
+            new BackfillTime(statement, catalog, substitution, isExistingColumn, domainDefaults)
                 .rewriteActions());
   }
 
@@ -113,7 +128,7 @@ public final class BackfillTime {
   private void overrideDomainDefault(String column, List<String> typeName) {
     for (DomainDefault domain : domainDefaults) {
       if (domain.name().equals(typeName)) {
-        String fixed = TransactionTime.substituteTimes(domain.expression(), times);
+        String fixed = substitution.apply(domain.expression());
         if (!fixed.equals(domain.expression())) {
           splicer.insertText(cursor.getPreviousEnd(), " DEFAULT (" + fixed + ")");
           droppingActions.add("ALTER " + SqlText.quoteIdentifier(column) + " DROP DEFAULT");
@@ -147,7 +162,7 @@ public final class BackfillTime {
     cursor.skipBalanced();
     skipUntilAny(terminators);
     String expression = sql.substring(start, cursor.getPreviousEnd());
-    String fixed = TransactionTime.substituteTimes(guard.apply(expression), times);
+    String fixed = substitution.apply(guard.apply(expression));
     if (fixed.equals(expression)) {
       return null;
     }

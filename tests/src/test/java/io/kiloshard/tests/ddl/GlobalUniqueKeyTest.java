@@ -429,4 +429,28 @@ class GlobalUniqueKeyTest {
         + name
         + " (owner int, code int PRIMARY KEY, amount int) WITH (shard_key = 'owner')";
   }
+
+  @Test
+  void searchPathGivesNoAccessToTheClaims() throws SQLException {
+    try (Connection client = TestCluster.getShared().openConnection()) {
+      Sql.executeSql(
+          client,
+          "CREATE TABLE guarded_claims (id int PRIMARY KEY, code int UNIQUE) WITH (shard_key = 'id')",
+          "SET search_path = public, kiloshard_claims");
+      for (String sql :
+          List.of(
+              "TRUNCATE revocations",
+              "DROP TABLE revocations",
+              "LOCK revocations",
+              "REVOKE ALL ON revocations FROM kiloshard_application",
+              "DELETE FROM revocations",
+              "COPY revocations FROM STDIN",
+              "COPY revocations TO STDOUT")) {
+        Sql.executeSql(client, "BEGIN");
+        assertThat(Sql.tryExecuteSql(client, sql)).as(sql).isIn("0A000", "42501", "42P01");
+        Sql.executeSql(client, "ROLLBACK");
+      }
+      Sql.executeSql(client, "RESET search_path", "DROP TABLE guarded_claims");
+    }
+  }
 }

@@ -114,8 +114,10 @@ public final class TestCluster implements AutoCloseable {
   /** Connects directly to a shard node as its superuser. */
   public Connection openShardConnection(String nodeName) throws SQLException {
     ClusterConfig config = getConfig();
-    return DriverManager.getConnection(
-        formatJdbcUrl(config.getNode(nodeName)), config.createSuperuserProperties());
+    Properties properties = config.createSuperuserProperties();
+    // Tests name the tables of schema public without their schema.
+    properties.remove("options");
+    return DriverManager.getConnection(formatJdbcUrl(config.getNode(nodeName)), properties);
   }
 
   /** Runs a query directly on every shard node, and returns all of their rows. */

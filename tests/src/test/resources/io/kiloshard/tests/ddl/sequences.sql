@@ -50,3 +50,9 @@ INSERT INTO orders (buyer) VALUES (1) RETURNING id
 CREATE TABLE slow_rows (id serial, note text)
 INSERT INTO slow_rows (note) SELECT md5(repeat('x', 5000) || n) FROM generate_series(1, 20000) n
 SELECT min(id), max(id) FROM slow_rows
+-- A domain's default follows a renamed sequence.
+CREATE SEQUENCE receipt_numbers
+CREATE DOMAIN receipt_number AS bigint DEFAULT nextval('receipt_numbers')
+CREATE TABLE receipts (buyer int PRIMARY KEY, number receipt_number) WITH (shard_key = 'buyer')
+ALTER SEQUENCE receipt_numbers RENAME TO receipt_serials
+INSERT INTO receipts (buyer) VALUES (1), (2) RETURNING number

@@ -1,0 +1,222 @@
+package io.kiloshard.tests.move;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kiloshard.core.testing.Polling;
+import io.kiloshard.tests.harness.Sql;
+import io.kiloshard.tests.harness.TestCluster;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Moves of bucket 0 finish at the first attempt, with the same rows, whatever the schema evaluates.
+ */
+class UserExpressionMoveTest {
+  private static TestCluster cluster;
+  private static int sourceIndex;
+
+  private Connection connection;
+  private int logOffset;
+
+  @BeforeAll
+  static void startCluster() {
+    cluster = TestCluster.builder().withShards(2).withAgents(1).withProxies(1).start();
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @BeforeEach
+  void createSchema() throws Exception {
+    logOffset = cluster.readLog("agent-0").length();
+    connection = cluster.openConnection();
+    Sql.executeSql(connection, "CREATE SCHEMA m", "SET search_path = m");
+  }
+
+  @AfterEach
+  void dropSchema() throws SQLException {
+    try (var _ = connection) {
+      Sql.executeSql(connection, "DROP SCHEMA m CASCADE");
+    }
+  }
+
+  @Test
+  void runsNoUserFunctionAsSuperuser() throws Exception {
+    String check =
+        """
+        IF (SELECT usesuper FROM pg_catalog.pg_user WHERE usename = session_user) THEN
+          RAISE LOG 'a user function ran as the superuser';
+        END IF;
+        """;
+    Sql.executeSql(
+        connection,
+        "CREATE FUNCTION get_zero() RETURNS int LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN 0; END'",
+        "CREATE TABLE items (id int PRIMARY KEY CHECK (id > get_zero()))",
+        "CREATE INDEX ON items ((id + get_zero()))",
+        "INSERT INTO items VALUES (1)");
+    // A proxy accepts no function that reads the session's user.
+    List<String> types = List.of("text", "int", "int8", "uuid", "xid8");
+    executeOnShards(
+        "CREATE OR REPLACE FUNCTION m.get_zero() RETURNS int LANGUAGE plpgsql IMMUTABLE AS $$ BEGIN %s RETURN 0; END $$"
+            .formatted(check));
+    for (String type : types) {
+      executeOnShards(
+          "CREATE FUNCTION public.unnest(%1$s[]) RETURNS SETOF %1$s LANGUAGE plpgsql AS $$ BEGIN %2$s RETURN QUERY SELECT pg_catalog.unnest($1); END $$"
+              .formatted(type, check));
+    }
+    try {
+      cluster.killNode("agent-0");
+      cluster.waitUntilReady();
+      finishMove(startMove());
+    } finally {
+      for (String type : types) {
+        executeOnShards("DROP FUNCTION public.unnest(" + type + "[])");
+      }
+    }
+    assertThat(cluster.readLog("shard-0") + cluster.readLog("shard-1"))
+        .doesNotContain("LOG:  a user function ran");
+  }
+
+  @Test
+  void copiesRowsWhoseExpressionsFailOrDifferOnTheTarget() throws Exception {
+    Sql.executeSql(
+        connection,
+        """
+        CREATE TABLE ratios (total int, quantity int);
+        INSERT INTO ratios VALUES (1, 0);
+        ALTER TABLE ratios ADD CHECK (total / quantity > 0) NOT VALID;
+        CREATE FUNCTION fold(value text) RETURNS text LANGUAGE sql IMMUTABLE RETURN lower(value);
+        CREATE FUNCTION get_key(value text) RETURNS text LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN fold(value); END';
+        CREATE TABLE names (name text);
+        CREATE INDEX ON names (get_key(name));
+        INSERT INTO names VALUES ('A');
+        CREATE FUNCTION add_tax(net int) RETURNS int LANGUAGE sql IMMUTABLE RETURN net + 19;
+        CREATE TABLE prices (id int PRIMARY KEY, note text, gross int GENERATED ALWAYS AS (add_tax(id)) STORED);
+        INSERT INTO prices VALUES (100);
+        CREATE OR REPLACE FUNCTION add_tax(net int) RETURNS int LANGUAGE sql IMMUTABLE RETURN net + 21;
+        CREATE TABLE weights (weight float8 PRIMARY KEY, label text GENERATED ALWAYS AS (weight::text) STORED);
+        SET extra_float_digits = 0;
+        INSERT INTO weights VALUES (0.1::float8 + 0.2);
+        CREATE TABLE audit (id int);
+        INSERT INTO audit VALUES (1);
+        REVOKE INSERT, DELETE ON audit FROM kiloshard, kiloshard_application
+        """);
+    moveBesideWrites(
+        "UPDATE prices SET note = 'late'", "INSERT INTO weights VALUES (1.1::float8 + 2.2)");
+
+    assertThat(
+            Sql.queryRows(
+                connection,
+                "SELECT note, gross, total, name, audit.id FROM prices, ratios, names, audit"))
+        .containsExactly(List.of("late", "119", "1", "A", "1"));
+    assertThat(
+            Sql.queryString(
+                connection, "SELECT string_agg(label, ' ' ORDER BY weight) FROM weights"))
+        .isEqualTo("0.3 3.3");
+    assertThat(Sql.queryLong(connection, "INSERT INTO prices VALUES (200) RETURNING gross"))
+        .isEqualTo(221);
+  }
+
+  @Test
+  void followsUpdatesOfAnIdentityColumn() throws Exception {
+    Sql.executeSql(
+        connection,
+        "CREATE TABLE documents (id int PRIMARY KEY, version int GENERATED ALWAYS AS IDENTITY, body text)",
+        "ALTER TABLE documents ALTER body SET STORAGE EXTERNAL",
+        "INSERT INTO documents (id, body) VALUES (1, repeat('x', 10000))",
+        "CREATE TABLE keys (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY)",
+        "INSERT INTO keys DEFAULT VALUES");
+    moveBesideWrites("UPDATE documents SET version = DEFAULT", "UPDATE keys SET id = DEFAULT");
+
+    assertThat(
+            Sql.queryRows(connection, "SELECT version, length(body), keys.id FROM documents, keys"))
+        .containsExactly(List.of("2", "10000", "2"));
+  }
+
+  @Test
+  void followsATruncateOfRowsFromTheSameTransaction() throws Exception {
+    Sql.executeSql(
+        connection,
+        "CREATE TABLE staging (id int PRIMARY KEY, chunk int)",
+        "INSERT INTO staging VALUES (0, 0)");
+    moveBesideWrites(
+        """
+        BEGIN;
+        TRUNCATE staging; INSERT INTO staging VALUES (1, 1), (2, 1); TRUNCATE staging; INSERT INTO staging VALUES (2, 2);
+        CREATE TABLE created (id int); INSERT INTO created VALUES (1); TRUNCATE created;
+        COMMIT
+        """);
+
+    assertThat(Sql.queryRows(connection, "SELECT * FROM staging"))
+        .containsExactly(List.of("2", "2"));
+    assertThat(Sql.queryRows(connection, "SELECT * FROM created")).isEmpty();
+  }
+
+  /** Runs {@code statements} after the checksums, while ANALYZE of an index's expression waits. */
+  private void moveBesideWrites(String... statements) throws Exception {
+    Sql.executeSql(
+        connection,
+        "CREATE FUNCTION wait_in_analyze(id int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN id; END'",
+        "CREATE TABLE analyzed (id int)",
+        "CREATE INDEX ON analyzed (wait_in_analyze(id))",
+        "INSERT INTO analyzed VALUES (1)");
+    CompletableFuture<?> move;
+    try (Connection target = cluster.openShardConnection("shard-" + (1 - sourceIndex))) {
+      Sql.executeSql(
+          target,
+          """
+          CREATE OR REPLACE FUNCTION m.wait_in_analyze(id int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS $$ BEGIN
+            PERFORM pg_advisory_xact_lock(1) WHERE current_query() LIKE 'ANALYZE%';
+            RETURN id;
+          END $$
+          """,
+          "SELECT pg_advisory_lock(1)");
+      move = startMove();
+      Polling.waitUntil("the move has compared its checksums", cluster::hasLockWaiter);
+      Sql.executeSql(connection, statements);
+    }
+    finishMove(move);
+  }
+
+  private static CompletableFuture<?> startMove() {
+    sourceIndex = 1 - sourceIndex;
+    String targetName = "shard-" + sourceIndex;
+    return CompletableFuture.runAsync(
+        () -> cluster.runCommand("bucket", "move", "0", "--to", targetName));
+  }
+
+  private void finishMove(CompletableFuture<?> move) throws IOException {
+    Polling.waitUntil(
+        "the move ends or fails", () -> move.isDone() || readNewLog().contains("The move from"));
+    assertThat(readNewLog()).doesNotContain("The move from");
+    move.join();
+    Polling.waitUntil(
+        "no shard has foreign rows",
+        () ->
+            cluster
+                .queryShards("SELECT FROM kiloshard.ownership WHERE has_foreign_rows")
+                .isEmpty());
+  }
+
+  private String readNewLog() throws IOException {
+    return cluster.readLog("agent-0").substring(logOffset);
+  }
+
+  private static void executeOnShards(String sql) throws SQLException {
+    for (String name : List.of("shard-0", "shard-1")) {
+      try (Connection shard = cluster.openShardConnection(name)) {
+        Sql.executeSql(shard, sql);
+      }
+    }
+  }
+}
