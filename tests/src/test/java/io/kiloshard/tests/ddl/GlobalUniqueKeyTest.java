@@ -436,6 +436,8 @@ class GlobalUniqueKeyTest {
       Sql.executeSql(
           client,
           "CREATE TABLE guarded_claims (id int PRIMARY KEY, code int UNIQUE) WITH (shard_key = 'id')",
+          "CREATE FUNCTION clear_revocations() RETURNS void LANGUAGE plpgsql AS 'BEGIN DELETE FROM revocations; END'",
+          "CREATE FUNCTION clear_token(key int8) RETURNS void LANGUAGE plpgsql AS 'BEGIN DELETE FROM revocations WHERE token = key; END'",
           "SET search_path = public, kiloshard_claims");
       for (String sql :
           List.of(
@@ -445,12 +447,18 @@ class GlobalUniqueKeyTest {
               "REVOKE ALL ON revocations FROM kiloshard_application",
               "DELETE FROM revocations",
               "COPY revocations FROM STDIN",
-              "COPY revocations TO STDOUT")) {
+              "COPY revocations TO STDOUT",
+              "SELECT clear_revocations()",
+              "SELECT clear_token(1)")) {
         Sql.executeSql(client, "BEGIN");
         assertThat(Sql.tryExecuteSql(client, sql)).as(sql).isIn("0A000", "42501", "42P01");
         Sql.executeSql(client, "ROLLBACK");
       }
-      Sql.executeSql(client, "RESET search_path", "DROP TABLE guarded_claims");
+      Sql.executeSql(
+          client,
+          "RESET search_path",
+          "DROP TABLE guarded_claims",
+          "DROP FUNCTION clear_revocations, clear_token");
     }
   }
 }

@@ -145,10 +145,7 @@ class UserExpressionMoveTest {
 
   @Test
   void followsATruncateOfRowsFromTheSameTransaction() throws Exception {
-    Sql.executeSql(
-        connection,
-        "CREATE TABLE staging (id int PRIMARY KEY, chunk int)",
-        "INSERT INTO staging VALUES (0, 0)");
+    Sql.executeSql(connection, "CREATE TABLE staging (id int PRIMARY KEY, chunk int)");
     moveBesideWrites(
         """
         BEGIN;
@@ -162,27 +159,20 @@ class UserExpressionMoveTest {
     assertThat(Sql.queryRows(connection, "SELECT * FROM created")).isEmpty();
   }
 
-  /** Runs {@code statements} after the checksums, while ANALYZE of an index's expression waits. */
+  /** Runs {@code statements} after the checksums, while ANALYZE of a copied table waits. */
   private void moveBesideWrites(String... statements) throws Exception {
-    Sql.executeSql(
-        connection,
-        "CREATE FUNCTION wait_in_analyze(id int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN id; END'",
-        "CREATE TABLE analyzed (id int)",
-        "CREATE INDEX ON analyzed (wait_in_analyze(id))",
-        "INSERT INTO analyzed VALUES (1)");
+    Sql.executeSql(connection, "CREATE TABLE analyzed (id int)", "INSERT INTO analyzed VALUES (1)");
     CompletableFuture<?> move;
     try (Connection target = cluster.openShardConnection("shard-" + (1 - sourceIndex))) {
-      Sql.executeSql(
-          target,
-          """
-          CREATE OR REPLACE FUNCTION m.wait_in_analyze(id int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS $$ BEGIN
-            PERFORM pg_advisory_xact_lock(1) WHERE current_query() LIKE 'ANALYZE%';
-            RETURN id;
-          END $$
-          """,
-          "SELECT pg_advisory_lock(1)");
+      Sql.executeSql(target, "BEGIN", "LOCK pg_statistic IN SHARE MODE");
       move = startMove();
-      Polling.waitUntil("the move has compared its checksums", cluster::hasLockWaiter);
+      Polling.waitUntil(
+          "the move has compared its checksums",
+          () ->
+              !cluster
+                  .queryShards(
+                      "SELECT FROM pg_stat_activity WHERE query LIKE 'ANALYZE%' AND wait_event_type = 'Lock'")
+                  .isEmpty());
       Sql.executeSql(connection, statements);
     }
     finishMove(move);

@@ -92,6 +92,11 @@ public final class CopyEngine {
     if (table == null) {
       return;
     }
+    if (table.isInternal()) {
+      throw SqlException.unsupported(
+          "COPY of the internal table " + table.name() + " is not supported",
+          "Copy the indexed table.");
+    }
     CopyOptions options = copy.options();
     for (String columnName :
         Stream.of(columns, options.forceNotNull(), options.forceNull(), options.forceQuote())
