@@ -23,6 +23,8 @@ WITH RECURSIVE user_check AS MATERIALIZED (
          ARRAY(SELECT coalesce(name, '') FROM unnest(proargnames, proargmodes, coalesce(proallargtypes, proargtypes::oid[])) a(name, mode)
                 WHERE coalesce(mode, 'i') IN ('i', 'b', 'v')) AS argument_names,
          proargtypes::oid[]::int4[] AS argument_types,
+         ARRAY(SELECT position FROM generate_series(1, coalesce(cardinality(proargmodes), pronargs)) position
+                WHERE coalesce(proargmodes[position], 'i') IN ('i', 'b', 'v')) AS argument_positions,
          (SELECT substr(setting, 13) FROM unnest(proconfig) setting
            WHERE starts_with(setting, 'search_path=')) AS search_path
     FROM pg_catalog.pg_proc p JOIN pg_catalog.pg_language l ON l.oid = prolang
@@ -172,7 +174,7 @@ WITH RECURSIVE user_check AS MATERIALIZED (
              JOIN pg_catalog.pg_type t ON t.oid = a.atttypid
              LEFT JOIN pg_catalog.pg_collation l ON l.oid = a.attcollation
              LEFT JOIN pg_catalog.pg_attrdef d ON d.adrelid = c.oid AND d.adnum = a.attnum
-            CROSS JOIN LATERAL (SELECT coalesce(pg_get_expr(d.adbin, c.oid), t.typdefault) AS sql) e
+            CROSS JOIN LATERAL (SELECT pg_get_expr(coalesce(d.adbin, t.typdefaultbin), c.oid) AS sql) e
             WHERE a.attrelid = c.oid AND a.attnum > 0 AND NOT a.attisdropped
             ORDER BY a.attnum) AS attributes,
          ARRAY(
@@ -212,7 +214,7 @@ WITH RECURSIVE user_check AS MATERIALIZED (
            SELECT json_build_object(
                     'name', tgname, 'function_oid', tgfoid::int8, 'function_name', proname,
                     'first_argument', split_part(encode(tgargs, 'escape'), E'\\000', 1),
-                    'is_row_level', tgtype & 1 <> 0,
+                    'is_row_level', tgtype & 1 <> 0, 'type', tgtype, 'definition', pg_get_triggerdef(t.oid),
                     'precedes_insert', tgtype & 6 = 6, 'precedes_update', tgtype & 18 = 18,
                     'has_guard', pg_get_triggerdef(t.oid) ~ 'kiloshard\.applies_copy', 'fires_on_replica', tgenabled <> 'O')
              FROM user_trigger t JOIN pg_catalog.pg_proc p ON p.oid = tgfoid
@@ -284,6 +286,8 @@ SELECT json_build_object('relations', coalesce(json_agg(relation), '[]'),
                             WHERE t.oid >= 16384 AND typdefaultbin IS NOT NULL),
                          'target_oid', coalesce(to_regclass($1)::oid::int8, 0),
                          'parent_oid', coalesce(to_regclass($2)::oid::int8, 0),
+                         'settings', (SELECT json_object_agg(name, current_setting(name)) FROM string_to_table(
+                           'search_path timezone timezone_abbreviations datestyle intervalstyle xmloption', ' ') name),
                          'is_owner', current_user = 'kiloshard',
                          'uses_row_types', EXISTS (
                            SELECT FROM pg_catalog.pg_class c

@@ -429,4 +429,36 @@ class GlobalUniqueKeyTest {
         + name
         + " (owner int, code int PRIMARY KEY, amount int) WITH (shard_key = 'owner')";
   }
+
+  @Test
+  void searchPathGivesNoAccessToTheClaims() throws SQLException {
+    try (Connection client = TestCluster.getShared().openConnection()) {
+      Sql.executeSql(
+          client,
+          "CREATE TABLE guarded_claims (id int PRIMARY KEY, code int UNIQUE) WITH (shard_key = 'id')",
+          "CREATE FUNCTION clear_revocations() RETURNS void LANGUAGE plpgsql AS 'BEGIN DELETE FROM revocations; END'",
+          "CREATE FUNCTION clear_token(key int8) RETURNS void LANGUAGE plpgsql AS 'BEGIN DELETE FROM revocations WHERE token = key; END'",
+          "SET search_path = public, kiloshard_claims");
+      for (String sql :
+          List.of(
+              "TRUNCATE revocations",
+              "DROP TABLE revocations",
+              "LOCK revocations",
+              "REVOKE ALL ON revocations FROM kiloshard_application",
+              "DELETE FROM revocations",
+              "COPY revocations FROM STDIN",
+              "COPY revocations TO STDOUT",
+              "SELECT clear_revocations()",
+              "SELECT clear_token(1)")) {
+        Sql.executeSql(client, "BEGIN");
+        assertThat(Sql.tryExecuteSql(client, sql)).as(sql).isIn("0A000", "42501", "42P01");
+        Sql.executeSql(client, "ROLLBACK");
+      }
+      Sql.executeSql(
+          client,
+          "RESET search_path",
+          "DROP TABLE guarded_claims",
+          "DROP FUNCTION clear_revocations, clear_token");
+    }
+  }
 }
