@@ -26,13 +26,7 @@ import org.postgresql.copy.CopyIn;
 class StatementRepetitionTest {
   private static final TestCluster CLUSTER = TestCluster.getShared();
   private static final String CHANGE_SCHEMA = "COMMENT ON TABLE repetition_other IS 'changed'";
-  private static final String INCREMENT =
-      """
-      Parse - UPDATE repetition_orders SET revision = revision + 1 WHERE id = %d RETURNING ROW(id, status)
-      BindBinaryResults - -
-      Execute -
-      Sync
-      """;
+  
 
   @BeforeAll
   static void createTables() throws SQLException {
@@ -117,14 +111,21 @@ class StatementRepetitionTest {
 
   /** Asserts that exactly the acknowledged increments are applied, and returns the transcript. */
   private static List<String> incrementRevisions(int id, int timeoutMillis) throws SQLException {
-    String readRevision = "SELECT revision FROM repetition_orders WHERE id = " + id;
+    String increment =
+        """
+        Parse - UPDATE repetition_orders SET revision = revision + 1 WHERE id = %d RETURNING ROW(id, status)
+        BindBinaryResults - -
+        Execute -
+        Sync
+        """.formatted(id);
+String readRevision = "SELECT revision FROM repetition_orders WHERE id = " + id;
     try (Connection connection = CLUSTER.openConnection();
         var client = new WireClient(CLUSTER.getUrls().getFirst())) {
       long revision = queryLong(connection, readRevision);
       client.sendBytes(
           MessageScript.encodeScript(
               "SET statement_timeout = %d\n%sTerminate"
-                  .formatted(timeoutMillis, INCREMENT.formatted(id).repeat(100))));
+                  .formatted(timeoutMillis, increment.repeat(100))));
       List<String> transcript = client.readTranscript();
       long acknowledgedCount =
           IntStream.range(1, transcript.size())
