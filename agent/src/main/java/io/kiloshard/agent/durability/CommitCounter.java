@@ -181,9 +181,10 @@ public final class CommitCounter {
       return true;
     }
     Long start = startMarkByEpoch.get(counterEpoch);
+    long offset = counter & OFFSET_MASK;
     return start != null
-        && start + (counter & OFFSET_MASK) * MARK_STRIDE
-            <= startMarkByEpoch.higherEntry(counterEpoch).getValue();
+        && (offset == 0
+            || start + offset * MARK_STRIDE <= startMarkByEpoch.higherEntry(counterEpoch).getValue());
   }
 
   /** Whether this disk has the commit records that follow the last marks of {@code earlier}. */

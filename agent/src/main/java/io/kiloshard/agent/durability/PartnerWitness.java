@@ -37,7 +37,7 @@ final class PartnerWitness {
       """
       SELECT shard_id, max(commit_counter)
         FROM (TABLE kiloshard.partner_commits
-              UNION ALL SELECT unnest(shard_ids), unnest(commit_counters) FROM kiloshard.decisions) AS stored
+              UNION ALL SELECT pg_catalog.unnest(shard_ids), pg_catalog.unnest(commit_counters) FROM kiloshard.decisions) AS stored
        GROUP BY shard_id
       """;
 

@@ -18,7 +18,7 @@ final class RecentCommits {
   /** The status of an ID that is not assigned yet is an error, and that of an old one is NULL. */
   private static final String FIND_UNCOMMITTED =
       """
-      SELECT EXISTS (SELECT FROM unnest(?::bigint[]::text[]::xid8[]) AS id
+      SELECT EXISTS (SELECT FROM pg_catalog.unnest(?::bigint[]::text[]::xid8[]) AS id
                       WHERE CASE WHEN id < pg_snapshot_xmax(pg_current_snapshot())
                                  THEN pg_xact_status(id) <> 'committed' ELSE true END)
           OR EXISTS (SELECT FROM pg_prepared_xacts WHERE gid = ANY (?))

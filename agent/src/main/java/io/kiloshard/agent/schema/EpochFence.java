@@ -31,10 +31,16 @@ public final class EpochFence {
       """
           .formatted(ShardRoles.CLIENT_ROLE_CONDITION);
 
-  /** The previous agent could make marks until its backends exited. */
+  /**
+   * The previous agent could make marks until its backends exited. A server that stops cleanly keeps
+   * a lower value of the sequence than its standbys have replayed, so the position is logged again.
+   */
   private static final String MARK_FENCED =
       """
-      UPDATE kiloshard.epochs SET start_mark = (SELECT last_value FROM kiloshard.commit_marks)
+      UPDATE kiloshard.epochs
+         SET start_mark = (SELECT setval('kiloshard.commit_marks',
+                                         greatest(last_value, (SELECT max(start_mark) FROM kiloshard.epochs)))
+                             FROM kiloshard.commit_marks)
        WHERE epoch = ?
       """;
 

@@ -45,6 +45,7 @@ final class ReplicaDirectory {
   void prepareRecovery() throws IOException {
     setParameters(
         directory, Map.of("synchronous_standby_names", '"' + Replication.FENCE_STANDBY + '"'));
+    resetApplicationName();
     installation.writePrivateFile(
         directory.resolve(Replication.PASSWORD_FILE),
         "*:*:*:*:" + config.deriveShardPassword(SUPERUSER_NAME));
@@ -70,7 +71,7 @@ final class ReplicaDirectory {
     Files.delete(requestFile);
     RestartRequest request = Json.decode(json, RestartRequest.class);
     var streamingParameters =
-        Replication.createStreamingParameters(config, nodeName, request.primary());
+        Replication.createStreamingParameters(config, nodeName, nodeName, request.primary());
     if (request.repair() == Repair.NONE) {
       setParameters(directory, streamingParameters);
       return;
@@ -95,6 +96,16 @@ final class ReplicaDirectory {
     setParameters(repaired, streamingParameters);
     renameDurably(repaired, directory);
     LOG.info("Repaired {} from {}", nodeName, request.primary());
+  }
+
+  /** The directory may be a copy of a running standby's, whose name commits wait for. */
+  private void resetApplicationName() throws IOException {
+    Path file = directory.resolve("postgresql.auto.conf");
+    installation.writePrivateFile(
+        file,
+        Replication.APPLICATION_NAME_OPTION
+            .matcher(Files.readString(file))
+            .replaceAll("application_name=" + nodeName));
   }
 
   /**

@@ -1,5 +1,7 @@
 package io.kiloshard.controller.replication;
 
+import java.util.regex.Matcher;
+import java.util.LinkedHashSet;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
@@ -55,10 +57,18 @@ final class NodeSession implements AutoCloseable {
               OFFSET 0) AS read_before_lsn
       """;
 
+  private static final String SELECT_HISTORY =
+      """
+      SELECT (extract(epoch FROM server_started_at) * 1000000)::bigint AS incarnation, max(epoch) AS epoch
+        FROM kiloshard.epochs WHERE epoch > ? GROUP BY server_started_at ORDER BY 2
+      """;
+
   private final long sessionId = LAST_SESSION_ID.incrementAndGet();
   private final Connection connection;
   private final long systemId;
-  private boolean hasShardData;
+  private final Set<Long> history = new LinkedHashSet<>();
+  private long lastEpoch;
+  private String identity = "";
   private boolean forked;
   private long replayLsn = -1;
   private long replayedSinceMillis;
@@ -94,7 +104,15 @@ final class NodeSession implements AutoCloseable {
         replayedSinceMillis = nowMillis;
       }
       forked = row.getBoolean("forked");
-      hasShardData = hasShardData || hasIdentity(shardIdentity);
+      if (identity.isEmpty()) {
+        identity = readIdentity();
+      }
+      boolean hasShardData = identity.equals(shardIdentity);
+      // No later primary can appear in the database of a promoted server.
+      if (hasShardData && !history.contains(row.getLong("incarnation"))) {
+        extendHistory();
+      }
+      Matcher applicationName = Replication.APPLICATION_NAME_OPTION.matcher(row.getString("upstream"));
       Map<String, Long> flushLsns = new HashMap<>();
       for (Object element : (Object[]) row.getArray("standbys").getArray()) {
         String[] standby = (String[]) element;
@@ -105,6 +123,8 @@ final class NodeSession implements AutoCloseable {
           row.getLong("incarnation"),
           systemId,
           hasShardData,
+          !hasShardData && !identity.isEmpty(),
+          List.copyOf(history),
           row.getBoolean("in_recovery"),
           row.getLong("lsn"),
           replayLsn,
@@ -113,6 +133,7 @@ final class NodeSession implements AutoCloseable {
           forked,
           row.getBoolean("replay_idle"),
           upstreamNamer.apply(row.getString("upstream")),
+          applicationName.find() ? applicationName.group(1) : "",
           QUOTED_NAME
               .matcher(row.getString("required_standbys"))
               .results()
@@ -152,7 +173,7 @@ final class NodeSession implements AutoCloseable {
         """
       SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots
        WHERE slot_type = 'physical' AND wal_status = 'lost' AND NOT active;
-      SELECT pg_create_physical_replication_slot(slot, true) FROM unnest('{%s}'::text[]) AS slot
+      SELECT pg_create_physical_replication_slot(slot, true) FROM pg_catalog.unnest('{%s}'::text[]) AS slot
        WHERE slot NOT IN (SELECT slot_name FROM pg_replication_slots)
       """
             .formatted(String.join(",", slotNames)));
@@ -181,6 +202,16 @@ final class NodeSession implements AutoCloseable {
     } catch (SQLException e) {
       throw closeAfterFailure(e);
     }
+  }
+
+  /** Ends the WAL sender of {@code slotName} unless it serves {@code applicationName}. */
+  void reclaimSlot(String slotName, String applicationName) {
+    executeCommand(
+        """
+        SELECT pg_terminate_backend(pid) FROM pg_replication_slots JOIN pg_stat_replication ON pid = active_pid
+         WHERE slot_name = %s AND application_name <> %s
+        """
+            .formatted(SqlText.quoteLiteral(slotName), SqlText.quoteLiteral(applicationName)));
   }
 
   void setParameters(Map<String, String> parameters) {
@@ -234,12 +265,26 @@ final class NodeSession implements AutoCloseable {
     }
   }
 
-  private boolean hasIdentity(String identity) throws SQLException {
-    return queryLong("SELECT count(to_regclass('kiloshard.shard'))") > 0
-        && queryLong(
-                "SELECT count(*) FROM kiloshard.shard WHERE identity = "
-                    + SqlText.quoteLiteral(identity))
-            > 0;
+  /** Returns an empty string if the database is not initialized. */
+  private String readIdentity() throws SQLException {
+    if (queryLong("SELECT count(to_regclass('kiloshard.shard'))") == 0) {
+      return "";
+    }
+    try (var statement = connection.createStatement();
+        ResultSet row = statement.executeQuery("SELECT identity FROM kiloshard.shard")) {
+      return row.next() ? row.getString(1) : "";
+    }
+  }
+
+  private void extendHistory() throws SQLException {
+    try (var query = connection.prepareStatement(SELECT_HISTORY)) {
+      query.setLong(1, lastEpoch);
+      ResultSet rows = query.executeQuery();
+      while (rows.next()) {
+        history.add(rows.getLong("incarnation"));
+        lastEpoch = rows.getLong("epoch");
+      }
+    }
   }
 
   private void executeStatement(String sql) throws SQLException {

@@ -1,5 +1,6 @@
 package io.kiloshard.controller.replication;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -8,6 +9,9 @@ import java.util.Set;
  *
  * @param sessionId differs for each connection of this controller to the server
  * @param hasShardData whether the database carries the shard's identity
+ * @param hasForeignData whether it carries the identity of another shard
+ * @param history the incarnations that an agent has activated in this database, oldest first. An
+ *     activation is replicated before the primary acknowledges any write
  * @param lsn the end of the replayed WAL in recovery, otherwise the end of the flushed WAL
  * @param replayLsn the end of the replayed WAL, which stays constant after a promotion
  * @param replayedSinceMillis when this session first saw {@code replayLsn}, on the monotonic clock
@@ -15,14 +19,18 @@ import java.util.Set;
  * @param forked whether an offline recovery has appended WAL, which {@code lsn} omits in recovery
  * @param replayIdle whether recovery has applied all the WAL that the server has
  * @param upstream the node that the server is configured to stream from, or an empty string
- * @param requiredStandbys the standbys that its commits wait for
- * @param standbyFlushLsns the position that each streaming standby has acknowledged, by name
+ * @param applicationName the name under which it is configured to stream, or an empty string
+ * @param requiredStandbys the application names that its commits wait for
+ * @param standbyFlushLsns the position that each streaming standby has acknowledged, by application
+ *     name
  */
 record NodeStatus(
     long sessionId,
     long incarnation,
     long systemId,
     boolean hasShardData,
+    boolean hasForeignData,
+    List<Long> history,
     boolean inRecovery,
     long lsn,
     long replayLsn,
@@ -31,5 +39,17 @@ record NodeStatus(
     boolean forked,
     boolean replayIdle,
     String upstream,
+    String applicationName,
     Set<String> requiredStandbys,
-    Map<String, Long> standbyFlushLsns) {}
+    Map<String, Long> standbyFlushLsns) {
+
+  /** Returns the last incarnation of {@link #history}, or 0 if that is empty. */
+  long getLastPrimary() {
+    return history.isEmpty() ? 0 : history.getLast();
+  }
+
+  /** Returns whether {@link #history} has {@code primaryIncarnation}, or that is 0. */
+  boolean descendsFrom(long primaryIncarnation) {
+    return primaryIncarnation == 0 || history.contains(primaryIncarnation);
+  }
+}

@@ -1,5 +1,7 @@
 package io.kiloshard.controller.replication;
 
+import java.util.stream.Collectors;
+import io.kiloshard.core.config.NodeConfig;
 import static java.util.Objects.requireNonNull;
 
 import io.kiloshard.core.config.ClusterConfig;
@@ -99,7 +101,7 @@ final class PostgresReplicaSet implements ReplicaSet, AutoCloseable {
   public Versioned<ReplicationState> readState() {
     store.createRecord(
         ReplicationState.getRecordPath(shard.id()),
-        ReplicationState.createTerm(shard.term(), shard.primary(), 0, 0));
+        ReplicationState.createTerm(shard.term(), shard.primary(), 0, 0, 0));
     Versioned<ReplicationState> state = ReplicationState.readState(store, shard.id()).orElseThrow();
     store.readRoutingTable().ifPresent(this::updateRoutingTable);
     return state;
@@ -134,6 +136,16 @@ final class PostgresReplicaSet implements ReplicaSet, AutoCloseable {
                   .map(stored -> table.withShard(stored.withPrimary(node, term)))
                   .orElse(table));
     }
+  }
+
+  @Override
+  public Set<String> listNodeNames() {
+    return shard.nodes().stream().map(ShardNode::name).collect(Collectors.toSet());
+  }
+
+  @Override
+  public Set<String> listConfiguredNodeNames() {
+    return config.getShardNodes(shard.name()).stream().map(NodeConfig::name).collect(Collectors.toSet());
   }
 
   @Override
@@ -195,8 +207,8 @@ final class PostgresReplicaSet implements ReplicaSet, AutoCloseable {
   }
 
   @Override
-  public void requireStandbys(String primary, Set<String> standbys) {
-    getSession(primary).requireStandbys(standbys);
+  public void requireStandbys(String primary, Set<String> applicationNames) {
+    getSession(primary).requireStandbys(applicationNames);
   }
 
   /**
@@ -220,10 +232,15 @@ final class PostgresReplicaSet implements ReplicaSet, AutoCloseable {
   }
 
   @Override
-  public void followPrimary(String node, String primary) {
+  public void followPrimary(String node, String applicationName, String primary) {
     getSession(node)
         .setParameters(
-            Replication.createStreamingParameters(config, node, shard.getNode(primary).address()));
+            Replication.createStreamingParameters(config, node, applicationName, shard.getNode(primary).address()));
+  }
+
+  @Override
+  public void reclaimSlot(String node, String applicationName, String primary) {
+    getSession(primary).reclaimSlot(Replication.getSlotName(node), applicationName);
   }
 
   @Override

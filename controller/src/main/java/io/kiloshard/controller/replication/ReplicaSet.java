@@ -27,6 +27,12 @@ interface ReplicaSet {
   /** Names the primary in the routing table, unless that has reached {@code term}. */
   void publishPrimary(String node, long term);
 
+  /** Returns the shard's nodes in the routing table. */
+  Set<String> listNodeNames();
+
+  /** Returns the shard's nodes in the configuration file. */
+  Set<String> listConfiguredNodeNames();
+
   /** Returns the status of each node that answers. */
   Map<String, NodeStatus> probeNodes();
 
@@ -44,7 +50,7 @@ interface ReplicaSet {
   /** Ends recovery on the node, after it has replayed all the WAL that it has acknowledged. */
   void promoteNode(String node);
 
-  void requireStandbys(String primary, Set<String> standbys);
+  void requireStandbys(String primary, Set<String> applicationNames);
 
   /** Completes once every process of the server applies the latest {@link #requireStandbys}. */
   Future<?> confirmRequiredStandbys(String primary);
@@ -55,7 +61,10 @@ interface ReplicaSet {
   /** Makes {@code primary} keep no WAL for removed nodes. Returns false if it must be repeated. */
   boolean tryReleaseWal(String primary);
 
-  void followPrimary(String node, String primary);
+  void followPrimary(String node, String applicationName, String primary);
+
+  /** Disconnects a standby that holds the slot of {@code node} without {@code applicationName}. */
+  void reclaimSlot(String node, String applicationName, String primary);
 
   /** Ends the node's incarnation. It returns as a standby of {@code primary}. */
   void restartNode(String node, Repair repair, String primary);

@@ -10,9 +10,12 @@ import java.util.Optional;
  * The durable roles of one shard's nodes. An <em>incarnation</em> is a server's start time: what is
  * known about a node's disk holds only until that server restarts.
  *
+ * @param primaryIncarnation 0 while no controller has elected or seen a primary
  * @param promotable the incarnations of the standbys that hold every acknowledged write, by name.
  *     The primary's commits wait for all of them
  * @param minimumLsn a position that the primary has reached; a node below it has an old disk
+ * @param servedIncarnation the last primary that its agent is known to have served, or 0. A node
+ *     whose history lacks it has an old disk
  */
 public record ReplicationState(
     int formatVersion,
@@ -20,7 +23,8 @@ public record ReplicationState(
     String primary,
     long primaryIncarnation,
     Map<String, Long> promotable,
-    long minimumLsn) {
+    long minimumLsn,
+    long servedIncarnation) {
   private static final int FORMAT_VERSION = 1;
 
   public ReplicationState {
@@ -38,12 +42,17 @@ public record ReplicationState(
   }
 
   /** A term begins without promotable standbys, since none has followed its primary yet. */
-  static ReplicationState createTerm(long term, String primary, long incarnation, long lsn) {
-    return new ReplicationState(FORMAT_VERSION, term, primary, incarnation, Map.of(), lsn);
+  static ReplicationState createTerm(long term, String primary, long incarnation, long lsn, long servedIncarnation) {
+    return new ReplicationState(FORMAT_VERSION, term, primary, incarnation, Map.of(), lsn, servedIncarnation);
   }
 
   ReplicationState withPromotable(long incarnation, Map<String, Long> standbys, long lsn) {
     return new ReplicationState(
-        formatVersion, term, primary, incarnation, standbys, Math.max(minimumLsn, lsn));
+        formatVersion, term, primary, incarnation, standbys, Math.max(minimumLsn, lsn), servedIncarnation);
+  }
+
+  ReplicationState withServedPrimary(long incarnation) {
+    return new ReplicationState(
+        formatVersion, term, primary, incarnation, promotable, minimumLsn, incarnation);
   }
 }

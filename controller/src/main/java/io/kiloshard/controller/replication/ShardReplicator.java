@@ -1,5 +1,6 @@
 package io.kiloshard.controller.replication;
 
+import java.util.TreeSet;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.replication.RestartRequest.Repair;
@@ -24,6 +25,7 @@ final class ShardReplicator {
   private static final int STREAMING_TIMEOUT_FACTOR = 3;
 
   private static final long PROMOTION_MILLIS = 2000;
+  private static final long WAIT_REPORT_INTERVAL_MILLIS = 30_000;
 
   /** A promotable standby as it was when this controller elected it. */
   private record Election(long term, NodeStatus standby) {}
@@ -36,11 +38,13 @@ final class ShardReplicator {
   private @Nullable Election election;
   private String preferredPrimary = "";
   private long primarySeenMillis;
+  private long waitReportMillis;
 
   ShardReplicator(ReplicaSet replicas, long timeoutMillis) {
     this.replicas = replicas;
     this.timeoutMillis = timeoutMillis;
     this.primarySeenMillis = replicas.getMonotonicMillis();
+    this.waitReportMillis = primarySeenMillis;
   }
 
   /** Probes the nodes and takes the next step toward a primary with promotable standbys. */
@@ -96,7 +100,7 @@ final class ShardReplicator {
       throw new SqlException(SqlState.UNAVAILABLE, "no promotable standby is reachable");
     }
     String successor =
-        Candidates.findCandidates(state, statuses).keySet().stream()
+        Candidates.findCandidates(state, statuses, replicas).keySet().stream()
             .filter(
                 name -> (target == null || name.equals(target)) && replicas.isAgentResponsive(name))
             .findFirst()
@@ -124,7 +128,7 @@ final class ShardReplicator {
       throw createRefusal(target + " is not a running standby with the shard's data");
     }
 
-    startTerm(current, target, status);
+    startTerm(current, target, status, status.getLastPrimary());
   }
 
   /** Removes the standby {@code name}, and stops commits from waiting for it. */
@@ -221,7 +225,12 @@ final class ShardReplicator {
   }
 
   private void electPrimary(ClaimedState current, Map<String, NodeStatus> statuses) {
-    Candidates.findCandidates(current.getState(), statuses).entrySet().stream()
+    Map<String, NodeStatus> candidates =
+        Candidates.findCandidates(current.getState(), statuses, replicas);
+    if (candidates.isEmpty()) {
+      reportWait(current.getState(), statuses);
+    }
+    candidates.entrySet().stream()
         .max(
             Comparator.<Map.Entry<String, NodeStatus>, Boolean>comparing(
                     node -> node.getKey().equals(preferredPrimary))
@@ -234,13 +243,25 @@ final class ShardReplicator {
                   Objects.equals(
                       current.getState().promotable().get(node.getKey()),
                       node.getValue().incarnation());
-              startTerm(current, node.getKey(), node.getValue());
+              startTerm(current, node.getKey(), node.getValue(), current.getState().servedIncarnation());
               election =
                   isPromotable ? new Election(current.getState().term(), node.getValue()) : null;
             });
   }
 
-  private void startTerm(ClaimedState current, String name, NodeStatus status) {
+  private void reportWait(ReplicationState state, Map<String, NodeStatus> statuses) {
+    long nowMillis = replicas.getMonotonicMillis();
+    if (nowMillis - waitReportMillis >= WAIT_REPORT_INTERVAL_MILLIS) {
+      waitReportMillis = nowMillis;
+      LOG.warn(
+          "No node is known to hold every acknowledged write. The election needs the current disks of {}, and {} answer;"
+              + " 'kiloshard shard switchover --force' overrides it",
+          Candidates.listMembers(state, statuses, replicas),
+          new TreeSet<>(statuses.keySet()));
+    }
+  }
+
+  private void startTerm(ClaimedState current, String name, NodeStatus status, long servedIncarnation) {
     ReplicationState previous = current.getState();
     standbys = null;
     current.writeState(
@@ -248,7 +269,7 @@ final class ShardReplicator {
             previous.term() + 1,
             name,
             status.incarnation(),
-            status.hasShardData() ? status.lsn() : 0));
+            status.hasShardData() ? status.lsn() : 0, servedIncarnation));
     preferredPrimary = "";
     primarySeenMillis = replicas.getMonotonicMillis();
     LOG.info(

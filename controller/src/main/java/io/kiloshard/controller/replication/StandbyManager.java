@@ -45,6 +45,7 @@ final class StandbyManager {
   private final Map<String, Progress> replayProgress = new HashMap<>();
   private final Map<String, Join> joins = new TreeMap<>();
   private final Set<String> rewoundNames = new HashSet<>();
+  private final Set<Long> refusedIncarnations = new HashSet<>();
   private long replayedLsn;
   private boolean hasReleasedWal;
   private boolean isFenced;
@@ -87,24 +88,50 @@ final class StandbyManager {
       return;
     }
     updatePromotable(primary, statuses);
-    Set<String> required = new TreeSet<>(claim.getState().promotable().keySet());
-    required.addAll(joins.keySet());
-    if (!required.equals(primary.requiredStandbys())) {
-      replicas.requireStandbys(primaryName, required);
+    Map<String, String> required = new TreeMap<>();
+    claim
+        .getState()
+        .promotable()
+        .forEach(
+            (name, incarnation) -> required.put(name, Replication.getApplicationName(name, incarnation)));
+    joins.forEach(
+        (name, join) -> required.put(name, Replication.getApplicationName(name, join.incarnation)));
+    Set<String> applicationNames = new TreeSet<>(required.values());
+    if (!applicationNames.equals(primary.requiredStandbys())) {
+      replicas.requireStandbys(primaryName, applicationNames);
     }
+    // A controller of an earlier release makes a standby promotable under the node's name.
+    required.forEach(
+        (name, applicationName) -> {
+          NodeStatus standby = statuses.get(name);
+          if (standby != null && !standby.applicationName().equals(applicationName)) {
+            replicas.followPrimary(name, applicationName, primaryName);
+          }
+        });
     hasReleasedWal = hasReleasedWal || replicas.tryReleaseWal(primaryName);
     for (Join join : joins.values()) {
       if (join.confirmation == null || join.confirmation.state() == Future.State.FAILED) {
         join.confirmation = replicas.confirmRequiredStandbys(primaryName);
       }
-      join.confirmed = join.confirmation.state() == Future.State.SUCCESS;
+      // The running activation gets its lease here, and each later one from the server's setting.
+      join.confirmed =
+          join.confirmed
+              || (join.confirmation.state() == Future.State.SUCCESS
+                  && replicas.enableLease(primaryName));
     }
     Map<String, NodeStatus> lagging = new TreeMap<>(statuses);
-    lagging.keySet().removeIf(name -> name.equals(primaryName) || required.contains(name));
+    lagging.keySet().removeIf(name -> name.equals(primaryName) || required.containsKey(name));
+    boolean isUnrecorded =
+        claim.getState().servedIncarnation() != primary.incarnation() && replicas.listNodeNames().size() > 1;
     // A primary that its agent refuses to serve may have an old disk, and must overwrite no node.
-    if (lagging.isEmpty() || !replicas.enableLease(primaryName)) {
+    if ((lagging.isEmpty() && !isUnrecorded)
+        || !primary.descendsFrom(primary.incarnation())
+        || !replicas.enableLease(primaryName)) {
       replayProgress.clear();
       return;
+    }
+    if (isUnrecorded) {
+      claim.writeState(claim.getState().withServedPrimary(primary.incarnation()));
     }
     replayProgress.keySet().retainAll(lagging.keySet());
     replicas.retainWal(primaryName);
@@ -125,7 +152,7 @@ final class StandbyManager {
           if (join != null && join.confirmed) {
             // This probe began after the confirmation, so it covers every commit that did not wait.
             join.targetLsn = Math.min(join.targetLsn, primary.lsn());
-            if (standby.lsn() >= join.targetLsn) {
+            if (standby.lsn() >= join.targetLsn && standby.descendsFrom(primary.incarnation())) {
               promotable.put(name, join.incarnation);
             } else if (standby.replayIdle() && standby.lsn() == join.replayLsn) {
               // PostgreSQL also acknowledges WAL that does not continue the standby's history.
@@ -153,7 +180,8 @@ final class StandbyManager {
     if (standby != null && standby.incarnation() != incarnation) {
       return true;
     }
-    long flushLsn = primary.standbyFlushLsns().getOrDefault(name, 0L);
+    long flushLsn =
+        primary.standbyFlushLsns().getOrDefault(Replication.getApplicationName(name, incarnation), 0L);
     long nowMillis = replicas.getMonotonicMillis();
     if (progress == null || flushLsn != progress.lsn() || flushLsn >= primary.lsn()) {
       progress = new Progress(flushLsn, primary.lsn(), nowMillis);
@@ -177,18 +205,24 @@ final class StandbyManager {
   private void attachStandby(String name, NodeStatus standby, NodeStatus primary) {
     Progress previous = replayProgress.remove(name);
     long nowMillis = replicas.getMonotonicMillis();
-    if (standby.systemId() != primary.systemId() || standby.forked()) {
+    String applicationName = Replication.getApplicationName(name, standby.incarnation());
+    if (standby.hasForeignData()) {
+      reportRefusal(name, standby, "the disk of another shard");
+    } else if (!primary.descendsFrom(standby.getLastPrimary())) {
+      reportRefusal(name, standby, "a term that " + primaryName + " lacks");
+    } else if (standby.systemId() != primary.systemId() || standby.forked()) {
       // pg_rewind cannot distinguish two timelines with the same ID and fork position.
       repairStandby(name, Repair.REBUILD);
     } else if (!standby.inRecovery()) {
       repairStandby(name, Repair.REWIND);
-    } else if (!standby.upstream().equals(primaryName)) {
-      replicas.followPrimary(name, primaryName);
+    } else if (!standby.upstream().equals(primaryName)
+        || !standby.applicationName().equals(applicationName)) {
+      replicas.followPrimary(name, applicationName, primaryName);
     } else if (previous == null || standby.lsn() != previous.lsn() || !standby.replayIdle()) {
       replayProgress.put(name, new Progress(standby.lsn(), primary.lsn(), nowMillis));
       if (previous != null
           && standby.lsn() > previous.lsn()
-          && primary.standbyFlushLsns().getOrDefault(name, 0L) >= previous.primaryLsn()) {
+          && primary.standbyFlushLsns().getOrDefault(applicationName, 0L) >= previous.primaryLsn()) {
         joins.put(name, new Join(standby.incarnation()));
         rewoundNames.remove(name);
       }
@@ -197,6 +231,18 @@ final class StandbyManager {
       repairStandby(name, rewoundNames.add(name) ? Repair.REWIND : Repair.REBUILD);
     } else {
       replayProgress.put(name, previous);
+      replicas.reclaimSlot(name, applicationName, primaryName);
+    }
+  }
+
+  /** Such a disk can be the only copy of acknowledged writes, so no repair overwrites it. */
+  private void reportRefusal(String name, NodeStatus standby, String content) {
+    if (refusedIncarnations.add(standby.incarnation())) {
+      LOG.error(
+          "{} has {}, and is left unchanged; delete its directory to rebuild it from {}",
+          name,
+          content,
+          primaryName);
     }
   }
 

@@ -1,5 +1,7 @@
 package io.kiloshard.controller.replication;
 
+import java.util.function.UnaryOperator;
+import io.kiloshard.controller.replication.SimulatedNode.Activation;
 import io.kiloshard.controller.replication.SimulatedNode.Commit;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
@@ -30,9 +32,10 @@ final class FailoverSimulation {
 
   final Map<String, SimulatedNode> nodes = new TreeMap<>();
   final Set<String> removedNames = new HashSet<>();
+  final List<Activation> activations = new ArrayList<>();
   final Defect defect;
   Versioned<ReplicationState> stored =
-      new Versioned<>(ReplicationState.createTerm(1, "replica-0", 0, 0), 0);
+      new Versioned<>(ReplicationState.createTerm(1, "replica-0", 0, 0, 0), 0);
   long nowMillis;
   int removalCount;
 
@@ -49,7 +52,7 @@ final class FailoverSimulation {
     this.random = new SplittableRandom(seed);
     this.defect = defect;
     for (int index = random.nextInt(1, 3); index >= 0; index--) {
-      nodes.put("replica-" + index, new SimulatedNode("replica-" + index));
+      nodes.put("replica-" + index, new SimulatedNode("replica-" + index, index, activations));
     }
     controllers.addAll(List.of(new SimulatedController(this), new SimulatedController(this)));
   }
@@ -76,6 +79,30 @@ final class FailoverSimulation {
         recoverShard();
       }
     }
+    return violations;
+  }
+
+  /**
+   * Fails over from a primary with unreplicated WAL, and restarts all nodes with that primary's disk
+   * from before its repair. {@code recordChange} gets the current record, and returns the one that
+   * ZooKeeper has after the restart.
+   */
+  List<String> findViolationsAfterDivergence(UnaryOperator<ReplicationState> recordChange) {
+    recoverShard();
+    SimulatedNode oldPrimary = nodes.get(stored.value().primary());
+    var oldDisk = new ArrayList<>(oldPrimary.wal);
+    for (int index = 0; index < 1000; index++) {
+      oldDisk.add(++lastRecord);
+    }
+    oldPrimary.running = false;
+    runForMillis(5000);
+    recoverShard();
+
+    oldPrimary.wal = oldDisk;
+    nodes.values().forEach(SimulatedNode::restartServer);
+    stored = new Versioned<>(recordChange.apply(stored.value()), stored.version() + 1);
+    controllers.replaceAll(_ -> new SimulatedController(this));
+    recoverShard();
     return violations;
   }
 
@@ -204,6 +231,10 @@ final class FailoverSimulation {
       node.effectiveStandbys = node.configuredStandbys;
     }
     node.wal.add(++lastRecord);
+    if (!node.activated) {
+      node.activated = true;
+      activations.add(new Activation(node.wal.size(), lastRecord, node.incarnation));
+    }
     node.waitingCommits.add(new Commit(node.wal.size(), nowMillis));
     while (!node.waitingCommits.isEmpty() && node.isReplicated(node.waitingCommits.element())) {
       Commit commit = node.waitingCommits.remove();

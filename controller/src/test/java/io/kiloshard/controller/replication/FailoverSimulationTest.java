@@ -1,5 +1,6 @@
 package io.kiloshard.controller.replication;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.controller.replication.FailoverSimulation.Defect;
@@ -32,6 +33,23 @@ class FailoverSimulationTest {
       removalCount += simulation.removalCount;
     }
     assertThat(removalCount).isGreaterThan(SEED_COUNT / 4);
+  }
+
+  @Test
+  void divergedOldDiskLosesTheElectionWithACurrentMissingOrOldRecord() {
+    for (int seed = 0; seed < 10; seed++) {
+      assertThat(new FailoverSimulation(seed, Defect.NONE).findViolationsAfterDivergence(state -> state))
+          .isEmpty();
+      assertThat(
+              new FailoverSimulation(seed, Defect.NONE)
+                  .findViolationsAfterDivergence(_ -> ReplicationState.createTerm(1, "replica-0", 0, 0, 0)))
+          .isEmpty();
+      var simulation = new FailoverSimulation(seed, Defect.NONE);
+      simulation.runForMillis(10_000);
+      ReplicationState current = simulation.stored.value();
+      ReplicationState degraded = current.withPromotable(current.primaryIncarnation(), Map.of(), 0);
+      assertThat(simulation.findViolationsAfterDivergence(_ -> degraded)).isEmpty();
+    }
   }
 
   @ParameterizedTest

@@ -179,8 +179,27 @@ final class SimulatedController implements ReplicaSet {
   }
 
   @Override
-  public void followPrimary(String node, String primary) {
-    useSession(node).upstream = primary;
+  public void followPrimary(String name, String applicationName, String primary) {
+    SimulatedNode node = useSession(name);
+    node.upstream = primary;
+    node.applicationName = applicationName;
+  }
+
+  @Override
+  public void reclaimSlot(String node, String applicationName, String primary) {
+    useSession(primary);
+  }
+
+  @Override
+  public Set<String> listNodeNames() {
+    var names = new HashSet<>(simulation.nodes.keySet());
+    names.removeAll(removedNames);
+    return names;
+  }
+
+  @Override
+  public Set<String> listConfiguredNodeNames() {
+    return listNodeNames();
   }
 
   @Override

@@ -14,6 +14,10 @@ final class SimulatedNode {
   /** A commit that waits for standbys. Every commit also serves as a lease heartbeat. */
   record Commit(int lsn, long sentMillis) {}
 
+  /** The WAL record with which an agent began to serve the primary {@code incarnation}. */
+  record Activation(int lsn, int walRecord, long incarnation) {}
+
+  private final List<Activation> activations;
   final String name;
   final Map<String, Long> standbyFlushLsns = new HashMap<>();
   final Queue<Commit> waitingCommits = new ArrayDeque<>();
@@ -26,6 +30,8 @@ final class SimulatedNode {
   boolean replicationPartitioned;
   boolean agentResponsive = true;
   String upstream = "";
+  String applicationName = "";
+  boolean activated;
 
   /** A configuration reload takes effect some time after sessions see it. */
   Set<String> configuredStandbys;
@@ -35,8 +41,10 @@ final class SimulatedNode {
   boolean leaseEnabled;
   long leaseExpiryMillis;
 
-  SimulatedNode(String name) {
+  SimulatedNode(String name, int index, List<Activation> activations) {
     this.name = name;
+    this.activations = activations;
+    incarnation = index * 1_000_000L;
     restartServer();
   }
 
@@ -50,6 +58,8 @@ final class SimulatedNode {
     effectiveStandbys = configuredStandbys;
     standbyFlushLsns.clear();
     waitingCommits.clear();
+    applicationName = name;
+    activated = false;
     served = false;
     leaseEnabled = false;
   }
@@ -62,7 +72,7 @@ final class SimulatedNode {
         && !replicationPartitioned
         && !source.replicationPartitioned) {
       wal.addAll(source.wal.subList(wal.size(), source.wal.size()));
-      source.standbyFlushLsns.put(name, (long) wal.size());
+      source.standbyFlushLsns.put(applicationName, (long) wal.size());
     }
   }
 
@@ -81,6 +91,14 @@ final class SimulatedNode {
         incarnation,
         1,
         true,
+        false,
+        activations.stream()
+            .filter(
+                activation ->
+                    activation.lsn() <= (inRecovery ? replayLsn : wal.size())
+                        && wal.get(activation.lsn() - 1) == activation.walRecord())
+            .map(Activation::incarnation)
+            .toList(),
         inRecovery,
         inRecovery ? replayLsn : wal.size(),
         replayLsn,
@@ -89,6 +107,7 @@ final class SimulatedNode {
         false,
         replayLsn == wal.size(),
         upstream,
+        applicationName,
         configuredStandbys,
         Map.copyOf(standbyFlushLsns));
   }

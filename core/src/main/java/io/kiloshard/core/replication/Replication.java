@@ -1,5 +1,6 @@
 package io.kiloshard.core.replication;
 
+import java.util.regex.Pattern;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.routing.Address;
 import io.kiloshard.core.shard.ChangeBatch;
@@ -46,7 +47,19 @@ public final class Replication {
 
   public static final String SLOT_PREFIX = "standby_";
 
+  /** Matches the application name in a value of primary_conninfo. */
+  public static final Pattern APPLICATION_NAME_OPTION = Pattern.compile("application_name=([\\w-]+)");
+
   private Replication() {}
+
+  /**
+   * Returns the name under which commits wait for one server process. PostgreSQL accepts the
+   * acknowledgements of any standby with that name, so only the controller assigns it, on its
+   * session with that process, and the launcher resets it at each start.
+   */
+  public static String getApplicationName(String standbyName, long incarnation) {
+    return standbyName + "_" + Long.toString(incarnation, Character.MAX_RADIX);
+  }
 
   public static String getSlotName(String standbyName) {
     return SLOT_PREFIX + standbyName.replace('-', '_');
@@ -56,12 +69,12 @@ public final class Replication {
    * Returns the PostgreSQL parameters that make {@code standbyName} stream from {@code primary}.
    */
   public static Map<String, String> createStreamingParameters(
-      ClusterConfig config, String standbyName, Address primary) {
+      ClusterConfig config, String standbyName, String applicationName, Address primary) {
     return Map.of(
         "primary_conninfo",
         "%s application_name=%s passfile=%s sslrootcert=%s"
             .formatted(
-                formatConnectionString(config, primary), standbyName, PASSWORD_FILE, CA_FILE),
+                formatConnectionString(config, primary), applicationName, PASSWORD_FILE, CA_FILE),
         "primary_slot_name",
         getSlotName(standbyName));
   }
