@@ -98,7 +98,12 @@ final class ShardSupervisor implements AutoCloseable {
     ShardRuntime newRuntime;
     try (Connection connection =
         new ShardDatabase(agent.getConfig(), shard.getPrimaryNode()).openConnection()) {
-      ShardSchema.checkIdentity(connection, shard);
+      try {
+        ShardSchema.checkIdentity(connection, shard);
+      } catch (SqlException refusal) {
+        agent.getRefusalHook().inspectDisk(shard, connection);
+        throw refusal;
+      }
       ShardLocales.checkLocale(connection, agent.getConfig());
       long epoch = EpochFence.raiseEpoch(connection);
       SchemaMigrator.migrateSchema(connection);

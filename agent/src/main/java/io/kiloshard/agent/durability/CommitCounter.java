@@ -57,6 +57,7 @@ public final class CommitCounter {
   private final NavigableMap<Long, Long> startMarkByEpoch;
   private final RecentCommits recentCommits = new RecentCommits();
   private volatile long value;
+  private long version;
 
   private CommitCounter(NavigableMap<Long, Long> startMarkByEpoch, long acceptedEpoch) {
     this.startMarkByEpoch = startMarkByEpoch;
@@ -147,7 +148,17 @@ public final class CommitCounter {
     if (counter > value) {
       value = counter;
     }
+    version++;
     return value;
+  }
+
+  /** Returns a number that rises with each mark, also with one below the counter. Needs the event loop. */
+  long getVersion() {
+    return version;
+  }
+
+  long[] listRecentXids() {
+    return recentCommits.listXids();
   }
 
   public long countCommits() {
@@ -162,8 +173,9 @@ public final class CommitCounter {
     return counter >>> EPOCH_SHIFT;
   }
 
+  /** Whether the shard is new, or the loss of all earlier epochs' commits has been accepted. */
   boolean isFirstEpoch() {
-    return startMarkByEpoch.size() == 1;
+    return startMarkByEpoch.tailMap(acceptedEpoch, true).size() == 1;
   }
 
   /** Whether a new epoch must begin before the low bits saturate. */
@@ -190,6 +202,13 @@ public final class CommitCounter {
   /** Whether this disk has the commit records that follow the last marks of {@code earlier}. */
   boolean hasLastCommits(CommitCounter earlier, Connection connection) throws SQLException {
     return earlier.epoch < acceptedEpoch || earlier.recentCommits.areCommitted(connection);
+  }
+
+  /** Whether this disk has the commits that {@code file} names. */
+  boolean hasRecordedCommits(CommitRecordFile file, Connection connection) throws SQLException {
+    return extractEpoch(file.getCounter()) < acceptedEpoch
+        || (hasCommit(file.getCounter())
+            && RecentCommits.areCommitted(connection, file.getXids(), new String[0]));
   }
 
   private static long parseLong(byte[] text) {

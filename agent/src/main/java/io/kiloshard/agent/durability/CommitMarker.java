@@ -8,7 +8,7 @@ import java.time.Duration;
 
 /**
  * Commits a mark by itself, so that the commit counter covers the commit records before it. Until
- * then, only the agent's {@link RecentCommits} can tell that a disk ends inside the last commit.
+ * then, only the agent's transaction IDs can tell that a disk ends inside the last commit.
  */
 public final class CommitMarker {
   private static final Duration INTERVAL = Duration.ofSeconds(1);
@@ -36,7 +36,11 @@ public final class CommitMarker {
     long mark =
         runtime.withConnection(
             connection -> Queries.queryValue(connection, Long.class, CommitCounter.MARK_SQL));
-    runtime.callOnLoop(() -> runtime.getService(CommitCounter.class).recordMark(mark));
+    runtime.awaitOnLoop(
+        () -> {
+          runtime.getService(CommitCounter.class).recordMark(mark);
+          return runtime.getService(CommitRecorder.class).recordCommits();
+        });
   }
 
   private void markIfIdle() throws SQLException {

@@ -1,5 +1,12 @@
 package io.kiloshard.agent.durability;
 
+import java.util.Set;
+import io.kiloshard.metadata.MetadataException;
+import io.kiloshard.core.rpc.Empty;
+import io.kiloshard.core.routing.ShardNode;
+import io.kiloshard.core.routing.ShardInfo;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.agent.schema.ShardSchema;
@@ -26,16 +33,23 @@ import org.slf4j.LoggerFactory;
 /**
  * Remembers the last commit of each of an agent's shards outside that shard, and keeps a shard from
  * serving when its disk lacks that commit. The counters are in memory, and every second they are
- * copied to a local file and to ZooKeeper. {@link PartnerWitness} adds those that other shards
- * store. Thread-safe.
+ * copied to a local file and to ZooKeeper. {@link CommitRecorder} flushes them before each
+ * acknowledgement, and {@link PartnerWitness} adds those that other shards store. Thread-safe.
  */
 public final class CommitWitness implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(CommitWitness.class);
   private static final int FORMAT_VERSION = 1;
   private static final Duration SAVE_INTERVAL = Duration.ofSeconds(1);
 
-  /** After this the shards serve without ZooKeeper, and are checked once it is reachable. */
-  private static final long METADATA_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+  private static final Duration WAIT_REPORT_DELAY = Duration.ofSeconds(5);
+  private static final String RECORD_PREFIX = "commit-counters/";
+
+  private static final String IS_SAME_SERVER =
+      """
+      SELECT EXISTS (SELECT FROM kiloshard.epochs
+                      WHERE epoch = ? AND server_started_at = pg_postmaster_start_time())
+      """;
 
   private record StoredCounters(int formatVersion, Map<Integer, Long> counters) {
     StoredCounters {
@@ -52,27 +66,33 @@ public final class CommitWitness implements AutoCloseable {
   private final Map<Integer, Long> counters = new ConcurrentHashMap<>();
   private final Map<Integer, CommitCounter> histories = new ConcurrentHashMap<>();
   private final Map<Integer, CheckedShard> checkedShards = new ConcurrentHashMap<>();
-  private final CountDownLatch metadataLoaded = new CountDownLatch(1);
-  private final long metadataDeadlineNanos = System.nanoTime() + METADATA_TIMEOUT_NANOS;
+  private final Map<Integer, CommitRecordFile> recordFiles = new ConcurrentHashMap<>();
+  private final Map<ShardRuntime, WitnessWait> waits = new ConcurrentHashMap<>();
+  private final Set<ShardRuntime> skippedRuntimes = ConcurrentHashMap.newKeySet();
   private final List<Thread> threads = new ArrayList<>();
   private volatile Map<Integer, Long> metadataCounters = Map.of();
   private Map<Integer, Long> fileCounters = Map.of();
+  private boolean isMetadataLoaded;
 
   private CommitWitness(AgentContext agent) {
     this.agent = agent;
     partners = new PartnerWitness(agent, this::checkActiveShard);
     file = agent.getConfig().getNodeDirectory(agent.getName()).resolve("commit-counters.json");
-    recordPath = "commit-counters/" + agent.getName();
+    recordPath = RECORD_PREFIX + agent.getName();
   }
 
   public static CommitWitness start(AgentContext agent) {
     var witness = new CommitWitness(agent);
     witness.loadFile();
+    agent
+        .getControlMethods()
+        .registerMethod(WitnessWait.LIST_METHOD, Empty.class, _ -> witness.listWaits())
+        .registerMethod(WitnessWait.SKIP_METHOD, Empty.class, _ -> witness.skipWaits());
     witness.threads.add(witness.partners.start());
     witness.threads.add(
         new PeriodicTask(SAVE_INTERVAL, witness::saveFile).startThread("commit-counter-file"));
     witness.threads.add(
-        new PeriodicTask(Duration.ofMillis(50), witness::synchronizeMetadata)
+        new PeriodicTask(POLL_INTERVAL, witness::synchronizeMetadata)
             .startThread("commit-counter-record"));
     return witness;
   }
@@ -87,28 +107,144 @@ public final class CommitWitness implements AutoCloseable {
     }
   }
 
-  /** Marks the shard as stale and fails, unless it has every commit that is known of it. */
+  /**
+   * Marks the shard as stale and fails, unless it has every commit that is known of it. If its
+   * server has restarted, this first waits for the witnesses that may know more than this agent.
+   */
   public void checkShard(ShardRuntime runtime, CommitCounter history) throws SQLException {
-    try {
-      var _ = metadataLoaded.await(metadataDeadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
-      partners.exchangeCounters(runtime, history.isFirstEpoch());
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw runtime.createClosedError();
-    }
     int shardId = runtime.getShardId();
+    partners.loadCounters(runtime);
+    CommitRecordFile recordFile =
+        recordFiles.computeIfAbsent(
+            shardId, _ -> new CommitRecordFile(file.resolveSibling("last-commits-" + shardId)));
     CommitCounter previous = histories.get(shardId);
+    if (!runtime.withConnection(
+        connection ->
+            history.hasRecordedCommits(recordFile, connection)
+                && (previous == null || history.hasLastCommits(previous, connection)))) {
+      throw markStale(runtime);
+    }
+    checkCounters(runtime, history);
+    if (!history.isFirstEpoch()
+        && !hasCheckedServer(runtime, recordFile.getCounter())
+        && !hasCheckedServer(runtime, collectCounters().getOrDefault(shardId, 0L))) {
+      try {
+        waitForWitnesses(runtime, history);
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw runtime.createClosedError();
+      } finally {
+        waits.remove(runtime);
+        skippedRuntimes.remove(runtime);
+      }
+    }
     // A counter that is reported after the check below finds the runtime.
     checkedShards.put(shardId, new CheckedShard(runtime, history));
-    if ((previous != null
-            && !runtime.withConnection(connection -> history.hasLastCommits(previous, connection)))
-        || !history.hasCommit(collectCounters().getOrDefault(shardId, 0L))
+    checkCounters(runtime, history);
+    histories.put(shardId, history);
+    var recorder = new CommitRecorder(runtime, history, recordFile);
+    runtime.putService(CommitRecorder.class, recorder);
+    runtime.awaitOnLoop(recorder::recordCommits);
+  }
+
+  private void checkCounters(ShardRuntime runtime, CommitCounter history) throws SQLException {
+    int shardId = runtime.getShardId();
+    if (!history.hasCommit(collectCounters().getOrDefault(shardId, 0L))
         || !history.hasCommit(metadataCounters.getOrDefault(shardId, 0L))
         || !history.hasCommit(agent.getPartnerCounters().getCounter(shardId))) {
-      throw runtime.withConnection(
-          connection -> ShardSchema.markStale(connection, runtime.getInfo()));
+      throw markStale(runtime);
     }
-    histories.put(shardId, history);
+  }
+
+  private static SqlException markStale(ShardRuntime runtime) throws SQLException {
+    return runtime.withConnection(connection -> ShardSchema.markStale(connection, runtime.getInfo()));
+  }
+
+  /** A disk changes only while its server is down, and only a checked epoch gets a counter. */
+  private static boolean hasCheckedServer(ShardRuntime runtime, long counter) throws SQLException {
+    return runtime.withConnection(
+        connection ->
+            Queries.queryValue(
+                connection, Boolean.class, IS_SAME_SERVER, CommitCounter.extractEpoch(counter)));
+  }
+
+  private void waitForWitnesses(ShardRuntime runtime, CommitCounter history)
+      throws SQLException, InterruptedException {
+    long reportNanos = System.nanoTime() + WAIT_REPORT_DELAY.toNanos();
+    List<String> reportedNames = List.of();
+    boolean isMetadataChecked = false;
+    while (!skippedRuntimes.contains(runtime)) {
+      if (!runtime.isOpen()) {
+        throw runtime.createClosedError();
+      }
+      // This process has seen every commit of a shard that has no other node.
+      if (!hasStandby(runtime) && histories.containsKey(runtime.getShardId())) {
+        return;
+      }
+      isMetadataChecked = isMetadataChecked || tryCheckMetadata(runtime, history);
+      List<String> names = new ArrayList<>(isMetadataChecked ? List.of() : List.of("ZooKeeper"));
+      // The controller has compared the disk of a replicated shard with those of its standbys.
+      if (!hasStandby(runtime)) {
+        names.addAll(partners.startExchanges());
+      }
+      checkCounters(runtime, history);
+      if (names.isEmpty()) {
+        return;
+      }
+      var wait = new WitnessWait(runtime.getInfo().name(), names);
+      waits.put(runtime, wait);
+      if (System.nanoTime() - reportNanos > 0 && !names.equals(reportedNames)) {
+        LOG.warn(wait.formatMessage());
+        reportedNames = names;
+      }
+      Thread.sleep(POLL_INTERVAL);
+    }
+    LOG.warn("An operator lets {} serve without its witnesses", runtime.getInfo().name());
+  }
+
+  /** Checks the records of the agents of all the shard's nodes. Returns false without ZooKeeper. */
+  private boolean tryCheckMetadata(ShardRuntime runtime, CommitCounter history) throws SQLException {
+    MetadataStore store = agent.getMetadataStore();
+    if (!store.isConnected()) {
+      return false;
+    }
+    try {
+      // The configuration file lacks the shards and the standbys that were added.
+      if (agent.getRoutingTable().version() == 0) {
+        store.readRoutingTable().ifPresent(agent::updateRoutingTable);
+      }
+      for (ShardNode node : findShardInfo(runtime).nodes()) {
+        long counter =
+            store
+                .readRecord(RECORD_PREFIX + node.agentName(), StoredCounters.class)
+                .map(stored -> stored.value().counters().get(runtime.getShardId()))
+                .orElse(0L);
+        if (!history.hasCommit(counter)) {
+          throw markStale(runtime);
+        }
+      }
+      return true;
+    } catch (MetadataException e) {
+      return false;
+    }
+  }
+
+  private ShardInfo findShardInfo(ShardRuntime runtime) {
+    return agent.getRoutingTable().findShard(runtime.getShardId()).orElse(runtime.getInfo());
+  }
+
+  private boolean hasStandby(ShardRuntime runtime) {
+    return findShardInfo(runtime).nodes().size() > 1;
+  }
+
+  private WitnessWait.Listing listWaits() {
+    return new WitnessWait.Listing(List.copyOf(waits.values()));
+  }
+
+  private WitnessWait.Listing skipWaits() {
+    Map<ShardRuntime, WitnessWait> skipped = Map.copyOf(waits);
+    skippedRuntimes.addAll(skipped.keySet());
+    return new WitnessWait.Listing(List.copyOf(skipped.values()));
   }
 
   private void checkActiveShard(int shardId, long counter) {
@@ -160,7 +296,7 @@ public final class CommitWitness implements AutoCloseable {
     if (!store.isConnected()) {
       return;
     }
-    if (metadataLoaded.getCount() > 0) {
+    if (!isMetadataLoaded) {
       loadMetadata(store);
     }
     Thread.sleep(SAVE_INTERVAL);
@@ -184,7 +320,7 @@ public final class CommitWitness implements AutoCloseable {
     store.createRecord(recordPath, new StoredCounters(FORMAT_VERSION, Map.of()));
     metadataCounters =
         store.readRecord(recordPath, StoredCounters.class).orElseThrow().value().counters();
-    metadataLoaded.countDown();
+    isMetadataLoaded = true;
     metadataCounters.forEach(this::checkActiveShard);
   }
 }

@@ -1,5 +1,9 @@
 package io.kiloshard.agent.durability;
 
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.List;
+import java.util.ArrayList;
+import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.concurrent.PeriodicTask;
@@ -25,13 +29,7 @@ import java.util.function.BiConsumer;
 final class PartnerWitness {
   private static final String EXCHANGE_METHOD = "witness.exchange_counters";
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(1);
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
-
-  /**
-   * After this a shard serves without an unavailable witness. That witness has the shard checked
-   * before it serves its own part of any transaction.
-   */
-  private static final Duration EXCHANGE_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration EXCHANGE_INTERVAL = Duration.ofMillis(250);
 
   private static final String SELECT_HIGHEST =
       """
@@ -48,7 +46,9 @@ final class PartnerWitness {
   private final BiConsumer<Integer, Long> counterListener;
   private final Set<Integer> loadedShardIds = ConcurrentHashMap.newKeySet();
   private final Set<Integer> reportedShardIds = ConcurrentHashMap.newKeySet();
-  private final Map<Address, Set<Integer>> deliveredShardIds = new ConcurrentHashMap<>();
+  private final Set<Integer> refusedShardIds = ConcurrentHashMap.newKeySet();
+  private final AtomicLong reportVersion = new AtomicLong();
+  private final Map<Address, Long> deliveredVersions = new ConcurrentHashMap<>();
   private final Set<Address> pendingCalls = ConcurrentHashMap.newKeySet();
 
   /** {@code counterListener} gets each shard ID and counter that a witness reports. */
@@ -67,59 +67,69 @@ final class PartnerWitness {
               acceptReport(report);
               return createReport();
             });
-    return new PeriodicTask(POLL_INTERVAL.multipliedBy(5), this::startExchanges)
+    agent.setRefusalHook(this::loadRefusedDisk);
+    return new PeriodicTask(EXCHANGE_INTERVAL, this::startExchanges)
         .startThread("partner-witness");
   }
 
-  /** Reports what the shard has stored, and waits for what the other shards have stored of it. */
-  void exchangeCounters(ShardRuntime runtime, boolean isNewShard)
-      throws SQLException, InterruptedException {
+  /** Reports what the shard has stored. */
+  void loadCounters(ShardRuntime runtime) throws SQLException {
     Map<Integer, Long> stored = runtime.withConnection(PartnerWitness::readCounters);
     acceptReport(new Report(Set.of(runtime.getShardId()), stored));
-    boolean isFirstActivation = loadedShardIds.add(runtime.getShardId());
-
-    // The controller has compared the disk of a replicated shard with those of its standbys.
-    if (isFirstActivation && !isNewShard && !runtime.getInfo().replicated()) {
-      long deadlineNanos = System.nanoTime() + EXCHANGE_TIMEOUT.toNanos();
-      while (startExchanges() && System.nanoTime() - deadlineNanos < 0) {
-        Thread.sleep(POLL_INTERVAL);
-      }
+    boolean wasRefused = refusedShardIds.remove(runtime.getShardId());
+    if (loadedShardIds.add(runtime.getShardId()) || wasRefused) {
+      reportVersion.incrementAndGet();
     }
   }
 
-  /** Returns whether a shard has not reported yet, or its agent lacks this agent's report. */
-  private boolean startExchanges() {
+  /** Reports what is left on a stale, empty or foreign disk, so that no other shard waits for it. */
+  private void loadRefusedDisk(ShardInfo shard, Connection connection) throws SQLException {
+    if (loadedShardIds.contains(shard.id())
+        || Queries.queryValue(connection, Boolean.class, "SELECT pg_is_in_recovery()")) {
+      return;
+    }
+    boolean hasCounters =
+        Queries.queryValue(
+                connection, Boolean.class, "SELECT to_regclass('kiloshard.partner_commits') IS NOT NULL")
+            && Queries.queryValue(connection, String.class, "SELECT identity FROM kiloshard.shard")
+                .equals(shard.identity());
+    acceptReport(new Report(Set.of(shard.id()), hasCounters ? readCounters(connection) : Map.of()));
+    refusedShardIds.add(shard.id());
+    loadedShardIds.add(shard.id());
+    reportVersion.incrementAndGet();
+  }
+
+  /** Returns the shards that have not reported yet, or whose agent lacks this agent's report. */
+  List<String> startExchanges() {
     RoutingTable table = agent.getRoutingTable();
-    Set<Integer> witnessIds = Set.copyOf(loadedShardIds);
-    boolean isIncomplete = false;
+    long version = reportVersion.get();
+    var pendingNames = new ArrayList<String>();
     for (ShardInfo shard : table.shards()) {
       // Version 0 comes from the configuration, and lists every shard as being created.
-      if (witnessIds.isEmpty()
-          || (shard.state() == ShardInfo.State.CREATING && table.version() > 0)) {
+      if (version == 0 || (shard.state() == ShardInfo.State.CREATING && table.version() > 0)) {
         continue;
       }
       Address address = shard.getPrimaryNode().agentAddress();
       boolean isLocal = shard.getPrimaryNode().agentName().equals(agent.getName());
       if (!reportedShardIds.contains(shard.id())
-          || (!isLocal && !witnessIds.equals(deliveredShardIds.get(address)))) {
-        isIncomplete = true;
+          || (!isLocal && deliveredVersions.getOrDefault(address, 0L) < version)) {
+        pendingNames.add(shard.name());
         if (!isLocal && pendingCalls.add(address)) {
-          sendReport(address);
+          sendReport(address, version);
         }
       }
     }
-    return isIncomplete;
+    return pendingNames;
   }
 
-  private void sendReport(Address address) {
-    Report report = createReport();
+  private void sendReport(Address address, long version) {
     agent
         .getControlClient()
-        .callAsync(address.toSocketAddress(), EXCHANGE_METHOD, report, Report.class, CALL_TIMEOUT)
+        .callAsync(address.toSocketAddress(), EXCHANGE_METHOD, createReport(), Report.class, CALL_TIMEOUT)
         .thenAccept(
             reply -> {
               acceptReport(reply);
-              deliveredShardIds.put(address, report.witnessIds());
+              deliveredVersions.merge(address, version, Math::max);
             })
         .whenComplete((_, _) -> pendingCalls.remove(address));
   }

@@ -43,11 +43,15 @@ final class RecentCommits {
   }
 
   boolean areCommitted(Connection connection) throws SQLException {
-    return !Queries.queryValue(
-        connection, Boolean.class, FIND_UNCOMMITTED, listXids(), listPreparedNames());
+    return areCommitted(connection, listXids(), listPreparedNames());
   }
 
-  private synchronized long[] listXids() {
+  static boolean areCommitted(Connection connection, long[] xids, String[] preparedNames)
+      throws SQLException {
+    return !Queries.queryValue(connection, Boolean.class, FIND_UNCOMMITTED, xids, preparedNames);
+  }
+
+  synchronized long[] listXids() {
     return Arrays.stream(xids).filter(xid -> xid != 0).toArray();
   }
 

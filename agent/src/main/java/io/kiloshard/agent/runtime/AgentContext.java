@@ -1,5 +1,7 @@
 package io.kiloshard.agent.runtime;
 
+import io.kiloshard.core.routing.ShardInfo;
+import java.sql.Connection;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
@@ -29,6 +31,12 @@ public final class AgentContext {
     void prepareShard(ShardRuntime runtime) throws SQLException;
   }
 
+  /** Reads from a server that cannot be activated because its disk is stale, empty or foreign. */
+  @FunctionalInterface
+  public interface RefusalHook {
+    void inspectDisk(ShardInfo shard, Connection connection) throws SQLException;
+  }
+
   private final ClusterConfig config;
   private final String name;
   private final List<EventLoop> eventLoops;
@@ -42,6 +50,7 @@ public final class AgentContext {
   private final Map<Integer, ShardRuntime> activeShards = new ConcurrentHashMap<>();
   private final List<Runnable> routingListeners = new ArrayList<>();
   private volatile RoutingTable routingTable;
+  private volatile RefusalHook refusalHook = (_, _) -> {};
 
   public AgentContext(
       ClusterConfig config,
@@ -147,6 +156,14 @@ public final class AgentContext {
   /** Adds a hook. Hooks run in the order of registration, once for each runtime. */
   public void addActivationHook(ActivationHook hook) {
     activationHooks.add(hook);
+  }
+
+  public RefusalHook getRefusalHook() {
+    return refusalHook;
+  }
+
+  public void setRefusalHook(RefusalHook hook) {
+    refusalHook = hook;
   }
 
   /** Runs the activation hooks, then serves the shard until {@code runtime} closes. */

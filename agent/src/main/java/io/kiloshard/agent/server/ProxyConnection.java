@@ -1,5 +1,6 @@
 package io.kiloshard.agent.server;
 
+import io.kiloshard.agent.durability.CommitRecorder;
 import io.kiloshard.agent.cache.ChangePublisher;
 import io.kiloshard.agent.cache.PageService;
 import io.kiloshard.agent.cache.PageSource;
@@ -151,7 +152,20 @@ final class ProxyConnection implements RpcHandler, PageSource {
       executor.handleRequest(
           this,
           request,
-          reply -> sendUnderLease(executor.getRuntime().getLease(), replySink, request, reply));
+          reply -> sendOnceRecorded(executor.getRuntime(), replySink, request, reply));
+    }
+  }
+
+  /** Holds the acknowledgement of a commit until the agent's disk is a witness of it. */
+  private void sendOnceRecorded(
+      ShardRuntime runtime, Consumer<ShardReply> replySink, ShardRequest request, ShardReply reply) {
+    if (reply instanceof ShardReply.Completed completed && completed.commitCounter() != 0) {
+      runtime
+          .getService(CommitRecorder.class)
+          .recordCommits()
+          .thenRun(() -> sendUnderLease(runtime.getLease(), replySink, request, reply));
+    } else {
+      sendUnderLease(runtime.getLease(), replySink, request, reply);
     }
   }
 

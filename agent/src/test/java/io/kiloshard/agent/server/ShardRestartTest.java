@@ -1,5 +1,8 @@
 package io.kiloshard.agent.server;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.io.IOException;
 import static io.kiloshard.agent.TestProxy.awaitText;
 import static io.kiloshard.agent.TestProxy.createTransaction;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -99,12 +102,26 @@ class ShardRestartTest extends AgentFixture {
   }
 
   @Test
-  void diskCopiedBetweenTheMarkAndTheCommitRecordIsStale() throws Exception {
+  void agentsDiskKnowsACommitBeforeItIsAcknowledged() throws Exception {
+    undoWithOldDisk(
+        () -> {
+          proxy.runWrite("INSERT INTO items VALUES (1)");
+          crashAgent();
+        });
+    startAgentAndReconnect();
+
+    acceptDataLossOnceStale();
+    assertThat(proxy.runRead("SELECT count(*) FROM items")).isEqualTo("0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void diskCopiedBetweenTheMarkAndTheCommitRecordIsStale(boolean hasAgentCrashed) throws Exception {
     Participation transaction = createTransaction();
     try (Connection blocker = agent.getPostgres().openConnection()) {
       Queries.execute(
           blocker,
-          "CREATE TABLE keys (id integer UNIQUE INITIALLY DEFERRED); GRANT ALL ON keys TO PUBLIC");
+          "DROP TABLE IF EXISTS keys; CREATE TABLE keys (id integer UNIQUE INITIALLY DEFERRED); GRANT ALL ON keys TO PUBLIC");
       Queries.execute(blocker, "BEGIN; INSERT INTO keys VALUES (1)");
       proxy.runWrite(transaction, "INSERT INTO keys VALUES (1)");
       var commit = CompletableFuture.supplyAsync(() -> proxy.runStep(transaction, Step.COMMIT));
@@ -116,7 +133,13 @@ class ShardRestartTest extends AgentFixture {
           () -> {
             Queries.execute(blocker, "ROLLBACK");
             assertThat(commit.join()).isEqualTo("COMMIT");
+            if (hasAgentCrashed) {
+              crashAgent();
+            }
           });
+    }
+    if (hasAgentCrashed) {
+      startAgentAndReconnect();
     }
 
     acceptDataLossOnceStale();
@@ -227,6 +250,12 @@ class ShardRestartTest extends AgentFixture {
     runProgram("rm", "-r", directory.toString(), copy + "/postmaster.pid");
     Files.move(copy, directory);
     postgres.startServer();
+  }
+
+  /** Stops the agent, and deletes the file that a crash leaves up to a second behind. */
+  private void crashAgent() throws IOException {
+    agent.stopAgent();
+    Files.delete(agent.getConfig().getNodeDirectory("agent-0").resolve("commit-counters.json"));
   }
 
   private void startAgentAndReconnect() {

@@ -1,5 +1,6 @@
 package io.kiloshard.cli.command;
 
+import io.kiloshard.agent.durability.WitnessWait;
 import io.kiloshard.cli.local.LocalCluster;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
@@ -97,6 +98,21 @@ final class NodeCommand {
         }
       }
       Thread.sleep(REPAIR_RETRY_DELAY);
+    }
+  }
+
+  @Command(
+      name = "skip-witnesses",
+      description = "Let the shards that now wait for witnesses serve, although a disk may be old.")
+  void skipWitnesses(@Mixin ClusterOptions options) throws IOException {
+    List<WitnessWait> waits = WitnessWaits.callAgents(options.readConfig(), WitnessWait.SKIP_METHOD);
+    if (waits.isEmpty()) {
+      options.getProgressOutput().println("No reachable agent waits for a witness");
+    }
+    for (WitnessWait wait : waits) {
+      options
+          .getProgressOutput()
+          .printf("%s serves without %s%n", wait.shardName(), String.join(", ", wait.witnessNames()));
     }
   }
 

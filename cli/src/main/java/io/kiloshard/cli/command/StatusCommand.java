@@ -1,5 +1,6 @@
 package io.kiloshard.cli.command;
 
+import io.kiloshard.agent.durability.WitnessWait;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.kiloshard.cli.local.LocalCluster;
 import io.kiloshard.cli.local.NodeProbe;
@@ -64,6 +65,9 @@ final class StatusCommand implements Callable<Integer> {
         CompletableFuture.supplyAsync(() -> probeNodes(cluster));
     CompletableFuture<List<ScatteredStatement>> scattered =
         CompletableFuture.supplyAsync(() -> ScatterReport.fetchStatements(cluster.getConfig()));
+    CompletableFuture<List<WitnessWait>> witnessWaits =
+        CompletableFuture.supplyAsync(
+            () -> WitnessWaits.callAgents(cluster.getConfig(), WitnessWait.LIST_METHOD));
     ClusterStatus status = fetchStatus(cluster.getConfig());
     BackupState backup =
         status.shards().isEmpty() ? BackupState.NONE : fetchBackupState(cluster.getConfig());
@@ -73,6 +77,7 @@ final class StatusCommand implements Callable<Integer> {
       root.putPOJO("backup", backup)
           .putPOJO("urls", urls)
           .putPOJO("nodes", nodes.join())
+          .putPOJO("witness_waits", witnessWaits.join())
           .putPOJO("scattered_statements", scattered.join());
       options
           .getOutput()
@@ -80,6 +85,7 @@ final class StatusCommand implements Callable<Integer> {
     } else {
       printNodes(nodes.join());
       printClusterStatus(status);
+      witnessWaits.join().forEach(wait -> options.getOutput().println(wait.formatMessage()));
       ScatterReport.printStatements(options.getOutput(), scattered.join());
       printBackupState(backup);
       urls.forEach(options.getOutput()::println);

@@ -106,6 +106,15 @@ final class FailoverSimulation {
     return violations;
   }
 
+  /** Fails over from a running primary while its standbys acknowledge WAL but do not replay it. */
+  List<String> findViolationsWithPausedReplay() {
+    recoverShard();
+    nodes.values().forEach(node -> node.replayPaused = true);
+    controllers.getFirst().unreachableNames.add(stored.value().primary());
+    runForMillis(5000);
+    return violations;
+  }
+
   /** Runs the first controller and all nodes at the production interval, without new faults. */
   void runForMillis(long durationMillis) {
     for (long endMillis = nowMillis + durationMillis; nowMillis < endMillis; nowMillis += 100) {
@@ -220,7 +229,9 @@ final class FailoverSimulation {
       serveClients(node);
       return;
     }
-    node.replayLsn = node.wal.size();
+    if (!node.replayPaused) {
+      node.replayLsn = node.wal.size();
+    }
     if (!node.upstream.isEmpty()) {
       node.streamFrom(nodes.get(node.upstream));
     }

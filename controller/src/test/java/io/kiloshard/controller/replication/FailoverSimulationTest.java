@@ -1,5 +1,6 @@
 package io.kiloshard.controller.replication;
 
+import java.util.stream.Stream;
 import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -52,13 +53,34 @@ class FailoverSimulationTest {
     }
   }
 
+  @Test
+  void servesNoStaleReadAfterPromotingAStandbyWhoseReplayLags() {
+    for (int seed = 0; seed < 10; seed++) {
+      assertThat(new FailoverSimulation(seed, Defect.NONE).findViolationsWithPausedReplay()).isEmpty();
+    }
+  }
+
+  @Test
+  void standbyBecomesPromotableOnlyOnceTheRunningActivationHasALease() {
+    var simulation = new FailoverSimulation(0, Defect.NONE);
+    while (simulation.stored.value().promotable().isEmpty()) {
+      // An activation takes its lease from the setting that it finds on the server.
+      simulation.nodes.values().stream()
+          .filter(node -> node.configuredStandbys.isEmpty())
+          .forEach(node -> node.leaseEnabled = false);
+      simulation.runForMillis(100);
+    }
+
+    assertThat(simulation.nodes.get(simulation.stored.value().primary()).leaseEnabled).isTrue();
+  }
+
   @ParameterizedTest
   @EnumSource(names = "NONE", mode = EnumSource.Mode.EXCLUDE)
   void detectsViolationWhenRuleIsBroken(Defect defect) {
     var violations =
         IntStream.range(0, SEED_COUNT)
             .boxed()
-            .flatMap(seed -> new FailoverSimulation(seed, defect).findViolations().stream());
+            .flatMap(seed -> Stream.concat(new FailoverSimulation(seed, defect).findViolationsWithPausedReplay().stream(), new FailoverSimulation(seed, defect).findViolations().stream()));
     String expected =
         defect == Defect.PROMOTION_NOT_FENCED || defect == Defect.FINAL_REPLAY_NOT_REPORTED
             ? "stale read"

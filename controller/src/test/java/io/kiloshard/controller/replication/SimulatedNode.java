@@ -32,6 +32,7 @@ final class SimulatedNode {
   String upstream = "";
   String applicationName = "";
   boolean activated;
+  boolean replayPaused;
 
   /** A configuration reload takes effect some time after sessions see it. */
   Set<String> configuredStandbys;

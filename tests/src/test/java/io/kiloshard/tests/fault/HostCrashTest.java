@@ -31,6 +31,13 @@ class HostCrashTest {
   /** An account of each shard, by shard ID. */
   private static final long[] ACCOUNT_IDS = new long[2];
 
+  /** Whether the witness starts late, and whether an operator then ends the wait for it. */
+  private enum Lateness {
+    NONE,
+    AWAITED,
+    SKIPPED
+  }
+
   private static TestCluster cluster;
 
   @BeforeAll
@@ -56,9 +63,10 @@ class HostCrashTest {
 
   /** The transfer writes shard 0 first, which makes it the decision shard. */
   @ParameterizedTest
-  @CsvSource({"0, false", "1, false", "0, true"})
-  void refusesDiskThatLacksItsPartOfATransfer(int oldShardId, boolean isWitnessLate)
+  @CsvSource({"0, NONE", "1, NONE", "1, AWAITED", "0, SKIPPED"})
+  void refusesDiskThatLacksItsPartOfATransfer(int oldShardId, Lateness lateness)
       throws Exception {
+    boolean isWitnessLate = lateness != Lateness.NONE;
     String oldNode = "shard-" + oldShardId;
     String witnessNode = "shard-" + (1 - oldShardId);
     Path oldCopy = OldDisks.copyDisk(cluster, oldNode, ".old");
@@ -81,7 +89,15 @@ class HostCrashTest {
     startAgentsAndProxy();
     if (isWitnessLate) {
       String agentName = cluster.getConfig().getNode(oldNode).agent();
-      Polling.waitUntil("the old disk serves without a witness", () -> cluster.isReady(agentName));
+      Polling.waitUntil(
+          "the agent has waited for 5 s",
+          () -> cluster.readLog(agentName).contains(oldNode + " waits for " + witnessNode));
+      assertThat(cluster.runCommand("status")).contains(oldNode + " waits for " + witnessNode);
+      assertThat(cluster.isReady(agentName)).isFalse();
+      if (lateness == Lateness.SKIPPED) {
+        cluster.runCommand("node", "skip-witnesses");
+        Polling.waitUntil("the old disk serves without a witness", () -> cluster.isReady(agentName));
+      }
       cluster.startNode(witnessNode);
     }
 
@@ -91,12 +107,12 @@ class HostCrashTest {
       assertSqlState(SqlState.UNAVAILABLE, connection, BALANCE + ACCOUNT_IDS[oldShardId]);
       assertThat(queryString(shard, "SELECT stale FROM kiloshard.shard")).isEqualTo("t");
     }
-    if (oldShardId == 1) {
+    if (oldShardId == 1 && !isWitnessLate) {
       assertRestartKeepsOtherShardServing(oldNode);
     }
 
     OldDisks.restoreDisk(cluster, oldNode, currentCopy);
-    if (isWitnessLate) {
+    if (lateness == Lateness.SKIPPED) {
       // The current disk lacks the epoch in which the old one has served.
       Polling.waitUntil(
           "the loss of that epoch is accepted",
