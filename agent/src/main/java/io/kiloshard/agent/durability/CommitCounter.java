@@ -152,7 +152,10 @@ public final class CommitCounter {
     return value;
   }
 
-  /** Returns a number that rises with each mark, also with one below the counter. Needs the event loop. */
+  /**
+   * Returns a number that rises with each mark, also with one below the counter. Needs the event
+   * loop.
+   */
   long getVersion() {
     return version;
   }
@@ -196,7 +199,8 @@ public final class CommitCounter {
     long offset = counter & OFFSET_MASK;
     return start != null
         && (offset == 0
-            || start + offset * MARK_STRIDE <= startMarkByEpoch.higherEntry(counterEpoch).getValue());
+            || start + offset * MARK_STRIDE
+                <= startMarkByEpoch.higherEntry(counterEpoch).getValue());
   }
 
   /** Whether this disk has the commit records that follow the last marks of {@code earlier}. */

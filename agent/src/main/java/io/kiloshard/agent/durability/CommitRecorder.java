@@ -80,7 +80,10 @@ public final class CommitRecorder {
     if (table.version() != routingVersion) {
       routingVersion = table.version();
       hasStandby =
-          table.findShard(runtime.getShardId()).filter(shard -> shard.nodes().size() > 1).isPresent();
+          table
+              .findShard(runtime.getShardId())
+              .filter(shard -> shard.nodes().size() > 1)
+              .isPresent();
     }
     return hasStandby;
   }

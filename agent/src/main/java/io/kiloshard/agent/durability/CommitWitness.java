@@ -1,18 +1,17 @@
 package io.kiloshard.agent.durability;
 
-import java.util.Set;
-import io.kiloshard.metadata.MetadataException;
-import io.kiloshard.core.rpc.Empty;
-import io.kiloshard.core.routing.ShardNode;
-import io.kiloshard.core.routing.ShardInfo;
-import io.kiloshard.core.error.SqlException;
-import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.AgentContext;
+import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.agent.schema.ShardSchema;
 import io.kiloshard.core.concurrent.PeriodicTask;
+import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.file.DurableFiles;
 import io.kiloshard.core.json.Json;
+import io.kiloshard.core.routing.ShardInfo;
+import io.kiloshard.core.routing.ShardNode;
+import io.kiloshard.core.rpc.Empty;
+import io.kiloshard.metadata.MetadataException;
 import io.kiloshard.metadata.MetadataStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -24,9 +23,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -157,7 +155,8 @@ public final class CommitWitness implements AutoCloseable {
   }
 
   private static SqlException markStale(ShardRuntime runtime) throws SQLException {
-    return runtime.withConnection(connection -> ShardSchema.markStale(connection, runtime.getInfo()));
+    return runtime.withConnection(
+        connection -> ShardSchema.markStale(connection, runtime.getInfo()));
   }
 
   /** A disk changes only while its server is down, and only a checked epoch gets a counter. */
@@ -203,7 +202,8 @@ public final class CommitWitness implements AutoCloseable {
   }
 
   /** Checks the records of the agents of all the shard's nodes. Returns false without ZooKeeper. */
-  private boolean tryCheckMetadata(ShardRuntime runtime, CommitCounter history) throws SQLException {
+  private boolean tryCheckMetadata(ShardRuntime runtime, CommitCounter history)
+      throws SQLException {
     MetadataStore store = agent.getMetadataStore();
     if (!store.isConnected()) {
       return false;

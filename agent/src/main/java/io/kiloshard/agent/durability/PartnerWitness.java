@@ -1,10 +1,7 @@
 package io.kiloshard.agent.durability;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.List;
-import java.util.ArrayList;
-import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.AgentContext;
+import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.concurrent.PeriodicTask;
 import io.kiloshard.core.routing.Address;
@@ -15,10 +12,13 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 
 /**
@@ -68,8 +68,7 @@ final class PartnerWitness {
               return createReport();
             });
     agent.setRefusalHook(this::loadRefusedDisk);
-    return new PeriodicTask(EXCHANGE_INTERVAL, this::startExchanges)
-        .startThread("partner-witness");
+    return new PeriodicTask(EXCHANGE_INTERVAL, this::startExchanges).startThread("partner-witness");
   }
 
   /** Reports what the shard has stored. */
@@ -82,7 +81,9 @@ final class PartnerWitness {
     }
   }
 
-  /** Reports what is left on a stale, empty or foreign disk, so that no other shard waits for it. */
+  /**
+   * Reports what is left on a stale, empty or foreign disk, so that no other shard waits for it.
+   */
   private void loadRefusedDisk(ShardInfo shard, Connection connection) throws SQLException {
     if (loadedShardIds.contains(shard.id())
         || Queries.queryValue(connection, Boolean.class, "SELECT pg_is_in_recovery()")) {
@@ -90,7 +91,9 @@ final class PartnerWitness {
     }
     boolean hasCounters =
         Queries.queryValue(
-                connection, Boolean.class, "SELECT to_regclass('kiloshard.partner_commits') IS NOT NULL")
+                connection,
+                Boolean.class,
+                "SELECT to_regclass('kiloshard.partner_commits') IS NOT NULL")
             && Queries.queryValue(connection, String.class, "SELECT identity FROM kiloshard.shard")
                 .equals(shard.identity());
     acceptReport(new Report(Set.of(shard.id()), hasCounters ? readCounters(connection) : Map.of()));
@@ -125,7 +128,8 @@ final class PartnerWitness {
   private void sendReport(Address address, long version) {
     agent
         .getControlClient()
-        .callAsync(address.toSocketAddress(), EXCHANGE_METHOD, createReport(), Report.class, CALL_TIMEOUT)
+        .callAsync(
+            address.toSocketAddress(), EXCHANGE_METHOD, createReport(), Report.class, CALL_TIMEOUT)
         .thenAccept(
             reply -> {
               acceptReport(reply);

@@ -32,8 +32,9 @@ public final class EpochFence {
           .formatted(ShardRoles.CLIENT_ROLE_CONDITION);
 
   /**
-   * The previous agent could make marks until its backends exited. A server that stops cleanly keeps
-   * a lower value of the sequence than its standbys have replayed, so the position is logged again.
+   * The previous agent could make marks until its backends exited. A server that stops cleanly
+   * keeps a lower value of the sequence than its standbys have replayed, so the position is logged
+   * again.
    */
   private static final String MARK_FENCED =
       """

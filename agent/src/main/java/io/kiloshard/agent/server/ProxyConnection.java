@@ -1,11 +1,11 @@
 package io.kiloshard.agent.server;
 
-import io.kiloshard.agent.durability.CommitRecorder;
 import io.kiloshard.agent.cache.ChangePublisher;
 import io.kiloshard.agent.cache.PageService;
 import io.kiloshard.agent.cache.PageSource;
 import io.kiloshard.agent.cache.SharedPageService;
 import io.kiloshard.agent.cache.SubscriberConnection;
+import io.kiloshard.agent.durability.CommitRecorder;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.ReadLease;
 import io.kiloshard.agent.runtime.ShardRuntime;
@@ -158,7 +158,10 @@ final class ProxyConnection implements RpcHandler, PageSource {
 
   /** Holds the acknowledgement of a commit until the agent's disk is a witness of it. */
   private void sendOnceRecorded(
-      ShardRuntime runtime, Consumer<ShardReply> replySink, ShardRequest request, ShardReply reply) {
+      ShardRuntime runtime,
+      Consumer<ShardReply> replySink,
+      ShardRequest request,
+      ShardReply reply) {
     if (reply instanceof ShardReply.Completed completed && completed.commitCounter() != 0) {
       runtime
           .getService(CommitRecorder.class)

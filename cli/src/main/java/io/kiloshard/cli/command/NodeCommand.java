@@ -105,14 +105,16 @@ final class NodeCommand {
       name = "skip-witnesses",
       description = "Let the shards that now wait for witnesses serve, although a disk may be old.")
   void skipWitnesses(@Mixin ClusterOptions options) throws IOException {
-    List<WitnessWait> waits = WitnessWaits.callAgents(options.readConfig(), WitnessWait.SKIP_METHOD);
+    List<WitnessWait> waits =
+        WitnessWaits.callAgents(options.readConfig(), WitnessWait.SKIP_METHOD);
     if (waits.isEmpty()) {
       options.getProgressOutput().println("No reachable agent waits for a witness");
     }
     for (WitnessWait wait : waits) {
       options
           .getProgressOutput()
-          .printf("%s serves without %s%n", wait.shardName(), String.join(", ", wait.witnessNames()));
+          .printf(
+              "%s serves without %s%n", wait.shardName(), String.join(", ", wait.witnessNames()));
     }
   }
 

@@ -1,7 +1,7 @@
 package io.kiloshard.cli.command;
 
-import io.kiloshard.agent.durability.WitnessWait;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.kiloshard.agent.durability.WitnessWait;
 import io.kiloshard.cli.local.LocalCluster;
 import io.kiloshard.cli.local.NodeProbe;
 import io.kiloshard.cli.local.ProcessIdentity;

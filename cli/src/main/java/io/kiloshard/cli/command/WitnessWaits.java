@@ -24,7 +24,11 @@ final class WitnessWaits {
                   agent ->
                       client
                           .callAsync(
-                              agent.getRpcAddress(), method, new Empty(), WitnessWait.Listing.class, TIMEOUT)
+                              agent.getRpcAddress(),
+                              method,
+                              new Empty(),
+                              WitnessWait.Listing.class,
+                              TIMEOUT)
                           .thenApply(WitnessWait.Listing::waits)
                           .exceptionally(_ -> List.of()))
               .toList();

@@ -1,11 +1,11 @@
 package io.kiloshard.controller.replication;
 
-import java.util.TreeSet;
-import java.util.Set;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** Determines which nodes provably hold every acknowledged write. */
 final class Candidates {
@@ -21,7 +21,9 @@ final class Candidates {
             node ->
                 !Objects.equals(
                     state.promotable().get(node.getKey()), node.getValue().incarnation()));
-    return candidates.isEmpty() ? findMostAdvanced(state, listMembers(state, statuses, replicas), statuses) : candidates;
+    return candidates.isEmpty()
+        ? findMostAdvanced(state, listMembers(state, statuses, replicas), statuses)
+        : candidates;
   }
 
   /**
@@ -36,7 +38,8 @@ final class Candidates {
     // A node that restarted between its election and its promotion may still be streaming.
     if (members.size() < memberNames.size()
         || !members.values().stream()
-            .allMatch(node -> node.inRecovery() && (node.replayIdle() || memberNames.size() == 1))) {
+            .allMatch(
+                node -> node.inRecovery() && (node.replayIdle() || memberNames.size() == 1))) {
       return Map.of();
     }
     if (state.minimumLsn() == 0 && members.values().stream().noneMatch(NodeStatus::hasShardData)) {

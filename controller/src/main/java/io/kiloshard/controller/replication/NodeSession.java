@@ -1,7 +1,5 @@
 package io.kiloshard.controller.replication;
 
-import java.util.regex.Matcher;
-import java.util.LinkedHashSet;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
@@ -13,12 +11,14 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
@@ -112,7 +112,8 @@ final class NodeSession implements AutoCloseable {
       if (hasShardData && !history.contains(row.getLong("incarnation"))) {
         extendHistory();
       }
-      Matcher applicationName = Replication.APPLICATION_NAME_OPTION.matcher(row.getString("upstream"));
+      Matcher applicationName =
+          Replication.APPLICATION_NAME_OPTION.matcher(row.getString("upstream"));
       Map<String, Long> flushLsns = new HashMap<>();
       for (Object element : (Object[]) row.getArray("standbys").getArray()) {
         String[] standby = (String[]) element;

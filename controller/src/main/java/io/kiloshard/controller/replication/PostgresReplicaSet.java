@@ -1,10 +1,9 @@
 package io.kiloshard.controller.replication;
 
-import java.util.stream.Collectors;
-import io.kiloshard.core.config.NodeConfig;
 import static java.util.Objects.requireNonNull;
 
 import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
@@ -27,6 +26,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -145,7 +145,9 @@ final class PostgresReplicaSet implements ReplicaSet, AutoCloseable {
 
   @Override
   public Set<String> listConfiguredNodeNames() {
-    return config.getShardNodes(shard.name()).stream().map(NodeConfig::name).collect(Collectors.toSet());
+    return config.getShardNodes(shard.name()).stream()
+        .map(NodeConfig::name)
+        .collect(Collectors.toSet());
   }
 
   @Override
@@ -235,7 +237,8 @@ final class PostgresReplicaSet implements ReplicaSet, AutoCloseable {
   public void followPrimary(String node, String applicationName, String primary) {
     getSession(node)
         .setParameters(
-            Replication.createStreamingParameters(config, node, applicationName, shard.getNode(primary).address()));
+            Replication.createStreamingParameters(
+                config, node, applicationName, shard.getNode(primary).address()));
   }
 
   @Override

@@ -42,13 +42,21 @@ public record ReplicationState(
   }
 
   /** A term begins without promotable standbys, since none has followed its primary yet. */
-  static ReplicationState createTerm(long term, String primary, long incarnation, long lsn, long servedIncarnation) {
-    return new ReplicationState(FORMAT_VERSION, term, primary, incarnation, Map.of(), lsn, servedIncarnation);
+  static ReplicationState createTerm(
+      long term, String primary, long incarnation, long lsn, long servedIncarnation) {
+    return new ReplicationState(
+        FORMAT_VERSION, term, primary, incarnation, Map.of(), lsn, servedIncarnation);
   }
 
   ReplicationState withPromotable(long incarnation, Map<String, Long> standbys, long lsn) {
     return new ReplicationState(
-        formatVersion, term, primary, incarnation, standbys, Math.max(minimumLsn, lsn), servedIncarnation);
+        formatVersion,
+        term,
+        primary,
+        incarnation,
+        standbys,
+        Math.max(minimumLsn, lsn),
+        servedIncarnation);
   }
 
   ReplicationState withServedPrimary(long incarnation) {

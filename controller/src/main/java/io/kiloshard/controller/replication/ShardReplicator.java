@@ -1,6 +1,5 @@
 package io.kiloshard.controller.replication;
 
-import java.util.TreeSet;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.replication.RestartRequest.Repair;
@@ -9,6 +8,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -243,7 +243,8 @@ final class ShardReplicator {
                   Objects.equals(
                       current.getState().promotable().get(node.getKey()),
                       node.getValue().incarnation());
-              startTerm(current, node.getKey(), node.getValue(), current.getState().servedIncarnation());
+              startTerm(
+                  current, node.getKey(), node.getValue(), current.getState().servedIncarnation());
               election =
                   isPromotable ? new Election(current.getState().term(), node.getValue()) : null;
             });
@@ -261,7 +262,8 @@ final class ShardReplicator {
     }
   }
 
-  private void startTerm(ClaimedState current, String name, NodeStatus status, long servedIncarnation) {
+  private void startTerm(
+      ClaimedState current, String name, NodeStatus status, long servedIncarnation) {
     ReplicationState previous = current.getState();
     standbys = null;
     current.writeState(
@@ -269,7 +271,8 @@ final class ShardReplicator {
             previous.term() + 1,
             name,
             status.incarnation(),
-            status.hasShardData() ? status.lsn() : 0, servedIncarnation));
+            status.hasShardData() ? status.lsn() : 0,
+            servedIncarnation));
     preferredPrimary = "";
     primarySeenMillis = replicas.getMonotonicMillis();
     LOG.info(

@@ -93,7 +93,8 @@ final class StandbyManager {
         .getState()
         .promotable()
         .forEach(
-            (name, incarnation) -> required.put(name, Replication.getApplicationName(name, incarnation)));
+            (name, incarnation) ->
+                required.put(name, Replication.getApplicationName(name, incarnation)));
     joins.forEach(
         (name, join) -> required.put(name, Replication.getApplicationName(name, join.incarnation)));
     Set<String> applicationNames = new TreeSet<>(required.values());
@@ -122,7 +123,8 @@ final class StandbyManager {
     Map<String, NodeStatus> lagging = new TreeMap<>(statuses);
     lagging.keySet().removeIf(name -> name.equals(primaryName) || required.containsKey(name));
     boolean isUnrecorded =
-        claim.getState().servedIncarnation() != primary.incarnation() && replicas.listNodeNames().size() > 1;
+        claim.getState().servedIncarnation() != primary.incarnation()
+            && replicas.listNodeNames().size() > 1;
     // A primary that its agent refuses to serve may have an old disk, and must overwrite no node.
     if ((lagging.isEmpty() && !isUnrecorded)
         || !primary.descendsFrom(primary.incarnation())
@@ -181,7 +183,9 @@ final class StandbyManager {
       return true;
     }
     long flushLsn =
-        primary.standbyFlushLsns().getOrDefault(Replication.getApplicationName(name, incarnation), 0L);
+        primary
+            .standbyFlushLsns()
+            .getOrDefault(Replication.getApplicationName(name, incarnation), 0L);
     long nowMillis = replicas.getMonotonicMillis();
     if (progress == null || flushLsn != progress.lsn() || flushLsn >= primary.lsn()) {
       progress = new Progress(flushLsn, primary.lsn(), nowMillis);
@@ -222,7 +226,8 @@ final class StandbyManager {
       replayProgress.put(name, new Progress(standby.lsn(), primary.lsn(), nowMillis));
       if (previous != null
           && standby.lsn() > previous.lsn()
-          && primary.standbyFlushLsns().getOrDefault(applicationName, 0L) >= previous.primaryLsn()) {
+          && primary.standbyFlushLsns().getOrDefault(applicationName, 0L)
+              >= previous.primaryLsn()) {
         joins.put(name, new Join(standby.incarnation()));
         rewoundNames.remove(name);
       }

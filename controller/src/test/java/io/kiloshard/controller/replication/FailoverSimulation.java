@@ -1,6 +1,5 @@
 package io.kiloshard.controller.replication;
 
-import java.util.function.UnaryOperator;
 import io.kiloshard.controller.replication.SimulatedNode.Activation;
 import io.kiloshard.controller.replication.SimulatedNode.Commit;
 import io.kiloshard.core.error.SqlException;
@@ -14,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 
 /**
  * One replicated shard with two controllers that both act as leader. Each round may begin by giving
@@ -83,9 +83,9 @@ final class FailoverSimulation {
   }
 
   /**
-   * Fails over from a primary with unreplicated WAL, and restarts all nodes with that primary's disk
-   * from before its repair. {@code recordChange} gets the current record, and returns the one that
-   * ZooKeeper has after the restart.
+   * Fails over from a primary with unreplicated WAL, and restarts all nodes with that primary's
+   * disk from before its repair. {@code recordChange} gets the current record, and returns the one
+   * that ZooKeeper has after the restart.
    */
   List<String> findViolationsAfterDivergence(UnaryOperator<ReplicationState> recordChange) {
     recoverShard();

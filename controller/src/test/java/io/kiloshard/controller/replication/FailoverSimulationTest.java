@@ -1,11 +1,11 @@
 package io.kiloshard.controller.replication;
 
-import java.util.stream.Stream;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.controller.replication.FailoverSimulation.Defect;
+import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -39,11 +39,14 @@ class FailoverSimulationTest {
   @Test
   void divergedOldDiskLosesTheElectionWithACurrentMissingOrOldRecord() {
     for (int seed = 0; seed < 10; seed++) {
-      assertThat(new FailoverSimulation(seed, Defect.NONE).findViolationsAfterDivergence(state -> state))
+      assertThat(
+              new FailoverSimulation(seed, Defect.NONE)
+                  .findViolationsAfterDivergence(state -> state))
           .isEmpty();
       assertThat(
               new FailoverSimulation(seed, Defect.NONE)
-                  .findViolationsAfterDivergence(_ -> ReplicationState.createTerm(1, "replica-0", 0, 0, 0)))
+                  .findViolationsAfterDivergence(
+                      _ -> ReplicationState.createTerm(1, "replica-0", 0, 0, 0)))
           .isEmpty();
       var simulation = new FailoverSimulation(seed, Defect.NONE);
       simulation.runForMillis(10_000);
@@ -56,7 +59,8 @@ class FailoverSimulationTest {
   @Test
   void servesNoStaleReadAfterPromotingAStandbyWhoseReplayLags() {
     for (int seed = 0; seed < 10; seed++) {
-      assertThat(new FailoverSimulation(seed, Defect.NONE).findViolationsWithPausedReplay()).isEmpty();
+      assertThat(new FailoverSimulation(seed, Defect.NONE).findViolationsWithPausedReplay())
+          .isEmpty();
     }
   }
 
@@ -80,7 +84,12 @@ class FailoverSimulationTest {
     var violations =
         IntStream.range(0, SEED_COUNT)
             .boxed()
-            .flatMap(seed -> Stream.concat(new FailoverSimulation(seed, defect).findViolationsWithPausedReplay().stream(), new FailoverSimulation(seed, defect).findViolations().stream()));
+            .flatMap(
+                seed ->
+                    Stream.concat(
+                        new FailoverSimulation(seed, defect)
+                            .findViolationsWithPausedReplay().stream(),
+                        new FailoverSimulation(seed, defect).findViolations().stream()));
     String expected =
         defect == Defect.PROMOTION_NOT_FENCED || defect == Defect.FINAL_REPLAY_NOT_REPORTED
             ? "stale read"

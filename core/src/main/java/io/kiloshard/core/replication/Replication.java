@@ -1,12 +1,12 @@
 package io.kiloshard.core.replication;
 
-import java.util.regex.Pattern;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.routing.Address;
 import io.kiloshard.core.shard.ChangeBatch;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Properties;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** What the controller, the agents and the shard launcher agree on for replicated shards. */
@@ -48,7 +48,8 @@ public final class Replication {
   public static final String SLOT_PREFIX = "standby_";
 
   /** Matches the application name in a value of primary_conninfo. */
-  public static final Pattern APPLICATION_NAME_OPTION = Pattern.compile("application_name=([\\w-]+)");
+  public static final Pattern APPLICATION_NAME_OPTION =
+      Pattern.compile("application_name=([\\w-]+)");
 
   private Replication() {}
 

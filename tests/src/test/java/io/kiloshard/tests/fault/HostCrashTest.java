@@ -64,8 +64,7 @@ class HostCrashTest {
   /** The transfer writes shard 0 first, which makes it the decision shard. */
   @ParameterizedTest
   @CsvSource({"0, NONE", "1, NONE", "1, AWAITED", "0, SKIPPED"})
-  void refusesDiskThatLacksItsPartOfATransfer(int oldShardId, Lateness lateness)
-      throws Exception {
+  void refusesDiskThatLacksItsPartOfATransfer(int oldShardId, Lateness lateness) throws Exception {
     boolean isWitnessLate = lateness != Lateness.NONE;
     String oldNode = "shard-" + oldShardId;
     String witnessNode = "shard-" + (1 - oldShardId);
@@ -96,7 +95,8 @@ class HostCrashTest {
       assertThat(cluster.isReady(agentName)).isFalse();
       if (lateness == Lateness.SKIPPED) {
         cluster.runCommand("node", "skip-witnesses");
-        Polling.waitUntil("the old disk serves without a witness", () -> cluster.isReady(agentName));
+        Polling.waitUntil(
+            "the old disk serves without a witness", () -> cluster.isReady(agentName));
       }
       cluster.startNode(witnessNode);
     }

@@ -37,7 +37,8 @@ class NodeIdentityTest {
   static void startCluster() throws SQLException {
     cluster = TestCluster.builder().withShards(2).withStandbys(1).withProxies(1).start();
     try (Connection connection = cluster.openConnection()) {
-      executeSql(connection, "CREATE TABLE counter (value bigint)", "INSERT INTO counter VALUES (0)");
+      executeSql(
+          connection, "CREATE TABLE counter (value bigint)", "INSERT INTO counter VALUES (0)");
     }
   }
 
@@ -70,7 +71,8 @@ class NodeIdentityTest {
   void divergedOldDiskWithAHigherPositionLosesTheElection() throws Exception {
     crashNodes(Role.CONTROLLER);
     try (Connection primary = cluster.openShardConnection(FIRST)) {
-      Signals.sendSignal("STOP", List.of(queryLong(primary, "SELECT pid FROM pg_stat_replication")));
+      Signals.sendSignal(
+          "STOP", List.of(queryLong(primary, "SELECT pid FROM pg_stat_replication")));
       executeSql(
           primary,
           "SELECT pg_logical_emit_message(false, 'padding', repeat('x', 30000000))",
@@ -115,7 +117,8 @@ class NodeIdentityTest {
         String syncState;
         try {
           String streaming = " FROM pg_stat_replication WHERE state = 'streaming'";
-          waitUntil("the copy streams", () -> queryLong(primary, "SELECT count(*)" + streaming) > 0);
+          waitUntil(
+              "the copy streams", () -> queryLong(primary, "SELECT count(*)" + streaming) > 0);
           syncState = queryString(primary, "SELECT sync_state" + streaming);
         } finally {
           cluster.resumeNode(SECOND);
