@@ -32,7 +32,7 @@ class HostCrashTest {
   private static final long[] ACCOUNT_IDS = new long[2];
 
   /** Whether the witness starts late, and whether an operator then ends the wait for it. */
-  private enum Lateness {
+  enum Lateness {
     NONE,
     AWAITED,
     SKIPPED

@@ -1,5 +1,6 @@
 package io.kiloshard.tests.replication;
 
+import static io.kiloshard.tests.harness.Sql.queryRows;
 import static io.kiloshard.core.testing.Polling.waitUntil;
 import static io.kiloshard.tests.harness.Sql.executeSql;
 import static io.kiloshard.tests.harness.Sql.queryLong;
@@ -65,6 +66,11 @@ class NodeIdentityTest {
     switchPrimary(FIRST);
 
     assertThat(readCounter()).isEqualTo(expected);
+    try (Connection primary = cluster.openShardConnection(FIRST)) {
+      assertThat(queryRows(primary, "SELECT start_mark FROM kiloshard.epochs WHERE start_mark > 0 ORDER BY epoch"))
+          .map(row -> Long.valueOf(row.getFirst()))
+          .isSorted();
+    }
   }
 
   @Test
