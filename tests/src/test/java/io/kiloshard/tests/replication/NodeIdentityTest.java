@@ -1,9 +1,9 @@
 package io.kiloshard.tests.replication;
 
-import static io.kiloshard.tests.harness.Sql.queryRows;
 import static io.kiloshard.core.testing.Polling.waitUntil;
 import static io.kiloshard.tests.harness.Sql.executeSql;
 import static io.kiloshard.tests.harness.Sql.queryLong;
+import static io.kiloshard.tests.harness.Sql.queryRows;
 import static io.kiloshard.tests.harness.Sql.queryString;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -67,7 +67,10 @@ class NodeIdentityTest {
 
     assertThat(readCounter()).isEqualTo(expected);
     try (Connection primary = cluster.openShardConnection(FIRST)) {
-      assertThat(queryRows(primary, "SELECT start_mark FROM kiloshard.epochs WHERE start_mark > 0 ORDER BY epoch"))
+      assertThat(
+              queryRows(
+                  primary,
+                  "SELECT start_mark FROM kiloshard.epochs WHERE start_mark > 0 ORDER BY epoch"))
           .map(row -> Long.valueOf(row.getFirst()))
           .isSorted();
     }
