@@ -3,7 +3,9 @@ package io.kiloshard.controller.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.controller.replication.FailoverSimulation.Defect;
+import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -34,13 +36,60 @@ class FailoverSimulationTest {
     assertThat(removalCount).isGreaterThan(SEED_COUNT / 4);
   }
 
+  @Test
+  void divergedOldDiskLosesTheElectionWithACurrentMissingOrOldRecord() {
+    for (int seed = 0; seed < 10; seed++) {
+      assertThat(
+              new FailoverSimulation(seed, Defect.NONE)
+                  .findViolationsAfterDivergence(state -> state))
+          .isEmpty();
+      assertThat(
+              new FailoverSimulation(seed, Defect.NONE)
+                  .findViolationsAfterDivergence(
+                      _ -> ReplicationState.createTerm(1, "replica-0", 0, 0, 0)))
+          .isEmpty();
+      var simulation = new FailoverSimulation(seed, Defect.NONE);
+      simulation.runForMillis(10_000);
+      ReplicationState current = simulation.stored.value();
+      ReplicationState degraded = current.withPromotable(current.primaryIncarnation(), Map.of(), 0);
+      assertThat(simulation.findViolationsAfterDivergence(_ -> degraded)).isEmpty();
+    }
+  }
+
+  @Test
+  void servesNoStaleReadAfterPromotingAStandbyWhoseReplayLags() {
+    for (int seed = 0; seed < 10; seed++) {
+      assertThat(new FailoverSimulation(seed, Defect.NONE).findViolationsWithPausedReplay())
+          .isEmpty();
+    }
+  }
+
+  @Test
+  void standbyBecomesPromotableOnlyOnceTheRunningActivationHasALease() {
+    var simulation = new FailoverSimulation(0, Defect.NONE);
+    while (simulation.stored.value().promotable().isEmpty()) {
+      // An activation takes its lease from the setting that it finds on the server.
+      simulation.nodes.values().stream()
+          .filter(node -> node.configuredStandbys.isEmpty())
+          .forEach(node -> node.leaseEnabled = false);
+      simulation.runForMillis(100);
+    }
+
+    assertThat(simulation.nodes.get(simulation.stored.value().primary()).leaseEnabled).isTrue();
+  }
+
   @ParameterizedTest
   @EnumSource(names = "NONE", mode = EnumSource.Mode.EXCLUDE)
   void detectsViolationWhenRuleIsBroken(Defect defect) {
     var violations =
         IntStream.range(0, SEED_COUNT)
             .boxed()
-            .flatMap(seed -> new FailoverSimulation(seed, defect).findViolations().stream());
+            .flatMap(
+                seed ->
+                    Stream.concat(
+                        new FailoverSimulation(seed, defect)
+                            .findViolationsWithPausedReplay().stream(),
+                        new FailoverSimulation(seed, defect).findViolations().stream()));
     String expected =
         defect == Defect.PROMOTION_NOT_FENCED || defect == Defect.FINAL_REPLAY_NOT_REPORTED
             ? "stale read"
