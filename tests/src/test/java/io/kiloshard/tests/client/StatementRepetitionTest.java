@@ -26,7 +26,6 @@ import org.postgresql.copy.CopyIn;
 class StatementRepetitionTest {
   private static final TestCluster CLUSTER = TestCluster.getShared();
   private static final String CHANGE_SCHEMA = "COMMENT ON TABLE repetition_other IS 'changed'";
-  
 
   @BeforeAll
   static void createTables() throws SQLException {
@@ -117,8 +116,9 @@ class StatementRepetitionTest {
         BindBinaryResults - -
         Execute -
         Sync
-        """.formatted(id);
-String readRevision = "SELECT revision FROM repetition_orders WHERE id = " + id;
+        """
+            .formatted(id);
+    String readRevision = "SELECT revision FROM repetition_orders WHERE id = " + id;
     try (Connection connection = CLUSTER.openConnection();
         var client = new WireClient(CLUSTER.getUrls().getFirst())) {
       long revision = queryLong(connection, readRevision);
