@@ -5,6 +5,7 @@ import io.kiloshard.agent.runtime.ShardDatabase;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.agent.schema.EpochFence;
 import io.kiloshard.agent.schema.SchemaMigrator;
+import io.kiloshard.agent.schema.SessionDefaults;
 import io.kiloshard.agent.schema.ShardRoles;
 import io.kiloshard.agent.schema.ShardSchema;
 import io.kiloshard.core.error.SqlException;
@@ -103,6 +104,7 @@ final class ShardSupervisor implements AutoCloseable {
       long epoch = EpochFence.raiseEpoch(connection);
       SchemaMigrator.migrateSchema(connection);
       ShardRoles.synchronizeRoles(connection, agent.getConfig());
+      SessionDefaults.storeDefaults(connection, agent.getConfig());
       ShardInfo current =
           agent.getRoutingTable().findShard(shard.id()).filter(this::hasSamePrimary).orElse(shard);
       newRuntime = new ShardRuntime(agent, current, epoch, ShardSchema.readCatalog(connection));

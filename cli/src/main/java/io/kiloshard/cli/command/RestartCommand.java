@@ -1,5 +1,6 @@
 package io.kiloshard.cli.command;
 
+import io.kiloshard.agent.schema.SessionDefaults;
 import io.kiloshard.cli.local.LocalCluster;
 import io.kiloshard.cli.local.ProcessIdentity;
 import io.kiloshard.controller.status.ClusterStatus;
@@ -53,6 +54,7 @@ final class RestartCommand implements Callable<Integer> {
       if (processes.isEmpty()) {
         throw new IOException("'kiloshard up' has started no node on this host");
       }
+      checkSessionDefaults(cluster.getConfig(), waitForShards(job));
       cluster.restartSupervisor();
       // Agents migrate the shards and create the users' roles, which proxies rely on.
       for (Role role :
@@ -68,6 +70,30 @@ final class RestartCommand implements Callable<Integer> {
       waitForShards(job);
     }
     return ExitCode.OK;
+  }
+
+  /** While shards differ in such a default, one statement stores different values on them. */
+  private static void checkSessionDefaults(ClusterConfig config, ClusterStatus status)
+      throws IOException, SQLException {
+    for (ClusterStatus.Shard shard : status.shards()) {
+      NodeConfig node = config.findNode(shard.primary()).orElse(null);
+      if (node == null) {
+        continue;
+      }
+      try (Connection connection = openConnection(config, node)) {
+        List<String> names = SessionDefaults.listChangedNames(connection, config);
+        if (!names.isEmpty()) {
+          throw new IOException(
+              "%s must change on all shards at once; stop every node with 'down', then run 'up'"
+                  .formatted(names));
+        }
+      }
+    }
+  }
+
+  private static Connection openConnection(ClusterConfig config, NodeConfig node) throws SQLException {
+    return SuperuserConnections.openConnection(
+        config, new Address(node.host(), node.port()), CHECKPOINT_TIMEOUT_SECONDS);
   }
 
   /** Standbys take over from the primaries that depend on {@code node}, until it is back. */
@@ -142,8 +168,7 @@ final class RestartCommand implements Callable<Integer> {
       throws SQLException {
     // Statements wait during the shutdown checkpoint, which this one shortens.
     try (Connection connection =
-            SuperuserConnections.openConnection(
-                config, new Address(node.host(), node.port()), CHECKPOINT_TIMEOUT_SECONDS);
+            openConnection(config, node);
         Statement statement = connection.createStatement()) {
       statement.execute("CHECKPOINT");
     }

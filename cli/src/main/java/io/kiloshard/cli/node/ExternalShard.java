@@ -3,6 +3,7 @@ package io.kiloshard.cli.node;
 import static io.kiloshard.core.config.ClusterConfig.DATABASE_NAME;
 import static io.kiloshard.core.config.ClusterConfig.SUPERUSER_NAME;
 
+import io.kiloshard.agent.schema.SessionDefaults;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.DatabaseLocale;
@@ -78,11 +79,7 @@ public final class ExternalShard {
         throw new IllegalArgumentException(
             "cannot attach " + address + ": " + String.join("; ", violations));
       }
-      for (var entry : PostgresParameters.getSessionDefaults(config).entrySet()) {
-        statement.execute(
-            "ALTER DATABASE %s SET %s = %s"
-                .formatted(DATABASE_NAME, entry.getKey(), SqlText.quoteLiteral(entry.getValue())));
-      }
+      SessionDefaults.storeDefaults(connection, config);
       statement.execute(
           "DO $$ BEGIN CREATE ROLE "
               + SUPERUSER_NAME

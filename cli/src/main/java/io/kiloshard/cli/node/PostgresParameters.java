@@ -14,45 +14,10 @@ final class PostgresParameters {
   private static final String HEADER =
       "# Generated at every start. Set overrides in the cluster configuration.\n";
 
-  /**
-   * The defaults that decide what a statement means or prints, and so must be equal on all shards.
-   */
-  private static final Map<String, String> SESSION_DEFAULTS =
-      Map.ofEntries(
-          Map.entry("array_nulls", "on"),
-          Map.entry("bytea_output", "hex"),
-          Map.entry("datestyle", "ISO, MDY"),
-          Map.entry("default_text_search_config", "pg_catalog.english"),
-          Map.entry("default_transaction_isolation", "read committed"),
-          Map.entry("default_transaction_read_only", "off"),
-          Map.entry("extra_float_digits", "1"),
-          Map.entry("idle_in_transaction_session_timeout", "0"),
-          Map.entry("idle_session_timeout", "0"),
-          Map.entry("intervalstyle", "postgres"),
-          Map.entry("lc_messages", "C"),
-          Map.entry("lc_monetary", "C"),
-          Map.entry("lc_numeric", "C"),
-          Map.entry("lc_time", "C"),
-          Map.entry("quote_all_identifiers", "off"),
-          Map.entry("standard_conforming_strings", "on"),
-          Map.entry("statement_timeout", "0"),
-          Map.entry("timezone", "UTC"),
-          Map.entry("timezone_abbreviations", "Default"),
-          Map.entry("transform_null_equals", "off"),
-          Map.entry("xmlbinary", "base64"),
-          Map.entry("xmloption", "content"));
-
   private PostgresParameters() {}
 
-  /** Returns the session defaults of every shard, with the configuration's overrides. */
-  static Map<String, String> getSessionDefaults(ClusterConfig config) {
-    var defaults = new TreeMap<>(SESSION_DEFAULTS);
-    SessionParameters.selectForShards(config).forEach(defaults::replace);
-    return defaults;
-  }
-
   static String formatConfiguration(ClusterConfig config, NodeConfig node, HostResources host) {
-    Map<String, Object> parameters = new TreeMap<>(SESSION_DEFAULTS);
+    Map<String, Object> parameters = new TreeMap<>(SessionParameters.selectUniformDefaults(config));
     parameters.put("cluster_name", node.name());
     parameters.put("listen_addresses", node.getListenHost());
     parameters.put("port", node.port());

@@ -35,7 +35,42 @@ public final class SessionParameters {
           "transaction_timeout", "0",
           "exit_on_error", "off");
 
+  /**
+   * The defaults that decide what a statement means or prints, and so must be equal on all shards.
+   */
+  private static final Map<String, String> UNIFORM_DEFAULTS =
+      Map.ofEntries(
+          Map.entry("array_nulls", "on"),
+          Map.entry("bytea_output", "hex"),
+          Map.entry("datestyle", "ISO, MDY"),
+          Map.entry("default_text_search_config", "pg_catalog.english"),
+          Map.entry("default_transaction_isolation", "read committed"),
+          Map.entry("default_transaction_read_only", "off"),
+          Map.entry("extra_float_digits", "1"),
+          Map.entry("idle_in_transaction_session_timeout", "0"),
+          Map.entry("idle_session_timeout", "0"),
+          Map.entry("intervalstyle", "postgres"),
+          Map.entry("lc_messages", "C"),
+          Map.entry("lc_monetary", "C"),
+          Map.entry("lc_numeric", "C"),
+          Map.entry("lc_time", "C"),
+          Map.entry("quote_all_identifiers", "off"),
+          Map.entry("standard_conforming_strings", "on"),
+          Map.entry("statement_timeout", "0"),
+          Map.entry("timezone", "UTC"),
+          Map.entry("timezone_abbreviations", "Default"),
+          Map.entry("transform_null_equals", "off"),
+          Map.entry("xmlbinary", "base64"),
+          Map.entry("xmloption", "content"));
+
   private SessionParameters() {}
+
+  /** Returns the session defaults of every shard, with the configuration's overrides. */
+  public static Map<String, String> selectUniformDefaults(ClusterConfig config) {
+    var defaults = new TreeMap<>(UNIFORM_DEFAULTS);
+    selectForShards(config).forEach(defaults::replace);
+    return defaults;
+  }
 
   /** Returns the entries of section {@code postgresql} that a proxy applies at each login. */
   public static Map<String, String> selectForProxies(ClusterConfig config) {

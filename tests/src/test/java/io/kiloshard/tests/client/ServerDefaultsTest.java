@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kiloshard.tests.harness.TestCluster;
+import io.kiloshard.core.config.ConfigFile;
+import java.util.Map;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -56,6 +58,31 @@ class ServerDefaultsTest {
 
       assertThat(queryLong(reader, "SELECT quantity FROM stock WHERE id = 1")).isEqualTo(5);
     }
+  }
+
+  @Test
+  void changedTimeZoneReachesEveryShardAtOnce() throws Exception {
+    // As on a server that was attached under the former configuration.
+    try (Connection shard = cluster.openShardConnection("shard-1")) {
+      executeSql(shard, "ALTER DATABASE kiloshard SET timezone = 'UTC'");
+    }
+    ConfigFile.writeConfig(
+        cluster.getConfigFile(),
+        cluster.getConfig().withOverrides(Map.of(), Map.of("timezone", "Asia/Tokyo")));
+
+    String refusal = cluster.tryCommand("restart").errorOutput();
+    cluster.runCommand("down");
+    cluster.runCommand("up");
+
+    try (Connection connection = cluster.openConnection()) {
+      executeSql(
+          connection,
+          "SET timezone = 'Asia/Tokyo'",
+          "CREATE TABLE visits (id int, start timestamp) WITH (shard_key = 'id')",
+          "INSERT INTO visits SELECT n, '2027-01-01 12:00' FROM generate_series(1, 20) n");
+      assertThat(queryLong(connection, "SELECT count(*) FROM visits WHERE start = '2027-01-01 03:00Z'::timestamptz")).isEqualTo(20);
+    }
+    assertThat(refusal).contains("[timezone]", "'down'");
   }
 
   @Test

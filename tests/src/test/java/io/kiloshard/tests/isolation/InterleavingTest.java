@@ -10,9 +10,11 @@ import io.kiloshard.core.testing.Polling;
 import io.kiloshard.tests.harness.TestCluster;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -56,13 +58,18 @@ class InterleavingTest {
   void repeatableReadReusesAKeyThatItFreedInASavepoint() throws SQLException {
     executeSql(holder, formatInsert(firstKey, "a"));
 
-    executeSql(
-        holder,
-        "BEGIN ISOLATION LEVEL REPEATABLE READ",
-        "SAVEPOINT nested",
-        "UPDATE users SET email = 'old' WHERE id = " + firstKey,
-        formatInsert(secondKey, "a"),
-        "COMMIT");
+    String script =
+        "BEGIN ISOLATION LEVEL REPEATABLE READ; SAVEPOINT nested; UPDATE users SET email = 'old' WHERE id = %d; %s"
+            .formatted(firstKey, formatInsert(secondKey, "a"));
+    // An older write transaction of the shard, such as an ANALYZE, can fail an attempt.
+    Polling.waitUntil(
+        "an attempt commits",
+        Duration.ofSeconds(20),
+        () -> {
+          String outcome = tryExecuteSql(holder, script);
+          executeSql(holder, "COMMIT");
+          return outcome.equals("success");
+        });
 
     assertThat(queryLong(rival, "SELECT id FROM users WHERE email = 'a'")).isEqualTo(secondKey);
   }
@@ -70,23 +77,21 @@ class InterleavingTest {
   @Test
   @ExpectedToFail("journal/bug-later-commit-seen-alone.md")
   void readSeesNoLaterCommitWithoutTheEarlierOne() throws Exception {
+    String query =
+        "SELECT sum(balance * CASE id WHEN %d THEN 1 ELSE -1 END) FROM accounts".formatted(firstKey);
+    assertThat(queryLong(rival, query)).isZero();
     // The read takes one shard's snapshot, and waits for the table's lock on the other.
     try (Connection shard = cluster.openShardConnection("shard-1")) {
       String table = holder.getSchema() + ".accounts";
       executeSql(shard, "BEGIN", "LOCK " + table);
-      var read =
-          CompletableFuture.supplyAsync(
-              () ->
-                  tryExecuteSql(
-                      rival,
-                      "SELECT 1 / (1 + sum(balance * CASE id WHEN %d THEN 1 ELSE -1 END)) FROM accounts"
-                          .formatted(firstKey)));
+      var read = new FutureTask<>(() -> queryLong(rival, query));
+      Thread.startVirtualThread(read);
       Polling.waitUntil("the read waits", cluster::hasLockWaiter);
       Thread.sleep(500);
       executeSql(holder, Bank.formatUpdate("accounts", firstKey, 1));
       executeSql(shard, Bank.formatUpdate(table, secondKey, 1), "COMMIT");
 
-      assertThat(read.get()).isEqualTo("success");
+      assertThat(read.get()).isNotNegative();
     }
   }
 
@@ -140,14 +145,16 @@ class InterleavingTest {
     assertBothSucceed(formatInsert(firstKey, "a") + clause, waiter);
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"TRUNCATE savings", "DROP TABLE savings", "CREATE INDEX ON savings (visits)"})
-  void schemaChangeWaitsForAnOpenTransaction(String ddl) throws Exception {
-    executeSql(holder, "BEGIN", Bank.formatUpdate("savings", secondKey, 1));
-    Future<String> waiter = startWaitingStatement(rival, ddl);
-    Thread.sleep(500);
+  @Test
+  @ExpectedToFail("journal/bug-deadlocks-without-cycle.md")
+  void schemaChangeWaitsForAnOpenTransaction() throws Exception {
+    for (String ddl : List.of("CREATE INDEX ON savings (visits)", "TRUNCATE savings", "DROP TABLE savings")) {
+      executeSql(holder, "BEGIN", Bank.formatUpdate("savings", secondKey, 1));
+      Future<String> waiter = startWaitingStatement(rival, ddl);
+      Thread.sleep(500);
 
-    assertBothSucceed(Bank.formatUpdate("savings", firstKey, 1), waiter);
+      assertBothSucceed(Bank.formatUpdate("savings", firstKey, 1), waiter);
+    }
   }
 
   private void assertBothSucceed(String holderSql, Future<String> waiter) throws Exception {

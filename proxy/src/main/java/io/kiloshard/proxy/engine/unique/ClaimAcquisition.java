@@ -115,14 +115,16 @@ final class ClaimAcquisition {
 
   /** A snapshot can have a claim and lack the row that followed it. */
   private CompletableFuture<Void> requireNoLaterRows(ShardResult reply) {
-    String xid = new String(reply.result().rows().decodeRows().getFirst()[0], UTF_8);
+    byte[][] row = reply.result().rows().decodeRows().getFirst();
+    String xid = new String(row[0], UTF_8);
+    String snapshotXmin = new String(row[1], UTF_8);
     return Futures.runSequentially(
         unverified.values().stream()
             .filter(claim -> reply.buckets().contains(store.getRowBucket(claim)))
             .toList(),
         claim ->
             store
-                .hasCommittedRow(gateway, claim, xid)
+                .hasCommittedRow(gateway, claim, xid, snapshotXmin)
                 .thenAccept(
                     hasRow -> {
                       if (hasRow) {

@@ -127,9 +127,9 @@ public final class ClaimStore {
         createStatement(
             Access.READ,
             table.name(),
-            "%s AND %s = k.shard_key AND t.xmax::pg_catalog.text <> $2 OFFSET 0)"
+            "%s AND %s = k.shard_key AND t.xmax::pg_catalog.text <> $2 AND pg_catalog.age(t.xmin) <= pg_catalog.age($3::pg_catalog.xid) OFFSET 0)"
                 .formatted(search, KeySql.formatShardKey(table, "t")),
-            2);
+            3);
     insertPendingClaim =
         createStatement(
             Access.BATCHED_WRITE,
@@ -239,15 +239,15 @@ public final class ClaimStore {
 
   /**
    * Tests whether {@code claim} has a committed row that the shard's transaction {@code xid} has
-   * not changed.
+   * neither changed nor had in its snapshot. A subtransaction changes a row under another ID.
    */
-  CompletableFuture<Boolean> hasCommittedRow(ShardGateway gateway, Claim claim, String xid) {
+  CompletableFuture<Boolean> hasCommittedRow(ShardGateway gateway, Claim claim, String xid, String snapshotXmin) {
     return gateway
         .withoutTransaction()
         .execute(
             getRowBucket(claim),
             new ShardCall(
-                findCommittedRow, createArguments(List.of(claim)).appendTexts(List.of(xid))))
+                findCommittedRow, createArguments(List.of(claim)).appendTexts(List.of(xid, snapshotXmin))))
         .thenApply(result -> result.rows().rowCount() > 0);
   }
 

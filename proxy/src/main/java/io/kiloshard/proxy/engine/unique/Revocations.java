@@ -41,7 +41,8 @@ public final class Revocations {
             SELECT ctid FROM %1$s WHERE token < (SELECT kiloshard.get_claim_token(86400)) AND bucket_key IN (SELECT bucket_key FROM k)
             LIMIT 1000 FOR UPDATE SKIP LOCKED))),
           revoked AS (INSERT INTO %1$s SELECT token, bucket_key FROM k ORDER BY token ON CONFLICT DO NOTHING)
-          SELECT pg_catalog.pg_current_xact_id()::pg_catalog.xid::pg_catalog.text, (
+          SELECT pg_catalog.pg_current_xact_id()::pg_catalog.xid::pg_catalog.text,
+            pg_catalog.pg_snapshot_xmin(pg_catalog.pg_current_snapshot())::pg_catalog.xid::pg_catalog.text, (
             SELECT pg_catalog.count(pg_catalog.pg_advisory_xact_lock(lock_key))
             FROM (SELECT DISTINCT CASE WHEN pg_catalog.count(*) OVER () <= %2$d THEN token ELSE kiloshard.get_claim_lock(token) END AS lock_key
                     FROM k WHERE may_be_running ORDER BY 1) locks)"""
@@ -67,7 +68,7 @@ public final class Revocations {
         | ThreadLocalRandom.current().nextInt(1 << RANDOM_BIT_COUNT);
   }
 
-  /** Returns one row from each shard, which begins with the ID of its part of the transaction. */
+  /** Returns one row from each shard, which begins with the ID of its part of the transaction and its snapshot's xmin. */
   static CompletableFuture<List<ShardResult>> revokeTokens(
       ShardGateway gateway, List<Revocation> revocations) {
     return ClaimStore.scatterRecords(
