@@ -15,7 +15,9 @@ import java.util.stream.Collectors;
  * not write the configuration file of an attached server.
  */
 public final class SessionDefaults {
-  /** The driver overrides some defaults in its own session. A shard of 593509b0 has only the file. */
+  /**
+   * The driver overrides some defaults in its own session. A shard of 593509b0 has only the file.
+   */
   private static final String READ_SQL =
       """
       SELECT coalesce(
@@ -35,7 +37,10 @@ public final class SessionDefaults {
             .map(
                 entry ->
                     "ALTER DATABASE %s SET %s = %s"
-                        .formatted(ClusterConfig.DATABASE_NAME, entry.getKey(), SqlText.quoteLiteral(entry.getValue())))
+                        .formatted(
+                            ClusterConfig.DATABASE_NAME,
+                            entry.getKey(),
+                            SqlText.quoteLiteral(entry.getValue())))
             .collect(Collectors.joining(";")));
   }
 
@@ -44,7 +49,9 @@ public final class SessionDefaults {
       throws SQLException {
     var names = new ArrayList<String>();
     for (var entry : SessionParameters.selectUniformDefaults(config).entrySet()) {
-      if (!entry.getValue().equals(Queries.queryValue(connection, String.class, READ_SQL, entry.getKey()))) {
+      if (!entry
+          .getValue()
+          .equals(Queries.queryValue(connection, String.class, READ_SQL, entry.getKey()))) {
         names.add(entry.getKey());
       }
     }

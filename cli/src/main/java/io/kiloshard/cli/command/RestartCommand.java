@@ -91,7 +91,8 @@ final class RestartCommand implements Callable<Integer> {
     }
   }
 
-  private static Connection openConnection(ClusterConfig config, NodeConfig node) throws SQLException {
+  private static Connection openConnection(ClusterConfig config, NodeConfig node)
+      throws SQLException {
     return SuperuserConnections.openConnection(
         config, new Address(node.host(), node.port()), CHECKPOINT_TIMEOUT_SECONDS);
   }
@@ -167,8 +168,7 @@ final class RestartCommand implements Callable<Integer> {
   private static void drainShard(ClusterConfig config, NodeConfig node, int shardId)
       throws SQLException {
     // Statements wait during the shutdown checkpoint, which this one shortens.
-    try (Connection connection =
-            openConnection(config, node);
+    try (Connection connection = openConnection(config, node);
         Statement statement = connection.createStatement()) {
       statement.execute("CHECKPOINT");
     }

@@ -4,7 +4,6 @@ import static io.kiloshard.core.config.ClusterConfig.DATABASE_NAME;
 import static io.kiloshard.core.config.ClusterConfig.SUPERUSER_NAME;
 
 import io.kiloshard.agent.schema.SessionDefaults;
-import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.DatabaseLocale;
 import io.kiloshard.core.config.Setting;

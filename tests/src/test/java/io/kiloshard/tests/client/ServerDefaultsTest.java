@@ -7,12 +7,12 @@ import static io.kiloshard.tests.harness.Sql.queryString;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.kiloshard.tests.harness.TestCluster;
 import io.kiloshard.core.config.ConfigFile;
-import java.util.Map;
+import io.kiloshard.tests.harness.TestCluster;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import java.util.Properties;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -80,7 +80,11 @@ class ServerDefaultsTest {
           "SET timezone = 'Asia/Tokyo'",
           "CREATE TABLE visits (id int, start timestamp) WITH (shard_key = 'id')",
           "INSERT INTO visits SELECT n, '2027-01-01 12:00' FROM generate_series(1, 20) n");
-      assertThat(queryLong(connection, "SELECT count(*) FROM visits WHERE start = '2027-01-01 03:00Z'::timestamptz")).isEqualTo(20);
+      assertThat(
+              queryLong(
+                  connection,
+                  "SELECT count(*) FROM visits WHERE start = '2027-01-01 03:00Z'::timestamptz"))
+          .isEqualTo(20);
     }
     assertThat(refusal).contains("[timezone]", "'down'");
   }

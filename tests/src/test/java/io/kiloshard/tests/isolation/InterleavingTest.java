@@ -18,8 +18,6 @@ import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Fixed interleavings of sessions have the outcomes that they have in one PostgreSQL. */
@@ -78,7 +76,8 @@ class InterleavingTest {
   @ExpectedToFail("journal/bug-later-commit-seen-alone.md")
   void readSeesNoLaterCommitWithoutTheEarlierOne() throws Exception {
     String query =
-        "SELECT sum(balance * CASE id WHEN %d THEN 1 ELSE -1 END) FROM accounts".formatted(firstKey);
+        "SELECT sum(balance * CASE id WHEN %d THEN 1 ELSE -1 END) FROM accounts"
+            .formatted(firstKey);
     assertThat(queryLong(rival, query)).isZero();
     // The read takes one shard's snapshot, and waits for the table's lock on the other.
     try (Connection shard = cluster.openShardConnection("shard-1")) {
@@ -105,7 +104,8 @@ class InterleavingTest {
         "BEGIN",
         "UPDATE orders SET note = 'locked' WHERE id = " + firstKey);
     executeSql(rival, "DELETE FROM orders WHERE merchant_id = 8");
-    Future<String> deletion = startWaitingStatement(rival, "DELETE FROM orders WHERE merchant_id = 7");
+    Future<String> deletion =
+        startWaitingStatement(rival, "DELETE FROM orders WHERE merchant_id = 7");
     executeSql(other, "INSERT INTO orders VALUES (%d, 7)".formatted(secondKey));
     executeSql(holder, "COMMIT");
 
@@ -148,7 +148,8 @@ class InterleavingTest {
   @Test
   @ExpectedToFail("journal/bug-deadlocks-without-cycle.md")
   void schemaChangeWaitsForAnOpenTransaction() throws Exception {
-    for (String ddl : List.of("CREATE INDEX ON savings (visits)", "TRUNCATE savings", "DROP TABLE savings")) {
+    for (String ddl :
+        List.of("CREATE INDEX ON savings (visits)", "TRUNCATE savings", "DROP TABLE savings")) {
       executeSql(holder, "BEGIN", Bank.formatUpdate("savings", secondKey, 1));
       Future<String> waiter = startWaitingStatement(rival, ddl);
       Thread.sleep(500);

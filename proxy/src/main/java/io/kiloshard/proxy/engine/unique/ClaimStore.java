@@ -241,13 +241,15 @@ public final class ClaimStore {
    * Tests whether {@code claim} has a committed row that the shard's transaction {@code xid} has
    * neither changed nor had in its snapshot. A subtransaction changes a row under another ID.
    */
-  CompletableFuture<Boolean> hasCommittedRow(ShardGateway gateway, Claim claim, String xid, String snapshotXmin) {
+  CompletableFuture<Boolean> hasCommittedRow(
+      ShardGateway gateway, Claim claim, String xid, String snapshotXmin) {
     return gateway
         .withoutTransaction()
         .execute(
             getRowBucket(claim),
             new ShardCall(
-                findCommittedRow, createArguments(List.of(claim)).appendTexts(List.of(xid, snapshotXmin))))
+                findCommittedRow,
+                createArguments(List.of(claim)).appendTexts(List.of(xid, snapshotXmin))))
         .thenApply(result -> result.rows().rowCount() > 0);
   }
 

@@ -68,7 +68,10 @@ public final class Revocations {
         | ThreadLocalRandom.current().nextInt(1 << RANDOM_BIT_COUNT);
   }
 
-  /** Returns one row from each shard, which begins with the ID of its part of the transaction and its snapshot's xmin. */
+  /**
+   * Returns one row from each shard, which begins with the ID of its part of the transaction and
+   * its snapshot's xmin.
+   */
   static CompletableFuture<List<ShardResult>> revokeTokens(
       ShardGateway gateway, List<Revocation> revocations) {
     return ClaimStore.scatterRecords(
