@@ -1,6 +1,6 @@
 # A cutover missed a late schema change
 
-**Found by** a model tester, on 593509b0. Case: `operator/import_cutover_misses_late_schema_change`.
+**Found by** a model tester, on 593509b0. Cases: `operator/import_cutover_misses_late_schema_change`, and a later model tester's `import_misses_recreated_table`.
 
 **Symptom.** A partition that was created while the cutover waited for its locks was not imported, and the command exited with 0.
 
