@@ -1,5 +1,6 @@
 package io.kiloshard.id;
 
+import org.jspecify.annotations.Nullable;
 import io.kiloshard.core.json.Json;
 import io.kiloshard.core.routing.Address;
 import io.kiloshard.metadata.Versioned;
@@ -11,7 +12,7 @@ interface CeilingStore {
   Versioned<Ceiling> ABSENT =
       new Versioned<>(
           new Ceiling(
-              Ceiling.FORMAT_VERSION, 0, 0, new Holder(0, new Address("", 0), Set.of()), Set.of()),
+              Ceiling.FORMAT_VERSION, 0, 0, new Holder(0, new Address("", 0), Set.of(), null), Set.of()),
           -1);
 
   /**
@@ -19,8 +20,9 @@ interface CeilingStore {
    *
    * @param token its random identity
    * @param witnesses the servers whose confirmation lets it issue without ZooKeeper
+   * @param endpoint null in the record of an earlier release
    */
-  record Holder(long token, Address address, Set<Address> witnesses) {}
+  record Holder(long token, Address address, Set<Address> witnesses, @Nullable Endpoint endpoint) {}
 
   /**
    * No ID of this server number has a time at or above {@code ceilingMillis}.

@@ -1,5 +1,6 @@
 package io.kiloshard.id;
 
+import io.kiloshard.core.config.ServerNumbers;
 import io.kiloshard.core.file.DurableFiles;
 import io.kiloshard.core.json.Json;
 import io.kiloshard.metadata.MetadataStore;
@@ -20,6 +21,7 @@ final class DurableCeilingStore implements CeilingStore {
 
   private static final String RECORD_PREFIX = "id-ceilings/";
   private static final String MARK_FILE_NAME = "high-water-mark.json";
+  private static final String NUMBER_FILE_NAME = "server-number";
 
   record HighWaterMark(int formatVersion, long ceilingMillis) {
     static final int FORMAT_VERSION = 1;
@@ -46,6 +48,19 @@ final class DurableCeilingStore implements CeilingStore {
     DurableFiles.writeAtomically(
         Files.createDirectories(directory).resolve(MARK_FILE_NAME),
         Json.encode(new HighWaterMark(HighWaterMark.FORMAT_VERSION, ceilingMillis)));
+  }
+
+  /** Fails if the mark in {@code directory} belongs to another server number. */
+  static void claimDirectory(Path directory, int serverNumber) {
+    Path file = directory.resolve(NUMBER_FILE_NAME);
+    try {
+      if (!ServerNumbers.checkStoredNumber(file, serverNumber)) {
+        Files.createDirectories(directory);
+        DurableFiles.writeAtomically(file, Integer.toString(serverNumber));
+      }
+    } catch (IOException e) {
+      LOG.warn("Cannot record the server number in {}: {}", file, e.toString());
+    }
   }
 
   static long readGeneration(MetadataStore metadata, int serverNumber) {

@@ -1,5 +1,6 @@
 package io.kiloshard.id;
 
+import io.kiloshard.core.replication.WitnessWait;
 import io.kiloshard.core.concurrent.PeriodicTask;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
@@ -102,6 +103,7 @@ public final class IdServer implements AutoCloseable {
 
   static IdServer start(ClusterConfig config, String nodeName, LongSupplier wallMillis) {
     NodeConfig node = config.getNode(nodeName);
+    DurableCeilingStore.claimDirectory(config.getNodeDirectory(nodeName), getServerNumber(config, nodeName));
     var security = RpcSecurity.from(config);
     var clock = new IdClock(wallMillis, IdServer::getMonotonicMillis);
     var server = new IdServer(config, node, security, clock);
@@ -113,6 +115,10 @@ public final class IdServer implements AutoCloseable {
           security,
           new ControlMethods()
               .registerMethod(LeaseLoop.READ_CLOCK_METHOD, Empty.class, _ -> clock.readMillis())
+              .registerMethod(
+                  WitnessWait.LIST_METHOD, Empty.class, _ -> describeWait(nodeName, server.fence.listSilentWitnesses()))
+              .registerMethod(
+                  WitnessWait.SKIP_METHOD, Empty.class, _ -> describeWait(nodeName, server.fence.skipSilentWitnesses()))
               .registerMethod(
                   HolderWitness.METHOD, HolderWitness.Claim.class, server.witness::confirmHolder),
           peer -> (_, requestId, payload) -> server.allocateRange(peer, requestId, payload));
@@ -144,13 +150,22 @@ public final class IdServer implements AutoCloseable {
   /** The witnesses are the other servers. A cluster's only server is its own witness. */
   private static Holder createHolder(ClusterConfig config, NodeConfig node) {
     List<NodeConfig> servers = config.getNodes(Role.ID_SERVER);
+    var address = new Address(node.host(), node.rpcPort());
     return new Holder(
         new SecureRandom().nextLong(),
-        new Address(node.host(), node.rpcPort()),
+        address,
         servers.stream()
             .filter(server -> servers.size() == 1 || !server.equals(node))
             .map(server -> new Address(server.host(), server.rpcPort()))
-            .collect(Collectors.toSet()));
+            .collect(Collectors.toSet()),
+        Endpoint.resolveLocal(address));
+  }
+
+  private static WitnessWait.Listing describeWait(String nodeName, List<Address> witnesses) {
+    return new WitnessWait.Listing(
+        witnesses.isEmpty()
+            ? List.of()
+            : List.of(new WitnessWait(nodeName, witnesses.stream().map(Address::toString).toList())));
   }
 
   private static long getMonotonicMillis() {

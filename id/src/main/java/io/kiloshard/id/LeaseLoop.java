@@ -85,7 +85,7 @@ final class LeaseLoop implements Runnable {
     if (!takeoverLogged && !leaser.getPredecessorWitnesses().isEmpty()) {
       takeoverLogged = true;
       LOG.info(
-          "This server number had another address; issuing starts after each of {} has answered or refused a connection",
+          "The previous holder of this server number may still run; issuing starts after each of {} has answered",
           leaser.getPredecessorWitnesses());
     }
   }

@@ -1,5 +1,6 @@
 package io.kiloshard.id;
 
+import java.net.NetworkInterface;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.routing.Address;
 import io.kiloshard.core.rpc.ControlClient;
@@ -36,12 +37,20 @@ record RpcWitnessClient(ControlClient client, int serverNumber)
             Thread::startVirtualThread);
   }
 
+  /**
+   * Returns whether {@code witness} is an address of this machine on which nothing listens. A
+   * refused connection would prove nothing, because a firewall refuses too.
+   */
   private static boolean isStopped(Address witness) {
     try (var socket = new Socket()) {
-      socket.connect(new InetSocketAddress(witness.host(), witness.port()), TIMEOUT_MILLIS);
-      return false;
+      // With this option, only a listening socket conflicts, and the witness can still start.
+      socket.setReuseAddress(true);
+      var address = new InetSocketAddress(witness.host(), witness.port());
+      socket.bind(address);
+      return address.getAddress().isLoopbackAddress()
+          || NetworkInterface.getByInetAddress(address.getAddress()) != null;
     } catch (IOException e) {
-      return e instanceof ConnectException;
+      return false;
     }
   }
 }

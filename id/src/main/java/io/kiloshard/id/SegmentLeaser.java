@@ -1,5 +1,6 @@
 package io.kiloshard.id;
 
+import java.util.Objects;
 import io.kiloshard.core.routing.Address;
 import io.kiloshard.id.CeilingStore.Ceiling;
 import io.kiloshard.id.CeilingStore.Holder;
@@ -23,6 +24,9 @@ final class SegmentLeaser {
    * consumption.
    */
   private static final int DEMAND_FACTOR = 4;
+
+  /** A crash can come between a renewal and its local copy. */
+  private static final long MAX_MARK_LAG_MILLIS = 2000;
 
   private final CeilingStore store;
   private final IdClock clock;
@@ -91,11 +95,26 @@ final class SegmentLeaser {
 
   private Set<Address> collectPredecessorWitnesses(Ceiling ceiling) {
     var witnesses = new HashSet<>(ceiling.predecessorWitnesses());
-    // Owning the previous holder's port proves that it has exited.
-    if (!holder.address().equals(ceiling.holder().address())) {
+    if (!hasHolderExited(ceiling)) {
       witnesses.addAll(ceiling.holder().witnesses());
     }
     return witnesses;
+  }
+
+  /**
+   * Owning the previous holder's socket proves that it has exited. After a reboot, so does having
+   * both its IP address and its disk with the last renewals.
+   */
+  private boolean hasHolderExited(Ceiling ceiling) {
+    Endpoint previous = ceiling.holder().endpoint();
+    Endpoint own = Objects.requireNonNull(holder.endpoint());
+    boolean hasSameAddress =
+        previous == null
+            ? holder.address().equals(ceiling.holder().address())
+            : own.socketAddress().equals(previous.socketAddress());
+    return own.equals(previous)
+        || (hasSameAddress
+            && store.readHighWaterMark() + MAX_MARK_LAG_MILLIS >= ceiling.ceilingMillis());
   }
 
   private long computeCeiling(long positionMillis) {

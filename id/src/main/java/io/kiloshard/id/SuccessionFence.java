@@ -1,5 +1,6 @@
 package io.kiloshard.id;
 
+import java.util.List;
 import io.kiloshard.core.routing.Address;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -79,6 +80,20 @@ final class SuccessionFence {
     if (lastNotificationMillis <= startMillis - TAKEOVER_MILLIS) {
       leaser.removePredecessors();
     }
+  }
+
+  /** Returns the witnesses of earlier holders that have not answered. */
+  List<Address> listSilentWitnesses() {
+    return leaser.getPredecessorWitnesses().stream()
+        .filter(witness -> !notificationMillis.containsKey(witness))
+        .toList();
+  }
+
+  /** Counts the silent witnesses as told, and returns them. */
+  List<Address> skipSilentWitnesses() {
+    List<Address> witnesses = listSilentWitnesses();
+    witnesses.forEach(witness -> notificationMillis.putIfAbsent(witness, monotonicMillis.getAsLong()));
+    return witnesses;
   }
 
   private void recordConfirmation(long requestMillis) {

@@ -1,5 +1,6 @@
 package io.kiloshard.id;
 
+import java.util.List;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.ConfigFile;
 import io.kiloshard.core.config.NodeConfig;
@@ -17,11 +18,11 @@ final class NodeProcess implements AutoCloseable {
   private final NodeConfig node;
   private final Process process;
 
-  NodeProcess(ClusterConfig config, String nodeName, long clockErrorMillis) throws IOException {
+  NodeProcess(ClusterConfig config, String nodeName, long clockErrorMillis, String... jvmOptions) throws IOException {
     Path configFile = Files.createTempFile(Path.of(config.dataDirectory()), nodeName, ".yaml");
     ConfigFile.writeConfig(configFile, config);
     node = config.getNode(nodeName);
-    process =
+    ProcessBuilder builder =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-Xms64m",
@@ -39,8 +40,9 @@ final class NodeProcess implements AutoCloseable {
                 configFile.toString(),
                 nodeName,
                 String.valueOf(clockErrorMillis))
-            .redirectError(Path.of(configFile + ".log").toFile())
-            .start();
+            .redirectError(Path.of(configFile + ".log").toFile());
+    builder.command().addAll(1, List.of(jvmOptions));
+    process = builder.start();
   }
 
   /** Runs the node until standard input ends. */

@@ -54,8 +54,12 @@ final class SimulatedIdService {
   }
 
   ServerProcess startProcess(Address address) {
+    return startProcess(address, new Endpoint("first-boot", address.toString()));
+  }
+
+  ServerProcess startProcess(Address address, Endpoint endpoint) {
     var process =
-        new ServerProcess(new Holder(++processCount, address, Set.copyOf(WITNESS_ADDRESSES)));
+        new ServerProcess(new Holder(++processCount, address, Set.copyOf(WITNESS_ADDRESSES), endpoint));
     process.clock.observeWitness(getTrueMillis());
     return process;
   }

@@ -1,5 +1,7 @@
 package io.kiloshard.id;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static io.kiloshard.id.SimulatedIdService.WITNESS_ADDRESSES;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -52,6 +54,40 @@ class SuccessionSimulationTest {
 
     assertThat(replaced.fence.isOpen()).isTrue();
     assertThat(successor.fence.isOpen()).isFalse();
+  }
+
+  @Test
+  void successorOnAnotherMachineWithTheSameHostNameWaitsForItsPredecessor() {
+    ServerProcess replaced = simulation.startIssuingProcess();
+    simulation.withoutMetadata.add(replaced);
+    ServerProcess successor =
+        simulation.service.startProcess(
+            replaced.leaser.getHolder().address(), new Endpoint("other-machine", "other-address"));
+    simulation.processes.add(successor);
+
+    simulation.runSeconds(5);
+
+    assertThat(replaced.fence.isOpen()).isFalse();
+    assertThat(successor.fence.isOpen()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void rebootedServerNeedsItsDiskOrItsWitnessesOrAnOperator(boolean hasDisk) {
+    Address address = simulation.startIssuingProcess().leaser.getHolder().address();
+    if (!hasDisk) {
+      simulation.service.highWaterMark = 0;
+    }
+    ServerProcess rebooted =
+        simulation.service.startProcess(address, new Endpoint("second-boot", address.toString()));
+    simulation.processes.set(0, rebooted);
+    rebooted.unreachableWitnesses.add(WITNESS_ADDRESSES.getFirst());
+
+    simulation.runSeconds(60);
+    assertThat(rebooted.fence.isOpen()).isEqualTo(hasDisk);
+    assertThat(rebooted.fence.skipSilentWitnesses()).hasSize(hasDisk ? 0 : 1);
+    simulation.runSeconds(5);
+    assertThat(rebooted.fence.isOpen()).isTrue();
   }
 
   @Test

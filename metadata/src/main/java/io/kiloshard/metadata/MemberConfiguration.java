@@ -1,5 +1,7 @@
 package io.kiloshard.metadata;
 
+import java.io.UncheckedIOException;
+import io.kiloshard.core.config.ServerNumbers;
 import static java.util.Objects.requireNonNull;
 
 import io.kiloshard.core.config.ClusterConfig;
@@ -27,13 +29,28 @@ import org.jspecify.annotations.Nullable;
 
 /** Derives a ZooKeeper member's configuration, part of which is global to the process. */
 final class MemberConfiguration {
+  private static final String ID_FILE_NAME = "myid";
+
   private MemberConfiguration() {}
+
+  /** Fails if the member has run under another ID, which its peers may still count as its vote. */
+  static void checkMemberId(ClusterConfig config, NodeConfig node) {
+    try {
+      ServerNumbers.checkStoredNumber(
+          config.getNodeDirectory(node.name()).resolve(ID_FILE_NAME), getMemberId(config, node));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static int getMemberId(ClusterConfig config, NodeConfig member) {
+    return config.getNodeIndex(member.name()) + 1;
+  }
 
   static QuorumPeerConfig configureMember(ClusterConfig config, NodeConfig node)
       throws IOException, QuorumPeerConfig.ConfigException, ReflectiveOperationException {
     Path directory = Files.createDirectories(config.getNodeDirectory(node.name()));
-    Files.writeString(
-        directory.resolve("myid"), String.valueOf(config.getNodeIndex(node.name()) + 1));
+    Files.writeString(directory.resolve(ID_FILE_NAME), String.valueOf(getMemberId(config, node)));
     var properties = new Properties();
     try (var defaults = MemberConfiguration.class.getResourceAsStream("zookeeper.properties")) {
       properties.load(defaults);
@@ -47,7 +64,7 @@ final class MemberConfiguration {
         node.getListenAddress(node.port()).getAddress().isAnyLocalAddress());
     for (NodeConfig member : config.getNodes(Role.METADATA)) {
       properties.put(
-          "server." + (config.getNodeIndex(member.name()) + 1),
+          "server." + getMemberId(config, member),
           NetUtil.toSocketAddressString(member.host(), member.quorumPort())
               + ":"
               + member.electionPort());

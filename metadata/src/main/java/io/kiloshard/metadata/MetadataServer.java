@@ -62,6 +62,7 @@ public final class MetadataServer implements AutoCloseable {
   /** Returns once the launcher listens. The node is ready when its member is in a quorum. */
   public static MetadataServer start(ClusterConfig config, String nodeName) {
     NodeConfig node = config.getNode(nodeName);
+    MemberConfiguration.checkMemberId(config, node);
     var security = RpcSecurity.from(config);
     var server = new MetadataServer(config, node, security);
     try {

@@ -1,6 +1,6 @@
 package io.kiloshard.cli.command;
 
-import io.kiloshard.agent.durability.WitnessWait;
+import io.kiloshard.core.replication.WitnessWait;
 import io.kiloshard.cli.local.LocalCluster;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
@@ -103,18 +103,18 @@ final class NodeCommand {
 
   @Command(
       name = "skip-witnesses",
-      description = "Let the shards that now wait for witnesses serve, although a disk may be old.")
+      description = "Let the shards and ID servers that now wait for witnesses serve without them.")
   void skipWitnesses(@Mixin ClusterOptions options) throws IOException {
     List<WitnessWait> waits =
-        WitnessWaits.callAgents(options.readConfig(), WitnessWait.SKIP_METHOD);
+        WitnessWaits.callNodes(options.readConfig(), WitnessWait.SKIP_METHOD);
     if (waits.isEmpty()) {
-      options.getProgressOutput().println("No reachable agent waits for a witness");
+      options.getProgressOutput().println("No reachable node waits for a witness");
     }
     for (WitnessWait wait : waits) {
       options
           .getProgressOutput()
           .printf(
-              "%s serves without %s%n", wait.shardName(), String.join(", ", wait.witnessNames()));
+              "%s serves without %s%n", wait.name(), String.join(", ", wait.witnessNames()));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.kiloshard.cli.command;
 
+import io.kiloshard.cli.node.ShutdownWatchdog;
 import io.kiloshard.agent.AgentServer;
 import io.kiloshard.cli.node.RecoveryWatchdog;
 import io.kiloshard.cli.node.ShardLauncher;
@@ -140,7 +141,10 @@ final class RunCommand implements Callable<Integer> {
       current.set(process);
       Path directory = config.getNodeDirectory(node.name());
       RecoveryWatchdog.watchStartup(process, directory);
-      int exitCode = process.waitFor();
+      while (!process.waitFor(ShutdownWatchdog.POLL_INTERVAL)) {
+        ShutdownWatchdog.finishShutdown(process.pid(), directory);
+      }
+      int exitCode = process.exitValue();
       if (Files.notExists(directory.resolve(RestartRequest.FILE_NAME))
           && Files.notExists(directory.resolve(RecoveryWatchdog.REQUEST_FILE_NAME))) {
         return exitCode;

@@ -1,7 +1,7 @@
 package io.kiloshard.cli.command;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.kiloshard.agent.durability.WitnessWait;
+import io.kiloshard.core.replication.WitnessWait;
 import io.kiloshard.cli.local.LocalCluster;
 import io.kiloshard.cli.local.NodeProbe;
 import io.kiloshard.cli.local.ProcessIdentity;
@@ -67,7 +67,7 @@ final class StatusCommand implements Callable<Integer> {
         CompletableFuture.supplyAsync(() -> ScatterReport.fetchStatements(cluster.getConfig()));
     CompletableFuture<List<WitnessWait>> witnessWaits =
         CompletableFuture.supplyAsync(
-            () -> WitnessWaits.callAgents(cluster.getConfig(), WitnessWait.LIST_METHOD));
+            () -> WitnessWaits.callNodes(cluster.getConfig(), WitnessWait.LIST_METHOD));
     ClusterStatus status = fetchStatus(cluster.getConfig());
     BackupState backup =
         status.shards().isEmpty() ? BackupState.NONE : fetchBackupState(cluster.getConfig());

@@ -1,6 +1,6 @@
 package io.kiloshard.cli.command;
 
-import io.kiloshard.agent.durability.WitnessWait;
+import io.kiloshard.core.replication.WitnessWait;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.Role;
 import io.kiloshard.core.rpc.ControlClient;
@@ -9,22 +9,22 @@ import io.kiloshard.core.rpc.RpcSecurity;
 import java.time.Duration;
 import java.util.List;
 
-/** Asks the agents directly, since a shard can wait for ZooKeeper, which controllers need too. */
+/** Asks the nodes directly, since a shard can wait for ZooKeeper, which controllers need too. */
 final class WitnessWaits {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
   private WitnessWaits() {}
 
-  /** Calls {@code method} of {@link WitnessWait} on all agents, and omits those that are silent. */
-  static List<WitnessWait> callAgents(ClusterConfig config, String method) {
+  /** Calls {@code method} of {@link WitnessWait} on agents and ID servers, and omits silent ones. */
+  static List<WitnessWait> callNodes(ClusterConfig config, String method) {
     try (var client = new ControlClient(RpcSecurity.from(config))) {
       var replies =
-          config.getNodes(Role.AGENT).stream()
+          config.nodes().stream().filter(node -> node.role() == Role.AGENT || node.role() == Role.ID_SERVER)
               .map(
-                  agent ->
+                  node ->
                       client
                           .callAsync(
-                              agent.getRpcAddress(),
+                              node.getRpcAddress(),
                               method,
                               new Empty(),
                               WitnessWait.Listing.class,

@@ -82,13 +82,21 @@ public final class RunDirectory {
         if (isStopped(name) || findProcess(name).isPresent()) {
           return Optional.empty();
         }
+        // On a full disk this fails before a process exists.
+        replaceStateFile(name, "pid", "\n");
         Process process =
             builder
                 .redirectErrorStream(true)
                 .redirectOutput(Redirect.appendTo(getLogFile(name).toFile()))
                 .start();
-        process.getOutputStream().close();
-        recordProcess(name, process.pid());
+        try {
+          process.getOutputStream().close();
+          recordProcess(name, process.pid());
+        } catch (IOException e) {
+          // No command could stop a process without a pid file.
+          process.destroyForcibly().onExit().join();
+          throw e;
+        }
         return Optional.of(process);
       }
     }

@@ -1,5 +1,6 @@
 package io.kiloshard.cli.local;
 
+import io.kiloshard.cli.node.ShutdownWatchdog;
 import io.kiloshard.cli.node.JavaLauncher;
 import io.kiloshard.cli.node.RecoveryWatchdog;
 import io.kiloshard.cli.node.ShardLauncher;
@@ -57,6 +58,7 @@ public final class Supervisor {
   /** Runs until the process is terminated or the data directory is deleted. */
   public void superviseNodes() throws InterruptedException {
     new PeriodicTask(LOG_ROTATION_INTERVAL, runDirectory::rotateLogs).startThread("log-rotation");
+    new PeriodicTask(ShutdownWatchdog.POLL_INTERVAL, this::finishShutdowns).startThread("shutdown-watchdog");
     if (cluster.getConfig().getBoolean(Setting.PIN_BUSY_EVENT_LOOPS)
         && LoopPinner.isHostSuitable()) {
       new PeriodicTask(AFFINITY_INTERVAL, this::assignShardCpus).startThread("shard-affinity");
@@ -72,6 +74,18 @@ public final class Supervisor {
     }
     // The pid files are gone, so no command could stop the nodes any more.
     ProcessHandle.current().children().forEach(ProcessHandle::destroy);
+  }
+
+  private void finishShutdowns() {
+    for (NodeConfig node : cluster.getLocalNodes()) {
+      if (node.role() == Role.SHARD) {
+        runDirectory
+            .findProcess(node.name())
+            .ifPresent(
+                server ->
+                    ShutdownWatchdog.finishShutdown(server.pid(), cluster.getConfig().getNodeDirectory(node.name())));
+      }
+    }
   }
 
   /** Autovacuum workers inherit these CPUs. Agents give backends those of the server's parent. */
@@ -139,9 +153,14 @@ public final class Supervisor {
       LOG.warn("Node {} {}", name, cause);
       boolean wasStable = System.nanoTime() - startNanos > STABLE_UPTIME.toNanos();
       int previousFailureCount = wasStable ? 0 : runDirectory.getFailureCount(name);
-      runDirectory.recordFailure(name, previousFailureCount + 1, "Node " + name + " " + cause);
-      Thread.sleep(
-          POLL_INTERVAL.multipliedBy(Math.min(2 * previousFailureCount, MAX_BACKOFF_INTERVALS)));
+      int intervalCount = Math.min(2 * previousFailureCount, MAX_BACKOFF_INTERVALS);
+      try {
+        runDirectory.recordFailure(name, previousFailureCount + 1, "Node " + name + " " + cause);
+      } catch (IOException e) {
+        LOG.warn("Cannot record the failure of {}: {}", name, e.toString());
+        intervalCount = MAX_BACKOFF_INTERVALS;
+      }
+      Thread.sleep(POLL_INTERVAL.multipliedBy(intervalCount));
     }
   }
 

@@ -27,6 +27,15 @@ final class ConfigValidator {
           "max_connections",
           "max_prepared_transactions");
 
+  /** Parameters whose other value can lose data after a crash or a disk error. */
+  private static final Map<String, Boolean> REQUIRED_POSTGRES_VALUES =
+      Map.of(
+          "full_page_writes", true,
+          "data_sync_retry", false,
+          "ignore_checksum_failure", false,
+          "ignore_invalid_pages", false,
+          "zero_damaged_pages", false);
+
   private ConfigValidator() {}
 
   static void checkUsers(List<UserConfig> users) {
@@ -71,6 +80,13 @@ final class ConfigValidator {
               && !FIXED_POSTGRES_PARAMETERS.contains(name.toLowerCase(Locale.ROOT)),
           "postgresql/" + name,
           "PostgreSQL parameter '" + name + "' cannot be overridden");
+      Boolean required = REQUIRED_POSTGRES_VALUES.get(name.toLowerCase(Locale.ROOT));
+      if (required != null) {
+        checkValue(
+            String.valueOf(parameters.get(name)).matches(required ? "(?i)on|true|yes|1" : "(?i)off|false|no|0"),
+            "postgresql/" + name,
+            "PostgreSQL parameter '%s' must be %s".formatted(name, required ? "on" : "off"));
+      }
     }
   }
 

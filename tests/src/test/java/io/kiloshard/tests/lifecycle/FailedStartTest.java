@@ -37,6 +37,8 @@ class FailedStartTest {
         .contains("proxy_event_loops must be an integer");
     assertThat(runUp("--postgresql=fsync=off").errorOutput())
         .contains("'fsync' cannot be overridden");
+    assertThat(runUp("--postgresql=full_page_writes=off").errorOutput())
+        .contains("'full_page_writes' must be on");
     assertThat(directory).isEmptyDirectory();
   }
 

@@ -1,0 +1,75 @@
+package io.kiloshard.tests.lifecycle;
+
+import static io.kiloshard.core.testing.Polling.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kiloshard.cli.node.Signals;
+import io.kiloshard.tests.harness.Sql;
+import io.kiloshard.tests.harness.TestCluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+class SupervisorTest {
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void startCluster() {
+    cluster = TestCluster.builder().withShards(1).withAgents(1).withProxies(1).start();
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void startsNoProcessWhosePidItCannotRecord() throws Exception {
+    ProcessHandle supervisor = ProcessHandle.of(cluster.getPid("_supervisor")).orElseThrow();
+    // Writing these files then fails, as on a full disk.
+    List<Path> files =
+        List.of(
+            cluster.getDirectory().resolve(".run/id-server-0.pid.tmp"),
+            cluster.getDirectory().resolve(".run/id-server-0.failures.tmp"));
+    for (Path file : files) {
+      Files.createDirectory(file);
+    }
+
+    cluster.killNode("id-server-0");
+    waitUntil(
+        "a start has failed",
+        () -> cluster.readLog("_supervisor").contains("id-server-0 could not be started"));
+    List<ProcessHandle> untracked =
+        supervisor
+            .children()
+            .filter(child -> child.info().commandLine().orElse("").contains("id-server-0"))
+            .toList();
+    for (Path file : files) {
+      Files.delete(file);
+    }
+    untracked.forEach(ProcessHandle::destroyForcibly);
+
+    assertThat(untracked).isEmpty();
+    cluster.waitUntilReady();
+  }
+
+  @Test
+  void restartsAShardAfterSigtermAlthoughItsAgentStaysConnected() throws Exception {
+    long pid = cluster.getPid("shard-0");
+
+    // Like the agent's pooled connections, this one never ends by itself.
+    try (var _ = cluster.openShardConnection("shard-0")) {
+      Signals.sendSignal("TERM", List.of(pid));
+      waitUntil("the server has restarted", () -> cluster.getPid("shard-0") != pid);
+    }
+
+    cluster.waitUntilReady();
+    try (Connection connection = cluster.openConnection()) {
+      Sql.executeSql(connection, "CREATE TABLE items (id int)");
+    }
+  }
+}
