@@ -6,6 +6,7 @@ import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
+import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.pgwire.value.RowBatchBuilder;
@@ -49,22 +50,18 @@ record FormatConverter(
     return source.getResultFormat(columnIndex) != target.getResultFormat(columnIndex);
   }
 
-  CompletableFuture<Result> convertResult(Result result) {
+  CompletableFuture<RowBatch> convertRows(RowBatch batch) {
     var output = new RowBatchBuilder();
     List<List<byte[][]>> chunks =
-        Lists.partition(result.rows().decodeRows(), MAX_PARAMETER_COUNT / fields.size());
+        Lists.partition(batch.decodeRows(), MAX_PARAMETER_COUNT / fields.size());
     return Futures.runSequentially(
             chunks,
-            rows -> convertRows(rows).thenAccept(converted -> output.appendBatch(converted.rows())))
-        .thenApply(
-            _ ->
-                new Result(
-                    output.build(),
-                    result.commandTag(),
-                    Results.mapContinuation(result.continuation(), this::convertResult)));
+            rows ->
+                convertChunk(rows).thenAccept(converted -> output.appendBatch(converted.rows())))
+        .thenApply(_ -> output.build());
   }
 
-  private CompletableFuture<Result> convertRows(List<byte[][]> rows) {
+  private CompletableFuture<Result> convertChunk(List<byte[][]> rows) {
     int columnCount = fields.size();
     byte[][] values = rows.stream().flatMap(Arrays::stream).toArray(byte[][]::new);
     int[] types = new int[values.length];
