@@ -1,10 +1,10 @@
 package io.kiloshard.id;
 
-import org.jspecify.annotations.Nullable;
 import io.kiloshard.core.json.Json;
 import io.kiloshard.core.routing.Address;
 import io.kiloshard.metadata.Versioned;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The durable state of one server number. Methods block, and throw if the outcome is unknown. */
 interface CeilingStore {
@@ -12,7 +12,11 @@ interface CeilingStore {
   Versioned<Ceiling> ABSENT =
       new Versioned<>(
           new Ceiling(
-              Ceiling.FORMAT_VERSION, 0, 0, new Holder(0, new Address("", 0), Set.of(), null), Set.of()),
+              Ceiling.FORMAT_VERSION,
+              0,
+              0,
+              new Holder(0, new Address("", 0), Set.of(), null),
+              Set.of()),
           -1);
 
   /**

@@ -1,6 +1,5 @@
 package io.kiloshard.id;
 
-import io.kiloshard.core.replication.WitnessWait;
 import io.kiloshard.core.concurrent.PeriodicTask;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
@@ -10,6 +9,7 @@ import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.metrics.MetricsServer;
 import io.kiloshard.core.net.Transport;
+import io.kiloshard.core.replication.WitnessWait;
 import io.kiloshard.core.routing.Address;
 import io.kiloshard.core.rpc.ControlClient;
 import io.kiloshard.core.rpc.ControlMethods;
@@ -103,7 +103,8 @@ public final class IdServer implements AutoCloseable {
 
   static IdServer start(ClusterConfig config, String nodeName, LongSupplier wallMillis) {
     NodeConfig node = config.getNode(nodeName);
-    DurableCeilingStore.claimDirectory(config.getNodeDirectory(nodeName), getServerNumber(config, nodeName));
+    DurableCeilingStore.claimDirectory(
+        config.getNodeDirectory(nodeName), getServerNumber(config, nodeName));
     var security = RpcSecurity.from(config);
     var clock = new IdClock(wallMillis, IdServer::getMonotonicMillis);
     var server = new IdServer(config, node, security, clock);
@@ -116,9 +117,13 @@ public final class IdServer implements AutoCloseable {
           new ControlMethods()
               .registerMethod(LeaseLoop.READ_CLOCK_METHOD, Empty.class, _ -> clock.readMillis())
               .registerMethod(
-                  WitnessWait.LIST_METHOD, Empty.class, _ -> describeWait(nodeName, server.fence.listSilentWitnesses()))
+                  WitnessWait.LIST_METHOD,
+                  Empty.class,
+                  _ -> describeWait(nodeName, server.fence.listSilentWitnesses()))
               .registerMethod(
-                  WitnessWait.SKIP_METHOD, Empty.class, _ -> describeWait(nodeName, server.fence.skipSilentWitnesses()))
+                  WitnessWait.SKIP_METHOD,
+                  Empty.class,
+                  _ -> describeWait(nodeName, server.fence.skipSilentWitnesses()))
               .registerMethod(
                   HolderWitness.METHOD, HolderWitness.Claim.class, server.witness::confirmHolder),
           peer -> (_, requestId, payload) -> server.allocateRange(peer, requestId, payload));
@@ -165,7 +170,8 @@ public final class IdServer implements AutoCloseable {
     return new WitnessWait.Listing(
         witnesses.isEmpty()
             ? List.of()
-            : List.of(new WitnessWait(nodeName, witnesses.stream().map(Address::toString).toList())));
+            : List.of(
+                new WitnessWait(nodeName, witnesses.stream().map(Address::toString).toList())));
   }
 
   private static long getMonotonicMillis() {

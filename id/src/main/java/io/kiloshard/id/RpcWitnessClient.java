@@ -1,12 +1,11 @@
 package io.kiloshard.id;
 
-import java.net.NetworkInterface;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.routing.Address;
 import io.kiloshard.core.rpc.ControlClient;
 import java.io.IOException;
-import java.net.ConnectException;
 import java.net.InetSocketAddress;
+import java.net.NetworkInterface;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;

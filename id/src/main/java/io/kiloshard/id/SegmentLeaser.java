@@ -1,12 +1,12 @@
 package io.kiloshard.id;
 
-import java.util.Objects;
 import io.kiloshard.core.routing.Address;
 import io.kiloshard.id.CeilingStore.Ceiling;
 import io.kiloshard.id.CeilingStore.Holder;
 import io.kiloshard.id.IdAllocator.Segment;
 import io.kiloshard.metadata.Versioned;
 import java.util.HashSet;
+import java.util.Objects;
 import java.util.Set;
 
 /**

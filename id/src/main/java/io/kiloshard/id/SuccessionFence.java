@@ -1,7 +1,7 @@
 package io.kiloshard.id;
 
-import java.util.List;
 import io.kiloshard.core.routing.Address;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -92,7 +92,8 @@ final class SuccessionFence {
   /** Counts the silent witnesses as told, and returns them. */
   List<Address> skipSilentWitnesses() {
     List<Address> witnesses = listSilentWitnesses();
-    witnesses.forEach(witness -> notificationMillis.putIfAbsent(witness, monotonicMillis.getAsLong()));
+    witnesses.forEach(
+        witness -> notificationMillis.putIfAbsent(witness, monotonicMillis.getAsLong()));
     return witnesses;
   }
 

@@ -62,11 +62,16 @@ class IdServerIdentityTest {
     processes.add(new NodeProcess(config, "id-server-0", 0, "-Djdk.net.hosts.file=" + hostsFile));
 
     var successor = new InetSocketAddress("127.0.0.2", port);
-    var expected = List.of(new WitnessWait("id-server-0", List.of("127.0.0.1:" + nodes.get(1).rpcPort())));
+    var expected =
+        List.of(new WitnessWait("id-server-0", List.of("127.0.0.1:" + nodes.get(1).rpcPort())));
     try (var client = new ControlClient(RpcSecurity.from(config))) {
       Callable<List<WitnessWait>> listWaits =
-          () -> client.call(successor, WitnessWait.LIST_METHOD, new Empty(), WitnessWait.Listing.class).waits();
-      waitUntil("the successor waits for the paused witness", () -> listWaits.call().equals(expected));
+          () ->
+              client
+                  .call(successor, WitnessWait.LIST_METHOD, new Empty(), WitnessWait.Listing.class)
+                  .waits();
+      waitUntil(
+          "the successor waits for the paused witness", () -> listWaits.call().equals(expected));
       client.call(successor, WitnessWait.SKIP_METHOD, new Empty(), WitnessWait.Listing.class);
       assertThat(listWaits.call()).isEmpty();
     }
@@ -77,11 +82,13 @@ class IdServerIdentityTest {
     var witness = new Address("127.0.0.1", ports.getPort(90));
     try (var client = new ControlClient(RpcSecurity.from(config))) {
       var witnesses = new RpcWitnessClient(client, 0);
-      // Like a server behind a rejecting firewall, this socket has the port and refuses connections.
+      // Like a server behind a rejecting firewall, this socket has the port and refuses
+      // connections.
       try (var socket = new Socket()) {
         socket.setReuseAddress(false);
         socket.bind(new InetSocketAddress(witness.host(), witness.port()));
-        assertThatThrownBy(witnesses.confirmHolder(witness, 1)::join).hasMessageContaining(witness.host());
+        assertThatThrownBy(witnesses.confirmHolder(witness, 1)::join)
+            .hasMessageContaining(witness.host());
       }
       assertThat(witnesses.confirmHolder(witness, 1).join()).isFalse();
     }

@@ -1,6 +1,5 @@
 package io.kiloshard.id;
 
-import java.util.List;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.ConfigFile;
 import io.kiloshard.core.config.NodeConfig;
@@ -11,6 +10,7 @@ import java.net.HttpURLConnection;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** A metadata member or an ID server with a settable wall clock, in a child process. */
@@ -18,7 +18,8 @@ final class NodeProcess implements AutoCloseable {
   private final NodeConfig node;
   private final Process process;
 
-  NodeProcess(ClusterConfig config, String nodeName, long clockErrorMillis, String... jvmOptions) throws IOException {
+  NodeProcess(ClusterConfig config, String nodeName, long clockErrorMillis, String... jvmOptions)
+      throws IOException {
     Path configFile = Files.createTempFile(Path.of(config.dataDirectory()), nodeName, ".yaml");
     ConfigFile.writeConfig(configFile, config);
     node = config.getNode(nodeName);

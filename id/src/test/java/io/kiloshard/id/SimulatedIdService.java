@@ -59,7 +59,8 @@ final class SimulatedIdService {
 
   ServerProcess startProcess(Address address, Endpoint endpoint) {
     var process =
-        new ServerProcess(new Holder(++processCount, address, Set.copyOf(WITNESS_ADDRESSES), endpoint));
+        new ServerProcess(
+            new Holder(++processCount, address, Set.copyOf(WITNESS_ADDRESSES), endpoint));
     process.clock.observeWitness(getTrueMillis());
     return process;
   }

@@ -1,16 +1,16 @@
 package io.kiloshard.metadata;
 
-import java.io.UncheckedIOException;
-import io.kiloshard.core.config.ServerNumbers;
 import static java.util.Objects.requireNonNull;
 
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Role;
+import io.kiloshard.core.config.ServerNumbers;
 import io.kiloshard.core.config.TlsConfig;
 import io.kiloshard.core.file.DurableFiles;
 import io.netty.util.NetUtil;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.reflect.Field;
 import java.nio.file.Files;
 import java.nio.file.Path;

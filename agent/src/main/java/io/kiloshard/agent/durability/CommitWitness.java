@@ -1,6 +1,5 @@
 package io.kiloshard.agent.durability;
 
-import io.kiloshard.core.replication.WitnessWait;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.ShardRuntime;
@@ -9,6 +8,7 @@ import io.kiloshard.core.concurrent.PeriodicTask;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.file.DurableFiles;
 import io.kiloshard.core.json.Json;
+import io.kiloshard.core.replication.WitnessWait;
 import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.core.routing.ShardNode;
 import io.kiloshard.core.rpc.Empty;

@@ -1,12 +1,12 @@
 package io.kiloshard.cli.command;
 
-import io.kiloshard.core.replication.WitnessWait;
 import io.kiloshard.cli.local.LocalCluster;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Role;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.replication.WitnessWait;
 import io.kiloshard.core.rpc.ControlClient;
 import io.kiloshard.core.rpc.Empty;
 import io.kiloshard.core.rpc.RpcSecurity;
@@ -105,16 +105,14 @@ final class NodeCommand {
       name = "skip-witnesses",
       description = "Let the shards and ID servers that now wait for witnesses serve without them.")
   void skipWitnesses(@Mixin ClusterOptions options) throws IOException {
-    List<WitnessWait> waits =
-        WitnessWaits.callNodes(options.readConfig(), WitnessWait.SKIP_METHOD);
+    List<WitnessWait> waits = WitnessWaits.callNodes(options.readConfig(), WitnessWait.SKIP_METHOD);
     if (waits.isEmpty()) {
       options.getProgressOutput().println("No reachable node waits for a witness");
     }
     for (WitnessWait wait : waits) {
       options
           .getProgressOutput()
-          .printf(
-              "%s serves without %s%n", wait.name(), String.join(", ", wait.witnessNames()));
+          .printf("%s serves without %s%n", wait.name(), String.join(", ", wait.witnessNames()));
     }
   }
 

@@ -1,9 +1,9 @@
 package io.kiloshard.cli.command;
 
-import io.kiloshard.cli.node.ShutdownWatchdog;
 import io.kiloshard.agent.AgentServer;
 import io.kiloshard.cli.node.RecoveryWatchdog;
 import io.kiloshard.cli.node.ShardLauncher;
+import io.kiloshard.cli.node.ShutdownWatchdog;
 import io.kiloshard.cli.node.Signals;
 import io.kiloshard.controller.ControllerServer;
 import io.kiloshard.core.config.ClusterConfig;

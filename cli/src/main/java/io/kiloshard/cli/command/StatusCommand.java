@@ -1,7 +1,6 @@
 package io.kiloshard.cli.command;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.kiloshard.core.replication.WitnessWait;
 import io.kiloshard.cli.local.LocalCluster;
 import io.kiloshard.cli.local.NodeProbe;
 import io.kiloshard.cli.local.ProcessIdentity;
@@ -15,6 +14,7 @@ import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Role;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.json.Json;
+import io.kiloshard.core.replication.WitnessWait;
 import io.kiloshard.core.rpc.Empty;
 import io.kiloshard.proxy.frontend.ScatteredStatement;
 import java.io.IOException;

@@ -1,8 +1,8 @@
 package io.kiloshard.cli.command;
 
-import io.kiloshard.core.replication.WitnessWait;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.Role;
+import io.kiloshard.core.replication.WitnessWait;
 import io.kiloshard.core.rpc.ControlClient;
 import io.kiloshard.core.rpc.Empty;
 import io.kiloshard.core.rpc.RpcSecurity;
@@ -15,11 +15,14 @@ final class WitnessWaits {
 
   private WitnessWaits() {}
 
-  /** Calls {@code method} of {@link WitnessWait} on agents and ID servers, and omits silent ones. */
+  /**
+   * Calls {@code method} of {@link WitnessWait} on agents and ID servers, and omits silent ones.
+   */
   static List<WitnessWait> callNodes(ClusterConfig config, String method) {
     try (var client = new ControlClient(RpcSecurity.from(config))) {
       var replies =
-          config.nodes().stream().filter(node -> node.role() == Role.AGENT || node.role() == Role.ID_SERVER)
+          config.nodes().stream()
+              .filter(node -> node.role() == Role.AGENT || node.role() == Role.ID_SERVER)
               .map(
                   node ->
                       client

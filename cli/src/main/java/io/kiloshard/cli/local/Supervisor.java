@@ -1,9 +1,9 @@
 package io.kiloshard.cli.local;
 
-import io.kiloshard.cli.node.ShutdownWatchdog;
 import io.kiloshard.cli.node.JavaLauncher;
 import io.kiloshard.cli.node.RecoveryWatchdog;
 import io.kiloshard.cli.node.ShardLauncher;
+import io.kiloshard.cli.node.ShutdownWatchdog;
 import io.kiloshard.core.concurrent.PeriodicTask;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
@@ -58,7 +58,8 @@ public final class Supervisor {
   /** Runs until the process is terminated or the data directory is deleted. */
   public void superviseNodes() throws InterruptedException {
     new PeriodicTask(LOG_ROTATION_INTERVAL, runDirectory::rotateLogs).startThread("log-rotation");
-    new PeriodicTask(ShutdownWatchdog.POLL_INTERVAL, this::finishShutdowns).startThread("shutdown-watchdog");
+    new PeriodicTask(ShutdownWatchdog.POLL_INTERVAL, this::finishShutdowns)
+        .startThread("shutdown-watchdog");
     if (cluster.getConfig().getBoolean(Setting.PIN_BUSY_EVENT_LOOPS)
         && LoopPinner.isHostSuitable()) {
       new PeriodicTask(AFFINITY_INTERVAL, this::assignShardCpus).startThread("shard-affinity");
@@ -83,7 +84,8 @@ public final class Supervisor {
             .findProcess(node.name())
             .ifPresent(
                 server ->
-                    ShutdownWatchdog.finishShutdown(server.pid(), cluster.getConfig().getNodeDirectory(node.name())));
+                    ShutdownWatchdog.finishShutdown(
+                        server.pid(), cluster.getConfig().getNodeDirectory(node.name())));
       }
     }
   }

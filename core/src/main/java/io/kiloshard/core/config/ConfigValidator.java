@@ -83,7 +83,8 @@ final class ConfigValidator {
       Boolean required = REQUIRED_POSTGRES_VALUES.get(name.toLowerCase(Locale.ROOT));
       if (required != null) {
         checkValue(
-            String.valueOf(parameters.get(name)).matches(required ? "(?i)on|true|yes|1" : "(?i)off|false|no|0"),
+            String.valueOf(parameters.get(name))
+                .matches(required ? "(?i)on|true|yes|1" : "(?i)off|false|no|0"),
             "postgresql/" + name,
             "PostgreSQL parameter '%s' must be %s".formatted(name, required ? "on" : "off"));
       }
