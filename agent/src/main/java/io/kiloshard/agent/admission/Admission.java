@@ -31,6 +31,8 @@ public record Admission(
     Access access = statement.getAccess();
     if (access == Access.TRANSACTION_CONTROL) {
       action.run();
+    } else if (statement.profile.takesAdvisoryLock && !shard.advisoryLockGrace().isDone()) {
+      statement.runAfter(shard.advisoryLockGrace(), () -> admitStatement(inCatalogChange));
     } else if (inCatalogChange || access.changesCatalog()) {
       shard.runtime().getGate().admitRequest(this, transaction);
     } else {

@@ -13,7 +13,12 @@ import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import java.util.concurrent.CompletableFuture;
 
-/** What the batches and transactions of one shard runtime share. */
+/**
+ * What the batches and transactions of one shard runtime share.
+ *
+ * @param advisoryLockGrace completes once the sessions that held advisory locks under an earlier
+ *     runtime have had time to notice their loss
+ */
 public record ShardResources(
     ShardRuntime runtime,
     BackendPool pool,
@@ -27,7 +32,8 @@ public record ShardResources(
     BatchPacer pacer,
     CommitObserver writes,
     ShardIsolation isolation,
-    DeferrableTables deferrableTables) {
+    DeferrableTables deferrableTables,
+    CompletableFuture<Void> advisoryLockGrace) {
 
   /** A failed step leaves requests and backends in an unknown state, which only a restart ends. */
   public void restartOnFailure(CompletableFuture<?> step) {

@@ -1,5 +1,6 @@
 package io.kiloshard.agent.admission;
 
+import io.kiloshard.core.shard.AdvisoryLockCalls;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.ShardReply;
@@ -41,6 +42,10 @@ public final class StatementProfile {
 
   public final boolean callsNextval;
 
+  final boolean takesAdvisoryLock;
+  public final boolean takesSessionLock;
+  public final boolean checksSessionLock;
+
   /** PostgreSQL checks the domains inside an array, row or range literal once, at Parse. */
   final boolean hasContainerLiteral;
 
@@ -55,11 +60,14 @@ public final class StatementProfile {
   public StatementProfile(ShardStatement statement) {
     this.statement = statement;
     combinationPolicy = new CombinationPolicy(statement);
+    takesAdvisoryLock = AdvisoryLockCalls.mayTakeLock(statement);
+    takesSessionLock = AdvisoryLockCalls.isAcquisition(statement);
+    checksSessionLock = AdvisoryLockCalls.isCheck(statement);
     TableSet written = TableSet.of(statement.effects().writtenTables());
     writtenTables =
         statement.access() == Access.READ
             ? TableSet.EMPTY
-            : written.isEmpty() ? TableSet.OTHER_LOCKS : written;
+            : written.isEmpty() || takesAdvisoryLock ? written.union(TableSet.OTHER_LOCKS) : written;
     accessedTables = statement.effects().getAccessedTables().union(writtenTables);
     String filteredSql = statement.filteredSql();
     filteredStatement =
@@ -79,6 +87,7 @@ public final class StatementProfile {
     isQueuedByRow =
         effects.rowTarget() != null
             && !mayChangeSession
+            && !callsNextval
             && !effects.hasFlag(Effects.Flag.UNBATCHABLE);
     batchable =
         (statement.access() == Access.READ || statement.access() == Access.BATCHED_WRITE)

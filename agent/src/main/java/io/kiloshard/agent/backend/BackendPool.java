@@ -69,6 +69,11 @@ public final class BackendPool {
     READING,
     /** Belongs to one transaction, or to one statement that may wait or be slow. */
     EXCLUSIVE,
+    /**
+     * As {@link #EXCLUSIVE}, with whose leases it is counted, for a session-level advisory lock.
+     * Its own limit leaves backends to the transactions that the holders run.
+     */
+    SESSION_LOCK,
     /** As {@link #EXCLUSIVE}, with whose leases it is counted, for an autocommit report. */
     REPORT;
 
@@ -103,6 +108,7 @@ public final class BackendPool {
 
     final int ownLimit;
     int ownCount;
+    long lastEndNanos = System.nanoTime();
 
     Quota(int limit, AtomicInteger sharedCount) {
       this(limit, sharedCount, limit);
@@ -166,6 +172,7 @@ public final class BackendPool {
           new Quota(exclusiveCount + Math.ceilDiv(extraCount * 2, 6), transactionCount),
           new Quota(exclusiveCount, transactionCount, exclusiveCount * 3 / 4),
           new Quota(exclusiveCount, transactionCount),
+          new Quota(exclusiveCount, transactionCount, Math.max(1, exclusiveCount * 9 / 10)),
           new Quota(exclusiveCount, transactionCount, Math.max(1, exclusiveCount / 6))
         };
   }
@@ -241,9 +248,11 @@ public final class BackendPool {
     return quotas[purpose.ordinal()].isExhausted();
   }
 
-  /** Whether a transaction has released its backend since {@code nanos}. */
-  public boolean hasEndedTransactionSince(long nanos) {
-    return lastTransactionEndNanos - nanos > 0;
+  /** Whether a transaction has released a backend since {@code nanos} that {@code purpose} can take. */
+  public boolean hasEndedLeaseSince(Purpose purpose, long nanos) {
+    Quota quota = quotas[purpose.ordinal()];
+    boolean needsOwnLease = purpose == Purpose.SESSION_LOCK && quota.ownCount >= quota.ownLimit;
+    return (needsOwnLease ? quota.lastEndNanos : lastTransactionEndNanos) - nanos > 0;
   }
 
   public int getOpenCount() {
@@ -336,6 +345,7 @@ public final class BackendPool {
     quota.addLeases(-1);
     if (servesTransactions(quota)) {
       lastTransactionEndNanos = System.nanoTime();
+      quota.lastEndNanos = lastTransactionEndNanos;
     }
     quota.overloadDetector.recordCompletion(quota.waiters.size(), System.nanoTime());
     backend.hasBeenLeased = true;

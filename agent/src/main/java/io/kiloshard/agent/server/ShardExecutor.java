@@ -1,5 +1,6 @@
 package io.kiloshard.agent.server;
 
+import io.kiloshard.core.shard.AdvisoryLockCalls;
 import io.kiloshard.agent.admission.Admission;
 import io.kiloshard.agent.admission.CatalogBarrier;
 import io.kiloshard.agent.admission.DeferrableTables;
@@ -134,7 +135,8 @@ public final class ShardExecutor {
             pacer,
             CommitObserver.create(runtime, pageCache),
             new ShardIsolation(new RuntimeIsolationHost(runtime, pool)),
-            new DeferrableTables());
+            new DeferrableTables(),
+            new CompletableFuture<>());
     ShardExecutor executor =
         runtime.callOnLoop(() -> new ShardExecutor(resources).startServing(inherited));
     // The first backend stays open, so that the runtime closes as soon as the server stops.
@@ -187,6 +189,11 @@ public final class ShardExecutor {
         requests
             .findRequests(
                 pending -> pending.origin.equals(origin) && pending.queryId == cancel.queryId())
+            .stream()
+            .filter(
+                pending ->
+                    !(pending instanceof PendingStatement statement
+                        && statement.profile.checksSessionLock))
             .forEach(pending -> pending.abort(error));
         replySink.accept(Completed.ofCommand("", 0));
       }
@@ -303,6 +310,13 @@ public final class ShardExecutor {
             });
     shard.metrics().addGauge("backends", shard.pool()::getOpenCount);
     shard.metrics().addGauge("pending.requests", shard.requests()::getRequestCount);
+    shard
+        .runtime()
+        .getEventLoop()
+        .schedule(
+            () -> shard.advisoryLockGrace().complete(null),
+            AdvisoryLockCalls.GRACE_MILLIS,
+            TimeUnit.MILLISECONDS);
     var sweep =
         shard
             .runtime()
@@ -382,7 +396,7 @@ public final class ShardExecutor {
       return;
     }
     shard.metrics().recordStatement(request.buckets());
-    if (shard.requests().isFull()) {
+    if (shard.requests().isFull() && !AdvisoryLockCalls.isCheck(request.call().statement())) {
       replySink.accept(new Failed(shard.createOverloadError("has too many pending requests")));
       return;
     }
@@ -460,7 +474,19 @@ public final class ShardExecutor {
     return statement.awaitedPurpose != null
         && statement.request.transaction() != null
         && statement.mayWrite()
-        && shard.pool().hasEndedTransactionSince(deadlineNanos);
+        && shard.pool().hasEndedLeaseSince(statement.awaitedPurpose, deadlineNanos);
+  }
+
+  private SqlException createQueueTimeoutError(PendingRequest request) {
+    SqlException error =
+        shard.createOverloadError(
+            "did not run the statement within " + QUEUE_TIMEOUT_MILLIS + " ms");
+    return request instanceof PendingStatement statement
+            && statement.awaitedPurpose == BackendPool.Purpose.SESSION_LOCK
+        ? error.withHint(
+            "Each session-level advisory lock that is held or awaited uses a backend of the home"
+                + " shard. Raise shard_max_connections.")
+        : error;
   }
 
   private void removeExpired() {
@@ -476,11 +502,7 @@ public final class ShardExecutor {
                     && !isCopyAwaitingNewBackend(statement, nowNanos)
                     && !isQueuedReport(statement)
                     && !isInAdvancingQueue(statement, deadlineNanos))
-        .forEach(
-            request ->
-                request.abort(
-                    shard.createOverloadError(
-                        "did not run the statement within " + QUEUE_TIMEOUT_MILLIS + " ms")));
+        .forEach(request -> request.abort(createQueueTimeoutError(request)));
     transactions.findLongTransactions(nowNanos);
     shard.rowQueues().checkQueues(nowNanos);
     escrow.removeIdleRows();

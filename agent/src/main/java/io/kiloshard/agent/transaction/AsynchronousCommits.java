@@ -96,6 +96,11 @@ public final class AsynchronousCommits {
             });
   }
 
+  /** Completes once the WAL that any backend has written so far is durable. */
+  CompletableFuture<Void> flushWal() {
+    return runCommit(new WriteSet(), CompletableFuture::allOf);
+  }
+
   private void startFlush() {
     if (isFlushing || queue.isEmpty()) {
       return;

@@ -16,13 +16,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * The transactions that earlier agent epochs have left prepared on a shard.
  *
- * @param lockedTables all that they have written or locked
+ * @param lockedTables all that they have written or locked, and the tables of which those are partitions
  */
 public record InheritedTransactions(List<PreparedName> names, TableSet lockedTables) {
   private static final String SELECT_LOCKED_TABLES =
       """
       SELECT DISTINCT n.nspname, c.relname
-        FROM pg_locks l JOIN pg_class c ON c.oid = l.relation
+        FROM pg_locks l
+             CROSS JOIN LATERAL (SELECT l.relation
+                                 UNION SELECT pg_catalog.pg_partition_ancestors(l.relation)) a (oid)
+             JOIN pg_class c ON c.oid = a.oid
              JOIN pg_namespace n ON n.oid = c.relnamespace
        WHERE l.pid IS NULL AND l.mode <> 'AccessShareLock' AND c.relkind IN ('r', 'p')
       """;

@@ -273,6 +273,9 @@ final class PinnedBackend {
     if (participation == null) {
       return statement.isReport ? Purpose.REPORT : Purpose.EXCLUSIVE;
     }
+    if (statement.profile.takesSessionLock) {
+      return Purpose.SESSION_LOCK;
+    }
     if (!statement.mayWrite()) {
       return Purpose.READING;
     }

@@ -1,5 +1,6 @@
 package io.kiloshard.agent.transaction;
 
+import io.kiloshard.core.shard.AdvisoryLockCalls;
 import io.kiloshard.agent.admission.Admission;
 import io.kiloshard.agent.admission.IsolationCheck;
 import io.kiloshard.agent.admission.PendingRequest;
@@ -81,6 +82,11 @@ public final class Transaction extends TransactionPart {
   private boolean mayPrepareSlowly;
   private boolean needsVisibleCommit;
   private boolean isContended;
+  private boolean hasCalledNextval;
+  private boolean holdsSessionLock;
+
+  /** The reason why the session-level advisory lock is about to be released. */
+  private @Nullable SqlException revocation;
 
   /** Whether the next holder of a contended row can probably continue before this one's flush. */
   private boolean commitsAsynchronously;
@@ -109,7 +115,7 @@ public final class Transaction extends TransactionPart {
   /** Makes cutovers wait for this transaction. A statement that runs alone has its own ticket. */
   void registerAtGate(boolean keepsSnapshot, BucketSet writtenBuckets) {
     ticket = shard.runtime().getGate().openTransaction(keepsSnapshot, writtenBuckets);
-    ticket.setAbortHandler(this::abort);
+    ticket.setAbortHandler(this::revoke);
   }
 
   /** Adopts a transaction that an earlier epoch prepared. It may have changed anything. */
@@ -136,12 +142,45 @@ public final class Transaction extends TransactionPart {
   void executeStatement(PendingStatement statement, Participation participation) {
     sessionId = QueryIds.getSessionId(statement.queryId);
     lastStatement = statement;
+    if (statement.profile.checksSessionLock && backend.getPid() != 0) {
+      enqueueOpenRequest(statement, () -> checkSessionLock(statement));
+      return;
+    }
     enqueueOpenRequest(
         statement,
         () ->
             statement.runAfter(
                 tableDrains.admitStatement(this, statement, participation),
                 () -> admitStatement(statement, participation)));
+  }
+
+  /** A failed check closes the session, so it waits for no fence, catalog change or cutover. */
+  private void checkSessionLock(PendingStatement statement) {
+    if (revocation != null) {
+      statement.completeWithError(revocation);
+      return;
+    }
+    holdsSessionLock = true;
+    shard.restartOnFailure(
+        backend
+            .runStatement(statement, statement.createCommand())
+            .thenAccept(statement::completeWithReply));
+  }
+
+  /**
+   * Aborts the transaction without its proxy's request. A session-level advisory lock stays until
+   * the proxy has closed the session and rolled back, or has had the time for that.
+   */
+  void revoke(SqlException error) {
+    if (!holdsSessionLock) {
+      abort(error);
+    } else if (revocation == null) {
+      revocation = error;
+      shard
+          .runtime()
+          .getEventLoop()
+          .schedule(() -> abort(error), AdvisoryLockCalls.GRACE_MILLIS, TimeUnit.MILLISECONDS);
+    }
   }
 
   private void admitStatement(PendingStatement statement, Participation participation) {
@@ -241,7 +280,7 @@ public final class Transaction extends TransactionPart {
             shard.restartOnFailure(
                 backend
                     .fetchRows(request, fetch.portalId(), fetch.rowLimit())
-                    .thenAccept(request::completeWithReply)));
+                    .thenAccept(reply -> sendReply(request, reply, hasCalledNextval))));
   }
 
   void closePortal(PendingRequest request, int portalId) {
@@ -445,6 +484,7 @@ public final class Transaction extends TransactionPart {
     // Catalogs have no fence, and the next COPY of a load should not overtake this one's commit.
     needsVisibleCommit |= changesCatalog || statement.isCopy();
     statementCount++;
+    hasCalledNextval |= statement.profile.callsNextval;
     recordWrites(statement);
     Command command = statement.createCommand();
     if (changesCatalog && !statement.profile.statement.isBookkeeping()) {
@@ -456,7 +496,7 @@ public final class Transaction extends TransactionPart {
         command,
         (reply, stale) -> {
           if (!stale) {
-            statement.completeWithReply(addHints(statement, translateErrors(reply)));
+            sendReply(statement, addHints(statement, translateErrors(reply)), statement.profile.callsNextval);
           } else if (statementCount == 1) {
             statementCount = 0;
             escrow.reset();
@@ -471,6 +511,18 @@ public final class Transaction extends TransactionPart {
             statement.completeWithError(error);
           }
         });
+  }
+
+  /**
+   * Another transaction can store a sequence value on another shard before this one commits, so the
+   * sequence's WAL record must be durable first.
+   */
+  private void sendReply(PendingRequest request, ShardReply reply, boolean mayHaveSequenceValues) {
+    if (mayHaveSequenceValues && reply instanceof Completed) {
+      asynchronousCommits.flushWal().thenRun(() -> request.completeWithReply(reply));
+    } else {
+      request.completeWithReply(reply);
+    }
   }
 
   private ShardReply addHints(PendingStatement statement, ShardReply reply) {

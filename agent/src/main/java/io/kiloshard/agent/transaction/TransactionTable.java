@@ -157,7 +157,7 @@ public final class TransactionTable implements TransactionControl {
   public void abortTransactions(Object origin, SqlException error) {
     for (Transaction transaction : List.copyOf(parts.listParts())) {
       if (transaction.origin.equals(origin)) {
-        transaction.abort(error);
+        transaction.revoke(error);
       }
     }
   }
@@ -203,7 +203,7 @@ public final class TransactionTable implements TransactionControl {
             () -> {
               Transaction transaction = parts.findPart(id);
               if (transaction != null) {
-                transaction.abort(error);
+                transaction.revoke(error);
               }
             });
   }

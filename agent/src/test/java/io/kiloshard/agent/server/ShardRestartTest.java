@@ -1,5 +1,8 @@
 package io.kiloshard.agent.server;
 
+import io.kiloshard.agent.transaction.InheritedTransactions;
+import io.kiloshard.core.catalog.TableName;
+import io.kiloshard.core.shard.TableSet;
 import static io.kiloshard.agent.TestProxy.awaitText;
 import static io.kiloshard.agent.TestProxy.createTransaction;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -54,6 +57,23 @@ class ShardRestartTest extends AgentFixture {
 
     // Without a decision row, recovery rolls the inherited transaction back and frees its key.
     assertThat(proxy.runWrite("INSERT INTO items VALUES (1)")).isEqualTo("INSERT 0 1");
+  }
+
+  @Test
+  void inheritedWriteToPartitionFencesItsAncestors() throws SQLException {
+    proxy.runWrite("CREATE TABLE events (year int) PARTITION BY LIST (year)");
+    proxy.runWrite(
+        "CREATE TABLE recent_events PARTITION OF events DEFAULT PARTITION BY LIST (year)");
+    proxy.runWrite("CREATE TABLE last_events PARTITION OF recent_events DEFAULT");
+    Participation prepared = createTransaction();
+    proxy.runWrite(prepared, "INSERT INTO last_events VALUES (1)");
+    proxy.runStep(prepared, Step.PREPARE);
+
+    TableSet fenced = agent.getRuntime().withConnection(InheritedTransactions::load).lockedTables();
+
+    proxy.runStep(prepared, Step.ROLLBACK_PREPARED);
+    assertThat(List.of("events", "recent_events", "last_events"))
+        .allMatch(name -> fenced.intersects(TableSet.of(List.of(new TableName("public", name)))));
   }
 
   @Test

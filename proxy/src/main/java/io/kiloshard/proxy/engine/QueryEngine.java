@@ -90,7 +90,7 @@ public final class QueryEngine {
     }
     Description description = entry.plan().description();
     return LiteralTemplate.isEquivalent(
-            statement.getStatement(), description.parameterTypes(), key.catalog())
+            statement.getStatement(), description.parameterTypes())
         ? new PlannedQuery(
             new Description(new int[0], description.fields()),
             MapParametersOperator.bindLiterals(template.getParameters(), entry.query().root()))

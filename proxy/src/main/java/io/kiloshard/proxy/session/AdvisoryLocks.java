@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.session;
 
+import io.kiloshard.core.shard.AdvisoryLockCalls;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.kiloshard.core.error.SqlException;
@@ -7,10 +8,8 @@ import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.error.StaleCatalogException;
 import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.shard.Isolation;
-import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement;
-import io.kiloshard.core.shard.WriteScope;
 import io.kiloshard.proxy.routing.SessionGateway;
 import io.kiloshard.proxy.routing.ShardGateway;
 import io.kiloshard.proxy.transport.Futures;
@@ -28,12 +27,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class AdvisoryLocks {
   private static final int MAX_LOCK_COUNT = 8;
-  private static final long CHECK_INTERVAL_MILLIS = 500;
-
-  /** Also drops the preceding SELECT's snapshot, which would block CREATE INDEX CONCURRENTLY. */
-  private static final ShardCall CHECK_TRANSACTION =
-      ShardCall.ofText(ShardStatement.Access.WRITE, "SHOW transaction_isolation")
-          .withWriteScope(WriteScope.EMPTY);
 
   private static final String CHECK_TRANSACTION_LOCKS =
       """
@@ -113,10 +106,10 @@ final class AdvisoryLocks {
     acquiringGateway = lock.gateway;
     lock.gateway.begin(Isolation.READ_COMMITTED);
     return lock.gateway
-        .execute(Buckets.HOME_BUCKET, createLockCall(key, waits))
+        .execute(Buckets.HOME_BUCKET, AdvisoryLockCalls.createAcquisition(key.values(), key.isShared(), waits))
         .thenCompose(
             result ->
-                lock.gateway.execute(Buckets.HOME_BUCKET, CHECK_TRANSACTION).thenApply(_ -> result))
+                lock.gateway.execute(Buckets.HOME_BUCKET, AdvisoryLockCalls.CHECK).thenApply(_ -> result))
         .handle(
             (result, failure) -> {
               acquiringGateway = null;
@@ -175,19 +168,6 @@ final class AdvisoryLocks {
     }
   }
 
-  private static ShardCall createLockCall(LockKey key, boolean waits) {
-    String sql =
-        "SELECT pg_catalog.pg_%sadvisory_xact_lock%s(%s)"
-            .formatted(
-                waits ? "" : "try_",
-                key.isShared() ? "_shared" : "",
-                key.values().size() == 1 ? "$1" : "$1, $2");
-    return new ShardCall(
-            ShardStatement.of(ShardStatement.Access.WRITE, sql, new int[key.values().size()]),
-            Parameters.ofText(key.values().toArray(String[]::new)))
-        .withWriteScope(WriteScope.EMPTY);
-  }
-
   /** Runs {@code statement} only once every lock is known to be still held. */
   <T> CompletableFuture<T> runIfLocksHeld(Supplier<CompletableFuture<T>> statement) {
     return heldLocks.isEmpty()
@@ -199,7 +179,7 @@ final class AdvisoryLocks {
   private void scheduleCheck(HeldLock lock) {
     if (lock.holdCount > 0) {
       shardClient
-          .scheduleDelay(CHECK_INTERVAL_MILLIS)
+          .scheduleDelay(AdvisoryLockCalls.CHECK_INTERVAL_MILLIS)
           .thenCompose(_ -> checkLock(lock))
           .thenRun(() -> scheduleCheck(lock));
     }
@@ -211,7 +191,7 @@ final class AdvisoryLocks {
       return CompletableFuture.allOf();
     }
     lock.gateway.startStatement();
-    return Futures.discardValue(lock.gateway.execute(Buckets.HOME_BUCKET, CHECK_TRANSACTION))
+    return Futures.discardValue(lock.gateway.execute(Buckets.HOME_BUCKET, AdvisoryLockCalls.CHECK))
         .exceptionallyCompose(
             failure -> {
               if (lock.holdCount == 0

@@ -28,6 +28,12 @@ public final class ForeignKeyReach {
   /** Whether a reached row can have another shard key than the written row. */
   boolean crossesShardKeys;
 
+  /**
+   * Whether a trigger or a deferrable constraint can run that does not belong to a table that the
+   * statement names.
+   */
+  boolean mayFireOtherTriggers;
+
   private final Catalog catalog;
 
   ForeignKeyReach(Analysis analysis) {
@@ -75,6 +81,7 @@ public final class ForeignKeyReach {
             List.of(Table.Trait.TRIGGERS, Table.Trait.PARTITIONED, Table.Trait.PARTITION))) {
       hasUnknownChecks = true;
       hasUnknownChanges |= table.hasIndirectWrites();
+      mayFireOtherTriggers |= table.canShareCommit() && mayReachTrigger(table, removesKey);
       return;
     }
     for (ForeignKey key : table.foreignKeys()) {
@@ -88,11 +95,31 @@ public final class ForeignKeyReach {
         if (key.target().equals(table.name()) && removesKey.test(key.targetColumns())) {
           addCheck(other, other, key, table);
           if (key.hasAction() && changedTables.add(other.name())) {
+            mayFireOtherTriggers |= !other.canShareCommit();
             addWrite(other, _ -> true, _ -> true);
           }
         }
       }
     }
+  }
+
+  /** The catalog does not tell which partitions belong to {@code table}, so all of them count. */
+  private boolean mayReachTrigger(Table table, Predicate<List<String>> removesKey) {
+    Predicate<Table> mayCascade =
+        written ->
+            written.hasCascades()
+                && written.indexes().stream()
+                    .anyMatch(index -> index.unique() && removesKey.test(index.getColumnNames()));
+    return mayCascade.test(table)
+        || table.hasTrait(Table.Trait.PARTITIONED)
+            && catalog.tables().stream()
+                .filter(other -> other.hasTrait(Table.Trait.PARTITION))
+                .anyMatch(
+                    other ->
+                        other.hasDeferrableConstraints()
+                            || mayCascade.test(other)
+                            // The root has the trait of its partitions' triggers.
+                            || table.hasTrait(Table.Trait.PARTITION) && !other.canShareCommit());
   }
 
   private void addCheck(Table checked, Table referencing, ForeignKey key, Table target) {

@@ -77,6 +77,13 @@ public record Invalidation(
       return new Invalidation(tableScope, "", 0, effects);
     }
     Block write = analysis.root();
+    String qualifier = write.getSources().getFirst().getQualifier();
+    // Tables of two schemas may have one name, which then qualifies no column.
+    if (write.getSources().stream()
+        .skip(1)
+        .anyMatch(other -> other.getTable() != null && other.getQualifier().equals(qualifier))) {
+      return new Invalidation(tableScope, "", 0, effects);
+    }
     int visibleColumnCount = description.fields() == null ? 0 : description.fields().size();
     Index uniqueKey = findFixedKey(write, table, description.parameterTypes());
     List<String> assignedColumns =
@@ -94,7 +101,6 @@ public record Invalidation(
     if (uniqueKey == null && !assignedPartitions.isEmpty() || !hasFewRows && !isFiltered) {
       return new Invalidation(tableScope, "", 0, effects);
     }
-    String qualifier = write.getSources().getFirst().getQualifier();
     boolean isDelete = write.getStatement() instanceof Modification && assignedColumns.isEmpty();
     var scope =
         new WriteScope(
@@ -208,7 +214,9 @@ public record Invalidation(
   private static @Nullable Index findFixedKey(Block write, Table table, int[] parameterTypes) {
     if (!(write.getStatement() instanceof Modification modification)
         || modification.where() == null
-        || !modification.from().isEmpty()) {
+        || !modification.from().isEmpty()
+        // Until a deferred check, several rows can have one key.
+        || table.hasDeferrableConstraints()) {
       return null;
     }
     var fixedColumns = new HashSet<String>();

@@ -147,8 +147,7 @@ public final class StatementPlanner {
           Plan plan = planRewritten(statement, template.getSql(), template.getParameterTypes());
           return LiteralTemplate.isEquivalent(
                   statement.getStatement(),
-                  plan.description().parameterTypes(),
-                  context.getCatalog())
+                  plan.description().parameterTypes())
               ? new Plan(
                   new Description(new int[0], plan.description().fields()),
                   new BindLiteralsNode(template.getParameters(), plan.root()),

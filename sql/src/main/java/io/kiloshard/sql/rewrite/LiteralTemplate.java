@@ -1,6 +1,5 @@
 package io.kiloshard.sql.rewrite;
 
-import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.sql.syntax.Expression;
@@ -82,14 +81,18 @@ public final class LiteralTemplate {
 
   /**
    * Tests whether parameters of {@code inferredTypes} mean the same as the literals. Assigned to an
-   * {@code interval day} column, the literal '5' is five days, but the parameter is five seconds.
+   * {@code interval day} column or field, the literal '5' is five days, but the parameter is five
+   * seconds. A domain checks a parameter even if the statement assigns it to no row.
    */
-  public static boolean isEquivalent(Statement statement, int[] inferredTypes, Catalog catalog) {
+  public static boolean isEquivalent(Statement statement, int[] inferredTypes) {
     return statement instanceof Query
-        || Arrays.stream(inferredTypes).noneMatch(type -> type == TypeOids.INTERVAL)
-        || catalog.tables().stream()
-            .flatMap(table -> table.columns().stream())
-            .noneMatch(column -> column.typeName().startsWith("interval "));
+        || Arrays.stream(inferredTypes)
+            .noneMatch(
+                type ->
+                    type == TypeOids.INTERVAL
+                        || statement instanceof Modification modification
+                            && !modification.assignments().isEmpty()
+                            && TypeOids.isUserDefined(type));
   }
 
   public String getSql() {

@@ -1,0 +1,104 @@
+package io.kiloshard.agent.transaction;
+
+import static io.kiloshard.agent.TestProxy.awaitText;
+import static io.kiloshard.agent.TestProxy.createTransaction;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kiloshard.agent.AgentFixture;
+import io.kiloshard.core.shard.ShardReply;
+import io.kiloshard.core.shard.ShardRequest.Participation;
+import io.kiloshard.core.shard.ShardRequest.Step;
+import io.kiloshard.core.shard.ShardStatement.Access;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Sends the texts of session-level advisory locks that the proxies of every release send. */
+class SessionLockTest extends AgentFixture {
+  private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
+
+  @Test
+  void abortedHolderKeepsItsLockUntilItsProxyHasNoticed() {
+    Participation holder = acquireLock(1);
+    Participation rival = createTransaction();
+    long startNanos = System.nanoTime();
+
+    agent
+        .getRuntime()
+        .getService(TransactionTable.class)
+        .abortTransaction(holder.id(), Transaction.createUnknownError());
+
+    var acquisition = sendAcquisition(rival, 1);
+    assertThat(checkLock(new Participation(holder.id(), holder.isolation(), false, 0))).isEqualTo("40001");
+    assertThat(acquisition.join()).isInstanceOf(ShardReply.Completed.class);
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(CHECK_INTERVAL);
+    proxy.runStep(rival, Step.ROLLBACK);
+  }
+
+  @Test
+  void restartedShardGrantsNoLockUntilTheHoldersHaveNoticed() {
+    Participation holder = acquireLock(2);
+    long epoch = agent.getRuntime().getEpoch();
+    long startNanos = System.nanoTime();
+    agent.getRuntime().restart("a test");
+    agent.waitForEpochAfter(epoch);
+
+    Participation rival = acquireLock(2);
+
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .isGreaterThan(CHECK_INTERVAL.multipliedBy(2));
+    assertThat(checkLock(new Participation(holder.id(), holder.isolation(), false, 0)))
+        .isEqualTo("40001");
+    proxy.runStep(rival, Step.ROLLBACK);
+  }
+
+  @Test
+  void checkWaitsForNoPreparedTransaction() {
+    Participation holder = acquireLock(3);
+    Participation writer = createTransaction();
+    proxy.runWrite(writer, "INSERT INTO items VALUES (1)");
+    proxy.runStep(writer, Step.PREPARE);
+
+    assertThat(checkLock(holder)).isEqualTo("read committed");
+
+    // Recovery would have rolled the part back if the check had waited for it.
+    assertThat(proxy.runStep(writer, Step.COMMIT_PREPARED)).isEqualTo("COMMIT PREPARED");
+    assertThat(proxy.runRead("SELECT id FROM items")).isEqualTo("1");
+    proxy.runStep(holder, Step.ROLLBACK);
+  }
+
+  @Test
+  void locksLeaveBackendsToTransactions() throws SQLException {
+    var transactions = new ArrayList<Participation>();
+    transactions.add(acquireLock(4));
+    for (int index = 0; index < 20; index++) {
+      transactions.add(createTransaction());
+      sendAcquisition(transactions.getLast(), 4);
+    }
+    agent.waitForBackends(
+        1, "pid = (SELECT min(pid) FROM pg_stat_activity WHERE wait_event = 'advisory')");
+
+    Participation writer = createTransaction();
+    assertThat(proxy.runWrite(writer, "INSERT INTO items VALUES (1)")).isEqualTo("INSERT 0 1");
+    assertThat(proxy.runStep(writer, Step.COMMIT)).isEqualTo("COMMIT");
+    transactions.reversed().forEach(transaction -> proxy.runStep(transaction, Step.ROLLBACK));
+  }
+
+  private Participation acquireLock(int key) {
+    Participation holder = createTransaction();
+    assertThat(sendAcquisition(holder, key).join()).isInstanceOf(ShardReply.Completed.class);
+    assertThat(checkLock(holder)).isEqualTo("read committed");
+    return holder;
+  }
+
+  private CompletableFuture<ShardReply> sendAcquisition(Participation transaction, int key) {
+    return proxy.sendStatement(
+        transaction, Access.WRITE, "SELECT pg_catalog.pg_advisory_xact_lock($1)", "" + key);
+  }
+
+  private String checkLock(Participation holder) {
+    return awaitText(proxy.sendStatement(holder, Access.WRITE, "SHOW transaction_isolation"));
+  }
+}

@@ -1,0 +1,69 @@
+package io.kiloshard.core.shard;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/**
+ * The calls that take and check a session-level advisory lock, in a transaction of its own. An
+ * agent recognizes them by their text, which is the same in every release.
+ */
+public final class AdvisoryLockCalls {
+  public static final long CHECK_INTERVAL_MILLIS = 500;
+
+  /** How long nobody can take a lost lock, so that the holder's proxy notices the loss first. */
+  public static final long GRACE_MILLIS = 2 * CHECK_INTERVAL_MILLIS;
+
+  private static final Effects NO_TABLES = new Effects(List.of(), List.of(), Set.of());
+
+  /** Also drops the preceding SELECT's snapshot, which would block CREATE INDEX CONCURRENTLY. */
+  public static final ShardCall CHECK = createCall("SHOW transaction_isolation", List.of());
+
+  private static final Pattern ACQUISITION =
+      Pattern.compile("SELECT pg_catalog\\.pg_(try_)?advisory_xact_lock(_shared)?\\([$12, ]+\\)");
+
+  private AdvisoryLockCalls() {}
+
+  /** {@code key} is one bigint or two integers, in text format. */
+  public static ShardCall createAcquisition(List<String> key, boolean isShared, boolean waits) {
+    return createCall(
+        "SELECT pg_catalog.pg_%sadvisory_xact_lock%s(%s)"
+            .formatted(
+                waits ? "" : "try_", isShared ? "_shared" : "", key.size() == 1 ? "$1" : "$1, $2"),
+        key);
+  }
+
+  public static boolean isCheck(ShardStatement statement) {
+    return isInternal(statement) && statement.sql().equals(CHECK.statement().sql());
+  }
+
+  public static boolean isAcquisition(ShardStatement statement) {
+    return isInternal(statement) && ACQUISITION.matcher(statement.sql()).matches();
+  }
+
+  /** Tests for an acquisition, or a client's statement that names a transaction-level function. */
+  public static boolean mayTakeLock(ShardStatement statement) {
+    return isAcquisition(statement)
+        || statement.access() == ShardStatement.Access.WRITE
+            && statement.effects().hasFlag(Effects.Flag.UNBATCHABLE)
+            && statement.sql().toLowerCase(Locale.ROOT).contains("advisory_xact_lock");
+  }
+
+  private static boolean isInternal(ShardStatement statement) {
+    return statement.access() == ShardStatement.Access.WRITE
+        && !statement.effects().hasFlag(Effects.Flag.PLANNED);
+  }
+
+  private static ShardCall createCall(String sql, List<String> arguments) {
+    return new ShardCall(
+        new ShardStatement(
+            sql,
+            null,
+            new int[arguments.size()],
+            ShardStatement.Access.WRITE,
+            WriteScope.EMPTY,
+            NO_TABLES),
+        Parameters.ofText(arguments.toArray(String[]::new)));
+  }
+}
