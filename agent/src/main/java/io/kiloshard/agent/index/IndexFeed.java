@@ -131,8 +131,11 @@ public final class IndexFeed {
         } else if (!isBuilding) {
           runtime.awaitOnLoop(() -> backlog.awaitChange().thenCompose(_ -> awaitRoundStart()));
         }
-        runRound();
-        isBuilding = continueBuilds();
+        try {
+          runRound();
+        } finally {
+          isBuilding = continueBuilds();
+        }
         failureCount = 0;
       } catch (RuntimeException e) {
         if (++failureCount % FAILURES_PER_WARNING == 0) {
@@ -175,12 +178,7 @@ public final class IndexFeed {
     if (catalog.schemaVersion() != schemaVersion || !currentOwners.equals(owners)) {
       loadState(catalog, currentOwners);
     }
-    for (Outbox outbox : outboxes) {
-      if (outbox.isReady) {
-        outbox.restartScan();
-        drainOutbox(outbox, Long.MAX_VALUE);
-      }
-    }
+    drainOutboxes(/* isReady= */ true, Long.MAX_VALUE);
     if (!runtime.callOnLoop(() -> backlog.finishRound(ownedBuckets, schemaVersion))) {
       throw new SqlException(SqlState.UNAVAILABLE, "a bucket move is in progress");
     }
@@ -191,11 +189,28 @@ public final class IndexFeed {
    * stay current.
    */
   private boolean continueBuilds() {
+    return drainOutboxes(/* isReady= */ false, TimeUnit.MILLISECONDS.toNanos(ROUND_INTERVAL_MILLIS));
+  }
+
+  /** Returns true if records remain. The failure of one outbox is thrown after the others' turns. */
+  private boolean drainOutboxes(boolean isReady, long timeoutNanos) {
     boolean hasRecords = false;
+    SqlException failure = null;
     for (Outbox outbox : outboxes) {
-      hasRecords |=
-          !outbox.isReady
-              && !drainOutbox(outbox, TimeUnit.MILLISECONDS.toNanos(ROUND_INTERVAL_MILLIS));
+      if (outbox.isReady != isReady) {
+        continue;
+      }
+      if (isReady) {
+        outbox.restartScan();
+      }
+      try {
+        hasRecords |= !drainOutbox(outbox, timeoutNanos);
+      } catch (SqlException e) {
+        failure = e;
+      }
+    }
+    if (failure != null) {
+      throw failure;
     }
     return hasRecords;
   }

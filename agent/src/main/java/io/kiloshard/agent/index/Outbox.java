@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** The statements of one global index under one catalog, and a shard's position in its outbox. */
 final class Outbox {
   /** The first limit whose records fit in one reply is used. */
-  private static final List<Integer> RECORD_LIMITS = List.of(1024, 256, 64, 16);
+  private static final List<Integer> RECORD_LIMITS = List.of(1024, 256, 64, 16, 1);
 
   private static final String FIRST_LSN = "0/0";
 

@@ -1,5 +1,6 @@
 package io.kiloshard.core.catalog;
 
+import java.util.Map;
 import static java.util.stream.Collectors.joining;
 
 import io.kiloshard.core.config.ClusterConfig;
@@ -41,15 +42,25 @@ public record GlobalIndexSql(Table table, GlobalIndex index) {
     return position < 0 ? Optional.empty() : Optional.of(listEntryColumns().get(position));
   }
 
-  /** An index-only scan needs the visibility map, which only VACUUM sets. */
-  public String formatCreateEntries() {
+  /** Tests whether an entry's key decides its row's bucket, so that one agent at a time writes it. */
+  public boolean keyDecidesBucket() {
+    return index.columns().stream()
+        .anyMatch(name -> name.equals(table.shardKey()) || name.equals(table.routingId()));
+  }
+
+  /**
+   * An index-only scan needs the visibility map, which only VACUUM sets.
+   *
+   * @param baseTypeNames by column, for those whose domain could reject the value of an old row
+   */
+  public String formatCreateEntries(Map<String, String> baseTypeNames) {
     return """
         CREATE TABLE %s (%s, bucket int2, is_deleted bool, owner_epoch int8, version int8, PRIMARY KEY (%s) INCLUDE (%s))
           WITH (autovacuum_vacuum_scale_factor = 0.005, autovacuum_vacuum_insert_scale_factor = 0.005)"""
         .formatted(
             index.entries().toSql(),
-            formatDefinitions(listColumns()),
-            formatKeys(""),
+            formatDefinitions(listColumns(), baseTypeNames),
+            formatKeys(),
             Stream.concat(listValueColumns().stream(), Stream.of("bucket", "is_deleted"))
                 .collect(joining(", ")));
   }
@@ -64,7 +75,7 @@ public record GlobalIndexSql(Table table, GlobalIndex index) {
         CREATE TABLE %s (shard_key %s, %s, is_backfill bool, lsn pg_lsn DEFAULT pg_catalog.pg_current_wal_insert_lsn(),
           transaction_id xid8 DEFAULT pg_catalog.pg_current_xact_id(),
           PRIMARY KEY (transaction_id, lsn, shard_key)) WITH (vacuum_truncate = false)"""
-        .formatted(getOutbox(), getOutboxKeyType(), formatDefinitions(index.columns()));
+        .formatted(getOutbox(), getOutboxKeyType(), formatDefinitions(index.columns(), Map.of()));
   }
 
   /** Returns what follows the creation of the tables. */
@@ -178,8 +189,8 @@ public record GlobalIndexSql(Table table, GlobalIndex index) {
             outbox.formatBucketFilter("o", 3),
             limit,
             table.name().toSql(),
-            formatColumns("t", index.columns()),
-            formatKeys("o."));
+            formatComparedKeys("t", index.columns()),
+            formatComparedKeys("o", listKeyColumns()));
   }
 
   /** Deletes the records whose keys are in the arrays $1 to $3. */
@@ -199,7 +210,7 @@ public record GlobalIndexSql(Table table, GlobalIndex index) {
             ON CONFLICT (%2$s) DO UPDATE SET %3$s WHERE (e.owner_epoch, e.version) < (excluded.owner_epoch, excluded.version)"""
         .formatted(
             index.entries().toSql(),
-            formatKeys(""),
+            formatKeys(),
             columns.map(name -> name + " = excluded." + name).collect(joining(", ")));
   }
 
@@ -252,7 +263,7 @@ public record GlobalIndexSql(Table table, GlobalIndex index) {
   public String formatRowTest() {
     return formatMatch(
         table.name().toSql(),
-        formatColumns("t", index.columns()),
+        formatComparedKeys("t", index.columns()),
         formatColumns("t", listColumns()),
         table.formatBucketExpression("t") + " = e.bucket");
   }
@@ -261,7 +272,7 @@ public record GlobalIndexSql(Table table, GlobalIndex index) {
   public String formatEntryTest() {
     return formatMatch(
         index.entries().toSql(),
-        formatKeys("t."),
+        formatComparedKeys("t", listKeyColumns()),
         formatColumns("t", listEntryColumns()),
         "t.bucket = e.bucket AND NOT t.is_deleted");
   }
@@ -269,7 +280,7 @@ public record GlobalIndexSql(Table table, GlobalIndex index) {
   /** Tests whether the outbox has a record for the entry {@code e}. */
   public String formatOutboxTest() {
     return "(%s) IN (SELECT %s FROM %s t)"
-        .formatted(formatKeys("e."), formatKeys("t."), getOutbox());
+        .formatted(formatComparedKeys("e", listKeyColumns()), formatComparedKeys("t", listKeyColumns()), getOutbox());
   }
 
   private String formatMatch(String relation, String keys, String values, String condition) {
@@ -277,7 +288,7 @@ public record GlobalIndexSql(Table table, GlobalIndex index) {
         .formatted(
             relation,
             keys,
-            formatKeys("e."),
+            formatComparedKeys("e", listKeyColumns()),
             values,
             formatColumns("e", listEntryColumns()),
             condition);
@@ -322,14 +333,30 @@ public record GlobalIndexSql(Table table, GlobalIndex index) {
     return index.deriveOutboxName().toSql();
   }
 
-  private String formatDefinitions(List<String> names) {
+  private String formatDefinitions(List<String> names, Map<String, String> baseTypeNames) {
     return names.stream()
-        .map(name -> findEntryColumn(name).orElseThrow() + " " + getColumn(name).typeName())
+        .map(name -> findEntryColumn(name).orElseThrow() + " " + baseTypeNames.getOrDefault(name, getColumn(name).typeName()))
         .collect(joining(", "));
   }
 
-  private String formatKeys(String prefix) {
-    return listKeyColumns().stream().map(name -> prefix + name).collect(joining(", "));
+  private String formatKeys() {
+    return String.join(", ", listKeyColumns());
+  }
+
+  /**
+   * Lists the key columns of {@code row}, which has them under {@code names}, as operands of {@code
+   * =}. The operator of an extension's type may be outside the search path, but arrays are always
+   * compared as an index compares their elements. COALESCE gives a domain's base type.
+   */
+  private String formatComparedKeys(String row, List<String> names) {
+    return IntStream.range(0, names.size())
+        .mapToObj(
+            position ->
+                (TypeOids.isUserDefined(getColumn(index.columns().get(position)).typeOid())
+                        ? "ARRAY[coalesce(%s, NULL)]"
+                        : "%s")
+                    .formatted(formatColumns(row, List.of(names.get(position)))))
+        .collect(joining(", "));
   }
 
   private String formatInsertRecord(String row, String condition) {

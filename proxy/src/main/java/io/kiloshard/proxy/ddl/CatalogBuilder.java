@@ -165,6 +165,7 @@ final class CatalogBuilder {
                 index ->
                     GlobalIndexRules.updateDefinition(
                         index, previous.relation(), relation, after, getConvertedColumns(relation))
+                        .map(next -> GlobalIndexRules.checkRoutingId(previous.table(), index, table, next))
                         .stream())
             .toList());
   }

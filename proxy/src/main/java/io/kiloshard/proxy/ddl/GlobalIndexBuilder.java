@@ -1,5 +1,7 @@
 package io.kiloshard.proxy.ddl;
 
+import java.util.stream.Collectors;
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -47,6 +49,16 @@ record GlobalIndexBuilder(DdlEngine engine, ShardGateway gateway, SessionSetting
         JOIN pg_catalog.pg_type ON pg_type.oid = atttypid
        WHERE indexrelid = $1::text::regclass AND position > indnkeyatts AND attrelid = indrelid AND attnum = number
        ORDER BY position""";
+
+  private static final String BASE_TYPES_QUERY =
+      """
+      WITH RECURSIVE bases AS (
+        SELECT attname, typbasetype FROM pg_catalog.pg_attribute JOIN pg_catalog.pg_type t ON t.oid = atttypid
+         WHERE attrelid = $1::text::regclass AND typtype = 'd'
+         UNION ALL
+        SELECT attname, t.typbasetype FROM bases JOIN pg_catalog.pg_type t ON t.oid = bases.typbasetype AND typtype = 'd')
+      SELECT attname, pg_catalog.format('%s.%I', typnamespace::regnamespace, typname)
+        FROM bases JOIN pg_catalog.pg_type t ON t.oid = bases.typbasetype AND typtype <> 'd'""";
 
   /** Creates the local index, makes writes fill the outbox, and then adds the existing rows. */
   static CompletableFuture<Result> createIndex(
@@ -231,6 +243,21 @@ record GlobalIndexBuilder(DdlEngine engine, ShardGateway gateway, SessionSetting
 
   private CompletableFuture<Result> registerIndex(
       CatalogAccess access, Catalog catalog, GlobalIndexSql sql) {
+    return access
+        .gateway()
+        .executeOnAnyShard(
+            ShardCall.ofText(Access.READ, BASE_TYPES_QUERY, sql.table().name().toSql()))
+        .thenApply(
+            result ->
+                result.rows().decodeRows().stream()
+                    .collect(
+                        Collectors.toMap(
+                            row -> new String(row[0], UTF_8), row -> new String(row[1], UTF_8))))
+        .thenCompose(baseTypeNames -> createTables(access, catalog, sql, baseTypeNames));
+  }
+
+  private CompletableFuture<Result> createTables(
+      CatalogAccess access, Catalog catalog, GlobalIndexSql sql, Map<String, String> baseTypeNames) {
     Table table = sql.table();
     GlobalIndex index = sql.index();
     if (catalog.findTable(index.entries()).isPresent()) {
@@ -243,7 +270,7 @@ record GlobalIndexBuilder(DdlEngine engine, ShardGateway gateway, SessionSetting
     changes.addAll(listDrops(table, unused));
     changes.add(
         new DdlStatement.SchemaChange(
-            sql.formatCreateEntries(),
+            sql.formatCreateEntries(baseTypeNames),
             ChangeKind.CREATE_TABLE,
             index.entries().toSql(),
             Placement.ofShardKey(GlobalIndexSql.ENTRY_SHARD_KEY),

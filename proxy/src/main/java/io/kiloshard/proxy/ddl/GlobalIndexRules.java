@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.ddl;
 
+import io.kiloshard.core.catalog.GlobalIndexSql;
 import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.catalog.GlobalIndex;
 import io.kiloshard.core.catalog.GlobalUniqueKey;
@@ -112,6 +113,19 @@ final class GlobalIndexRules {
             index.epoch(),
             includedColumns,
             index.splitValues()));
+  }
+
+  /** Returns {@code index} unless its entries' keys rely on a routing ID that the table has lost. */
+  static GlobalIndex checkRoutingId(
+      Table previousTable, GlobalIndex previousIndex, Table table, GlobalIndex index) {
+    if (new GlobalIndexSql(previousTable, previousIndex).keyDecidesBucket()
+        && !new GlobalIndexSql(table, index).keyDecidesBucket()) {
+      throw SqlException.unsupported(
+          "global index \"%s\" depends on the generated IDs of column \"%s\""
+              .formatted(index.name(), previousTable.routingId()),
+          "Drop the index first, and create it again afterwards.");
+    }
+    return index;
   }
 
   /**

@@ -50,7 +50,9 @@ record IndexQueryPlanner(
                 index.isReady()
                     && index.hasOutbox()
                     && Collections.indexOfSubList(index.columns(), keys) == 0)
-        .map(index -> createQuery(new GlobalIndexSql(table, index), where, columns))
+        .map(index -> new GlobalIndexSql(table, index))
+        .filter(GlobalIndexSql::keyDecidesBucket)
+        .map(index -> createQuery(index, where, columns))
         .flatMap(Optional::stream)
         .min(Comparator.comparing(CacheablePage.IndexQuery::coverage))
         .orElse(null);
