@@ -391,11 +391,16 @@ final class PinnedBackend {
               });
     }
     command.withByteLimit(PendingStatement.MAX_REPLY_BYTES);
+    // The wait for a backend must not count, or a queue would keep fast statements out of batches.
+    long startNanos = System.nanoTime();
     return (statement.awaitsSnapshot()
             ? runCancellable(current.backend(), statement, commands)
             : runQuery(current.backend(), statement, commands))
         .thenApply(
             outcome -> {
+              if (autocommit) {
+                statement.profile.recordIsolatedRun(System.nanoTime() - startNanos);
+              }
               if (command.hasOverflowed()) {
                 return new NotExecuted(Reason.NEEDS_PORTAL);
               }

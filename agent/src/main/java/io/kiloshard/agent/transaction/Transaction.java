@@ -239,12 +239,10 @@ public final class Transaction extends TransactionPart {
   }
 
   private void runAlone(PendingStatement statement) {
-    long startNanos = System.nanoTime();
     runAndValidate(
         statement,
         statement.createCommand(),
         (reply, stale) -> {
-          statement.profile.recordIsolatedRun(System.nanoTime() - startNanos);
           ShardReply validReply =
               stale && statement.getAccess() != Access.MAINTENANCE
                   ? new NotExecuted(Reason.STALE_CATALOG)

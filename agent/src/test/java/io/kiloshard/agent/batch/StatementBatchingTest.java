@@ -1,5 +1,6 @@
 package io.kiloshard.agent.batch;
 
+import java.util.ArrayDeque;
 import static io.kiloshard.agent.TestProxy.awaitText;
 import static io.kiloshard.agent.TestProxy.createTransaction;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -25,6 +26,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class StatementBatchingTest extends AgentFixture {
+  private static final int TRANSACTION_BACKEND_COUNT = 10;
+
   @Test
   void concurrentWritesShareCommitsAndOnlyDuplicatesFail() {
     List<CompletableFuture<ShardReply>> replies =
@@ -109,6 +112,32 @@ class StatementBatchingTest extends AgentFixture {
     agent.waitForBackends(1, "state = 'active' AND query_start < now() - interval '300 ms'");
     proxy.sendRequest(new ShardRequest.Cancel(0, 1));
     assertThat(awaitText(slow)).isEqualTo(SqlState.QUERY_CANCELED);
+  }
+
+  @Test
+  void fastStatementReturnsToBatchesAlthoughItWaitsForABackend() throws Exception {
+    String sql = "SELECT pg_sleep($1)";
+    for (int index = 0; index < 2; index++) {
+      proxy.sendStatement(null, Access.READ, sql, "0.06").join();
+    }
+    var holders = new ArrayDeque<Participation>();
+    while (holders.size() < TRANSACTION_BACKEND_COUNT - 1) {
+      holders.add(createTransaction());
+      proxy.runWrite(holders.getLast(), "SELECT");
+    }
+
+    boolean isBatched = false;
+    for (int round = 0; round < 20 && !isBatched; round++) {
+      holders.add(createTransaction());
+      proxy.runWrite(holders.getLast(), "SELECT");
+      var reply = proxy.sendStatement(null, Access.READ, sql, "0");
+      Thread.sleep(100);
+      isBatched = reply.isDone();
+      proxy.runStep(holders.remove(), Step.ROLLBACK);
+      assertThat(reply.join()).isInstanceOf(ShardReply.Completed.class);
+    }
+
+    assertThat(isBatched).isTrue();
   }
 
   @Test

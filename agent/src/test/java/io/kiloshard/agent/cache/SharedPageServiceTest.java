@@ -413,6 +413,39 @@ class SharedPageServiceTest {
     assertThat(simulation.violations).isEmpty();
   }
 
+  /** One shard's part of a refresh must fit in one reply. */
+  @Property
+  void deepListingIsReadAgainIfItsStaleShardHasMostRows(@ForAll boolean isSkewed) {
+    var simulation = new SharedPageSimulation(new Random(1), 1, 16, 1 << 24, 0);
+    simulation.countQueriesOfRead(0, NO_CURSOR);
+    long key = 7_000L * PageSimulation.PARTITION_COUNT;
+    long cursor = key - 30L * PageSimulation.PARTITION_COUNT;
+    for (int insertCount = 0; insertCount < 6_000; insertCount++) {
+      key -= PageSimulation.PARTITION_COUNT;
+      if (isSkewed) {
+        simulation.bucketByKey.put(key, 0);
+      }
+      simulation.startWrite(key, false, false);
+      simulation.countQueriesOfRead(0, cursor);
+    }
+    int shardId = simulation.moves.getOwner(0);
+    ShardPublisher shard = simulation.shardPublishers.get(shardId);
+    shard.invalidateBuckets(BucketSet.of(0));
+    simulation.runAllEvents();
+
+    simulation.countQueriesOfRead(0, NO_CURSOR);
+
+    System.out.println("DEBUG " + isSkewed + simulation.queriedShardIds + simulation.maxQueryLimit + " " + simulation.refusedReadCount);
+    assertThat(simulation.queriedShardIds).hasSize(isSkewed ? 16 : 1);
+    assertThat(simulation.violations).isEmpty();
+  }
+
+  @Example
+  void depthOfAListingStopsGrowingWithTheShardCount() {
+    assertThat(ListingPolicy.createShared(8, 4).maxRowCount()).isEqualTo(8_192);
+    assertThat(ListingPolicy.createShared(256, 64).maxRowCount()).isEqualTo(16_384);
+  }
+
   @Example
   void deepCursorsDoNotEnlargeTheQueriesOfARefresh() {
     var simulation = new SharedPageSimulation(new Random(1), 1, 16, 1 << 20, 3_000);

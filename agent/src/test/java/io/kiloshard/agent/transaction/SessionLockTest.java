@@ -1,5 +1,6 @@
 package io.kiloshard.agent.transaction;
 
+import io.kiloshard.core.shard.ShardRequest.End;
 import static io.kiloshard.agent.TestProxy.awaitText;
 import static io.kiloshard.agent.TestProxy.createTransaction;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -59,13 +60,16 @@ class SessionLockTest extends AgentFixture {
     Participation holder = acquireLock(3);
     Participation writer = createTransaction();
     proxy.runWrite(writer, "INSERT INTO items VALUES (1)");
-    proxy.runStep(writer, Step.PREPARE);
+    // The outcome depends on shard 1, which never answers, so the fence stays.
+    proxy.sendRequest(new End(0, Step.PREPARE, writer.id(), 1)).join();
 
-    assertThat(checkLock(holder)).isEqualTo("read committed");
-
-    // Recovery would have rolled the part back if the check had waited for it.
-    assertThat(proxy.runStep(writer, Step.COMMIT_PREPARED)).isEqualTo("COMMIT PREPARED");
-    assertThat(proxy.runRead("SELECT id FROM items")).isEqualTo("1");
+    try {
+      assertThat(checkLock(holder)).isEqualTo("read committed");
+      assertThat(proxy.runStep(writer, Step.COMMIT_PREPARED)).isEqualTo("COMMIT PREPARED");
+      assertThat(proxy.runRead("SELECT id FROM items")).isEqualTo("1");
+    } finally {
+      proxy.runStep(writer, Step.ROLLBACK_PREPARED);
+    }
     proxy.runStep(holder, Step.ROLLBACK);
   }
 

@@ -1,5 +1,7 @@
 package io.kiloshard.agent.transaction;
 
+import java.time.Duration;
+import io.kiloshard.core.testing.Polling;
 import static io.kiloshard.agent.TestProxy.awaitText;
 import static io.kiloshard.agent.TestProxy.createTransaction;
 import static java.util.stream.Collectors.joining;
@@ -36,6 +38,30 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class TransactionTest extends AgentFixture {
+  @Test
+  void preparedDdlOutlastsOtherOrphansUntilItsProxyDisconnects() throws SQLException {
+    Participation ddl = createTransaction();
+    Participation write = createTransaction();
+    proxy.sendStatement(ddl, Access.DDL, "CREATE TABLE slow_table (id int)").join();
+    proxy.runWrite(write, "INSERT INTO items VALUES (1)");
+    assertThat(proxy.runStep(ddl, Step.PREPARE)).isEqualTo("PREPARE TRANSACTION");
+    assertThat(proxy.runStep(write, Step.PREPARE)).isEqualTo("PREPARE TRANSACTION");
+
+    Polling.waitUntil("the later write is resolved", () -> !isPrepared(write));
+    assertThat(isPrepared(ddl)).isTrue();
+
+    long startNanos = System.nanoTime();
+    proxy.close();
+    Polling.waitUntil("the DDL is resolved", () -> !isPrepared(ddl));
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(Duration.ofSeconds(20));
+    proxy = agent.connectProxy();
+  }
+
+  private boolean isPrepared(Participation transaction) {
+    return agent.getRuntime().getService(TransactionTable.class).listPrepared().stream()
+        .anyMatch(prepared -> prepared.name().transactionId().equals(transaction.id()));
+  }
+
   /** The exclusive backends of a shard with {@code max_connections} 20. */
   private static final int EXCLUSIVE_BACKEND_COUNT = 10;
 
@@ -264,4 +290,6 @@ class TransactionTest extends AgentFixture {
                 data.getBytes(StandardCharsets.UTF_8),
                 0)));
   }
+
+
 }

@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.transport;
 
+import java.util.ArrayList;
 import static io.kiloshard.core.testing.Polling.waitUntil;
 import static io.kiloshard.core.testing.TestPostgres.CLUSTER_SECRET;
 import static io.kiloshard.core.testing.TestPostgres.HOST;
@@ -90,6 +91,46 @@ class ShardClientTest {
       waitUntil("the connection is closed", reply::isDone);
       assertThat(reply.get()).isInstanceOf(ShardReply.Failed.class);
     }
+  }
+
+  @Test
+  void pagesOfABusyListingQueueInTheProxy() throws Exception {
+    var view =
+        new ClusterView(
+            ClusterConfig.createLocal(
+                CLUSTER_SECRET,
+                Path.of("."),
+                List.of(),
+                List.of(
+                    NodeConfig.createService("agent-0", Role.AGENT, HOST, 0, 2),
+                    NodeConfig.createShard("shard-0", HOST, 1, "agent-0", null))));
+    var client = new ShardClient(loop, view, SECURITY);
+    var replies = new CompletableFuture<Void>();
+    var pages = new ArrayList<CompletableFuture<Void>>();
+    var sentCounts = new int[2];
+
+    int[] countsBeforeReplies =
+        loop.submit(
+                () -> {
+                  for (int index = 0; index <= 10_000; index++) {
+                    int bucket = index / 10_000;
+                    pages.add(
+                        client.runSharedPage(
+                            bucket,
+                            () -> {
+                              sentCounts[bucket]++;
+                              return replies;
+                            }));
+                  }
+                  int[] counts = sentCounts.clone();
+                  replies.complete(null);
+                  return counts;
+                })
+            .get();
+
+    assertThat(countsBeforeReplies).containsExactly(2_048, 1);
+    CompletableFuture.allOf(pages.toArray(CompletableFuture<?>[]::new)).get();
+    assertThat(sentCounts).containsExactly(10_000, 1);
   }
 
   private static CompletableFuture<ShardReply> sendUntilAccepted(ShardClient client) {

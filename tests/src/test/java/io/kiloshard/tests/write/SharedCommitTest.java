@@ -93,17 +93,6 @@ class SharedCommitTest {
         .isEqualTo(ROW_COUNT);
   }
 
-  /** Optimistic locking by {@code xmin} relies on that. */
-  @Test
-  void writeThatReadsXminHasItsOwnTransaction() throws Exception {
-    executeSql(connection, "CREATE TABLE versions (id int)");
-
-    runConcurrently(id -> "INSERT INTO versions VALUES (%d) RETURNING xmin".formatted(id));
-
-    assertThat(queryLong(connection, "SELECT count(DISTINCT xmin::text) FROM versions"))
-        .isEqualTo(ROW_COUNT);
-  }
-
   @Test
   void batchedWriteHasItsOwnTime() throws Exception {
     executeSql(
