@@ -435,7 +435,6 @@ class SharedPageServiceTest {
 
     simulation.countQueriesOfRead(0, NO_CURSOR);
 
-    System.out.println("DEBUG " + isSkewed + simulation.queriedShardIds + simulation.maxQueryLimit + " " + simulation.refusedReadCount);
     assertThat(simulation.queriedShardIds).hasSize(isSkewed ? 16 : 1);
     assertThat(simulation.violations).isEmpty();
   }

@@ -1,5 +1,7 @@
 package io.kiloshard.tests.client;
 
+import java.util.ArrayList;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -32,6 +34,26 @@ class LostAdvisoryLockTest {
 
       assertThatThrownBy(() -> Sql.executeSql(holder, "SELECT 1")).isInstanceOf(SQLException.class);
       assertThat(holder.isValid(5)).isFalse();
+    }
+  }
+
+  @Test
+  @ExpectedToFail("journal/bug-advisory-lock-two-holders.md")
+  void moreLocksThanBackendsCanBeHeld() throws SQLException {
+    var holders = new ArrayList<Connection>();
+    try {
+      for (int index = 0; index < 120; index++) {
+        if (index % 8 == 0) {
+          holders.add(TestCluster.getShared().openConnection());
+        }
+        Sql.executeSql(holders.getLast(), "SELECT pg_advisory_lock(%d, %d)".formatted(LOCK_KEY, index));
+      }
+    } finally {
+      for (Connection holder : holders) {
+        try (holder) {
+          Sql.executeSql(holder, "SELECT pg_advisory_unlock_all()");
+        }
+      }
     }
   }
 }

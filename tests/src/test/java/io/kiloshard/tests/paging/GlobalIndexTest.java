@@ -1,5 +1,6 @@
 package io.kiloshard.tests.paging;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import io.kiloshard.core.config.Role;
 import io.kiloshard.core.config.NodeConfig;
 import static io.kiloshard.core.testing.Polling.waitUntil;
@@ -306,6 +307,24 @@ class GlobalIndexTest {
     } finally {
       alterOnShards("ALTER TABLE " + entries + " DROP CONSTRAINT blocker");
       Sql.executeSql(connection, "RESET statement_timeout", "DROP TABLE refunds");
+    }
+  }
+
+  @Test
+  @ExpectedToFail("journal/bug-global-index-loses-rows.md")
+  void arrayElementThatViolatesItsDomainGetsAnEntry() throws SQLException {
+    Sql.executeSql(connection, "CREATE SCHEMA arrays");
+    try {
+      Sql.executeSql(
+          connection,
+          "CREATE DOMAIN arrays.level AS int",
+          "CREATE TABLE arrays.tickets (id int PRIMARY KEY, merchant int NOT NULL, levels arrays.level[] NOT NULL) WITH (shard_key = 'id')",
+          "INSERT INTO arrays.tickets VALUES (1, 1, '{9}')",
+          "ALTER DOMAIN arrays.level ADD CHECK (VALUE < 5) NOT VALID",
+          "SET statement_timeout = '5s'",
+          "CREATE INDEX CONCURRENTLY ON arrays.tickets (merchant, levels) WITH (global = true)");
+    } finally {
+      Sql.executeSql(connection, "RESET statement_timeout", "DROP SCHEMA arrays CASCADE");
     }
   }
 

@@ -1,0 +1,21 @@
+# A session-level advisory lock had two holders, or was lost needlessly
+
+K7 was documented. Model testers found `concurrency/known_k7_advisory_lock_has_two_holders`, `concurrency/advisory_lock_lost_without_notice_in_move`,
+`history/session_lock_lost_when_other_shard_is_down` and the limit of 52 locks.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A rival got the lock before the holder was disconnected | A cutover or a lost connection rolled the lock's transaction back at once | Its checks fail first. The lock stays until the proxy rolls back, or for 1 s |
+| The same after a restart | A new runtime granted locks at once | It grants none for 1 s |
+| The holder never noticed a move | The check followed bucket 0 to its new owner | The cutover now waits for the holder's end, and a transaction cannot follow a bucket that it has locked |
+| Another shard's fault closed the session | The check waited for all fences | It waits for no fence, catalog change, cutover or queue, and ignores cancel requests |
+| 52 locks stopped all transactions on the home shard | Each lock has a backend | Locks get nine tenths of those backends, and the error names the setting |
+
+A lease that closes the session after 1.5 s without a check was rejected: any stall of that length would end a migration's lock. The agent recognizes
+the calls by their text, because an agent of the previous release cannot decode a new flag.
+
+- **Test.** `SessionLockTest`.
+- **Cost.** A dead proxy's locks, and all locks after a restart, become available 1 s later.
+- **Limit.** A paused or unreachable proxy cannot tell its client, as one PostgreSQL cannot. It runs no further statement of that session.
+- **Open.** The number of locks is still limited by backends (`LostAdvisoryLockTest.moreLocksThanBackendsCanBeHeld`). Holding all on one backend would need a lock table in the
+  agent, and a deadlock detector that finds a holder by key instead of by process. That was not attempted.

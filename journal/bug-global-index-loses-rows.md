@@ -1,0 +1,14 @@
+# A global index lost rows, or its feed stopped
+
+Found by a model tester: `paging/global_index_loses_rows`, `paging/global_index_feed_stops_on_domain`.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| Rows missing after DROP IDENTITY | An entry's key omits the shard key if the routing ID gives the bucket. Without it, two shards write one entry | The ALTER gets `0A000`, like other changes of the key. Pages ignore an index that has already lost its routing ID, until REINDEX |
+| Rows missing with citext, a hung build with ltree | `=` was resolved under the agent's search path | Keys of user-defined types are compared as arrays, which use the type's default operator class |
+| One row stops all indexes of a shard | Entries travel as text, so a `NOT VALID` domain constraint rejected an old value, and each round ended there | New entry tables have the base types. A failing outbox no longer stops the others or a build |
+
+- **Test.** `GlobalIndexTest`.
+- **Cost.** The feed finds a row by the key's columns of built-in types only, and filters by the others.
+- **Open.** A domain inside an array, range or composite key column still rejects such a value. That index's build does not end, or its shard lags until the row is
+  corrected. Pages stay right. `GlobalIndexTest.arrayElementThatViolatesItsDomainGetsAnEntry` shows it.
