@@ -18,7 +18,7 @@ final class RecentCommits {
   /** The status of an ID that is not assigned yet is an error, and that of an old one is NULL. */
   private static final String FIND_UNCOMMITTED =
       """
-      SELECT EXISTS (SELECT FROM unnest(?::bigint[]::text[]::xid8[]) AS id
+      SELECT EXISTS (SELECT FROM pg_catalog.unnest(?::bigint[]::text[]::xid8[]) AS id
                       WHERE CASE WHEN id < pg_snapshot_xmax(pg_current_snapshot())
                                  THEN pg_xact_status(id) <> 'committed' ELSE true END)
           OR EXISTS (SELECT FROM pg_prepared_xacts WHERE gid = ANY (?))
@@ -43,11 +43,15 @@ final class RecentCommits {
   }
 
   boolean areCommitted(Connection connection) throws SQLException {
-    return !Queries.queryValue(
-        connection, Boolean.class, FIND_UNCOMMITTED, listXids(), listPreparedNames());
+    return areCommitted(connection, listXids(), listPreparedNames());
   }
 
-  private synchronized long[] listXids() {
+  static boolean areCommitted(Connection connection, long[] xids, String[] preparedNames)
+      throws SQLException {
+    return !Queries.queryValue(connection, Boolean.class, FIND_UNCOMMITTED, xids, preparedNames);
+  }
+
+  synchronized long[] listXids() {
     return Arrays.stream(xids).filter(xid -> xid != 0).toArray();
   }
 
