@@ -67,6 +67,7 @@ public final class Transaction extends TransactionPart {
   private final EscrowPart escrow;
 
   private final IsolationCheck isolationCheck;
+  private final FetchAdmission fetchAdmission;
 
   private long sessionId;
   boolean isAutocommit;
@@ -110,6 +111,7 @@ public final class Transaction extends TransactionPart {
     backend = new PinnedBackend(shard);
     escrow = new EscrowPart(shardEscrow, id, new EscrowBackend(backend));
     isolationCheck = new IsolationCheck(shard.isolation());
+    fetchAdmission = new FetchAdmission(shard);
   }
 
   /** Makes cutovers wait for this transaction. A statement that runs alone has its own ticket. */
@@ -275,10 +277,19 @@ public final class Transaction extends TransactionPart {
     enqueueOpenRequest(
         request,
         () ->
-            shard.restartOnFailure(
-                backend
-                    .fetchRows(request, fetch.portalId(), fetch.rowLimit())
-                    .thenAccept(reply -> sendReply(request, reply, hasCalledNextval))));
+            fetchAdmission.admitFetch(
+                request,
+                fetch.portalId(),
+                () ->
+                    backend
+                        .fetchRows(request, fetch.portalId(), fetch.rowLimit())
+                        .thenAccept(
+                            reply -> {
+                              if (reply instanceof Completed batch && batch.portalId() == 0) {
+                                fetchAdmission.forgetPortal(fetch.portalId());
+                              }
+                              sendReply(request, reply, hasCalledNextval);
+                            })));
   }
 
   void closePortal(PendingRequest request, int portalId) {
@@ -286,6 +297,7 @@ public final class Transaction extends TransactionPart {
         request,
         () -> {
           backend.closePortal(portalId);
+          fetchAdmission.forgetPortal(portalId);
           request.completeWithReply(Completed.ofCommand("", 0));
         });
   }
@@ -494,6 +506,12 @@ public final class Transaction extends TransactionPart {
         command,
         (reply, stale) -> {
           if (!stale) {
+            if (reply instanceof Completed batch
+                && batch.portalId() != 0
+                && ticket != null
+                && !ticket.keepsSnapshot()) {
+              fetchAdmission.recordPortal(statement, batch.portalId());
+            }
             sendReply(statement, addHints(statement, translateErrors(reply)), statement.profile.callsNextval);
           } else if (statementCount == 1) {
             statementCount = 0;

@@ -1,5 +1,10 @@
 package io.kiloshard.agent.transaction;
 
+import io.kiloshard.core.routing.BucketOwner;
+import io.kiloshard.core.catalog.Routine;
+import io.kiloshard.agent.runtime.ShardRuntime;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import java.time.Duration;
 import io.kiloshard.core.testing.Polling;
 import static io.kiloshard.agent.TestProxy.awaitText;
@@ -55,6 +60,45 @@ class TransactionTest extends AgentFixture {
     Polling.waitUntil("the DDL is resolved", () -> !isPrepared(ddl));
     assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(Duration.ofSeconds(20));
     proxy = agent.connectProxy();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"STABLE, 7", "VOLATILE, 40001"})
+  void functionOfAPortalNeverMissesTheRowsOfAMovedBucket(String volatility, String expected)
+      throws SQLException {
+    proxy.runWrite("INSERT INTO items VALUES (1, 7)");
+    proxy.runWrite(
+        "CREATE OR REPLACE FUNCTION get_amount() RETURNS int LANGUAGE plpgsql %s".formatted(volatility)
+            + " AS 'BEGIN RETURN (SELECT amount FROM items); END'");
+    ShardRuntime runtime = agent.getRuntime();
+    Catalog catalog = runtime.getCatalog();
+    runtime.setCatalog(
+        catalog.withRoutines(List.of(Routine.createRefused("get_amount", false, "a test"))));
+    Participation reader = createTransaction();
+    var batch =
+        (Completed)
+            proxy
+                .sendStatement(reader, Access.READ, "SELECT get_amount() FROM generate_series(1, 500)")
+                .join();
+    List<BucketOwner> owners = runtime.callOnLoop(runtime.getGate()::getKnownOwners);
+    setOwnedBuckets(BucketSet.of(0), owners);
+    try {
+      runtime.withConnection(connection -> connection.createStatement().execute("DELETE FROM public.items"));
+
+      assertThat(awaitText(proxy.sendRequest(new Fetch(0, reader.id(), batch.portalId(), 1, 1))))
+          .isEqualTo(expected);
+    } finally {
+      setOwnedBuckets(BucketSet.ALL, owners);
+      runtime.setCatalog(catalog);
+    }
+  }
+
+  private void setOwnedBuckets(BucketSet buckets, List<BucketOwner> owners) {
+    agent
+        .getRuntime()
+        .getEventLoop()
+        .submit(() -> agent.getRuntime().getGate().setState(buckets, BucketSet.ALL, owners))
+        .syncUninterruptibly();
   }
 
   private boolean isPrepared(Participation transaction) {
