@@ -3,6 +3,7 @@ package io.kiloshard.proxy.engine;
 import static java.util.Objects.requireNonNull;
 
 import io.kiloshard.core.shard.Description;
+import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.RowBatch;
@@ -96,31 +97,49 @@ final class InsertValuesOperator implements Operator {
     if (cellQueries.isEmpty()) {
       return insertRows(context, arguments);
     }
+    Effects effects = invalidation.effects();
+    if (!effects.hasFlag(Effects.Flag.SCANS_ROWS) && !effects.hasFlag(Effects.Flag.UNBATCHABLE)) {
+      return evaluateCells(context, arguments).thenCompose(_ -> insertRows(context, arguments));
+    }
+    // A subquery or a function can write or lock rows, and must then commit with the INSERT.
+    if (effects.writtenTables() == null && !context.getGateway().hasSingleSnapshot()) {
+      context.getGateway().makeWritesUndoable();
+    }
+    return SubstatementContext.runAtomically(
+        context,
+        transaction ->
+            evaluateCells(transaction, arguments)
+                .thenCompose(
+                    _ ->
+                        insertRows(
+                            transaction.getGateway().hasWritten() ? transaction : context,
+                            arguments)));
+  }
+
+  private CompletableFuture<Void> evaluateCells(QueryContext context, InsertArguments arguments) {
     QueryContext cellContext = SubstatementContext.createContext(context, context.getGateway());
     Parameters parameters = arguments.parameters().withResultFormats(Parameters.BINARY_FORMAT);
     var nextIndex = new AtomicInteger(arguments.types().length - plan.evaluatedCells().size());
     return Futures.runSequentially(
-            cellQueries,
-            query ->
-                query
-                    .execute(cellContext, parameters)
-                    .thenCompose(engine::collectRows)
-                    .thenAccept(
-                        result -> {
-                          if (result.rows().rowCount() != 1) {
-                            throw ValuesPlan.createCellError();
-                          }
-                          List<Description.Field> fields =
-                              requireNonNull(query.description().fields());
-                          byte[][] values = result.rows().decodeRows().getFirst();
-                          for (int index = 0; index < values.length; index++) {
-                            arguments.setValue(
-                                nextIndex.getAndIncrement(),
-                                fields.get(index).typeOid(),
-                                values[index]);
-                          }
-                        }))
-        .thenCompose(_ -> insertRows(context, arguments));
+        cellQueries,
+        query ->
+            query
+                .execute(cellContext, parameters)
+                .thenCompose(engine::collectRows)
+                .thenAccept(
+                    result -> {
+                      if (result.rows().rowCount() != 1) {
+                        throw ValuesPlan.createCellError();
+                      }
+                      List<Description.Field> fields = requireNonNull(query.description().fields());
+                      byte[][] values = result.rows().decodeRows().getFirst();
+                      for (int index = 0; index < values.length; index++) {
+                        arguments.setValue(
+                            nextIndex.getAndIncrement(),
+                            fields.get(index).typeOid(),
+                            values[index]);
+                      }
+                    }));
   }
 
   private CompletableFuture<Result> insertRows(QueryContext context, InsertArguments arguments) {
@@ -159,7 +178,7 @@ final class InsertValuesOperator implements Operator {
       return CompletableFuture.completedFuture(arguments);
     }
     return context
-        .allocateIds(plan.generatedIdCount())
+        .allocateIds(plan.generatedIdCount(), 0)
         .thenApply(
             ids -> {
               arguments.setIds(types.length, ids);

@@ -10,7 +10,6 @@ import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.Effects;
-import io.kiloshard.core.shard.Isolation;
 import io.kiloshard.core.shard.PageCall;
 import io.kiloshard.core.shard.ReadScope;
 import io.kiloshard.core.shard.Result;
@@ -27,7 +26,9 @@ import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.ShardStatement.Access;
 import io.kiloshard.core.shard.StartTimes;
 import io.kiloshard.proxy.transaction.Transaction;
+import io.kiloshard.proxy.transaction.WriteEffects;
 import io.kiloshard.proxy.transport.ClusterView;
+import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.proxy.transport.LoadShedder;
 import io.kiloshard.proxy.transport.RetryState;
 import io.kiloshard.proxy.transport.RoutingIndex;
@@ -86,9 +87,9 @@ final class Dispatcher {
   }
 
   CompletableFuture<Optional<Result>> tryExecute(int shardId, BucketSet buckets, ShardCall call) {
-    CompletableFuture<ReadScope> admitted = statement.reads.admitCall(round, call);
+    CompletableFuture<ReadScope> admitted = statement.reads.admitCall(round, shardId, call);
     return admitted == null
-        ? executeCall(shardId, buckets, call)
+        ? Futures.callSafely(() -> executeCall(shardId, buckets, call))
         : admitted.thenCompose(
             scope -> {
               readScope = scope;
@@ -98,7 +99,9 @@ final class Dispatcher {
 
   private CompletableFuture<Optional<Result>> executeCall(
       int shardId, BucketSet buckets, ShardCall call) {
-    if (call.rowLimit() != 0) {
+    // A write that validation can reject must not commit by itself.
+    if (call.rowLimit() != 0
+        || transaction == null && call.statement().access() != Access.READ && round.canBeRejected) {
       return executeWithPortal(shardId, buckets, call);
     }
     return executeIn(needsTransaction(shardId, call) ? transaction : null, shardId, buckets, call);
@@ -116,7 +119,7 @@ final class Dispatcher {
     if (readsCut ? needsTransaction(shardId, call) : transaction != null) {
       return executeIn(transaction, shardId, buckets, call);
     }
-    var implicit = session.createTransaction(settings, Isolation.READ_COMMITTED);
+    Transaction implicit = session.createImplicitTransaction(settings);
     CompletableFuture<Optional<Result>> attempt = executeIn(implicit, shardId, buckets, call);
     return attempt
         .handle((result, failure) -> failure == null && result.isEmpty())
@@ -161,26 +164,44 @@ final class Dispatcher {
       @Nullable Transaction owner, int shardId, BucketSet buckets, ShardCall call) {
     lastCall = call;
     boolean writes = call.statement().access() != Access.READ;
-    return sendRequest(
-        owner,
-        shardId,
-        call.statement(),
-        writes,
-        participation ->
-            new ShardRequest.Execute(
-                shardId,
-                call,
-                settings,
-                findStartTimes(call.statement()),
-                buckets,
-                getRequestVersion(buckets),
-                participation,
-                statement.queryId,
-                retryState.getHoldBudgetMillis(),
-                client.getCommitCounter(shardId),
-                readScope,
-                0,
-                statement.isMultiRound));
+    if (transaction != null) {
+      transaction.checkBucketOwner(shardId, buckets);
+    }
+    CompletableFuture<ShardReply> reply =
+        sendRequest(
+            owner,
+            shardId,
+            call.statement(),
+            writes,
+            participation ->
+                new ShardRequest.Execute(
+                    shardId,
+                    call,
+                    settings,
+                    findStartTimes(call.statement()),
+                    buckets,
+                    getRequestVersion(buckets),
+                    participation,
+                    statement.queryId,
+                    retryState.getHoldBudgetMillis(),
+                    client.getCommitCounter(shardId),
+                    readScope,
+                    0,
+                    statement.isMultiRound));
+    if (!writes) {
+      return reply;
+    }
+    return reply.thenApply(
+        received -> {
+          if (received instanceof ShardReply.Completed) {
+            if (owner != null) {
+              owner.pinBuckets(shardId, buckets);
+            } else if (WriteEffects.mayHaveChangedClientData(call.statement(), received)) {
+              session.recordCommittedWrites();
+            }
+          }
+          return received;
+        });
   }
 
   ShardRequest.ReadPage createPageRequest(ShardGroup group, PageCall call, int rowCount) {
@@ -401,20 +422,17 @@ final class Dispatcher {
         : null;
   }
 
-  /**
-   * A statement that has written or read COPY data cannot be planned again, but unrelated DDL need
-   * not fail it.
-   */
+  /** A statement that has had an effect cannot run again, but unrelated DDL need not fail it. */
   private boolean tryAdoptCatalog() {
     Catalog planned = statement.catalogs.newest();
     Catalog newest = client.getView().getCatalog();
     ShardStatement sent = lastCall != null ? lastCall.statement() : lastDescribed;
     if (sent == null
         || (statement.transactionWriteCount == 0
-            && (lastCall == null || lastCall.copyData() == null)
+            && !statement.hasEffect(session)
             && !statement.spansCatalogs
             && !(statement.allowsNewerCatalogs && isSlowToPlan(sent)))
-        || !planned.shardIds().equals(newest.shardIds())
+        || sent.access() != Access.READ && !planned.shardIds().equals(newest.shardIds())
         || sent.usesChangedTable(planned, newest)
         || transaction == null && reliesOnClaims(sent, planned)) {
       return false;
