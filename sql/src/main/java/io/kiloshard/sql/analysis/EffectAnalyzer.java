@@ -89,7 +89,9 @@ public final class EffectAnalyzer {
       // A batch that times out is repeated, which would skip the values that it has drawn.
       flags.addAll(List.of(Effects.Flag.CALLS_NEXTVAL, Effects.Flag.UNBATCHABLE));
     }
-    if (names.contains("nextval") || names.contains("setval")) {
+    if (names.contains("nextval")
+        || names.contains("setval")
+        || analysis.routineCalls().mayAdvanceSequence()) {
       flags.add(Effects.Flag.CALLS_NEXTVAL);
     }
     if (Stream.concat(names.stream(), isReadOnly ? Stream.empty() : listDefaultNames())
@@ -97,7 +99,8 @@ public final class EffectAnalyzer {
       flags.add(Effects.Flag.UNBATCHABLE);
     }
 
-    if (analysis.hasFeature(Analysis.Feature.CALLS_ROUTINE)) {
+    if (analysis.hasFeature(Analysis.Feature.CALLS_ROUTINE)
+        || !isReadOnly && (reach.mayFireOtherTriggers || callsRoutineInDefault(names))) {
       // A function's body can observe anything that a batch shares.
       flags.add(Effects.Flag.UNBATCHABLE);
     }
@@ -178,6 +181,12 @@ public final class EffectAnalyzer {
     return reach.hasUnknownChanges || hasOtherNames
         ? null
         : listTables(written, reach.changedTables);
+  }
+
+  private boolean callsRoutineInDefault(Set<String> names) {
+    return (names.contains("default")
+            || analysis.writes().stream().anyMatch(write -> write.statement instanceof Insert))
+        && listDefaultNames().anyMatch(name -> analysis.catalog().findRoutine(name).isPresent());
   }
 
   /** Returns the identifiers in the column defaults of the written tables. */

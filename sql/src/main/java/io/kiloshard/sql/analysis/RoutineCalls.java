@@ -104,6 +104,11 @@ public final class RoutineCalls {
     return findCall(call -> call.routine.writesTables()) != null;
   }
 
+  /** Only a function of the home bucket can use a sequence. */
+  boolean mayAdvanceSequence() {
+    return findCall(call -> call.routine.writesTables() && call.routine.scope() == Routine.Scope.HOME) != null;
+  }
+
   /**
    * Throws 0A000 unless the statement {@code root} may be divided between shards. A plan can
    * evaluate an expression again, and assumes one value for each row.
