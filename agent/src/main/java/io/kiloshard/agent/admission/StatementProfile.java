@@ -1,7 +1,7 @@
 package io.kiloshard.agent.admission;
 
-import io.kiloshard.core.shard.AdvisoryLockCalls;
 import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.shard.AdvisoryLockCalls;
 import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardStatement;
@@ -67,7 +67,9 @@ public final class StatementProfile {
     writtenTables =
         statement.access() == Access.READ
             ? TableSet.EMPTY
-            : written.isEmpty() || takesAdvisoryLock ? written.union(TableSet.OTHER_LOCKS) : written;
+            : written.isEmpty() || takesAdvisoryLock
+                ? written.union(TableSet.OTHER_LOCKS)
+                : written;
     accessedTables = statement.effects().getAccessedTables().union(writtenTables);
     String filteredSql = statement.filteredSql();
     filteredStatement =

@@ -248,7 +248,9 @@ public final class BackendPool {
     return quotas[purpose.ordinal()].isExhausted();
   }
 
-  /** Whether a transaction has released a backend since {@code nanos} that {@code purpose} can take. */
+  /**
+   * Whether a transaction has released a backend since {@code nanos} that {@code purpose} can take.
+   */
   public boolean hasEndedLeaseSince(Purpose purpose, long nanos) {
     Quota quota = quotas[purpose.ordinal()];
     boolean needsOwnLease = purpose == Purpose.SESSION_LOCK && quota.ownCount >= quota.ownLimit;

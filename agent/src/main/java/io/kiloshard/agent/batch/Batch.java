@@ -207,7 +207,8 @@ final class Batch {
     PendingStatement statement = statements.get(index);
     if (error == null) {
       statement.completeWithReply(createReply(index, counter));
-    } else if (error.isConstraintViolation() && !error.hasSqlState(SqlState.FOREIGN_KEY_VIOLATION)) {
+    } else if (error.isConstraintViolation()
+        && !error.hasSqlState(SqlState.FOREIGN_KEY_VIOLATION)) {
       // The earlier writes that can have caused it have committed. But PostgreSQL checks an
       // unchanged foreign key only in a row that the same transaction has written.
       statement.completeWithError(error);

@@ -189,10 +189,13 @@ public final class IndexFeed {
    * stay current.
    */
   private boolean continueBuilds() {
-    return drainOutboxes(/* isReady= */ false, TimeUnit.MILLISECONDS.toNanos(ROUND_INTERVAL_MILLIS));
+    return drainOutboxes(
+        /* isReady= */ false, TimeUnit.MILLISECONDS.toNanos(ROUND_INTERVAL_MILLIS));
   }
 
-  /** Returns true if records remain. The failure of one outbox is thrown after the others' turns. */
+  /**
+   * Returns true if records remain. The failure of one outbox is thrown after the others' turns.
+   */
   private boolean drainOutboxes(boolean isReady, long timeoutNanos) {
     boolean hasRecords = false;
     SqlException failure = null;

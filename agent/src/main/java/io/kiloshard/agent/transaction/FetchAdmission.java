@@ -1,6 +1,5 @@
 package io.kiloshard.agent.transaction;
 
-import io.kiloshard.core.shard.Effects;
 import io.kiloshard.agent.admission.PendingRequest;
 import io.kiloshard.agent.admission.PendingStatement;
 import io.kiloshard.agent.admission.ShardResources;
@@ -12,6 +11,7 @@ import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardStatement;
@@ -45,7 +45,9 @@ final class FetchAdmission {
   /** {@code statement} must run under READ COMMITTED. */
   void recordPortal(PendingStatement statement, int portalId) {
     ShardStatement query = statement.profile.statement;
-    if (statement.mayWrite() || query.effects().readTables() != null && !query.effects().hasFlag(Effects.Flag.DEPENDS_ON_ANY_TABLE)) {
+    if (statement.mayWrite()
+        || query.effects().readTables() != null
+            && !query.effects().hasFlag(Effects.Flag.DEPENDS_ON_ANY_TABLE)) {
       return;
     }
     String text = query.sql().toLowerCase(Locale.ROOT);

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The transactions that earlier agent epochs have left prepared on a shard.
  *
- * @param lockedTables all that they have written or locked, and the tables of which those are partitions
+ * @param lockedTables all that they have written or locked, and the tables of which those are
+ *     partitions
  */
 public record InheritedTransactions(List<PreparedName> names, TableSet lockedTables) {
   private static final String SELECT_LOCKED_TABLES =

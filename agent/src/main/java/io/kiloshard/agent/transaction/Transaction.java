@@ -1,6 +1,5 @@
 package io.kiloshard.agent.transaction;
 
-import io.kiloshard.core.shard.AdvisoryLockCalls;
 import io.kiloshard.agent.admission.Admission;
 import io.kiloshard.agent.admission.IsolationCheck;
 import io.kiloshard.agent.admission.PendingRequest;
@@ -19,6 +18,7 @@ import io.kiloshard.agent.runtime.TransactionControl;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.StaleCatalogException;
 import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.shard.AdvisoryLockCalls;
 import io.kiloshard.core.shard.Isolation;
 import io.kiloshard.core.shard.OldTransactions;
 import io.kiloshard.core.shard.PreparedName;
@@ -512,7 +512,10 @@ public final class Transaction extends TransactionPart {
                 && !ticket.keepsSnapshot()) {
               fetchAdmission.recordPortal(statement, batch.portalId());
             }
-            sendReply(statement, addHints(statement, translateErrors(reply)), statement.profile.callsNextval);
+            sendReply(
+                statement,
+                addHints(statement, translateErrors(reply)),
+                statement.profile.callsNextval);
           } else if (statementCount == 1) {
             statementCount = 0;
             escrow.reset();

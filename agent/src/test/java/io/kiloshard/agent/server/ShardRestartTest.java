@@ -1,8 +1,5 @@
 package io.kiloshard.agent.server;
 
-import io.kiloshard.agent.transaction.InheritedTransactions;
-import io.kiloshard.core.catalog.TableName;
-import io.kiloshard.core.shard.TableSet;
 import static io.kiloshard.agent.TestProxy.awaitText;
 import static io.kiloshard.agent.TestProxy.createTransaction;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,7 +10,9 @@ import io.kiloshard.agent.TestAgent;
 import io.kiloshard.agent.TestProxy;
 import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.schema.EpochFence;
+import io.kiloshard.agent.transaction.InheritedTransactions;
 import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.json.Json;
 import io.kiloshard.core.shard.AcceptDataLoss;
 import io.kiloshard.core.shard.Effects;
@@ -23,6 +22,7 @@ import io.kiloshard.core.shard.ShardReply.Completed;
 import io.kiloshard.core.shard.ShardRequest.Participation;
 import io.kiloshard.core.shard.ShardRequest.Step;
 import io.kiloshard.core.shard.ShardStatement.Access;
+import io.kiloshard.core.shard.TableSet;
 import io.kiloshard.core.testing.Polling;
 import io.kiloshard.core.testing.TestPostgres;
 import java.io.IOException;

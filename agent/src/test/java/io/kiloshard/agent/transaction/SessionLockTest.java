@@ -1,12 +1,12 @@
 package io.kiloshard.agent.transaction;
 
-import io.kiloshard.core.shard.ShardRequest.End;
 import static io.kiloshard.agent.TestProxy.awaitText;
 import static io.kiloshard.agent.TestProxy.createTransaction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.agent.AgentFixture;
 import io.kiloshard.core.shard.ShardReply;
+import io.kiloshard.core.shard.ShardRequest.End;
 import io.kiloshard.core.shard.ShardRequest.Participation;
 import io.kiloshard.core.shard.ShardRequest.Step;
 import io.kiloshard.core.shard.ShardStatement.Access;
@@ -32,7 +32,8 @@ class SessionLockTest extends AgentFixture {
         .abortTransaction(holder.id(), Transaction.createUnknownError());
 
     var acquisition = sendAcquisition(rival, 1);
-    assertThat(checkLock(new Participation(holder.id(), holder.isolation(), false, 0))).isEqualTo("40001");
+    assertThat(checkLock(new Participation(holder.id(), holder.isolation(), false, 0)))
+        .isEqualTo("40001");
     assertThat(acquisition.join()).isInstanceOf(ShardReply.Completed.class);
     assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(CHECK_INTERVAL);
     proxy.runStep(rival, Step.ROLLBACK);

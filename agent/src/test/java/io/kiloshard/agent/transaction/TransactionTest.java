@@ -1,12 +1,5 @@
 package io.kiloshard.agent.transaction;
 
-import io.kiloshard.core.routing.BucketOwner;
-import io.kiloshard.core.catalog.Routine;
-import io.kiloshard.agent.runtime.ShardRuntime;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.time.Duration;
-import io.kiloshard.core.testing.Polling;
 import static io.kiloshard.agent.TestProxy.awaitText;
 import static io.kiloshard.agent.TestProxy.createTransaction;
 import static java.util.stream.Collectors.joining;
@@ -14,8 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.agent.AgentFixture;
 import io.kiloshard.agent.TestProxy;
+import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.catalog.Routine;
 import io.kiloshard.core.json.Json;
+import io.kiloshard.core.routing.BucketOwner;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.InternalCall;
@@ -30,17 +26,21 @@ import io.kiloshard.core.shard.ShardRequest.Participation;
 import io.kiloshard.core.shard.ShardRequest.Step;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.ShardStatement.Access;
+import io.kiloshard.core.testing.Polling;
 import io.kiloshard.core.testing.TestTables;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class TransactionTest extends AgentFixture {
   @Test
@@ -68,7 +68,8 @@ class TransactionTest extends AgentFixture {
       throws SQLException {
     proxy.runWrite("INSERT INTO items VALUES (1, 7)");
     proxy.runWrite(
-        "CREATE OR REPLACE FUNCTION get_amount() RETURNS int LANGUAGE plpgsql %s".formatted(volatility)
+        "CREATE OR REPLACE FUNCTION get_amount() RETURNS int LANGUAGE plpgsql %s"
+                .formatted(volatility)
             + " AS 'BEGIN RETURN (SELECT amount FROM items); END'");
     ShardRuntime runtime = agent.getRuntime();
     Catalog catalog = runtime.getCatalog();
@@ -78,12 +79,14 @@ class TransactionTest extends AgentFixture {
     var batch =
         (Completed)
             proxy
-                .sendStatement(reader, Access.READ, "SELECT get_amount() FROM generate_series(1, 500)")
+                .sendStatement(
+                    reader, Access.READ, "SELECT get_amount() FROM generate_series(1, 500)")
                 .join();
     List<BucketOwner> owners = runtime.callOnLoop(runtime.getGate()::getKnownOwners);
     setOwnedBuckets(BucketSet.of(0), owners);
     try {
-      runtime.withConnection(connection -> connection.createStatement().execute("DELETE FROM public.items"));
+      runtime.withConnection(
+          connection -> connection.createStatement().execute("DELETE FROM public.items"));
 
       assertThat(awaitText(proxy.sendRequest(new Fetch(0, reader.id(), batch.portalId(), 1, 1))))
           .isEqualTo(expected);
@@ -334,6 +337,4 @@ class TransactionTest extends AgentFixture {
                 data.getBytes(StandardCharsets.UTF_8),
                 0)));
   }
-
-
 }

@@ -1,10 +1,10 @@
 package io.kiloshard.core.catalog;
 
-import java.util.Map;
 import static java.util.stream.Collectors.joining;
 
 import io.kiloshard.core.config.ClusterConfig;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -42,7 +42,9 @@ public record GlobalIndexSql(Table table, GlobalIndex index) {
     return position < 0 ? Optional.empty() : Optional.of(listEntryColumns().get(position));
   }
 
-  /** Tests whether an entry's key decides its row's bucket, so that one agent at a time writes it. */
+  /**
+   * Tests whether an entry's key decides its row's bucket, so that one agent at a time writes it.
+   */
   public boolean keyDecidesBucket() {
     return index.columns().stream()
         .anyMatch(name -> name.equals(table.shardKey()) || name.equals(table.routingId()));
@@ -280,7 +282,10 @@ public record GlobalIndexSql(Table table, GlobalIndex index) {
   /** Tests whether the outbox has a record for the entry {@code e}. */
   public String formatOutboxTest() {
     return "(%s) IN (SELECT %s FROM %s t)"
-        .formatted(formatComparedKeys("e", listKeyColumns()), formatComparedKeys("t", listKeyColumns()), getOutbox());
+        .formatted(
+            formatComparedKeys("e", listKeyColumns()),
+            formatComparedKeys("t", listKeyColumns()),
+            getOutbox());
   }
 
   private String formatMatch(String relation, String keys, String values, String condition) {
@@ -335,7 +340,11 @@ public record GlobalIndexSql(Table table, GlobalIndex index) {
 
   private String formatDefinitions(List<String> names, Map<String, String> baseTypeNames) {
     return names.stream()
-        .map(name -> findEntryColumn(name).orElseThrow() + " " + baseTypeNames.getOrDefault(name, getColumn(name).typeName()))
+        .map(
+            name ->
+                findEntryColumn(name).orElseThrow()
+                    + " "
+                    + baseTypeNames.getOrDefault(name, getColumn(name).typeName()))
         .collect(joining(", "));
   }
 

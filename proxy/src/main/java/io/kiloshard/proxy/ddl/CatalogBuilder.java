@@ -165,7 +165,10 @@ final class CatalogBuilder {
                 index ->
                     GlobalIndexRules.updateDefinition(
                         index, previous.relation(), relation, after, getConvertedColumns(relation))
-                        .map(next -> GlobalIndexRules.checkRoutingId(previous.table(), index, table, next))
+                        .map(
+                            next ->
+                                GlobalIndexRules.checkRoutingId(
+                                    previous.table(), index, table, next))
                         .stream())
             .toList());
   }

@@ -1,7 +1,5 @@
 package io.kiloshard.proxy.ddl;
 
-import java.util.stream.Collectors;
-import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -27,10 +25,12 @@ import io.kiloshard.sql.ddl.DdlStatement;
 import io.kiloshard.sql.ddl.Placement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -257,7 +257,10 @@ record GlobalIndexBuilder(DdlEngine engine, ShardGateway gateway, SessionSetting
   }
 
   private CompletableFuture<Result> createTables(
-      CatalogAccess access, Catalog catalog, GlobalIndexSql sql, Map<String, String> baseTypeNames) {
+      CatalogAccess access,
+      Catalog catalog,
+      GlobalIndexSql sql,
+      Map<String, String> baseTypeNames) {
     Table table = sql.table();
     GlobalIndex index = sql.index();
     if (catalog.findTable(index.entries()).isPresent()) {

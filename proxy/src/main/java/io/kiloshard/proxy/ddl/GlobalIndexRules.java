@@ -1,8 +1,8 @@
 package io.kiloshard.proxy.ddl;
 
-import io.kiloshard.core.catalog.GlobalIndexSql;
 import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.catalog.GlobalIndex;
+import io.kiloshard.core.catalog.GlobalIndexSql;
 import io.kiloshard.core.catalog.GlobalUniqueKey;
 import io.kiloshard.core.catalog.Index;
 import io.kiloshard.core.catalog.Table;
@@ -115,7 +115,9 @@ final class GlobalIndexRules {
             index.splitValues()));
   }
 
-  /** Returns {@code index} unless its entries' keys rely on a routing ID that the table has lost. */
+  /**
+   * Returns {@code index} unless its entries' keys rely on a routing ID that the table has lost.
+   */
   static GlobalIndex checkRoutingId(
       Table previousTable, GlobalIndex previousIndex, Table table, GlobalIndex index) {
     if (new GlobalIndexSql(previousTable, previousIndex).keyDecidesBucket()

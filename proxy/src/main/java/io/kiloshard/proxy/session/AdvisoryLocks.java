@@ -1,12 +1,12 @@
 package io.kiloshard.proxy.session;
 
-import io.kiloshard.core.shard.AdvisoryLockCalls;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.error.StaleCatalogException;
 import io.kiloshard.core.routing.Buckets;
+import io.kiloshard.core.shard.AdvisoryLockCalls;
 import io.kiloshard.core.shard.Isolation;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement;
@@ -106,10 +106,14 @@ final class AdvisoryLocks {
     acquiringGateway = lock.gateway;
     lock.gateway.begin(Isolation.READ_COMMITTED);
     return lock.gateway
-        .execute(Buckets.HOME_BUCKET, AdvisoryLockCalls.createAcquisition(key.values(), key.isShared(), waits))
+        .execute(
+            Buckets.HOME_BUCKET,
+            AdvisoryLockCalls.createAcquisition(key.values(), key.isShared(), waits))
         .thenCompose(
             result ->
-                lock.gateway.execute(Buckets.HOME_BUCKET, AdvisoryLockCalls.CHECK).thenApply(_ -> result))
+                lock.gateway
+                    .execute(Buckets.HOME_BUCKET, AdvisoryLockCalls.CHECK)
+                    .thenApply(_ -> result))
         .handle(
             (result, failure) -> {
               acquiringGateway = null;

@@ -1,6 +1,5 @@
 package io.kiloshard.proxy.transport;
 
-import java.util.ArrayList;
 import static io.kiloshard.core.testing.Polling.waitUntil;
 import static io.kiloshard.core.testing.TestPostgres.CLUSTER_SECRET;
 import static io.kiloshard.core.testing.TestPostgres.HOST;
@@ -29,6 +28,7 @@ import io.netty.channel.EventLoopGroup;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

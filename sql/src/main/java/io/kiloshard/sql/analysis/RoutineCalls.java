@@ -106,7 +106,9 @@ public final class RoutineCalls {
 
   /** Only a function of the home bucket can use a sequence. */
   boolean mayAdvanceSequence() {
-    return findCall(call -> call.routine.writesTables() && call.routine.scope() == Routine.Scope.HOME) != null;
+    return findCall(
+            call -> call.routine.writesTables() && call.routine.scope() == Routine.Scope.HOME)
+        != null;
   }
 
   /**

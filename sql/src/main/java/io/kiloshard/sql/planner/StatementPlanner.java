@@ -146,8 +146,7 @@ public final class StatementPlanner {
         : () -> {
           Plan plan = planRewritten(statement, template.getSql(), template.getParameterTypes());
           return LiteralTemplate.isEquivalent(
-                  statement.getStatement(),
-                  plan.description().parameterTypes())
+                  statement.getStatement(), plan.description().parameterTypes())
               ? new Plan(
                   new Description(new int[0], plan.description().fields()),
                   new BindLiteralsNode(template.getParameters(), plan.root()),

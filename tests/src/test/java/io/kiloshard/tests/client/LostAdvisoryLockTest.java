@@ -1,7 +1,5 @@
 package io.kiloshard.tests.client;
 
-import java.util.ArrayList;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,7 +9,9 @@ import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LostAdvisoryLockTest {
   private static final int LOCK_KEY = 918_273;
@@ -46,7 +46,8 @@ class LostAdvisoryLockTest {
         if (index % 8 == 0) {
           holders.add(TestCluster.getShared().openConnection());
         }
-        Sql.executeSql(holders.getLast(), "SELECT pg_advisory_lock(%d, %d)".formatted(LOCK_KEY, index));
+        Sql.executeSql(
+            holders.getLast(), "SELECT pg_advisory_lock(%d, %d)".formatted(LOCK_KEY, index));
       }
     } finally {
       for (Connection holder : holders) {

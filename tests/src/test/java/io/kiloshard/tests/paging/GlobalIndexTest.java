@@ -1,11 +1,10 @@
 package io.kiloshard.tests.paging;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import io.kiloshard.core.config.Role;
-import io.kiloshard.core.config.NodeConfig;
 import static io.kiloshard.core.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kiloshard.core.config.NodeConfig;
+import io.kiloshard.core.config.Role;
 import io.kiloshard.core.config.Setting;
 import io.kiloshard.tests.harness.CommandResult;
 import io.kiloshard.tests.harness.MirroredSchema;
@@ -26,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class GlobalIndexTest {

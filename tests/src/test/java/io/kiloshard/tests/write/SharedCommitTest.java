@@ -1,6 +1,5 @@
 package io.kiloshard.tests.write;
 
-import org.postgresql.replication.LogSequenceNumber;
 import static io.kiloshard.tests.harness.Sql.executeSql;
 import static io.kiloshard.tests.harness.Sql.queryLong;
 import static io.kiloshard.tests.harness.Sql.queryString;
@@ -26,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.replication.LogSequenceNumber;
 
 /** A write cannot observe the writes of other clients with which it could share a commit. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -122,7 +122,8 @@ class SharedCommitTest {
             id -> delete + id + (placement.startsWith("reference") ? "" : ";" + delete + -id));
 
     assertThat(outcomes)
-        .allSatisfy((id, outcome) -> assertThat(outcome).isEqualTo(id % 5 == 0 ? "23503" : "success"));
+        .allSatisfy(
+            (id, outcome) -> assertThat(outcome).isEqualTo(id % 5 == 0 ? "23503" : "success"));
   }
 
   @Test
@@ -138,7 +139,8 @@ class SharedCommitTest {
         runConcurrently(id -> "UPDATE stock SET quantity = quantity - 1 WHERE id + 0 = " + id % 3);
 
     assertThat(outcomes)
-        .allSatisfy((id, outcome) -> assertThat(outcome).isEqualTo(id % 3 == 0 ? "23514" : "success"));
+        .allSatisfy(
+            (id, outcome) -> assertThat(outcome).isEqualTo(id % 3 == 0 ? "23514" : "success"));
   }
 
   /** Another shard's commit, which can store the value, does not flush the home shard's WAL. */
@@ -155,7 +157,8 @@ class SharedCommitTest {
       List<List<String>> positions = cluster.queryShards("SELECT pg_current_wal_insert_lsn()");
       queryLong(connection, "SELECT " + call);
       List<List<String>> states =
-          cluster.queryShards("SELECT is_called, pg_current_wal_flush_lsn() FROM shared_commit.numbers");
+          cluster.queryShards(
+              "SELECT is_called, pg_current_wal_flush_lsn() FROM shared_commit.numbers");
       int homeIndex = states.stream().map(List::getFirst).toList().indexOf("t");
       assertThat(LogSequenceNumber.valueOf(states.get(homeIndex).getLast()))
           .isGreaterThan(LogSequenceNumber.valueOf(positions.get(homeIndex).getFirst()));
