@@ -273,6 +273,9 @@ final class PinnedBackend {
     if (participation == null) {
       return statement.isReport ? Purpose.REPORT : Purpose.EXCLUSIVE;
     }
+    if (statement.profile.takesSessionLock) {
+      return Purpose.SESSION_LOCK;
+    }
     if (!statement.mayWrite()) {
       return Purpose.READING;
     }
@@ -388,11 +391,16 @@ final class PinnedBackend {
               });
     }
     command.withByteLimit(PendingStatement.MAX_REPLY_BYTES);
+    // The wait for a backend must not count, or a queue would keep fast statements out of batches.
+    long startNanos = System.nanoTime();
     return (statement.awaitsSnapshot()
             ? runCancellable(current.backend(), statement, commands)
             : runQuery(current.backend(), statement, commands))
         .thenApply(
             outcome -> {
+              if (autocommit) {
+                statement.profile.recordIsolatedRun(System.nanoTime() - startNanos);
+              }
               if (command.hasOverflowed()) {
                 return new NotExecuted(Reason.NEEDS_PORTAL);
               }
