@@ -1,5 +1,11 @@
 package io.kiloshard.agent;
 
+import java.util.Optional;
+import java.time.Duration;
+import io.kiloshard.metadata.MetadataStore;
+import io.kiloshard.metadata.MetadataException;
+import io.kiloshard.core.routing.RoutingTable;
+import io.kiloshard.core.move.BucketReport;
 import io.kiloshard.agent.move.OwnershipStore;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.ShardDatabase;
@@ -20,6 +26,7 @@ import java.util.Map;
 final class AssignedShards implements AutoCloseable {
   private static final long ACTIVATION_TIMEOUT_MILLIS = 500;
   private static final long ACTIVATION_POLL_MILLIS = 20;
+  private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(2);
 
   private final AgentContext context;
   private final Map<Integer, ShardSupervisor> supervisors = new HashMap<>();
@@ -87,6 +94,7 @@ final class AssignedShards implements AutoCloseable {
   }
 
   private Empty acceptDataLoss(AcceptDataLoss request) throws SQLException {
+    RoutingTable table = readCurrentOwners();
     ShardInfo shard =
         listAssignedShards().stream()
             .filter(assigned -> assigned.primary().equals(request.nodeName()))
@@ -100,11 +108,38 @@ final class AssignedShards implements AutoCloseable {
         new ShardDatabase(context.getConfig(), shard.getPrimaryNode()).openConnection()) {
       connection.setAutoCommit(false);
       ShardSchema.acceptDataLoss(connection, shard);
-      OwnershipStore.adoptMoves(connection, context.getRoutingTable());
+      OwnershipStore.adoptMoves(connection, table);
       connection.commit();
     }
     retryActivation(shard);
     return new Empty();
+  }
+
+  /**
+   * Returns the stored routing table, with the moves that no controller has published yet. The
+   * agent's own table can be outdated, or come from the configuration.
+   */
+  private RoutingTable readCurrentOwners() {
+    MetadataStore store = context.getMetadataStore();
+    RoutingTable table =
+        (store.isConnected() ? store.readRoutingTable() : Optional.<RoutingTable>empty())
+            .orElseThrow(() -> new MetadataException("accepting a data loss needs the routing table"));
+    context.updateRoutingTable(table);
+    var replies =
+        table.shards().stream()
+            .map(shard -> shard.getPrimaryNode().agentAddress())
+            .distinct()
+            .map(
+                agent ->
+                    context
+                        .getControlClient()
+                        .callAsync(agent.toSocketAddress(), BucketReport.METHOD, new Empty(), BucketReport.Reply.class, REPORT_TIMEOUT))
+            .toList();
+    return table.withOwners(
+        replies.stream()
+            .flatMap(reply -> reply.join().reportsByShard().values().stream())
+            .flatMap(report -> report.owned().stream())
+            .toList());
   }
 
   private synchronized void retryActivation(ShardInfo shard) {

@@ -33,6 +33,15 @@ final class Cuts {
     return cutsById.get(cutId);
   }
 
+  boolean hasTransactionCut() {
+    return cutsById.values().stream().anyMatch(cut -> isForTransaction(cut.request));
+  }
+
+  /** Whether {@code request} is for the snapshot of REPEATABLE READ, which any table may need. */
+  static boolean isForTransaction(ReserveCut request) {
+    return request.exportsSnapshot() && request.holdsAllCommits() && request.tables().equals(TableSet.ALL);
+  }
+
   boolean isHoldingCommits() {
     return !holdingCuts.isEmpty();
   }

@@ -60,6 +60,7 @@ public final class ShardIsolation {
   private final Map<TransactionId, PendingDecision> pendingDecisions = new LinkedHashMap<>();
   private final LinkedHashMap<TransactionId, Long> recentTimestamps = new LinkedHashMap<>();
   private long clock;
+  private boolean refusesTransactionCuts;
 
   public ShardIsolation(IsolationHost host) {
     this.host = host;
@@ -250,6 +251,9 @@ public final class ShardIsolation {
    * every transaction that a client may have seen. This round never waits for another cut.
    */
   public CompletableFuture<ShardReply> reserveCut(ReserveCut request, Object origin) {
+    if (refusesTransactionCuts && Cuts.isForTransaction(request)) {
+      return completedFuture(new ShardReply.NotExecuted(ShardReply.Reason.UNAVAILABLE));
+    }
     Cut cut = cuts.createCut(request, origin);
     CompletableFuture<Void> passed =
         awaitReachable(
@@ -291,6 +295,19 @@ public final class ShardIsolation {
           }
           return Completed.ofCommand("", 0);
         });
+  }
+
+  public boolean hasCut(long cutId) {
+    return cuts.findCut(cutId) != null;
+  }
+
+  /** Whether a transaction would lose its snapshot if the server stopped. */
+  public boolean hasTransactionCut() {
+    return cuts.hasTransactionCut();
+  }
+
+  public void setRefusesTransactionCuts(boolean refuses) {
+    refusesTransactionCuts = refuses;
   }
 
   public void releaseCut(long cutId) {

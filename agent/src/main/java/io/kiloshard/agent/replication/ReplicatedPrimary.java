@@ -98,7 +98,7 @@ public final class ReplicatedPrimary {
   }
 
   private static Empty drainShard(ShardRuntime shard) throws InterruptedException {
-    var drain = new Drain(List.of(shard));
+    var drain = Drain.createForSwitchover(shard);
     if (!drain.waitUntilIdle()) {
       drain.cancel();
       throw new SqlException(

@@ -27,14 +27,26 @@ public final class Drain {
   private static final long POLL_INTERVAL_MILLIS = 2;
 
   private final List<ShardRuntime> shards;
+  private final boolean awaitsSnapshots;
 
   public Drain(List<ShardRuntime> shards) {
+    this(shards, false);
+  }
+
+  private Drain(List<ShardRuntime> shards, boolean awaitsSnapshots) {
     this.shards = shards;
+    this.awaitsSnapshots = awaitsSnapshots;
+  }
+
+  /** Also waits for the snapshots of transactions. Proxies take new ones after the switchover. */
+  public static Drain createForSwitchover(ShardRuntime shard) {
+    return new Drain(List.of(shard), true);
   }
 
   /** Returns whether the shards became idle within {@link #TIMEOUT}. They then admit nothing. */
   public boolean waitUntilIdle() throws InterruptedException {
     long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+    updateAll(executor -> executor.getResources().isolation().setRefusesTransactionCuts(awaitsSnapshots));
     // An open transaction may still need any of the shards, so only later ones are refused.
     long nextLimitNanos = System.nanoTime();
     long intervalNanos = TimeUnit.MILLISECONDS.toNanos(LIMIT_INTERVAL_MILLIS);
@@ -66,6 +78,7 @@ public final class Drain {
           .execute(
               () -> {
                 executor.setDraining(false);
+                executor.getResources().isolation().setRefusesTransactionCuts(false);
                 executor.setMaxStartMillis(Long.MAX_VALUE);
               });
     }
@@ -73,7 +86,7 @@ public final class Drain {
 
   /** The shards have different event loops, so a transaction can begin between the two tests. */
   private boolean tryStartDraining() {
-    Predicate<ShardExecutor> hasNoTransaction = executor -> !executor.hasTransactions();
+    Predicate<ShardExecutor> hasNoTransaction = executor -> !executor.hasTransactions() && !(awaitsSnapshots && executor.getResources().isolation().hasTransactionCut());
     if (!testAll(hasNoTransaction)) {
       return false;
     }

@@ -136,7 +136,7 @@ final class ProxyConnection implements RpcHandler, PageSource {
   /** Runs on the event loop of {@code executor}. */
   private void runRequest(
       ShardExecutor executor, ShardRequest request, Consumer<ShardReply> replySink) {
-    if (!executor.getRuntime().isOpen() || !executor.admitsRequest(request)) {
+    if (!executor.getRuntime().isOpen() || !(executor.admitsRequest(request) || continuesSnapshot(executor, request))) {
       replySink.accept(UNAVAILABLE);
       return;
     }
@@ -156,13 +156,22 @@ final class ProxyConnection implements RpcHandler, PageSource {
     }
   }
 
+  /** A drain waits for the transactions whose snapshot the shard holds, so they must get to end. */
+  private static boolean continuesSnapshot(ShardExecutor executor, ShardRequest request) {
+    return request instanceof Execute execute
+        && execute.transaction() != null
+        && executor.acceptsNewWork()
+        && executor.getResources().isolation().hasCut(execute.transaction().cutId());
+  }
+
   /** Holds the acknowledgement of a commit until the agent's disk is a witness of it. */
   private void sendOnceRecorded(
       ShardRuntime runtime,
       Consumer<ShardReply> replySink,
       ShardRequest request,
       ShardReply reply) {
-    if (reply instanceof ShardReply.Completed completed && completed.commitCounter() != 0) {
+    boolean isPrepare = request instanceof ShardRequest.End end && end.step() == ShardRequest.Step.PREPARE;
+    if (!isPrepare && reply instanceof ShardReply.Completed completed && completed.commitCounter() != 0) {
       runtime
           .getService(CommitRecorder.class)
           .recordCommits()

@@ -1,5 +1,8 @@
 package io.kiloshard.agent.server;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import io.kiloshard.metadata.MetadataStore;
+import io.kiloshard.metadata.MetadataServer;
 import static io.kiloshard.agent.TestProxy.awaitText;
 import static io.kiloshard.agent.TestProxy.createTransaction;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -292,7 +295,16 @@ class ShardRestartTest extends AgentFixture {
     }
 
     assertThat(proxy.runRead("SELECT 1")).isEqualTo("UNAVAILABLE");
-    agent.callControlMethod(AcceptDataLoss.METHOD, new AcceptDataLoss("shard-0"));
+    Runnable acceptDataLoss = () -> agent.callControlMethod(AcceptDataLoss.METHOD, new AcceptDataLoss("shard-0"));
+    // Without the stored routing table, the disk would keep the buckets that have moved away.
+    assertThatThrownBy(acceptDataLoss::run).hasMessageContaining("metadata service is unavailable");
+    try (var _ = MetadataServer.start(agent.getConfig(), "metadata-0")) {
+      MetadataStore store = agent.getContext().getMetadataStore();
+      Polling.waitUntil(
+          "the routing table is stored",
+          () -> store.createRoutingTable(agent.getConfig().createInitialRoutingTable()) || store.readRoutingTable().isPresent());
+      acceptDataLoss.run();
+    }
     agent.waitForEpochAfter(0);
     assertThat(proxy.runRead("SELECT 1")).isEqualTo("UNAVAILABLE");
     storeRepairedCatalog();

@@ -19,7 +19,7 @@ public record ReadScope(
   public static final ReadScope ALL_COMMITS = new ReadScope(TableSet.ALL, TableSet.ALL, 0, false);
 
   /** Monotonic clocks may differ in rate by this fraction. */
-  private static final int CLOCK_RATE_TOLERANCE_DIVISOR = 32;
+  private static final int CLOCK_RATE_TOLERANCE_DIVISOR = 10;
 
   public ReadScope(TableSet tables, TableSet earlierTables, long cutId, boolean isLastStep) {
     this(tables, earlierTables, cutId, isLastStep, BucketSet.ALL);

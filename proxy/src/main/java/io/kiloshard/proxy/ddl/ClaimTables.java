@@ -1,5 +1,7 @@
 package io.kiloshard.proxy.ddl;
 
+import io.kiloshard.proxy.engine.unique.ClaimRepair;
+import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.GlobalUniqueKey;
 import io.kiloshard.core.catalog.Table;
@@ -45,12 +47,22 @@ record ClaimTables(CatalogAccess access) {
 
   /** Replaces the claims of the keys that match {@code filter}. Writes of their tables wait. */
   CompletableFuture<Void> refillTables(Predicate<GlobalUniqueKey> filter) {
+    return refillTables(filter, store -> store.claimExistingRows(access.gateway()));
+  }
+
+  /** Replaces all claims. A row of {@code oldBuckets} gets none if another row has its key. */
+  CompletableFuture<Void> refillAfterDataLoss(BucketSet oldBuckets) {
+    return refillTables(_ -> true, store -> new ClaimRepair(store, access.gateway()).claimRows(oldBuckets));
+  }
+
+  private CompletableFuture<Void> refillTables(
+      Predicate<GlobalUniqueKey> filter, Function<ClaimStore, CompletableFuture<Void>> claimRows) {
     return Futures.runSequentially(
         getCatalog().tables(),
         table ->
             Futures.runSequentially(
                 table.globalUniqueKeys().stream().filter(filter).toList(),
-                key -> refillTable(table, key)));
+                key -> refillTable(table, key, claimRows)));
   }
 
   private static DdlStatement.SchemaChange createChange(
@@ -59,11 +71,11 @@ record ClaimTables(CatalogAccess access) {
         sql, ChangeKind.CREATE_TABLE, name.toSql(), Placement.ofShardKey(shardKey), Set.of());
   }
 
-  private CompletableFuture<?> refillTable(Table table, GlobalUniqueKey key) {
+  private CompletableFuture<?> refillTable(Table table, GlobalUniqueKey key, Function<ClaimStore, CompletableFuture<Void>> claimRows) {
     return executeOnMembers("LOCK TABLE " + table.name().toSql() + " IN SHARE MODE")
         .thenCompose(_ -> executeOnMembers("TRUNCATE " + key.claims().toSql()))
         .thenCompose(
-            _ -> new ClaimStore(getCatalog(), table, key).claimExistingRows(access.gateway()));
+            _ -> claimRows.apply(new ClaimStore(getCatalog(), table, key)));
   }
 
   private CompletableFuture<?> executeOnMembers(String sql) {

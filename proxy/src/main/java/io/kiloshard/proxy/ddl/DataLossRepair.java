@@ -1,5 +1,7 @@
 package io.kiloshard.proxy.ddl;
 
+import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
@@ -18,8 +20,8 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * The transaction that returns shards to service after {@code node accept-data-loss}. It replaces
- * their reference rows and their catalog, advances their sequences, rebuilds the claims of unique
+ * The transaction that returns shards to service after {@code node accept-data-loss}. It first replays
+ * the schema changes that they lack. It then replaces their reference rows and their catalog, advances their sequences, rebuilds the claims of unique
  * keys, and marks every global index as not ready.
  */
 final class DataLossRepair {
@@ -29,6 +31,8 @@ final class DataLossRepair {
   private final CatalogAccess access;
   private final RoutingTable routingTable;
   private final Map<Integer, Catalog> catalogsByShardId = new HashMap<>();
+  private final Comparator<Integer> byVersion =
+      Comparator.comparingLong(shardId -> Math.abs(getCatalog(shardId).version()));
 
   DataLossRepair(CatalogAccess access, RoutingTable routingTable) {
     this.access = access;
@@ -37,8 +41,16 @@ final class DataLossRepair {
 
   /** Repairs every member whose catalog {@linkplain Catalog#needsRepair needs it}, if any. */
   CompletableFuture<Void> repairShards() {
-    // The first member's catalog may be outdated, so all are read. Ascending order locks that
-    // member first, as other catalog changes do.
+    return replayLostSchemaChanges()
+        .thenCompose(_ -> lockCatalogs(access))
+        .thenCompose(_ -> repairMembers());
+  }
+
+  /**
+   * The first member's catalog may be outdated, so all are read. Ascending order locks that member
+   * first, as other catalog changes do.
+   */
+  private CompletableFuture<Void> lockCatalogs(CatalogAccess transaction) {
     List<Integer> shardIds =
         routingTable.shards().stream()
             .filter(shard -> shard.state() != ShardInfo.State.CREATING)
@@ -46,17 +58,34 @@ final class DataLossRepair {
             .sorted()
             .toList();
     return Futures.runSequentially(
-            shardIds,
-            shardId ->
-                access
-                    .lockShardCatalog(shardId)
-                    .thenAccept(catalog -> catalogsByShardId.put(shardId, catalog)))
-        .thenCompose(_ -> repairMembers());
+        shardIds,
+        shardId ->
+            transaction
+                .lockShardCatalog(shardId)
+                .thenAccept(catalog -> catalogsByShardId.put(shardId, catalog)));
+  }
+
+  /** Each change commits by itself. No new one can commit while a member needs the repair. */
+  private CompletableFuture<Void> replayLostSchemaChanges() {
+    var outside = new CatalogAccess(access.gateway().withoutTransaction());
+    return outside
+        .gateway()
+        .runAtomically(
+            transaction ->
+                lockCatalogs(new CatalogAccess(transaction)).thenApply(_ -> Result.ofCommand("")))
+        .thenCompose(
+            _ -> {
+              int sourceId = Collections.max(catalogsByShardId.keySet(), byVersion);
+              int homeId = routingTable.getOwner(Buckets.HOME_BUCKET).shardId();
+              return Futures.runSequentially(
+                  routingTable.shards().stream()
+                      .filter(shard -> shard.id() != sourceId && catalogsByShardId.containsKey(shard.id()) && getCatalog(shard.id()).needsRepair())
+                      .toList(),
+                  shard -> ShardJoiner.replayLostEntries(outside, sourceId, shard, shard.id() == homeId));
+            });
   }
 
   private CompletableFuture<Void> repairMembers() {
-    Comparator<Integer> byVersion =
-        Comparator.comparingLong(shardId -> Math.abs(getCatalog(shardId).version()));
     Catalog newest = getCatalog(Collections.max(catalogsByShardId.keySet(), byVersion));
     List<Integer> memberIds = newest.shardIds();
     if (!catalogsByShardId.keySet().containsAll(memberIds)) {
@@ -83,7 +112,7 @@ final class DataLossRepair {
                 isIntact ? CompletableFuture.allOf() : advanceSequences(memberIds, targetIds))
         .thenCompose(_ -> access.storeCatalog(memberIds, newest.withVersion(version), null))
         .thenCompose(_ -> GlobalIndexBuilder.invalidateIndexes(access))
-        .thenCompose(_ -> new ClaimTables(access).refillTables(_ -> true));
+        .thenCompose(_ -> new ClaimTables(access).refillAfterDataLoss(listBuckets(targetIds)));
   }
 
   private CompletableFuture<Void> repairShard(Catalog catalog, int sourceId, int targetId) {
@@ -126,7 +155,7 @@ final class DataLossRepair {
                                     targetId, "SELECT kiloshard.advance_sequences($1)", values))));
   }
 
-  /** The DDL log is not replayed, because its statements were validated against other rows. */
+  /** The replay leaves a difference only if the disk is from another history than the source. */
   private CompletableFuture<Void> checkSchema(int sourceId, int targetId) {
     return Futures.mapConcurrently(List.of(sourceId, targetId), access::readLogVersion)
         .thenAccept(
@@ -141,6 +170,10 @@ final class DataLossRepair {
                             versions.getFirst()));
               }
             });
+  }
+
+  private BucketSet listBuckets(List<Integer> shardIds) {
+    return shardIds.stream().map(routingTable::getBuckets).reduce(BucketSet.EMPTY, BucketSet::union);
   }
 
   private Catalog getCatalog(int shardId) {

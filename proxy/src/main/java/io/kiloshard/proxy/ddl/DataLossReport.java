@@ -1,5 +1,13 @@
 package io.kiloshard.proxy.ddl;
 
+import io.kiloshard.proxy.transport.Futures;
+import io.kiloshard.proxy.engine.unique.ClaimStore;
+import io.kiloshard.proxy.engine.unique.ClaimRepair;
+import io.kiloshard.core.shard.Result;
+import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.routing.BucketSet;
+import java.util.function.Consumer;
+import java.util.ArrayList;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
@@ -48,10 +56,26 @@ final class DataLossReport {
             WARNINGS_QUERY,
             CatalogAccess.formatJson(referenceTableNames),
             Boolean.toString(routingTable.getOwner(Buckets.HOME_BUCKET).shardId() == shardId));
+    var warnings = new ArrayList<String>();
     return gateway
         .executeOnShard(shardId, call)
-        .thenApply(
+        .thenAccept(
             result ->
-                List.of(Json.decode(result.rows().decodeRows().getFirst()[0], String[].class)));
+                warnings.addAll(List.of(Json.decode(result.rows().decodeRows().getFirst()[0], String[].class))))
+        .thenCompose(_ -> reportDuplicates(gateway, routingTable.getBuckets(shardId), warnings::add))
+        .thenApply(_ -> warnings);
+  }
+
+  private static CompletableFuture<Void> reportDuplicates(
+      ShardGateway gateway, BucketSet buckets, Consumer<String> listener) {
+    Catalog catalog = gateway.getCatalog();
+    return Futures.runSequentially(
+        catalog.tables().stream()
+            .flatMap(table -> table.globalUniqueKeys().stream().map(key -> new ClaimStore(catalog, table, key)))
+            .toList(),
+        store ->
+            gateway.runAtomically(
+                transaction ->
+                    new ClaimRepair(store, transaction).reportDuplicates(buckets, listener).thenApply(_ -> Result.ofCommand(""))));
   }
 }

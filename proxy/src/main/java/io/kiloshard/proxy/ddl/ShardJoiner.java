@@ -1,5 +1,7 @@
 package io.kiloshard.proxy.ddl;
 
+import io.kiloshard.core.routing.ShardInfo;
+import java.util.function.Function;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.Table;
@@ -47,7 +49,42 @@ final class ShardJoiner {
 
   /** Replays the log entries that the shard lacks. {@code access} need not have a transaction. */
   static CompletableFuture<Void> copySchema(CatalogAccess access, Catalog catalog, int newShardId) {
-    int sourceShardId = catalog.shardIds().getFirst();
+    var joiner = new ShardJoiner(access, catalog, catalog.shardIds().getFirst(), newShardId);
+    return joiner.replayMissingEntries(joiner::replayEntry);
+  }
+
+  /**
+   * The same for a member with an old disk. It has rows, so no statement may be replaced by one
+   * that is equivalent only on empty tables.
+   *
+   * @param hasSequences whether the target holds the values of the cluster's sequences
+   */
+  static CompletableFuture<Void> replayLostEntries(
+      CatalogAccess access, int sourceShardId, ShardInfo target, boolean hasSequences) {
+    var joiner = new ShardJoiner(access, access.gateway().getCatalog(), sourceShardId, target.id());
+    BiFunction<CatalogAccess, String, CompletableFuture<?>> action =
+        (replay, sql) ->
+            (hasSequences
+                    ? replay.execute(target.id(), CheckTime.rewriteChecks(sql))
+                    : joiner.replayStatement(replay, sql))
+                .exceptionally(
+                    failure -> {
+                      throw describeReplayError(SqlException.from(failure), target, sql);
+                    });
+    return joiner.replayMissingEntries(entry -> joiner.replayEntry(entry, action));
+  }
+
+  private static SqlException describeReplayError(SqlException error, ShardInfo target, String sql) {
+    return FALLBACK_SQL_STATE.matcher(error.getSqlState()).matches()
+        ? new SqlException(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            ("the disk of %s lacks a schema change that fails on its rows: %s: %s; correct them directly"
+                    + " in its PostgreSQL and run this command again, or restore a newer disk")
+                .formatted(target.name(), sql, error.getMessage()))
+        : error;
+  }
+
+  private CompletableFuture<Void> replayMissingEntries(Function<DdlLogEntry, CompletableFuture<?>> action) {
     var entries = new ArrayList<DdlLogEntry>();
     return access
         .gateway()
@@ -61,11 +98,7 @@ final class ShardJoiner {
                   .thenCompose(_ -> reader.readMissingEntries(entries))
                   .thenApply(_ -> Result.ofCommand(""));
             })
-        .thenCompose(
-            _ ->
-                Futures.runSequentially(
-                    entries,
-                    new ShardJoiner(access, catalog, sourceShardId, newShardId)::replayEntry));
+        .thenCompose(_ -> Futures.runSequentially(entries, action::apply));
   }
 
   static CompletableFuture<Void> copyReferenceRows(

@@ -38,8 +38,6 @@ public final class CommitCoordinator {
   /** The highest clock among the prepared parts, and then the commit timestamp. */
   private long timestamp;
 
-  private boolean needsVisibleCommit;
-
   public CommitCoordinator(ShardTransport transport, TransactionId transactionId, CommitPlan plan) {
     this.transport = transport;
     this.transactionId = transactionId;
@@ -48,7 +46,7 @@ public final class CommitCoordinator {
   }
 
   /**
-   * Succeeds once the commit is durable, and every part is visible or has a fence. It fails with
+   * Succeeds once every part has committed, so that no shard needs another to recover it. It fails with
    * class 08 if any part may have committed, and with another class only if none ever will.
    */
   public CompletableFuture<Void> commit() {
@@ -123,8 +121,6 @@ public final class CommitCoordinator {
   }
 
   private CompletableFuture<Void> resolveOneRound() {
-    // The lost reply may have asked for it.
-    needsVisibleCommit = true;
     return sendToPreparedShards(shardId -> sendUntilCompleted(shardId, Step.RESOLVE))
         .thenCompose(
             replies -> {
@@ -160,18 +156,12 @@ public final class CommitCoordinator {
       if (replies.get(index) instanceof Completed part) {
         timestamp = End.combineTimestamps(timestamp, part.timestamp());
         partnerCounters.put(preparedShardIds.get(index), part.commitCounter());
-        needsVisibleCommit |= part.hints().contains(CommitHint.NEEDS_VISIBLE_COMMIT);
       }
     }
   }
 
   private CompletableFuture<Void> commitPreparedShards() {
-    CompletableFuture<List<ShardReply>> ended =
-        sendToPreparedShards(shardId -> sendUntilCompleted(shardId, Step.COMMIT_PREPARED));
-    if (!needsVisibleCommit) {
-      return CompletableFuture.completedFuture(null);
-    }
-    return ended.thenAccept(
+    return sendToPreparedShards(shardId -> sendUntilCompleted(shardId, Step.COMMIT_PREPARED)).thenAccept(
         replies -> {
           if (!replies.stream().allMatch(Completed.class::isInstance)) {
             throw createUnknownOutcomeError();

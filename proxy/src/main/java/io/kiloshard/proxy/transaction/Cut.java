@@ -1,5 +1,7 @@
 package io.kiloshard.proxy.transaction;
 
+import java.util.HashSet;
+import java.util.Set;
 import io.kiloshard.core.shard.ShardRequest.ReleaseCut;
 import io.kiloshard.proxy.transport.ShardTransport;
 import java.util.List;
@@ -7,6 +9,8 @@ import java.util.concurrent.ThreadLocalRandom;
 
 /** A state of several shards that has each transaction whole or not at all. */
 public final class Cut {
+  final Set<Integer> refusedShardIds = new HashSet<>();
+
   private final long id = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
   private final ShardTransport transport;
   private List<Integer> shardIds;

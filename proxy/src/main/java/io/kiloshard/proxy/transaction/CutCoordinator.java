@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.transaction;
 
+import io.kiloshard.proxy.transport.RetryState;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.kiloshard.core.error.SqlException;
@@ -27,6 +28,7 @@ import java.util.function.Supplier;
  * Takes cuts in two rounds: the shards report their clocks, and then take their snapshots at a
  * timestamp above all of them. Cuts need no order among themselves, so each event loop has its own
  * coordinator. A shard that is unavailable is left out, and refuses the cut's statements later.
+ * A transaction cannot take its cut again, so it first waits for a change of primary.
  */
 public final class CutCoordinator {
   /** Doubles with each attempt. A lost proxy holds commits for twice as long. */
@@ -38,7 +40,12 @@ public final class CutCoordinator {
   /** Longer than an agent needs to find that a decision shard is unreachable. */
   private static final long SILENCE_MILLIS = 1000;
 
+  private static final long PRIMARY_POLL_MILLIS = 50;
+
   private final ShardTransport transport;
+
+  /** Since when each shard has refused the cuts of transactions. */
+  private final Map<Integer, Long> refusalStartNanos = new HashMap<>();
 
   /** Each has left a request unanswered for a long time, and is left out until it answers. */
   private final Set<Integer> silentShardIds = new HashSet<>();
@@ -73,7 +80,7 @@ public final class CutCoordinator {
     isTakingSharedCut = true;
     List<CompletableFuture<Cut>> readers = List.copyOf(waitingTransactions);
     waitingTransactions.clear();
-    takeCut(CutRequest.forTransaction(shardIds.get()))
+    takeTransactionCut(shardIds)
         .whenComplete(
             (cut, failure) -> {
               if (failure != null) {
@@ -85,6 +92,26 @@ public final class CutCoordinator {
               }
               isTakingSharedCut = false;
               serveTransactions(shardIds);
+            });
+  }
+
+  private CompletableFuture<Cut> takeTransactionCut(Supplier<Collection<Integer>> shardIds) {
+    return takeCut(CutRequest.forTransaction(shardIds.get()))
+        .thenCompose(
+            cut -> {
+              refusalStartNanos.keySet().retainAll(cut.refusedShardIds);
+              boolean isWaiting = false;
+              for (int shardId : cut.refusedShardIds) {
+                long startNanos = refusalStartNanos.computeIfAbsent(shardId, _ -> transport.getNanos());
+                isWaiting |=
+                    transport.hasStandby(shardId)
+                        && transport.getNanos() - startNanos < RetryState.TIMEOUT_NANOS;
+              }
+              if (!isWaiting) {
+                return completedFuture(cut);
+              }
+              cut.release();
+              return transport.scheduleDelay(PRIMARY_POLL_MILLIS).thenCompose(_ -> takeTransactionCut(shardIds));
             });
   }
 
@@ -163,6 +190,8 @@ public final class CutCoordinator {
                 received -> {
                   if (received instanceof Completed completed) {
                     replies.put(shardId, completed);
+                  } else {
+                    cut.refusedShardIds.add(shardId);
                   }
                 }));
       }

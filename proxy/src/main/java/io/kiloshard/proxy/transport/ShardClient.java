@@ -107,6 +107,12 @@ public final class ShardClient implements ShardTransport {
     return System.nanoTime();
   }
 
+  @Override
+  public boolean hasStandby(int shardId) {
+    Endpoint endpoint = findEndpoint(shardId);
+    return endpoint != null && endpoint.agents.size() > 1;
+  }
+
   public ClusterView getView() {
     return view;
   }

@@ -14,6 +14,11 @@ public interface ShardTransport {
 
   CompletableFuture<Void> scheduleDelay(long delayMillis);
 
+  /** Whether a standby can end an outage of the shard. */
+  default boolean hasStandby(int shardId) {
+    return false;
+  }
+
   /** Reads a monotonic clock. */
   long getNanos();
 }

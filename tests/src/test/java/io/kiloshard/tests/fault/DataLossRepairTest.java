@@ -88,21 +88,29 @@ class DataLossRepairTest {
   }
 
   @Test
-  void refusesDiskThatLacksSchemaChangeAndAcceptsNewerDisk() throws Exception {
+  void replaysLostSchemaChangesAndRefusesOneThatOldRowsViolate() throws Exception {
     try (TestCluster cluster = TestCluster.builder().withShards(2).withProxies(1).start();
         Connection connection = cluster.openConnection()) {
       Sql.executeSql(
           connection,
-          "CREATE TABLE items (id bigint) WITH (shard_key = 'id')",
-          "INSERT INTO items SELECT generate_series(1, 10)");
+          "CREATE TABLE items (id bigint, stock int) WITH (shard_key = 'id')",
+          "INSERT INTO items SELECT generate_series(1, 10), -1");
       Path oldDisk = OldDisks.copyDisk(cluster, "shard-1", ".old");
-      Sql.executeSql(connection, "ALTER TABLE items ADD price int DEFAULT 7");
+      Sql.executeSql(connection, "UPDATE items SET stock = 1");
       Path newerDisk = OldDisks.copyDisk(cluster, "shard-1", ".newer");
-      Sql.executeSql(connection, "UPDATE items SET price = 7");
+      Sql.executeSql(
+          connection,
+          "ALTER TABLE items ADD CHECK (stock > 0)",
+          "ALTER TABLE items ADD price int DEFAULT 7",
+          "ALTER TABLE items ALTER stock TYPE text USING 'x' || stock, DROP CONSTRAINT items_stock_check",
+          "CREATE INDEX by_price ON items (price, id) WITH (global = true)",
+          "CREATE TABLE units (name text PRIMARY KEY) WITH (reference = true)",
+          "INSERT INTO units VALUES ('kg')");
       OldDisks.restoreDisk(cluster, "shard-1", oldDisk);
       OldDisks.waitUntilStale(cluster, "shard-1");
 
-      assertCommandFails(cluster, "shard-1", "the disk of shard-1 lacks a schema change");
+      assertCommandFails(
+          cluster, "shard-1", "the disk of shard-1 lacks a schema change that fails on its rows: ALTER TABLE items ADD CHECK");
 
       // A successful schema change would store the current catalog over the outdated schema.
       Sql.assertSqlState(SqlState.UNAVAILABLE, connection, "CREATE TABLE notes (id int)");
@@ -111,8 +119,34 @@ class DataLossRepairTest {
       OldDisks.restoreDisk(cluster, "shard-1", newerDisk);
       Polling.waitUntil("the newer disk is marked as stale", () -> isStale(cluster, "shard-1"));
       cluster.runCommand("node", "accept-data-loss", "shard-1");
-      assertThat(Sql.queryLong(connection, "SELECT sum(price) FROM items")).isEqualTo(70);
+      assertThat(Sql.queryLong(connection, "SELECT sum(price) FROM items, units WHERE stock = 'x1'")).isEqualTo(70);
+      assertThat(Sql.queryRows(connection, "SELECT id FROM items WHERE price = 7 ORDER BY id LIMIT 20")).hasSize(10);
+      Sql.executeSql(connection, "CREATE TABLE notes (id int)");
+
+      assertReusedKeyStaysWithItsCurrentRow(cluster, connection);
     }
+  }
+
+  private static void assertReusedKeyStaysWithItsCurrentRow(TestCluster cluster, Connection connection) throws Exception {
+    List<List<String>> ids = cluster.queryShards("SELECT min(id) FROM items");
+    String oldId = ids.getFirst().getFirst();
+    String newId = ids.getLast().getFirst();
+    Sql.executeSql(
+        connection,
+        "CREATE TABLE users (id bigint PRIMARY KEY, email text UNIQUE) WITH (shard_key = 'id')",
+        "INSERT INTO users VALUES (" + oldId + ", 'a')");
+    OldDisks.restoreDiskAfter(
+        cluster,
+        "shard-0",
+        () -> Sql.executeSql(connection, "DELETE FROM users", "INSERT INTO users VALUES (" + newId + ", 'a')"));
+
+    CommandResult result = cluster.tryCommand("node", "accept-data-loss", "shard-0");
+
+    assertThat(result.exitCode()).as("%s", result).isZero();
+    assertThat(result.errorOutput()).contains("Key (email)=(a) is duplicated. Update or delete the row with shard key " + oldId);
+    Sql.executeSql(connection, "DELETE FROM users WHERE id = " + oldId);
+    assertThat(Sql.queryString(connection, "SELECT id FROM users WHERE email = 'a'")).isEqualTo(newId);
+    Sql.assertSqlState(SqlState.UNIQUE_VIOLATION, connection, "INSERT INTO users VALUES (" + oldId + ", 'a')");
   }
 
   @Test

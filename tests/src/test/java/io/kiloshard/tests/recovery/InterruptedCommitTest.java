@@ -52,6 +52,7 @@ class InterruptedCommitTest {
   private final EventLoopGroup group = Transport.createEventLoopGroup("coordinator", 1);
   private final CompletableFuture<Void> paused = new CompletableFuture<>();
   private final CompletableFuture<Void> resumed = new CompletableFuture<>();
+  private Access access = Access.BATCHED_WRITE;
   private Connection connection;
   private ShardClient client;
 
@@ -97,11 +98,14 @@ class InterruptedCommitTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void showsAllPartsOfAcknowledgedCommitBeforeCommitPrepared(boolean isOneRound)
+  void showsAllPartsBeforeCommitPreparedAndAcknowledgesOnlyAfterIt(boolean isOneRound)
       throws SQLException {
-    commitUntil(Step.COMMIT_PREPARED, isOneRound).join();
+    CompletableFuture<Void> commit = commitUntil(Step.COMMIT_PREPARED, isOneRound);
     assertThat(countHeldRows()).isEqualTo(ROW_COUNT);
+    assertThat(commit).isNotDone();
     resumed.complete(null);
+    commit.join();
+    assertThat(cluster.queryShards("SELECT gid FROM pg_prepared_xacts")).isEmpty();
     assertThat(countHeldRowsAfterRecovery()).isEqualTo(ROW_COUNT);
   }
 
@@ -120,6 +124,19 @@ class InterruptedCommitTest {
     assertThat(countHeldRowsAfterRecovery()).isEqualTo(expectedCount);
   }
 
+  /** An agent gives the schema change of a responsive proxy 60 s to prepare. */
+  @Test
+  void rollsBackPreparedSchemaChangeOfPausedProxy() throws SQLException {
+    access = Access.DDL;
+    var _ = commitUntil(Step.COMMIT_WITH_DECISION, /* isOneRound= */ false);
+    group.execute(resumed::join);
+    try {
+      assertThat(countHeldRowsAfterRecovery()).isZero();
+    } finally {
+      resumed.complete(null);
+    }
+  }
+
   /**
    * Updates every shard and starts the commit. Returns when it is about to send {@code step}.
    * PREPARE is held only for the last shard.
@@ -132,7 +149,7 @@ class InterruptedCommitTest {
       var update =
           new ShardRequest.Execute(
               shardId,
-              ShardCall.ofText(Access.BATCHED_WRITE, "UPDATE interrupted SET held = true"),
+              ShardCall.ofText(access, "UPDATE interrupted SET held = true"),
               new SessionSettings(cluster.getUser().name(), Map.of()),
               null,
               routing.getBuckets(shardId),

@@ -1,5 +1,7 @@
 package io.kiloshard.tests.replication;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import java.util.concurrent.CompletableFuture;
 import static io.kiloshard.core.testing.Polling.waitUntil;
 import static io.kiloshard.tests.harness.Sql.executeSql;
 import static io.kiloshard.tests.harness.Sql.queryLong;
@@ -73,6 +75,37 @@ class NodeIdentityTest {
                   "SELECT start_mark FROM kiloshard.epochs WHERE start_mark > 0 ORDER BY epoch"))
           .map(row -> Long.valueOf(row.getFirst()))
           .isSorted();
+    }
+  }
+
+  @Test
+  void switchoverFailsNoRepeatableReadTransaction() throws Exception {
+    try (Connection connection = cluster.openConnection()) {
+      // These transactions take a snapshot of both shards, and use shard 0 only later.
+      executeSql(connection, "BEGIN ISOLATION LEVEL REPEATABLE READ", "SELECT 1");
+      assertThat(cluster.tryCommand("shard", "switchover", FIRST).errorOutput()).contains("open transactions");
+      executeSql(connection, "SELECT value FROM counter", "COMMIT");
+
+      var switchover = CompletableFuture.runAsync(() -> switchPrimary(SECOND));
+      while (!switchover.isDone()) {
+        executeSql(connection, "BEGIN ISOLATION LEVEL REPEATABLE READ", "SELECT 1", "SELECT value FROM counter", "COMMIT");
+      }
+      switchover.join();
+    }
+  }
+
+  @Test
+  @ExpectedToFail("journal/bug-lost-standby-without-controller.md")
+  void commitsAfterTheLossOfAStandbyWhileNoControllerRuns() throws Exception {
+    crashNodes(Role.CONTROLLER);
+    cluster.crashNode(SECOND);
+    try (Connection primary = cluster.openShardConnection(FIRST)) {
+      primary.setNetworkTimeout(Runnable::run, 3000);
+      executeSql(primary, "SELECT pg_logical_emit_message(true, 'test', '')");
+    } finally {
+      startNodes(Role.CONTROLLER);
+      waitUntil("the standby is released", NodeIdentityTest::isDegraded);
+      cluster.startNode(SECOND);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.engine.unique;
 
+import java.util.function.Function;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -160,6 +161,15 @@ public final class ClaimStore {
 
   /** Fills an empty claim table. Fails with 23505 if two rows have the same key. */
   public CompletableFuture<Void> claimExistingRows(ShardGateway gateway) {
+    return visitRows(gateway, BucketSet.ALL, claims -> claimBatch(gateway, claims));
+  }
+
+  /** Passes the keys of the rows in {@code buckets} to {@code action}, one batch at a time. */
+  CompletableFuture<Void> visitRows(
+      ShardGateway gateway, BucketSet buckets, Function<List<Claim>, CompletableFuture<Void>> action) {
+    if (buckets.isEmpty()) {
+      return completedFuture(null);
+    }
     String query =
         "SELECT %s, %s FROM %s t"
             .formatted(
@@ -168,20 +178,22 @@ public final class ClaimStore {
         new ShardStatement(
             query, query + " WHERE " + table.formatBucketFilter("t", 1), new int[0], Access.READ);
     return gateway
-        .scatterCall(BucketSet.ALL, _ -> new ShardCall(statement, Parameters.EMPTY))
+        .scatterCall(buckets, _ -> new ShardCall(statement, Parameters.EMPTY))
         .thenCompose(
             replies ->
                 Results.consumeBatches(
-                    concatenateReplies(replies), rows -> claimBatch(gateway, rows)))
+                    concatenateReplies(replies), rows -> action.apply(decodeClaims(rows))))
         .thenRun(() -> {});
   }
 
-  private CompletableFuture<Void> claimBatch(ShardGateway gateway, RowBatch rows) {
-    List<Claim> claims =
-        rows.decodeRows().stream()
+  private static List<Claim> decodeClaims(RowBatch rows) {
+    return rows.decodeRows().stream()
             .map(row -> Claim.decodeColumns(row, 0, Claim.decodeText(row[2])))
             .filter(Objects::nonNull)
             .toList();
+  }
+
+  private CompletableFuture<Void> claimBatch(ShardGateway gateway, List<Claim> claims) {
     return claimWrittenKeys(gateway, claims)
         .thenAccept(
             duplicate -> {
