@@ -12,6 +12,9 @@ copy had finished, so a cutover could fall between the two. On the first member,
 **Fix.** `ReferenceCopies.lockMembership` takes its ROW EXCLUSIVE lock on every member. A request without buckets registers all of them, before the first row changes.
 Locks of reference rows use the same method.
 
+**Failed attempt.** With the session's own settings on that lock, the copies set `kiloshard.applies_copy` in the middle of the transaction. The pool then withheld those backends from
+all sessions without that parameter, so each write opened a new one, and reads timed out in the queue. The lock now has the copy's settings, and the pool ignores internal parameters.
+
 **Cost.** One more parallel round trip for each reference write, or group of them.
 
 **Test.** `OpenTransactionMoveTest`.

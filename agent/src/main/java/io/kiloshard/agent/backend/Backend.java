@@ -186,7 +186,8 @@ public final class Backend {
 
   private void recordCustomParameters(SessionSettings target) {
     for (String name : target.getValues().keySet()) {
-      if (name.contains(".")) {
+      // No client can set an internal parameter, so none must see it as undefined.
+      if (name.contains(".") && !name.startsWith("kiloshard.")) {
         customParameterNames.add(name);
       }
     }

@@ -36,7 +36,9 @@ record LockReferenceRowsOperator(
         transaction ->
             Futures.runSequentially(
                     locks,
-                    lock -> ReferenceCopies.lockMembership(transaction.getGateway(), lock.table()))
+                    lock ->
+                        ReferenceCopies.lockMembership(
+                            transaction.getGateway(), transaction.getGateway(), lock.table()))
                 .thenCompose(
                     _ ->
                         probe == null

@@ -106,7 +106,7 @@ final class ModifyReferenceOperator implements Operator {
   private CompletableFuture<List<Result>> runWrites(ShardGateway gateway, List<ShardCall> calls) {
     var homeReplies = new ArrayList<ShardResult>();
     var results = new ArrayList<Result>(calls.size());
-    return ReferenceCopies.lockMembership(gateway, table)
+    return ReferenceCopies.lockMembership(gateway, createCopyGateway(gateway), table)
         .thenCompose(
             _ ->
                 Futures.runSequentially(
@@ -177,14 +177,17 @@ final class ModifyReferenceOperator implements Operator {
                             Gatherers.windowFixed(VALUES_PER_STATEMENT / plan.getColumnCount())))
             .map(this::createApplyCall)
             .toList();
-    ShardGateway copies =
-        gateway.withSettings(Map.of("xmloption", "content", TriggerGuard.SETTING, "on"));
+    ShardGateway copies = createCopyGateway(gateway);
     return Futures.runSequentially(
         RepeatedCalls.combineRuns(calls),
         call ->
             copies
                 .executeOnShards(otherShardIds, call)
                 .thenAccept(replies -> checkRowCounts(call, replies)));
+  }
+
+  private static ShardGateway createCopyGateway(ShardGateway gateway) {
+    return gateway.withSettings(Map.of("xmloption", "content", TriggerGuard.SETTING, "on"));
   }
 
   private ShardCall createApplyCall(List<byte[][]> rows) {

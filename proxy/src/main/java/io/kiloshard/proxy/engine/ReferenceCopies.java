@@ -1,13 +1,17 @@
 package io.kiloshard.proxy.engine;
 
 import io.kiloshard.core.catalog.Table;
+import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.Parameters;
+import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.proxy.routing.ShardGateway;
+import io.kiloshard.proxy.transport.Futures;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** Runs statements on the copies of a reference table, inside a transaction. */
 public final class ReferenceCopies {
@@ -20,20 +24,31 @@ public final class ReferenceCopies {
 
   /** All lockers queue on the first shard, so the other copies can be locked in parallel. */
   static CompletableFuture<?> lockCopies(ShardGateway gateway, Table table, String mode) {
+    return lockCopies(gateway, gateway, table, mode);
+  }
+
+  private static CompletableFuture<?> lockCopies(
+      ShardGateway home, ShardGateway copies, Table table, String mode) {
     ShardCall call = createLockCall(table, mode);
-    List<Integer> shardIds = gateway.getCatalog().shardIds();
-    return gateway
-        .executeOnShard(shardIds.getFirst(), call)
-        .thenCompose(_ -> gateway.executeOnShards(shardIds.subList(1, shardIds.size()), call));
+    List<Integer> shardIds = home.getCatalog().shardIds();
+    int homeShardId = home.findOwner(Buckets.HOME_BUCKET);
+    Function<Integer, CompletableFuture<Result>> locker =
+        shardId -> (shardId == homeShardId ? home : copies).executeOnShard(shardId, call);
+    return locker
+        .apply(shardIds.getFirst())
+        .thenCompose(_ -> Futures.mapConcurrently(shardIds.subList(1, shardIds.size()), locker));
   }
 
   /**
    * Keeps the set of copies and their buckets fixed. A joining shard copies the table under a SHARE
    * lock on the first. Each shard registers all buckets as written, so no cutover falls between the
    * steps of the write, and the commit's fences cover every bucket.
+   *
+   * @param copies has the settings of the later calls to the other shards than the home shard,
+   *     because a change within a transaction discards its backend's plans
    */
-  static CompletableFuture<?> lockMembership(ShardGateway gateway, Table table) {
-    return lockCopies(gateway, table, "ROW EXCLUSIVE");
+  static CompletableFuture<?> lockMembership(ShardGateway home, ShardGateway copies, Table table) {
+    return lockCopies(home, copies, table, "ROW EXCLUSIVE");
   }
 
   private static ShardCall createLockCall(Table table, String mode) {

@@ -475,6 +475,9 @@ final class Dispatcher {
       throw new StaleCatalogException();
     }
     client.refreshTopologyInBackground();
+    if (client.getView().isRestarting(shardId)) {
+      retryState.resetTimeout();
+    }
     if (!retryState.allowRetry() || !client.permitsWaiting(statement.waitPermit, shardId)) {
       ShardInfo shard = client.getView().getRouting().findShard(shardId);
       throw new SqlException(

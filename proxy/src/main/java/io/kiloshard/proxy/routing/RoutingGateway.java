@@ -98,6 +98,11 @@ abstract class RoutingGateway implements ShardGateway {
   }
 
   @Override
+  public int findOwner(int bucket) {
+    return getRouting().getOwner(bucket);
+  }
+
+  @Override
   public int countShards(BucketSet buckets) {
     return getRouting().assignBuckets(buckets).size();
   }

@@ -53,6 +53,9 @@ public interface ShardGateway extends ScatterGateway {
   /** Describes a statement, on the home bucket's shard if it is available. */
   CompletableFuture<Description> describeStatement(ShardStatement statement);
 
+  /** Returns the shard that owns {@code bucket} by the routing table, which can be out of date. */
+  int findOwner(int bucket);
+
   /** Runs a statement on the owner of one bucket. */
   CompletableFuture<Result> execute(int bucket, ShardCall call);
 
