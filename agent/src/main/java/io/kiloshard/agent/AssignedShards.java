@@ -1,5 +1,9 @@
 package io.kiloshard.agent;
 
+import io.kiloshard.agent.runtime.Queries;
+import java.util.Arrays;
+import java.util.ArrayList;
+import io.kiloshard.core.routing.BucketOwner;
 import java.util.Optional;
 import java.time.Duration;
 import io.kiloshard.metadata.MetadataStore;
@@ -26,7 +30,8 @@ import java.util.Map;
 final class AssignedShards implements AutoCloseable {
   private static final long ACTIVATION_TIMEOUT_MILLIS = 500;
   private static final long ACTIVATION_POLL_MILLIS = 20;
-  private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(2);
+  private static final String CLAIMS_METHOD = "shard.read_claims";
+  private static final Duration CLAIMS_TIMEOUT = Duration.ofSeconds(10);
 
   private final AgentContext context;
   private final Map<Integer, ShardSupervisor> supervisors = new HashMap<>();
@@ -41,6 +46,7 @@ final class AssignedShards implements AutoCloseable {
     context
         .getControlMethods()
         .registerMethod(InitializeShard.METHOD, InitializeShard.class, this::initializeShard)
+        .registerMethod(CLAIMS_METHOD, RoutingTable.class, this::readClaims)
         .registerMethod(AcceptDataLoss.METHOD, AcceptDataLoss.class, this::acceptDataLoss);
   }
 
@@ -82,6 +88,10 @@ final class AssignedShards implements AutoCloseable {
   private Empty initializeShard(InitializeShard request) throws SQLException, InterruptedException {
     try (Connection connection =
         new ShardDatabase(context.getConfig(), request.shard().getPrimaryNode()).openConnection()) {
+      // After a loss of the metadata, a shard must not become active before its election.
+      if (Queries.queryValue(connection, Boolean.class, "SELECT pg_is_in_recovery()")) {
+        throw new SqlException(SqlState.UNAVAILABLE, request.shard().primary() + " is in recovery");
+      }
       ShardSchema.initializeShard(connection, request);
     }
     retryActivation(request.shard());
@@ -133,13 +143,24 @@ final class AssignedShards implements AutoCloseable {
                 agent ->
                     context
                         .getControlClient()
-                        .callAsync(agent.toSocketAddress(), BucketReport.METHOD, new Empty(), BucketReport.Reply.class, REPORT_TIMEOUT))
+                        .callAsync(agent.toSocketAddress(), CLAIMS_METHOD, table, BucketOwner[].class, CLAIMS_TIMEOUT))
             .toList();
-    return table.withOwners(
-        replies.stream()
-            .flatMap(reply -> reply.join().reportsByShard().values().stream())
-            .flatMap(report -> report.owned().stream())
-            .toList());
+    return table.withOwners(replies.stream().flatMap(reply -> Arrays.stream(reply.join())).toList());
+  }
+
+  /** Returns what this agent's shards own or have released, also if they are not being served. */
+  private List<BucketOwner> readClaims(RoutingTable table) throws SQLException {
+    context.updateRoutingTable(table);
+    var claims = new ArrayList<BucketOwner>();
+    for (ShardInfo shard : listAssignedShards()) {
+      if (shard.state() != ShardInfo.State.CREATING) {
+        try (Connection connection =
+            new ShardDatabase(context.getConfig(), shard.getPrimaryNode()).openConnection()) {
+          claims.addAll(OwnershipStore.readClaims(connection));
+        }
+      }
+    }
+    return claims;
   }
 
   private synchronized void retryActivation(ShardInfo shard) {

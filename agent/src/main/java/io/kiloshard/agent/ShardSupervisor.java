@@ -1,5 +1,6 @@
 package io.kiloshard.agent;
 
+import io.kiloshard.agent.replication.ReplicatedPrimary;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.ShardDatabase;
 import io.kiloshard.agent.runtime.ShardRuntime;
@@ -99,6 +100,7 @@ final class ShardSupervisor implements AutoCloseable {
     ShardRuntime newRuntime;
     try (Connection connection =
         new ShardDatabase(agent.getConfig(), shard.getPrimaryNode()).openConnection()) {
+      ReplicatedPrimary.requestElection(agent, shard.id(), connection);
       try {
         ShardSchema.checkIdentity(connection, shard);
       } catch (SqlException refusal) {

@@ -1,5 +1,7 @@
 package io.kiloshard.agent.move;
 
+import io.kiloshard.core.routing.BucketOwner;
+import java.util.List;
 import io.kiloshard.agent.cache.ShardPublisher;
 import io.kiloshard.agent.durability.CommitMarker;
 import io.kiloshard.agent.ownership.Ownership;
@@ -30,6 +32,10 @@ public final class OwnershipStore {
   /** Stores the moves of {@code table} that a disk has missed. The shard must not be serving. */
   public static void adoptMoves(Connection connection, RoutingTable table) throws SQLException {
     writeRecord(connection, readRecord(connection).adoptMoves(table));
+  }
+
+  public static List<BucketOwner> readClaims(Connection connection) throws SQLException {
+    return readRecord(connection).claims();
   }
 
   Ownership getOwnership() {

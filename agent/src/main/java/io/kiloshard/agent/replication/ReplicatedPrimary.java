@@ -1,5 +1,7 @@
 package io.kiloshard.agent.replication;
 
+import io.kiloshard.core.routing.ShardInfo;
+import java.util.function.Predicate;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.ShardRuntime;
@@ -26,6 +28,9 @@ public final class ReplicatedPrimary {
   private static final String HEARTBEAT =
       "SELECT pg_logical_emit_message(true, 'kiloshard.lease', '')";
 
+  private static final String IS_FENCED_IN_RECOVERY =
+      "SELECT pg_is_in_recovery() AND strpos(current_setting('synchronous_standby_names'), ?::text) > 0";
+
   private ReplicatedPrimary() {}
 
   public static void install(AgentContext agent) {
@@ -48,6 +53,23 @@ public final class ReplicatedPrimary {
             enableLease(shard);
           }
         });
+  }
+
+  /**
+   * Has the controller promote a node that its launcher started in recovery for a standby that is
+   * in the configuration file, but has not been added to the shard.
+   */
+  public static void requestElection(AgentContext agent, int shardId, Connection connection) throws SQLException {
+    // After a loss of the metadata, a shard that is being created can have standbys with later writes.
+    Predicate<ShardInfo> isUnmanaged = shard -> !shard.replicated() && shard.state() != ShardInfo.State.CREATING;
+    if (agent.getRoutingTable().findShard(shardId).filter(isUnmanaged).isPresent()
+        && Queries.queryValue(connection, Boolean.class, IS_FENCED_IN_RECOVERY, Replication.FENCE_STANDBY)) {
+      agent
+          .getMetadataStore()
+          .updateRoutingTable(
+              table ->
+                  table.findShard(shardId).filter(isUnmanaged).map(shard -> table.withShard(shard.asReplicated())).orElse(table));
+    }
   }
 
   private static Empty enableLease(ShardRuntime shard) {

@@ -43,18 +43,19 @@ final class NodeCommand {
   void acceptDataLoss(@Parameters(paramLabel = "NAME") String name, @Mixin ClusterOptions options)
       throws IOException, InterruptedException {
     ClusterConfig config = options.readConfig();
-    String agentName = config.getNode(name).agent();
-    if (agentName == null) {
+    NodeConfig node = config.findNode(name).orElse(null);
+    if (node != null && node.agent() == null) {
       throw new IllegalArgumentException("node " + name + " does not have role shard");
     }
+    // An attached shard is only in the routing table.
+    List<NodeConfig> agents =
+        config.getNodes(Role.AGENT).stream()
+            .filter(agent -> node == null || agent.name().equals(node.agent()))
+            .toList();
     try (var client = new ControlClient(RpcSecurity.from(config))) {
       String outcome = "Accepted the data loss of " + name;
       try {
-        client.call(
-            config.getNode(agentName).getRpcAddress(),
-            AcceptDataLoss.METHOD,
-            new AcceptDataLoss(name),
-            Empty.class);
+        sendAcceptance(client, name, agents);
       } catch (SqlException e) {
         if (!e.hasSqlState(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE)) {
           throw e;
@@ -67,6 +68,20 @@ final class NodeCommand {
           .getProgressOutput()
           .println(outcome + "; reference tables and global indexes are complete");
       warnings.forEach(warning -> options.getProgressOutput().println("warning: " + warning));
+    }
+  }
+
+  /** Tries {@code agents} in turn until one has the node. */
+  private static void sendAcceptance(ControlClient client, String nodeName, List<NodeConfig> agents) {
+    for (NodeConfig agent : agents) {
+      try {
+        client.call(agent.getRpcAddress(), AcceptDataLoss.METHOD, new AcceptDataLoss(nodeName), Empty.class);
+        return;
+      } catch (SqlException e) {
+        if (!e.hasSqlState(SqlState.UNDEFINED_OBJECT) || agent.equals(agents.getLast())) {
+          throw e;
+        }
+      }
     }
   }
 

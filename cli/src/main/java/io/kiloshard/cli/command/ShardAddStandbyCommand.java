@@ -50,6 +50,10 @@ final class ShardAddStandbyCommand implements Callable<Integer> {
             .filter(node -> !shard.nodes().contains(node.name()))
             .findFirst();
     if (configured.isPresent()) {
+      if (options.configFile == null) {
+        // An interrupted command can have left the node stopped.
+        cluster.startNodes(List.of(configured.get()));
+      }
       return configured.get();
     }
     if (options.configFile != null) {

@@ -145,6 +145,9 @@ final class PostgresReplicaSet implements ReplicaSet, AutoCloseable {
 
   @Override
   public Set<String> listConfiguredNodeNames() {
+    if (shard.state() != ShardInfo.State.CREATING) {
+      return Set.of();
+    }
     return config.getShardNodes(shard.name()).stream()
         .map(NodeConfig::name)
         .collect(Collectors.toSet());

@@ -30,7 +30,7 @@ interface ReplicaSet {
   /** Returns the shard's nodes in the routing table. */
   Set<String> listNodeNames();
 
-  /** Returns the shard's nodes in the configuration file. */
+  /** Returns the configured nodes that a new routing table lacks if the previous one was lost. */
   Set<String> listConfiguredNodeNames();
 
   /** Returns the status of each node that answers. */

@@ -10,7 +10,7 @@ import java.util.stream.Stream;
  * @param identity also stored in the shard, so that an empty or foreign disk is recognized
  * @param primary the name of the node that accepts writes
  * @param term rises with each change of primary
- * @param replicated whether the shard has or had a standby. Its nodes may then start in recovery,
+ * @param replicated whether the shard has or had a standby, if only in a configuration file. Its nodes may then start in recovery,
  *     and need the controller to promote one
  */
 public record ShardInfo(
@@ -58,6 +58,10 @@ public record ShardInfo(
 
   public ShardInfo withPrimary(String nodeName, long newTerm) {
     return new ShardInfo(id, name, identity, state, nodes, nodeName, newTerm, replicated);
+  }
+
+  public ShardInfo asReplicated() {
+    return new ShardInfo(id, name, identity, state, nodes, primary, term, true);
   }
 
   /** Adds {@code node} unless the shard already has it. */

@@ -87,7 +87,7 @@ final class DataLossRepair {
 
   private CompletableFuture<Void> repairMembers() {
     Catalog newest = getCatalog(Collections.max(catalogsByShardId.keySet(), byVersion));
-    List<Integer> memberIds = newest.shardIds();
+    List<Integer> memberIds = newest.shardIds().stream().filter(id -> !isRemoved(id)).toList();
     if (!catalogsByShardId.keySet().containsAll(memberIds)) {
       throw new SqlException(
           SqlState.UNAVAILABLE, "not all of the member shards " + memberIds + " are active");
@@ -110,7 +110,7 @@ final class DataLossRepair {
         .thenCompose(
             isIntact ->
                 isIntact ? CompletableFuture.allOf() : advanceSequences(memberIds, targetIds))
-        .thenCompose(_ -> access.storeCatalog(memberIds, newest.withVersion(version), null))
+        .thenCompose(_ -> access.storeCatalog(memberIds, newest.changeMembers(memberIds).withVersion(version), null))
         .thenCompose(_ -> GlobalIndexBuilder.invalidateIndexes(access))
         .thenCompose(_ -> new ClaimTables(access).refillAfterDataLoss(listBuckets(targetIds)));
   }
@@ -170,6 +170,13 @@ final class DataLossRepair {
                             versions.getFirst()));
               }
             });
+  }
+
+  /** Every disk may predate a removal. An outdated table lacks only IDs that it has not issued. */
+  private boolean isRemoved(int shardId) {
+    return routingTable.version() > 0
+        && shardId < routingTable.nextShardId()
+        && routingTable.findShard(shardId).isEmpty();
   }
 
   private BucketSet listBuckets(List<Integer> shardIds) {

@@ -1,5 +1,7 @@
 package io.kiloshard.tests.fault;
 
+import io.kiloshard.core.config.ConfigFile;
+import io.kiloshard.core.config.ClusterConfig;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.core.error.SqlState;
@@ -93,7 +95,7 @@ class DataLossRepairTest {
         Connection connection = cluster.openConnection()) {
       Sql.executeSql(
           connection,
-          "CREATE TABLE items (id bigint, stock int) WITH (shard_key = 'id')",
+          "CREATE TABLE items (id bigint PRIMARY KEY, stock int) WITH (shard_key = 'id')",
           "INSERT INTO items SELECT generate_series(1, 10), -1");
       Path oldDisk = OldDisks.copyDisk(cluster, "shard-1", ".old");
       Sql.executeSql(connection, "UPDATE items SET stock = 1");
@@ -101,7 +103,7 @@ class DataLossRepairTest {
       Sql.executeSql(
           connection,
           "ALTER TABLE items ADD CHECK (stock > 0)",
-          "ALTER TABLE items ADD price int DEFAULT 7",
+          "ALTER TABLE items ADD price int NOT NULL DEFAULT 7",
           "ALTER TABLE items ALTER stock TYPE text USING 'x' || stock, DROP CONSTRAINT items_stock_check",
           "CREATE INDEX by_price ON items (price, id) WITH (global = true)",
           "CREATE TABLE units (name text PRIMARY KEY) WITH (reference = true)",
@@ -150,17 +152,29 @@ class DataLossRepairTest {
   }
 
   @Test
-  void onlyShardRevertsToTheSchemaOfItsDisk() throws Exception {
+  void onlyRemainingShardRevertsToTheSchemaOfItsDisk() throws Exception {
     try (TestCluster cluster = TestCluster.builder().withShards(1).withProxies(1).start();
         Connection connection = cluster.openConnection()) {
       Sql.executeSql(
           connection,
           "CREATE TABLE rates (id int PRIMARY KEY) WITH (reference = true)",
           "INSERT INTO rates VALUES (1)");
+      cluster.runCommand("shard", "add", "--no-rebalance");
       OldDisks.restoreDiskAfter(
-          cluster, "shard-0", () -> Sql.executeSql(connection, "ALTER TABLE rates ADD rate int"));
+          cluster,
+          "shard-0",
+          () -> {
+            cluster.runCommand("shard", "remove", "shard-1");
+            Sql.executeSql(connection, "ALTER TABLE rates ADD rate int");
+          });
 
-      cluster.runCommand("node", "accept-data-loss", "shard-0");
+      // Like an attached shard, this one is then only in the routing table.
+      ClusterConfig config = cluster.getConfig();
+      Path otherFile = cluster.getDirectory().resolve("without-shard.yaml");
+      ConfigFile.writeConfig(
+          otherFile, config.withNodes(config.nodes().stream().filter(node -> !node.name().equals("shard-0")).toList()));
+      CommandResult result = CommandResult.executeCommand("node", "accept-data-loss", "shard-0", "--config=" + otherFile);
+      assertThat(result.exitCode()).as("%s", result).isZero();
 
       Sql.executeSql(connection, "INSERT INTO rates VALUES (2)");
       assertThat(Sql.queryRows(connection, "SELECT * FROM rates ORDER BY id"))

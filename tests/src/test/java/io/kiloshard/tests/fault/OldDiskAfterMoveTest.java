@@ -1,5 +1,9 @@
 package io.kiloshard.tests.fault;
 
+import java.util.stream.IntStream;
+import io.kiloshard.metadata.MetadataStore;
+import io.kiloshard.core.routing.Buckets;
+import io.kiloshard.core.routing.RoutingTable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.core.error.SqlState;
@@ -32,7 +36,7 @@ class OldDiskAfterMoveTest {
         Connection connection = cluster.openConnection()) {
       Sql.executeSql(
           connection, "CREATE TABLE items (item bigint) WITH (shard_key = 'item')", insertRows);
-      long lostRowCount = Sql.queryLong(connection, countBucketRows + 1023);
+      long lostRowCount = Sql.queryLong(connection, countBucketRows + 1023) + Sql.queryLong(connection, countBucketRows + 1022);
       assertThat(lostRowCount).isPositive();
       OldDisks.restoreDiskAfter(
           cluster,
@@ -40,7 +44,9 @@ class OldDiskAfterMoveTest {
           () -> {
             cluster.runCommand("bucket", "move", "2", "--to", "shard-1");
             cluster.runCommand("bucket", "move", "1023", "--to", "shard-0");
+            cluster.runCommand("bucket", "move", "1022", "--to", "shard-0");
           });
+      unpublishMove(cluster, 1022);
 
       cluster.runCommand("node", "accept-data-loss", "shard-0");
       cluster.waitUntilReady();
@@ -53,6 +59,18 @@ class OldDiskAfterMoveTest {
             "the rows of bucket 2 are deleted",
             () -> Sql.queryLong(shard, countBucketRows + 2) == 0);
       }
+    }
+  }
+
+  /** Leaves the move known only to its source, as if no controller had run at its commit point. */
+  private static void unpublishMove(TestCluster cluster, int bucket) {
+    RoutingTable initial = cluster.getConfig().createInitialRoutingTable();
+    try (MetadataStore store = MetadataStore.connect(cluster.getConfig())) {
+      Polling.waitUntil("ZooKeeper is connected", store::isConnected);
+      store.updateRoutingTable(
+          table ->
+              new RoutingTable(table.formatVersion(), table.version(), table.nextShardId(), table.shards(), initial.owners(), initial.epochs())
+                  .withOwners(IntStream.range(0, Buckets.COUNT).filter(other -> other != bucket).mapToObj(table::getOwner).toList()));
     }
   }
 }

@@ -1,5 +1,9 @@
 package io.kiloshard.tests.replication;
 
+import java.util.concurrent.CompletableFuture;
+import io.kiloshard.core.config.ConfigFile;
+import io.kiloshard.cli.local.LocalTopology;
+import io.kiloshard.cli.local.LocalCluster;
 import static io.kiloshard.core.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -182,6 +186,23 @@ class FailoverTest extends FailoverFixture {
 
     cluster.runCommand("shard", "switchover", FIRST, "--to", SECOND, "--force");
     load.verifyProgress("forced promotion");
+  }
+
+  @Test
+  void restartsPrimaryAndRepeatsTheCommandAfterAnInterruptedAddStandby() throws Exception {
+    startCluster(0);
+    LocalCluster local = LocalCluster.open(cluster.getConfigFile());
+    LocalTopology topology = LocalTopology.from(local.getConfig());
+    local.markStopped(List.of(topology.addStandby(FIRST, true)));
+    ConfigFile.writeConfig(cluster.getConfigFile(), local.getConfig().withNodes(topology.getNodes()));
+    LocalCluster.open(cluster.getConfigFile()).restartSupervisor();
+
+    cluster.killNode(FIRST);
+    load.verifyProgress("restarted primary");
+
+    var command = CompletableFuture.supplyAsync(() -> cluster.runCommand("shard", "add-standby", FIRST));
+    assertThat(command).succeedsWithin(Duration.ofSeconds(90));
+    waitForShard(FIRST, false);
   }
 
   private CommandResult removeStandbyWithConfig(String nodeName) {
