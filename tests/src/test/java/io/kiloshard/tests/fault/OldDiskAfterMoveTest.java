@@ -36,7 +36,7 @@ class OldDiskAfterMoveTest {
         Connection connection = cluster.openConnection()) {
       Sql.executeSql(
           connection, "CREATE TABLE items (item bigint) WITH (shard_key = 'item')", insertRows);
-      long lostRowCount = Sql.queryLong(connection, countBucketRows + 1023) + Sql.queryLong(connection, countBucketRows + 1022);
+      long lostRowCount = Sql.queryLong(connection, countBucketRows + 1023) + Sql.queryLong(connection, countBucketRows + 1021);
       assertThat(lostRowCount).isPositive();
       OldDisks.restoreDiskAfter(
           cluster,
@@ -44,9 +44,9 @@ class OldDiskAfterMoveTest {
           () -> {
             cluster.runCommand("bucket", "move", "2", "--to", "shard-1");
             cluster.runCommand("bucket", "move", "1023", "--to", "shard-0");
-            cluster.runCommand("bucket", "move", "1022", "--to", "shard-0");
+            cluster.runCommand("bucket", "move", "1021", "--to", "shard-0");
           });
-      unpublishMove(cluster, 1022);
+      unpublishMove(cluster, 1021);
 
       cluster.runCommand("node", "accept-data-loss", "shard-0");
       cluster.waitUntilReady();
