@@ -1,30 +1,29 @@
 package io.kiloshard.agent;
 
-import io.kiloshard.agent.runtime.Queries;
-import java.util.Arrays;
-import java.util.ArrayList;
-import io.kiloshard.core.routing.BucketOwner;
-import java.util.Optional;
-import java.time.Duration;
-import io.kiloshard.metadata.MetadataStore;
-import io.kiloshard.metadata.MetadataException;
-import io.kiloshard.core.routing.RoutingTable;
-import io.kiloshard.core.move.BucketReport;
 import io.kiloshard.agent.move.OwnershipStore;
 import io.kiloshard.agent.runtime.AgentContext;
+import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.ShardDatabase;
 import io.kiloshard.agent.schema.ShardSchema;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.routing.BucketOwner;
+import io.kiloshard.core.routing.RoutingTable;
 import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.core.rpc.Empty;
 import io.kiloshard.core.shard.AcceptDataLoss;
 import io.kiloshard.core.shard.InitializeShard;
+import io.kiloshard.metadata.MetadataException;
+import io.kiloshard.metadata.MetadataStore;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** Runs a {@link ShardSupervisor} for each shard whose primary this agent serves. Thread-safe. */
 final class AssignedShards implements AutoCloseable {
@@ -133,7 +132,8 @@ final class AssignedShards implements AutoCloseable {
     MetadataStore store = context.getMetadataStore();
     RoutingTable table =
         (store.isConnected() ? store.readRoutingTable() : Optional.<RoutingTable>empty())
-            .orElseThrow(() -> new MetadataException("accepting a data loss needs the routing table"));
+            .orElseThrow(
+                () -> new MetadataException("accepting a data loss needs the routing table"));
     context.updateRoutingTable(table);
     var replies =
         table.shards().stream()
@@ -143,9 +143,15 @@ final class AssignedShards implements AutoCloseable {
                 agent ->
                     context
                         .getControlClient()
-                        .callAsync(agent.toSocketAddress(), CLAIMS_METHOD, table, BucketOwner[].class, CLAIMS_TIMEOUT))
+                        .callAsync(
+                            agent.toSocketAddress(),
+                            CLAIMS_METHOD,
+                            table,
+                            BucketOwner[].class,
+                            CLAIMS_TIMEOUT))
             .toList();
-    return table.withOwners(replies.stream().flatMap(reply -> Arrays.stream(reply.join())).toList());
+    return table.withOwners(
+        replies.stream().flatMap(reply -> Arrays.stream(reply.join())).toList());
   }
 
   /** Returns what this agent's shards own or have released, also if they are not being served. */

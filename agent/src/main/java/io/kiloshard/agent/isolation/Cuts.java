@@ -39,7 +39,9 @@ final class Cuts {
 
   /** Whether {@code request} is for the snapshot of REPEATABLE READ, which any table may need. */
   static boolean isForTransaction(ReserveCut request) {
-    return request.exportsSnapshot() && request.holdsAllCommits() && request.tables().equals(TableSet.ALL);
+    return request.exportsSnapshot()
+        && request.holdsAllCommits()
+        && request.tables().equals(TableSet.ALL);
   }
 
   boolean isHoldingCommits() {

@@ -1,18 +1,18 @@
 package io.kiloshard.agent.move;
 
-import io.kiloshard.core.routing.BucketOwner;
-import java.util.List;
 import io.kiloshard.agent.cache.ShardPublisher;
 import io.kiloshard.agent.durability.CommitMarker;
 import io.kiloshard.agent.ownership.Ownership;
 import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.json.Json;
+import io.kiloshard.core.routing.BucketOwner;
 import io.kiloshard.core.routing.RoutingTable;
 import io.kiloshard.core.shard.MoveAttempt;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 

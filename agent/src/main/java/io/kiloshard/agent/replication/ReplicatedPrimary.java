@@ -1,7 +1,5 @@
 package io.kiloshard.agent.replication;
 
-import io.kiloshard.core.routing.ShardInfo;
-import java.util.function.Predicate;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.ShardRuntime;
@@ -10,12 +8,13 @@ import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.replication.Replication;
+import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.core.rpc.Empty;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 
 /** The agent's part in replication: it renews the read lease, and drains for a switchover. */
 public final class ReplicatedPrimary {
@@ -59,16 +58,24 @@ public final class ReplicatedPrimary {
    * Has the controller promote a node that its launcher started in recovery for a standby that is
    * in the configuration file, but has not been added to the shard.
    */
-  public static void requestElection(AgentContext agent, int shardId, Connection connection) throws SQLException {
-    // After a loss of the metadata, a shard that is being created can have standbys with later writes.
-    Predicate<ShardInfo> isUnmanaged = shard -> !shard.replicated() && shard.state() != ShardInfo.State.CREATING;
+  public static void requestElection(AgentContext agent, int shardId, Connection connection)
+      throws SQLException {
+    // After a loss of the metadata, a shard that is being created can have standbys with later
+    // writes.
+    Predicate<ShardInfo> isUnmanaged =
+        shard -> !shard.replicated() && shard.state() != ShardInfo.State.CREATING;
     if (agent.getRoutingTable().findShard(shardId).filter(isUnmanaged).isPresent()
-        && Queries.queryValue(connection, Boolean.class, IS_FENCED_IN_RECOVERY, Replication.FENCE_STANDBY)) {
+        && Queries.queryValue(
+            connection, Boolean.class, IS_FENCED_IN_RECOVERY, Replication.FENCE_STANDBY)) {
       agent
           .getMetadataStore()
           .updateRoutingTable(
               table ->
-                  table.findShard(shardId).filter(isUnmanaged).map(shard -> table.withShard(shard.asReplicated())).orElse(table));
+                  table
+                      .findShard(shardId)
+                      .filter(isUnmanaged)
+                      .map(shard -> table.withShard(shard.asReplicated()))
+                      .orElse(table));
     }
   }
 

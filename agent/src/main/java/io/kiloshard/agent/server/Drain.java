@@ -46,7 +46,8 @@ public final class Drain {
   /** Returns whether the shards became idle within {@link #TIMEOUT}. They then admit nothing. */
   public boolean waitUntilIdle() throws InterruptedException {
     long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
-    updateAll(executor -> executor.getResources().isolation().setRefusesTransactionCuts(awaitsSnapshots));
+    updateAll(
+        executor -> executor.getResources().isolation().setRefusesTransactionCuts(awaitsSnapshots));
     // An open transaction may still need any of the shards, so only later ones are refused.
     long nextLimitNanos = System.nanoTime();
     long intervalNanos = TimeUnit.MILLISECONDS.toNanos(LIMIT_INTERVAL_MILLIS);
@@ -86,7 +87,10 @@ public final class Drain {
 
   /** The shards have different event loops, so a transaction can begin between the two tests. */
   private boolean tryStartDraining() {
-    Predicate<ShardExecutor> hasNoTransaction = executor -> !executor.hasTransactions() && !(awaitsSnapshots && executor.getResources().isolation().hasTransactionCut());
+    Predicate<ShardExecutor> hasNoTransaction =
+        executor ->
+            !executor.hasTransactions()
+                && !(awaitsSnapshots && executor.getResources().isolation().hasTransactionCut());
     if (!testAll(hasNoTransaction)) {
       return false;
     }

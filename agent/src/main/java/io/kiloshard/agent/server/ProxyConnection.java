@@ -136,7 +136,8 @@ final class ProxyConnection implements RpcHandler, PageSource {
   /** Runs on the event loop of {@code executor}. */
   private void runRequest(
       ShardExecutor executor, ShardRequest request, Consumer<ShardReply> replySink) {
-    if (!executor.getRuntime().isOpen() || !(executor.admitsRequest(request) || continuesSnapshot(executor, request))) {
+    if (!executor.getRuntime().isOpen()
+        || !(executor.admitsRequest(request) || continuesSnapshot(executor, request))) {
       replySink.accept(UNAVAILABLE);
       return;
     }
@@ -170,8 +171,11 @@ final class ProxyConnection implements RpcHandler, PageSource {
       Consumer<ShardReply> replySink,
       ShardRequest request,
       ShardReply reply) {
-    boolean isPrepare = request instanceof ShardRequest.End end && end.step() == ShardRequest.Step.PREPARE;
-    if (!isPrepare && reply instanceof ShardReply.Completed completed && completed.commitCounter() != 0) {
+    boolean isPrepare =
+        request instanceof ShardRequest.End end && end.step() == ShardRequest.Step.PREPARE;
+    if (!isPrepare
+        && reply instanceof ShardReply.Completed completed
+        && completed.commitCounter() != 0) {
       runtime
           .getService(CommitRecorder.class)
           .recordCommits()

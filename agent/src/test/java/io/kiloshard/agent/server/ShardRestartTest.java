@@ -1,11 +1,9 @@
 package io.kiloshard.agent.server;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.kiloshard.metadata.MetadataStore;
-import io.kiloshard.metadata.MetadataServer;
 import static io.kiloshard.agent.TestProxy.awaitText;
 import static io.kiloshard.agent.TestProxy.createTransaction;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import io.kiloshard.agent.AgentFixture;
@@ -28,6 +26,8 @@ import io.kiloshard.core.shard.ShardStatement.Access;
 import io.kiloshard.core.shard.TableSet;
 import io.kiloshard.core.testing.Polling;
 import io.kiloshard.core.testing.TestPostgres;
+import io.kiloshard.metadata.MetadataServer;
+import io.kiloshard.metadata.MetadataStore;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -295,14 +295,17 @@ class ShardRestartTest extends AgentFixture {
     }
 
     assertThat(proxy.runRead("SELECT 1")).isEqualTo("UNAVAILABLE");
-    Runnable acceptDataLoss = () -> agent.callControlMethod(AcceptDataLoss.METHOD, new AcceptDataLoss("shard-0"));
+    Runnable acceptDataLoss =
+        () -> agent.callControlMethod(AcceptDataLoss.METHOD, new AcceptDataLoss("shard-0"));
     // Without the stored routing table, the disk would keep the buckets that have moved away.
     assertThatThrownBy(acceptDataLoss::run).hasMessageContaining("metadata service is unavailable");
     try (var _ = MetadataServer.start(agent.getConfig(), "metadata-0")) {
       MetadataStore store = agent.getContext().getMetadataStore();
       Polling.waitUntil(
           "the routing table is stored",
-          () -> store.createRoutingTable(agent.getConfig().createInitialRoutingTable()) || store.readRoutingTable().isPresent());
+          () ->
+              store.createRoutingTable(agent.getConfig().createInitialRoutingTable())
+                  || store.readRoutingTable().isPresent());
       acceptDataLoss.run();
     }
     agent.waitForEpochAfter(0);

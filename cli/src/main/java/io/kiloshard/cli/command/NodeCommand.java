@@ -72,10 +72,15 @@ final class NodeCommand {
   }
 
   /** Tries {@code agents} in turn until one has the node. */
-  private static void sendAcceptance(ControlClient client, String nodeName, List<NodeConfig> agents) {
+  private static void sendAcceptance(
+      ControlClient client, String nodeName, List<NodeConfig> agents) {
     for (NodeConfig agent : agents) {
       try {
-        client.call(agent.getRpcAddress(), AcceptDataLoss.METHOD, new AcceptDataLoss(nodeName), Empty.class);
+        client.call(
+            agent.getRpcAddress(),
+            AcceptDataLoss.METHOD,
+            new AcceptDataLoss(nodeName),
+            Empty.class);
         return;
       } catch (SqlException e) {
         if (!e.hasSqlState(SqlState.UNDEFINED_OBJECT) || agent.equals(agents.getLast())) {

@@ -10,8 +10,8 @@ import java.util.stream.Stream;
  * @param identity also stored in the shard, so that an empty or foreign disk is recognized
  * @param primary the name of the node that accepts writes
  * @param term rises with each change of primary
- * @param replicated whether the shard has or had a standby, if only in a configuration file. Its nodes may then start in recovery,
- *     and need the controller to promote one
+ * @param replicated whether the shard has or had a standby, if only in a configuration file. Its
+ *     nodes may then start in recovery, and need the controller to promote one
  */
 public record ShardInfo(
     int id,

@@ -140,7 +140,10 @@ public sealed interface ShardReply {
     HAS_RESERVATIONS,
     /** The host has no CPU time to spare for the additional work of a one-round commit. */
     HOST_BUSY,
-    /** In the reply to PREPARE: no fence covers the part, so a proxy of an earlier release must wait for its end. */
+    /**
+     * In the reply to PREPARE: no fence covers the part, so a proxy of an earlier release must wait
+     * for its end.
+     */
     NEEDS_VISIBLE_COMMIT
   }
 

@@ -1,12 +1,12 @@
 package io.kiloshard.proxy.ddl;
 
-import io.kiloshard.proxy.engine.unique.ClaimRepair;
-import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.GlobalUniqueKey;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TableName;
+import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.Result;
+import io.kiloshard.proxy.engine.unique.ClaimRepair;
 import io.kiloshard.proxy.engine.unique.ClaimStore;
 import io.kiloshard.proxy.engine.unique.Revocations;
 import io.kiloshard.proxy.transport.Futures;
@@ -52,7 +52,8 @@ record ClaimTables(CatalogAccess access) {
 
   /** Replaces all claims. A row of {@code oldBuckets} gets none if another row has its key. */
   CompletableFuture<Void> refillAfterDataLoss(BucketSet oldBuckets) {
-    return refillTables(_ -> true, store -> new ClaimRepair(store, access.gateway()).claimRows(oldBuckets));
+    return refillTables(
+        _ -> true, store -> new ClaimRepair(store, access.gateway()).claimRows(oldBuckets));
   }
 
   private CompletableFuture<Void> refillTables(
@@ -71,11 +72,11 @@ record ClaimTables(CatalogAccess access) {
         sql, ChangeKind.CREATE_TABLE, name.toSql(), Placement.ofShardKey(shardKey), Set.of());
   }
 
-  private CompletableFuture<?> refillTable(Table table, GlobalUniqueKey key, Function<ClaimStore, CompletableFuture<Void>> claimRows) {
+  private CompletableFuture<?> refillTable(
+      Table table, GlobalUniqueKey key, Function<ClaimStore, CompletableFuture<Void>> claimRows) {
     return executeOnMembers("LOCK TABLE " + table.name().toSql() + " IN SHARE MODE")
         .thenCompose(_ -> executeOnMembers("TRUNCATE " + key.claims().toSql()))
-        .thenCompose(
-            _ -> claimRows.apply(new ClaimStore(getCatalog(), table, key)));
+        .thenCompose(_ -> claimRows.apply(new ClaimStore(getCatalog(), table, key)));
   }
 
   private CompletableFuture<?> executeOnMembers(String sql) {

@@ -1,13 +1,13 @@
 package io.kiloshard.proxy.ddl;
 
-import io.kiloshard.core.routing.BucketSet;
-import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.routing.RoutingTable;
 import io.kiloshard.core.routing.ShardInfo;
+import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.proxy.transport.Futures;
@@ -20,9 +20,10 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * The transaction that returns shards to service after {@code node accept-data-loss}. It first replays
- * the schema changes that they lack. It then replaces their reference rows and their catalog, advances their sequences, rebuilds the claims of unique
- * keys, and marks every global index as not ready.
+ * The transaction that returns shards to service after {@code node accept-data-loss}. It first
+ * replays the schema changes that they lack. It then replaces their reference rows and their
+ * catalog, advances their sequences, rebuilds the claims of unique keys, and marks every global
+ * index as not ready.
  */
 final class DataLossRepair {
   /** If every member lost commits, proxies may cache catalog versions that no shard stores. */
@@ -79,9 +80,15 @@ final class DataLossRepair {
               int homeId = routingTable.getOwner(Buckets.HOME_BUCKET).shardId();
               return Futures.runSequentially(
                   routingTable.shards().stream()
-                      .filter(shard -> shard.id() != sourceId && catalogsByShardId.containsKey(shard.id()) && getCatalog(shard.id()).needsRepair())
+                      .filter(
+                          shard ->
+                              shard.id() != sourceId
+                                  && catalogsByShardId.containsKey(shard.id())
+                                  && getCatalog(shard.id()).needsRepair())
                       .toList(),
-                  shard -> ShardJoiner.replayLostEntries(outside, sourceId, shard, shard.id() == homeId));
+                  shard ->
+                      ShardJoiner.replayLostEntries(
+                          outside, sourceId, shard, shard.id() == homeId));
             });
   }
 
@@ -110,7 +117,10 @@ final class DataLossRepair {
         .thenCompose(
             isIntact ->
                 isIntact ? CompletableFuture.allOf() : advanceSequences(memberIds, targetIds))
-        .thenCompose(_ -> access.storeCatalog(memberIds, newest.changeMembers(memberIds).withVersion(version), null))
+        .thenCompose(
+            _ ->
+                access.storeCatalog(
+                    memberIds, newest.changeMembers(memberIds).withVersion(version), null))
         .thenCompose(_ -> GlobalIndexBuilder.invalidateIndexes(access))
         .thenCompose(_ -> new ClaimTables(access).refillAfterDataLoss(listBuckets(targetIds)));
   }
@@ -180,7 +190,9 @@ final class DataLossRepair {
   }
 
   private BucketSet listBuckets(List<Integer> shardIds) {
-    return shardIds.stream().map(routingTable::getBuckets).reduce(BucketSet.EMPTY, BucketSet::union);
+    return shardIds.stream()
+        .map(routingTable::getBuckets)
+        .reduce(BucketSet.EMPTY, BucketSet::union);
   }
 
   private Catalog getCatalog(int shardId) {

@@ -1,24 +1,24 @@
 package io.kiloshard.proxy.ddl;
 
-import io.kiloshard.proxy.transport.Futures;
-import io.kiloshard.proxy.engine.unique.ClaimStore;
-import io.kiloshard.proxy.engine.unique.ClaimRepair;
-import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.catalog.Catalog;
-import io.kiloshard.core.routing.BucketSet;
-import java.util.function.Consumer;
-import java.util.ArrayList;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.json.Json;
+import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.routing.RoutingTable;
+import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.proxy.engine.unique.ClaimRepair;
+import io.kiloshard.proxy.engine.unique.ClaimStore;
 import io.kiloshard.proxy.routing.ShardGateway;
+import io.kiloshard.proxy.transport.Futures;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** Finds what {@link DataLossRepair} cannot repair without knowing the lost commits. */
 final class DataLossReport {
@@ -61,8 +61,10 @@ final class DataLossReport {
         .executeOnShard(shardId, call)
         .thenAccept(
             result ->
-                warnings.addAll(List.of(Json.decode(result.rows().decodeRows().getFirst()[0], String[].class))))
-        .thenCompose(_ -> reportDuplicates(gateway, routingTable.getBuckets(shardId), warnings::add))
+                warnings.addAll(
+                    List.of(Json.decode(result.rows().decodeRows().getFirst()[0], String[].class))))
+        .thenCompose(
+            _ -> reportDuplicates(gateway, routingTable.getBuckets(shardId), warnings::add))
         .thenApply(_ -> warnings);
   }
 
@@ -71,11 +73,16 @@ final class DataLossReport {
     Catalog catalog = gateway.getCatalog();
     return Futures.runSequentially(
         catalog.tables().stream()
-            .flatMap(table -> table.globalUniqueKeys().stream().map(key -> new ClaimStore(catalog, table, key)))
+            .flatMap(
+                table ->
+                    table.globalUniqueKeys().stream()
+                        .map(key -> new ClaimStore(catalog, table, key)))
             .toList(),
         store ->
             gateway.runAtomically(
                 transaction ->
-                    new ClaimRepair(store, transaction).reportDuplicates(buckets, listener).thenApply(_ -> Result.ofCommand(""))));
+                    new ClaimRepair(store, transaction)
+                        .reportDuplicates(buckets, listener)
+                        .thenApply(_ -> Result.ofCommand(""))));
   }
 }

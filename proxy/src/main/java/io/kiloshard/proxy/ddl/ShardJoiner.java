@@ -1,7 +1,5 @@
 package io.kiloshard.proxy.ddl;
 
-import io.kiloshard.core.routing.ShardInfo;
-import java.util.function.Function;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.Table;
@@ -9,6 +7,7 @@ import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.json.Json;
 import io.kiloshard.core.move.ExactText;
+import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.core.shard.InternalCall;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.proxy.transport.Futures;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -74,7 +74,8 @@ final class ShardJoiner {
     return joiner.replayMissingEntries(entry -> joiner.replayEntry(entry, action));
   }
 
-  private static SqlException describeReplayError(SqlException error, ShardInfo target, String sql) {
+  private static SqlException describeReplayError(
+      SqlException error, ShardInfo target, String sql) {
     return FALLBACK_SQL_STATE.matcher(error.getSqlState()).matches()
         ? new SqlException(
             SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
@@ -84,7 +85,8 @@ final class ShardJoiner {
         : error;
   }
 
-  private CompletableFuture<Void> replayMissingEntries(Function<DdlLogEntry, CompletableFuture<?>> action) {
+  private CompletableFuture<Void> replayMissingEntries(
+      Function<DdlLogEntry, CompletableFuture<?>> action) {
     var entries = new ArrayList<DdlLogEntry>();
     return access
         .gateway()

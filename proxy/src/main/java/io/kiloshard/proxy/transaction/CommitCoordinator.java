@@ -4,7 +4,6 @@ import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.PartState;
 import io.kiloshard.core.shard.ShardReply;
-import io.kiloshard.core.shard.ShardReply.CommitHint;
 import io.kiloshard.core.shard.ShardReply.Completed;
 import io.kiloshard.core.shard.ShardRequest.End;
 import io.kiloshard.core.shard.ShardRequest.Step;
@@ -46,8 +45,8 @@ public final class CommitCoordinator {
   }
 
   /**
-   * Succeeds once every part has committed, so that no shard needs another to recover it. It fails with
-   * class 08 if any part may have committed, and with another class only if none ever will.
+   * Succeeds once every part has committed, so that no shard needs another to recover it. It fails
+   * with class 08 if any part may have committed, and with another class only if none ever will.
    */
   public CompletableFuture<Void> commit() {
     if (preparedShardIds.isEmpty()) {
@@ -161,12 +160,13 @@ public final class CommitCoordinator {
   }
 
   private CompletableFuture<Void> commitPreparedShards() {
-    return sendToPreparedShards(shardId -> sendUntilCompleted(shardId, Step.COMMIT_PREPARED)).thenAccept(
-        replies -> {
-          if (!replies.stream().allMatch(Completed.class::isInstance)) {
-            throw createUnknownOutcomeError();
-          }
-        });
+    return sendToPreparedShards(shardId -> sendUntilCompleted(shardId, Step.COMMIT_PREPARED))
+        .thenAccept(
+            replies -> {
+              if (!replies.stream().allMatch(Completed.class::isInstance)) {
+                throw createUnknownOutcomeError();
+              }
+            });
   }
 
   /** Rolls back a transaction that cannot commit any more. The agents finish what this misses. */

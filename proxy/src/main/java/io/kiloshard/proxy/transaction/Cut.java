@@ -1,10 +1,10 @@
 package io.kiloshard.proxy.transaction;
 
-import java.util.HashSet;
-import java.util.Set;
 import io.kiloshard.core.shard.ShardRequest.ReleaseCut;
 import io.kiloshard.proxy.transport.ShardTransport;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** A state of several shards that has each transaction whole or not at all. */

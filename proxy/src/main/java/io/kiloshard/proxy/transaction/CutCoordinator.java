@@ -1,6 +1,5 @@
 package io.kiloshard.proxy.transaction;
 
-import io.kiloshard.proxy.transport.RetryState;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.kiloshard.core.error.SqlException;
@@ -9,6 +8,7 @@ import io.kiloshard.core.shard.ReadScope;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardReply.Completed;
 import io.kiloshard.core.shard.ShardRequest;
+import io.kiloshard.proxy.transport.RetryState;
 import io.kiloshard.proxy.transport.ShardClient;
 import io.kiloshard.proxy.transport.ShardTransport;
 import java.util.ArrayList;
@@ -27,8 +27,8 @@ import java.util.function.Supplier;
 /**
  * Takes cuts in two rounds: the shards report their clocks, and then take their snapshots at a
  * timestamp above all of them. Cuts need no order among themselves, so each event loop has its own
- * coordinator. A shard that is unavailable is left out, and refuses the cut's statements later.
- * A transaction cannot take its cut again, so it first waits for a change of primary.
+ * coordinator. A shard that is unavailable is left out, and refuses the cut's statements later. A
+ * transaction cannot take its cut again, so it first waits for a change of primary.
  */
 public final class CutCoordinator {
   /** Doubles with each attempt. A lost proxy holds commits for twice as long. */
@@ -102,7 +102,8 @@ public final class CutCoordinator {
               refusalStartNanos.keySet().retainAll(cut.refusedShardIds);
               boolean isWaiting = false;
               for (int shardId : cut.refusedShardIds) {
-                long startNanos = refusalStartNanos.computeIfAbsent(shardId, _ -> transport.getNanos());
+                long startNanos =
+                    refusalStartNanos.computeIfAbsent(shardId, _ -> transport.getNanos());
                 isWaiting |=
                     transport.hasStandby(shardId)
                         && transport.getNanos() - startNanos < RetryState.TIMEOUT_NANOS;
@@ -111,7 +112,9 @@ public final class CutCoordinator {
                 return completedFuture(cut);
               }
               cut.release();
-              return transport.scheduleDelay(PRIMARY_POLL_MILLIS).thenCompose(_ -> takeTransactionCut(shardIds));
+              return transport
+                  .scheduleDelay(PRIMARY_POLL_MILLIS)
+                  .thenCompose(_ -> takeTransactionCut(shardIds));
             });
   }
 

@@ -1,9 +1,9 @@
 package io.kiloshard.tests.fault;
 
-import io.kiloshard.core.config.ConfigFile;
-import io.kiloshard.core.config.ClusterConfig;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.config.ConfigFile;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.testing.Polling;
 import io.kiloshard.tests.harness.CommandResult;
@@ -112,7 +112,9 @@ class DataLossRepairTest {
       OldDisks.waitUntilStale(cluster, "shard-1");
 
       assertCommandFails(
-          cluster, "shard-1", "the disk of shard-1 lacks a schema change that fails on its rows: ALTER TABLE items ADD CHECK");
+          cluster,
+          "shard-1",
+          "the disk of shard-1 lacks a schema change that fails on its rows: ALTER TABLE items ADD CHECK");
 
       // A successful schema change would store the current catalog over the outdated schema.
       Sql.assertSqlState(SqlState.UNAVAILABLE, connection, "CREATE TABLE notes (id int)");
@@ -121,15 +123,21 @@ class DataLossRepairTest {
       OldDisks.restoreDisk(cluster, "shard-1", newerDisk);
       Polling.waitUntil("the newer disk is marked as stale", () -> isStale(cluster, "shard-1"));
       cluster.runCommand("node", "accept-data-loss", "shard-1");
-      assertThat(Sql.queryLong(connection, "SELECT sum(price) FROM items, units WHERE stock = 'x1'")).isEqualTo(70);
-      assertThat(Sql.queryRows(connection, "SELECT id FROM items WHERE price = 7 ORDER BY id LIMIT 20")).hasSize(10);
+      assertThat(
+              Sql.queryLong(connection, "SELECT sum(price) FROM items, units WHERE stock = 'x1'"))
+          .isEqualTo(70);
+      assertThat(
+              Sql.queryRows(
+                  connection, "SELECT id FROM items WHERE price = 7 ORDER BY id LIMIT 20"))
+          .hasSize(10);
       Sql.executeSql(connection, "CREATE TABLE notes (id int)");
 
       assertReusedKeyStaysWithItsCurrentRow(cluster, connection);
     }
   }
 
-  private static void assertReusedKeyStaysWithItsCurrentRow(TestCluster cluster, Connection connection) throws Exception {
+  private static void assertReusedKeyStaysWithItsCurrentRow(
+      TestCluster cluster, Connection connection) throws Exception {
     List<List<String>> ids = cluster.queryShards("SELECT min(id) FROM items");
     String oldId = ids.getFirst().getFirst();
     String newId = ids.getLast().getFirst();
@@ -140,15 +148,21 @@ class DataLossRepairTest {
     OldDisks.restoreDiskAfter(
         cluster,
         "shard-0",
-        () -> Sql.executeSql(connection, "DELETE FROM users", "INSERT INTO users VALUES (" + newId + ", 'a')"));
+        () ->
+            Sql.executeSql(
+                connection, "DELETE FROM users", "INSERT INTO users VALUES (" + newId + ", 'a')"));
 
     CommandResult result = cluster.tryCommand("node", "accept-data-loss", "shard-0");
 
     assertThat(result.exitCode()).as("%s", result).isZero();
-    assertThat(result.errorOutput()).contains("Key (email)=(a) is duplicated. Update or delete the row with shard key " + oldId);
+    assertThat(result.errorOutput())
+        .contains(
+            "Key (email)=(a) is duplicated. Update or delete the row with shard key " + oldId);
     Sql.executeSql(connection, "DELETE FROM users WHERE id = " + oldId);
-    assertThat(Sql.queryString(connection, "SELECT id FROM users WHERE email = 'a'")).isEqualTo(newId);
-    Sql.assertSqlState(SqlState.UNIQUE_VIOLATION, connection, "INSERT INTO users VALUES (" + oldId + ", 'a')");
+    assertThat(Sql.queryString(connection, "SELECT id FROM users WHERE email = 'a'"))
+        .isEqualTo(newId);
+    Sql.assertSqlState(
+        SqlState.UNIQUE_VIOLATION, connection, "INSERT INTO users VALUES (" + oldId + ", 'a')");
   }
 
   @Test
@@ -172,8 +186,12 @@ class DataLossRepairTest {
       ClusterConfig config = cluster.getConfig();
       Path otherFile = cluster.getDirectory().resolve("without-shard.yaml");
       ConfigFile.writeConfig(
-          otherFile, config.withNodes(config.nodes().stream().filter(node -> !node.name().equals("shard-0")).toList()));
-      CommandResult result = CommandResult.executeCommand("node", "accept-data-loss", "shard-0", "--config=" + otherFile);
+          otherFile,
+          config.withNodes(
+              config.nodes().stream().filter(node -> !node.name().equals("shard-0")).toList()));
+      CommandResult result =
+          CommandResult.executeCommand(
+              "node", "accept-data-loss", "shard-0", "--config=" + otherFile);
       assertThat(result.exitCode()).as("%s", result).isZero();
 
       Sql.executeSql(connection, "INSERT INTO rates VALUES (2)");

@@ -1,16 +1,16 @@
 package io.kiloshard.tests.fault;
 
-import java.util.stream.IntStream;
-import io.kiloshard.metadata.MetadataStore;
-import io.kiloshard.core.routing.Buckets;
-import io.kiloshard.core.routing.RoutingTable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.routing.Buckets;
+import io.kiloshard.core.routing.RoutingTable;
 import io.kiloshard.core.testing.Polling;
+import io.kiloshard.metadata.MetadataStore;
 import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
 import java.sql.Connection;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class OldDiskAfterMoveTest {
@@ -36,7 +36,9 @@ class OldDiskAfterMoveTest {
         Connection connection = cluster.openConnection()) {
       Sql.executeSql(
           connection, "CREATE TABLE items (item bigint) WITH (shard_key = 'item')", insertRows);
-      long lostRowCount = Sql.queryLong(connection, countBucketRows + 1023) + Sql.queryLong(connection, countBucketRows + 1021);
+      long lostRowCount =
+          Sql.queryLong(connection, countBucketRows + 1023)
+              + Sql.queryLong(connection, countBucketRows + 1021);
       assertThat(lostRowCount).isPositive();
       OldDisks.restoreDiskAfter(
           cluster,
@@ -69,8 +71,18 @@ class OldDiskAfterMoveTest {
       Polling.waitUntil("ZooKeeper is connected", store::isConnected);
       store.updateRoutingTable(
           table ->
-              new RoutingTable(table.formatVersion(), table.version(), table.nextShardId(), table.shards(), initial.owners(), initial.epochs())
-                  .withOwners(IntStream.range(0, Buckets.COUNT).filter(other -> other != bucket).mapToObj(table::getOwner).toList()));
+              new RoutingTable(
+                      table.formatVersion(),
+                      table.version(),
+                      table.nextShardId(),
+                      table.shards(),
+                      initial.owners(),
+                      initial.epochs())
+                  .withOwners(
+                      IntStream.range(0, Buckets.COUNT)
+                          .filter(other -> other != bucket)
+                          .mapToObj(table::getOwner)
+                          .toList()));
     }
   }
 }

@@ -1,12 +1,11 @@
 package io.kiloshard.tests.replication;
 
-import java.util.concurrent.CompletableFuture;
-import io.kiloshard.core.config.ConfigFile;
-import io.kiloshard.cli.local.LocalTopology;
-import io.kiloshard.cli.local.LocalCluster;
 import static io.kiloshard.core.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kiloshard.cli.local.LocalCluster;
+import io.kiloshard.cli.local.LocalTopology;
+import io.kiloshard.core.config.ConfigFile;
 import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.file.DurableFiles;
 import io.kiloshard.core.postgres.PostgresInstallation;
@@ -19,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.LongStream;
@@ -194,13 +194,15 @@ class FailoverTest extends FailoverFixture {
     LocalCluster local = LocalCluster.open(cluster.getConfigFile());
     LocalTopology topology = LocalTopology.from(local.getConfig());
     local.markStopped(List.of(topology.addStandby(FIRST, true)));
-    ConfigFile.writeConfig(cluster.getConfigFile(), local.getConfig().withNodes(topology.getNodes()));
+    ConfigFile.writeConfig(
+        cluster.getConfigFile(), local.getConfig().withNodes(topology.getNodes()));
     LocalCluster.open(cluster.getConfigFile()).restartSupervisor();
 
     cluster.killNode(FIRST);
     load.verifyProgress("restarted primary");
 
-    var command = CompletableFuture.supplyAsync(() -> cluster.runCommand("shard", "add-standby", FIRST));
+    var command =
+        CompletableFuture.supplyAsync(() -> cluster.runCommand("shard", "add-standby", FIRST));
     assertThat(command).succeedsWithin(Duration.ofSeconds(90));
     waitForShard(FIRST, false);
   }

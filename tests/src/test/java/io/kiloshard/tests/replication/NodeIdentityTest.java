@@ -1,7 +1,5 @@
 package io.kiloshard.tests.replication;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import java.util.concurrent.CompletableFuture;
 import static io.kiloshard.core.testing.Polling.waitUntil;
 import static io.kiloshard.tests.harness.Sql.executeSql;
 import static io.kiloshard.tests.harness.Sql.queryLong;
@@ -24,10 +22,12 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Neither a node's name nor its WAL position is taken as proof of its data. */
 class NodeIdentityTest {
@@ -83,12 +83,18 @@ class NodeIdentityTest {
     try (Connection connection = cluster.openConnection()) {
       // These transactions take a snapshot of both shards, and use shard 0 only later.
       executeSql(connection, "BEGIN ISOLATION LEVEL REPEATABLE READ", "SELECT 1");
-      assertThat(cluster.tryCommand("shard", "switchover", FIRST).errorOutput()).contains("open transactions");
+      assertThat(cluster.tryCommand("shard", "switchover", FIRST).errorOutput())
+          .contains("open transactions");
       executeSql(connection, "SELECT value FROM counter", "COMMIT");
 
       var switchover = CompletableFuture.runAsync(() -> switchPrimary(SECOND));
       while (!switchover.isDone()) {
-        executeSql(connection, "BEGIN ISOLATION LEVEL REPEATABLE READ", "SELECT 1", "SELECT value FROM counter", "COMMIT");
+        executeSql(
+            connection,
+            "BEGIN ISOLATION LEVEL REPEATABLE READ",
+            "SELECT 1",
+            "SELECT value FROM counter",
+            "COMMIT");
       }
       switchover.join();
     }

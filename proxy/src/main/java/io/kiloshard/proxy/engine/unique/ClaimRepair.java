@@ -12,7 +12,9 @@ import java.util.function.Consumer;
 
 /** Handles a global unique key after an old disk has brought back rows whose keys were reused. */
 public record ClaimRepair(ClaimStore store, ShardGateway gateway) {
-  /** Fills an empty claim table. Of two rows with one key, the one outside {@code oldBuckets} wins. */
+  /**
+   * Fills an empty claim table. Of two rows with one key, the one outside {@code oldBuckets} wins.
+   */
   public CompletableFuture<Void> claimRows(BucketSet oldBuckets) {
     return store
         .visitRows(gateway, BucketSet.ALL.subtract(oldBuckets), this::claimDistinctKeys)
@@ -31,7 +33,8 @@ public record ClaimRepair(ClaimStore store, ShardGateway gateway) {
                     stored -> {
                       for (Claim claim : claims) {
                         var holder = stored.get(claim.digest());
-                        if (holder != null && !Objects.equals(holder.getFirst(), claim.shardKey())) {
+                        if (holder != null
+                            && !Objects.equals(holder.getFirst(), claim.shardKey())) {
                           listener.accept(describeDuplicate(claim));
                         }
                       }
@@ -41,12 +44,17 @@ public record ClaimRepair(ClaimStore store, ShardGateway gateway) {
   private CompletableFuture<Void> claimDistinctKeys(List<Claim> claims) {
     var digests = new HashSet<UUID>();
     return store
-        .claimWrittenKeys(gateway, claims.stream().filter(claim -> digests.add(claim.digest())).toList())
+        .claimWrittenKeys(
+            gateway, claims.stream().filter(claim -> digests.add(claim.digest())).toList())
         .thenRun(() -> {});
   }
 
   private String describeDuplicate(Claim claim) {
-    SqlException violation = store.getSql().createViolation(claim.keyValues(), "a row violates unique constraint", "is duplicated");
+    SqlException violation =
+        store
+            .getSql()
+            .createViolation(
+                claim.keyValues(), "a row violates unique constraint", "is duplicated");
     return "%s: %s Update or delete the row with shard key %s, which lookups by that key do not find"
         .formatted(violation.getMessage(), violation.getFields().get('D'), claim.shardKey());
   }

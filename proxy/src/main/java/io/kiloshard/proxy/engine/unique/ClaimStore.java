@@ -1,6 +1,5 @@
 package io.kiloshard.proxy.engine.unique;
 
-import java.util.function.Function;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -40,6 +39,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -166,7 +166,9 @@ public final class ClaimStore {
 
   /** Passes the keys of the rows in {@code buckets} to {@code action}, one batch at a time. */
   CompletableFuture<Void> visitRows(
-      ShardGateway gateway, BucketSet buckets, Function<List<Claim>, CompletableFuture<Void>> action) {
+      ShardGateway gateway,
+      BucketSet buckets,
+      Function<List<Claim>, CompletableFuture<Void>> action) {
     if (buckets.isEmpty()) {
       return completedFuture(null);
     }
@@ -188,9 +190,9 @@ public final class ClaimStore {
 
   private static List<Claim> decodeClaims(RowBatch rows) {
     return rows.decodeRows().stream()
-            .map(row -> Claim.decodeColumns(row, 0, Claim.decodeText(row[2])))
-            .filter(Objects::nonNull)
-            .toList();
+        .map(row -> Claim.decodeColumns(row, 0, Claim.decodeText(row[2])))
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   private CompletableFuture<Void> claimBatch(ShardGateway gateway, List<Claim> claims) {
