@@ -100,7 +100,7 @@ final class ShardJoiner {
                   .thenCompose(_ -> reader.readMissingEntries(entries))
                   .thenApply(_ -> Result.ofCommand(""));
             })
-        .thenCompose(_ -> Futures.runSequentially(entries, action::apply));
+        .thenCompose(_ -> Futures.runSequentially(entries, action));
   }
 
   static CompletableFuture<Void> copyReferenceRows(
