@@ -26,7 +26,8 @@ WITH RECURSIVE user_check AS MATERIALIZED (
          ARRAY(SELECT position FROM generate_series(1, coalesce(cardinality(proargmodes), pronargs)) position
                 WHERE coalesce(proargmodes[position], 'i') IN ('i', 'b', 'v')) AS argument_positions,
          (SELECT substr(setting, 13) FROM unnest(proconfig) setting
-           WHERE starts_with(setting, 'search_path=')) AS search_path
+           WHERE starts_with(setting, 'search_path=')) AS search_path,
+         ARRAY(SELECT nspname FROM pg_catalog.pg_namespace JOIN pg_catalog.pg_roles ON rolname = nspname) AS user_schemas
     FROM pg_catalog.pg_proc p JOIN pg_catalog.pg_language l ON l.oid = prolang
    WHERE p.oid >= 16384 AND (lanname IN ('sql', 'plpgsql') OR prokind = 'a')
      AND pronamespace NOT IN ('kiloshard'::regnamespace, 'kiloshard_claims'::regnamespace)
@@ -241,7 +242,19 @@ SELECT json_build_object('relations', coalesce(json_agg(relation), '[]'),
                          'views', ARRAY(
                            SELECT json_build_object(
                                     'name', json_build_object('schema', nspname, 'name', relname),
-                                    'query', kiloshard.format_view(c.oid))
+                                    'query', kiloshard.format_view(c.oid),
+                                    -- The operators that the view uses more often than its text qualifies them.
+                                    'operator_schemas', ARRAY(
+                                      SELECT s.nspname FROM pg_catalog.pg_rewrite r
+                                        JOIN pg_catalog.pg_depend d ON (classid, objid) = (r.tableoid, r.oid)
+                                        JOIN pg_catalog.pg_operator o ON (refclassid, refobjid) = (o.tableoid, o.oid)
+                                        JOIN pg_catalog.pg_namespace s ON s.oid = oprnamespace
+                                       WHERE ev_class = c.oid AND oprname = '=' AND s.nspname <> 'pg_catalog'
+                                       GROUP BY s.nspname
+                                      HAVING sum(regexp_count(ev_action::text, ':opno ' || o.oid || ' '))
+                                               >= cardinality(string_to_array(kiloshard.format_view(c.oid),
+                                                                              'OPERATOR(' || quote_ident(s.nspname) || '.=)'))
+                                       ORDER BY 1))
                              FROM pg_catalog.pg_class c
                              JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace
                             WHERE c.oid >= 16384 AND nspname <> 'kiloshard' AND relkind = 'v'),

@@ -36,7 +36,8 @@ public record WriteRules(
       Set<Event> events,
       TableAccess access,
       List<String> assignedColumns,
-      boolean readsKey) {}
+      boolean readsKey,
+      boolean hasTransitionTable) {}
 
   /** A CHECK constraint, and the columns that its SQL {@code expression} reads. */
   public record Check(String name, String expression, List<String> columns) {}

@@ -12,6 +12,7 @@ import io.kiloshard.sql.ddl.DdlStatement;
 import io.kiloshard.sql.ddl.RoutineAnalyzer;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -20,8 +21,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Repeats the analysis of functions and write rules when a proxy starts, because the stored catalog
- * has the results of whichever release made the last schema change.
+ * Repeats the analysis of functions, views and write rules when a proxy starts, because the stored
+ * catalog has the results of whichever release made the last schema change.
  */
 public final class AnalysisUpgrade {
   private static final Logger LOG = LoggerFactory.getLogger(AnalysisUpgrade.class);
@@ -51,6 +52,7 @@ public final class AnalysisUpgrade {
   private static boolean tryUpgrade(OwnerSession session) {
     Catalog known = session.client().getView().getCatalog();
     if (known.routines().isEmpty()
+        && known.views().isEmpty()
         && known.tables().stream().noneMatch(WriteRulesBuilder::needsRules)) {
       return true;
     }
@@ -95,9 +97,15 @@ public final class AnalysisUpgrade {
                   catalog.tables().stream()
                       .map(new WriteRulesBuilder(schema, analyzer)::addRules)
                       .toList();
-              return routines.equals(catalog.routines()) && tables.equals(catalog.tables())
+              return routines.equals(catalog.routines())
+                      && tables.equals(catalog.tables())
+                      && Set.copyOf(schema.views()).equals(Set.copyOf(catalog.views()))
                   ? Optional.empty()
-                  : Optional.of(catalog.changeSchema(tables).withRoutines(routines));
+                  : Optional.of(
+                      catalog
+                          .changeSchema(tables)
+                          .withRoutines(routines)
+                          .withViews(schema.views()));
             });
   }
 }

@@ -11,6 +11,7 @@ import io.kiloshard.sql.analysis.KeyColumns;
 import io.kiloshard.sql.ddl.RoutineAnalyzer;
 import io.kiloshard.sql.ddl.RoutineBody;
 import io.kiloshard.sql.ddl.RoutineDefinition;
+import io.kiloshard.sql.syntax.Lexer;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -73,7 +74,8 @@ record WriteRulesBuilder(ShardSchema schema, RoutineAnalyzer analyzer) {
                 key ->
                     body.readsField(key)
                         || function.isEmpty()
-                            && trigger.definition().contains(SqlText.quoteLiteral(key))));
+                            && trigger.definition().contains(SqlText.quoteLiteral(key))),
+        Lexer.tokenize(trigger.definition()).stream().anyMatch(token -> token.is("referencing")));
   }
 
   private static List<WriteRules.Check> listKeyChecks(Table table, Relation relation) {

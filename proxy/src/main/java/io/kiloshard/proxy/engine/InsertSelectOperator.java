@@ -7,6 +7,7 @@ import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.pgwire.value.RowBatchBuilder;
 import io.kiloshard.proxy.engine.merge.Results;
+import io.kiloshard.sql.analysis.WriteReach;
 import io.kiloshard.sql.plan.InsertChunks;
 import io.kiloshard.sql.plan.RenumberedSql;
 import java.util.ArrayList;
@@ -35,7 +36,12 @@ final class InsertSelectOperator implements Operator {
   @Override
   public CompletableFuture<Result> execute(QueryContext context, Parameters parameters) {
 
-    Parameters sourceParameters = parameters.withResultFormats(Parameters.BINARY_FORMAT);
+    short[] formats = new short[columnTypes.length];
+    for (int index = 0; index < formats.length; index++) {
+      formats[index] =
+          chunks.usesTextFormat(index) ? Parameters.TEXT_FORMAT : Parameters.BINARY_FORMAT;
+    }
+    Parameters sourceParameters = parameters.withResultFormats(formats);
     return SubstatementContext.runAtomically(
         context,
         atomicContext -> {
@@ -90,7 +96,13 @@ final class InsertSelectOperator implements Operator {
                     .formatted(VALUES_PER_CHUNK, BYTES_PER_CHUNK))
             .withHint("Run the statement for smaller ranges of rows.");
       }
+      WriteReach.checkInsertInParts(context.getGateway().getCatalog(), chunks.table());
       return insertPendingRows()
+          .exceptionally(
+              failure -> {
+                throw ForeignKeyErrors.translateSelfReference(
+                    SqlException.from(failure), chunks.table());
+              })
           .thenCompose(_ -> acceptRows(rows.sliceRows(freeCount, rows.rowCount())));
     }
 
@@ -104,7 +116,8 @@ final class InsertSelectOperator implements Operator {
               chunks.clientTypes(), clientParameters, pendingRows.size() * columnTypes.length);
       for (byte[][] row : pendingRows) {
         for (int columnIndex = 0; columnIndex < row.length; columnIndex++, index++) {
-          if (chunks.untypedColumnIndexes().contains(columnIndex)) {
+          if (chunks.untypedColumnIndexes().contains(columnIndex)
+              || chunks.usesTextFormat(columnIndex)) {
             arguments.setUntypedValue(index, row[columnIndex]);
           } else {
             arguments.setValue(index, columnTypes[columnIndex], row[columnIndex]);

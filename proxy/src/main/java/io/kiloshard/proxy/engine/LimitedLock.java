@@ -26,6 +26,7 @@ final class LimitedLock {
 
   private final LongFunction<CompletableFuture<RowBatch>> candidateReader;
   private final Function<RowBatch, CompletableFuture<List<Result>>> rowLocker;
+  private final boolean skipsLockedRows;
   private final Set<ByteBuffer> seenCandidates = new HashSet<>();
   private final List<Result> lockedResults = new ArrayList<>();
   private final CompletableFuture<List<Result>> completion = new CompletableFuture<>();
@@ -42,10 +43,12 @@ final class LimitedLock {
    */
   LimitedLock(
       long rowCount,
+      boolean skipsLockedRows,
       LongFunction<CompletableFuture<RowBatch>> candidateReader,
       Function<RowBatch, CompletableFuture<List<Result>>> rowLocker) {
     this.candidateReader = candidateReader;
     this.rowLocker = rowLocker;
+    this.skipsLockedRows = skipsLockedRows;
     missingCount = rowCount;
     prefixLength = Math.min(rowCount, Integer.MAX_VALUE) + SPARE_CANDIDATE_COUNT;
   }
@@ -78,13 +81,9 @@ final class LimitedLock {
         .thenAccept(
             rows -> {
               var unseen = new RowBatchBuilder();
-              for (int index = 0, offset = rows.offset(); index < rows.rowCount(); index++) {
-                int end = rows.getRowEnd(offset);
-                if (seenCandidates.add(ByteBuffer.wrap(rows.data(), offset, end - offset))) {
-                  unseen.appendRow(rows.data(), offset);
-                }
-                offset = end;
-              }
+              listCandidates(rows).stream()
+                  .filter(seenCandidates::add)
+                  .forEach(row -> unseen.appendRow(row.array(), row.position()));
               pendingCandidates = unseen.build();
               mayHaveMoreCandidates = rows.rowCount() == prefixLength;
               prefixLength *= mayHaveMoreCandidates ? PREFIX_GROWTH_FACTOR : 1;
@@ -105,6 +104,25 @@ final class LimitedLock {
                   .forEach(lockedResults::add);
               missingCount -= lockedCount;
               mayHaveMoreCandidates |= lockedCount < count;
+              if (lockedCount < count && !skipsLockedRows) {
+                // A missing row may still match under a new key, and precede the pending ones.
+                listCandidates(pendingCandidates).forEach(seenCandidates::remove);
+                pendingCandidates = RowBatch.EMPTY;
+                prefixLength =
+                    seenCandidates.size()
+                        + Math.min(missingCount, Integer.MAX_VALUE)
+                        + SPARE_CANDIDATE_COUNT;
+              }
             });
+  }
+
+  private static List<ByteBuffer> listCandidates(RowBatch rows) {
+    var candidates = new ArrayList<ByteBuffer>();
+    for (int offset = rows.offset(); candidates.size() < rows.rowCount(); ) {
+      int end = rows.getRowEnd(offset);
+      candidates.add(ByteBuffer.wrap(rows.data(), offset, end - offset));
+      offset = end;
+    }
+    return candidates;
   }
 }

@@ -17,6 +17,7 @@ record LockRowsOperator(
     ScatterOperator candidateRows,
     ScatterOperator locker,
     LimitClause range,
+    boolean skipsLockedRows,
     IntermediateMemory memory)
     implements Operator {
   @Override
@@ -32,6 +33,7 @@ record LockRowsOperator(
         results ->
             new LimitedLock(
                     rows.getEnd(),
+                    skipsLockedRows,
                     count -> readCandidates(results, count),
                     batch -> lockCandidates(results, batch))
                 .lockRows()

@@ -87,6 +87,7 @@ final class PlanCompiler {
               compileRowSource(node.candidates().input()),
               compileRowSource(node.locker()),
               node.range(),
+              node.skipsLockedRows(),
               memory);
       case LockReferenceRowsNode node ->
           new LockReferenceRowsOperator(

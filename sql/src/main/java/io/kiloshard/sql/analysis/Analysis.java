@@ -4,6 +4,7 @@ import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.sql.syntax.Expression;
+import io.kiloshard.sql.syntax.Span;
 import io.kiloshard.sql.syntax.Statement;
 import java.util.List;
 import java.util.Set;
@@ -102,6 +103,16 @@ public record Analysis(
               + source.getQualifier(),
           "Refer to its columns.");
     }
+  }
+
+  /** Tests whether the text in {@code span} calls a volatile function. */
+  public boolean callsVolatileFunction(Span span) {
+    return conversions.stream()
+            .map(Conversion::expression)
+            .anyMatch(call -> span.contains(call.span()) && Functions.isVolatile(call))
+        || routineCalls.getCalls().stream()
+            .anyMatch(
+                call -> span.contains(call.expression().span()) && call.routine().isVolatile());
   }
 
   public boolean hasFeature(Feature feature) {

@@ -181,6 +181,17 @@ public final class Block {
                     groupings.stream().anyMatch(grouping -> grouping.term().column() == column));
   }
 
+  /**
+   * Tests whether a grouping set can make the output at {@code index} NULL, even if it is a
+   * constant.
+   */
+  public boolean isInGroupingSet(int index) {
+    QueryBody.Select select = getSelect();
+    return select != null
+        && select.hasGroupingSets()
+        && groupings.stream().anyMatch(grouping -> grouping.outputIndex() == index);
+  }
+
   public List<Grouping> getGroupings() {
     return groupings;
   }

@@ -19,7 +19,7 @@ public final class ColumnNames {
     return item.alias() != null ? item.alias() : deriveName(item.expression()).text();
   }
 
-  static String getImplicitName(Expression expression) {
+  public static String getImplicitName(Expression expression) {
     return deriveName(expression).text();
   }
 
@@ -41,6 +41,8 @@ public final class ColumnNames {
             case ARRAY, ARRAY_QUERY -> new Name("array", true);
             case EXISTS -> new Name("exists", true);
             case ROW -> new Name("row", true);
+            case OVERLAPS -> new Name("overlaps", true);
+            case IS_NORMALIZED -> new Name("is_normalized", true);
             case AT_TIME_ZONE -> new Name("timezone", true);
             default -> new Name(UNNAMED, false);
           };

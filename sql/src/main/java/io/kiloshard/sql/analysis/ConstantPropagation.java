@@ -5,16 +5,17 @@ import static java.util.Objects.requireNonNull;
 import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.sql.syntax.Expression;
+import io.kiloshard.sql.syntax.Modification;
 import io.kiloshard.sql.syntax.QueryBody;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Derives {@code b.x = $1} from {@code a.x = $1} and a join on {@code a.x = b.x}. */
 final class ConstantPropagation {
-  private static final Set<Integer> INTEGER_TYPES =
-      Set.of(TypeOids.INT2, TypeOids.INT4, TypeOids.INT8);
+  static final Set<Integer> INTEGER_TYPES = Set.of(TypeOids.INT2, TypeOids.INT4, TypeOids.INT8);
 
   private ConstantPropagation() {}
 
@@ -22,10 +23,9 @@ final class ConstantPropagation {
     for (Source source : root.subtreeSources) {
       for (Source.Lookup lookup : source.lookups) {
         SourceColumn target = findTableColumn(lookup.column());
-        Expression value =
-            target == null
-                ? null
-                : findConstant(lookup.partner(), target, new HashSet<>(Set.of(lookup.column())));
+        var excluded = new HashSet<>(Set.of(lookup.column()));
+        excluded.addAll(listUpdatedColumns(source));
+        Expression value = target == null ? null : findConstant(lookup.partner(), target, excluded);
         if (target != null && value != null) {
           Source table = requireNonNull(target.source);
           (table == source ? table.impliedFilters : table.pushedFilters)
@@ -36,6 +36,24 @@ final class ConstantPropagation {
         }
       }
     }
+  }
+
+  /**
+   * Returns the columns that {@code reader} may see with other values than WHERE has, because it is
+   * in the RETURNING list of an UPDATE.
+   */
+  private static List<SourceColumn> listUpdatedColumns(Source reader) {
+    for (Block block = reader.block; block != null; block = block.parent) {
+      if (block.statement instanceof Modification update
+          && !update.mayDelete()
+          && reader.item.span().start() >= update.whereEnd()) {
+        // A trigger or a generation expression can change any column that does not locate the row.
+        return block.sources.getFirst().columns.stream()
+            .filter(column -> column.key == null)
+            .toList();
+      }
+    }
+    return List.of();
   }
 
   /**

@@ -1,12 +1,15 @@
 package io.kiloshard.sql.analysis;
 
+import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.catalog.Routine;
+import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.sql.analysis.Analysis.Feature;
 import io.kiloshard.sql.analysis.Block.Trait;
 import io.kiloshard.sql.analysis.Namespace.Relation;
 import io.kiloshard.sql.syntax.Expression;
 import io.kiloshard.sql.syntax.Expression.ColumnReference;
 import io.kiloshard.sql.syntax.Expression.FunctionCall;
+import io.kiloshard.sql.syntax.FromItem;
 import io.kiloshard.sql.syntax.SelectItem;
 import java.util.List;
 import java.util.Objects;
@@ -44,8 +47,15 @@ final class ExpressionBinder {
         return;
       }
 
-      case Expression.FieldSelection selection ->
-          bindFieldOrCall(Objects.toString(selection.field(), ""), selection, scope.block());
+      case Expression.FieldSelection selection -> {
+        bindExpressions(selection.getChildren(), scope);
+        bindFieldOrCall(
+            Objects.toString(selection.field(), ""),
+            selection,
+            scope.block(),
+            maySelectFromScalar(selection, scope));
+        return;
+      }
       case Expression.Cast cast -> {
         binder.conversions.add(new Analysis.Conversion(cast, scope.block()));
         ObjectIdentifiers.checkCast(cast, scope.block());
@@ -145,15 +155,32 @@ final class ExpressionBinder {
   /**
    * Unless the value has such a field, PostgreSQL reads {@code value.name} as {@code name(value)}.
    */
-  private void bindFieldOrCall(String name, Expression expression, Block block) {
+  private void bindFieldOrCall(
+      String name, Expression expression, Block block, boolean mayBeScalar) {
     Functions.checkAllowed(name);
-    Routine routine = binder.catalog.findRoutine(name).filter(Routine::acceptsRow).orElse(null);
+    Routine routine =
+        binder
+            .catalog
+            .findRoutine(name)
+            .filter(candidate -> mayBeScalar || candidate.acceptsRow())
+            .orElse(null);
     bindRoutine(routine, expression, block);
     if (Functions.isAggregateName(name) || routine != null && routine.isAggregate()) {
       block.traits.addAll(List.of(Trait.AGGREGATED, Trait.INDIVISIBLE));
     } else if (Functions.isHomeWriterName(name)) {
       binder.features.add(Feature.WRITES_HOME);
     }
+  }
+
+  /** The name of a table's column is taken for a field, unless the operand has a built-in type. */
+  private boolean maySelectFromScalar(Expression.FieldSelection selection, Scope scope) {
+    SourceColumn column = scope.block().findColumn(selection.operand());
+    Column definition = column == null ? null : column.findDefinition();
+    return definition != null && !TypeOids.isUserDefined(definition.typeOid())
+        || selection.operand() instanceof Expression.Literal
+        || binder.catalog.tables().stream()
+            .noneMatch(
+                table -> table.findColumn(Objects.toString(selection.field(), "")).isPresent());
   }
 
   private void bindRoutine(@Nullable Routine routine, Expression expression, Block block) {
@@ -191,7 +218,18 @@ final class ExpressionBinder {
     if (column == null) {
       SystemColumns.bindColumn(
           reference, owner.namespace().findSources(qualifier), binder.features);
-      bindFieldOrCall(reference.names().getLast(), reference, owner.block());
+      // The alias of a function in FROM can stand for a scalar.
+      bindFieldOrCall(
+          reference.names().getLast(),
+          reference,
+          owner.block(),
+          relation != null
+              && !relation.isOpaque()
+              && relation.columns().stream()
+                  .anyMatch(
+                      known ->
+                          known.source != null
+                              && known.source.item instanceof FromItem.FunctionTable));
     }
     addReference(reference, column, owner.block());
   }

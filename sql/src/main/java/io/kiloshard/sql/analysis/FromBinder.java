@@ -4,6 +4,7 @@ import static io.kiloshard.core.catalog.SqlText.quoteIdentifier;
 
 import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.catalog.Table;
+import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.sql.analysis.Block.Trait;
 import io.kiloshard.sql.analysis.Namespace.Relation;
@@ -260,13 +261,44 @@ final class FromBinder {
       remaining.removeAll(List.of(leftColumn, rightColumn));
       columns.add(
           switch (join.type()) {
-            case INNER, LEFT -> leftColumn;
-            case RIGHT -> rightColumn;
+            case INNER, LEFT -> keepsType(leftColumn, rightColumn) ? leftColumn : computed;
+            case RIGHT -> keepsType(rightColumn, leftColumn) ? rightColumn : computed;
             case FULL -> computed;
           });
     }
     columns.addAll(remaining);
     return columns;
+  }
+
+  /**
+   * Tests whether merging {@code column} with {@code partner} leaves it a type of the same family.
+   */
+  private static boolean keepsType(SourceColumn column, SourceColumn partner) {
+    Column definition = findOrigin(column);
+    Column partnerDefinition = findOrigin(partner);
+    if (definition == null || partnerDefinition == null) {
+      // A key must stay recognizable for routing, and no condition moves into an unknown column.
+      return definition == null || column.key != null;
+    }
+    List<Integer> typeOids = List.of(definition.typeOid(), partnerDefinition.typeOid());
+    return definition.typeOid() == partnerDefinition.typeOid()
+        || ConstantPropagation.INTEGER_TYPES.containsAll(typeOids)
+        || Set.of(TypeOids.TEXT, TypeOids.VARCHAR).containsAll(typeOids);
+  }
+
+  /** Returns the table's column whose values {@code column} passes on, or null. */
+  private static @Nullable Column findOrigin(SourceColumn column) {
+    Source source = column.source;
+    Block subquery = source == null ? null : source.subquery;
+    if (source == null || subquery == null) {
+      return column.findDefinition();
+    }
+    int index = source.columns.indexOf(column);
+    SourceColumn origin =
+        subquery.hasTrait(Trait.UNKNOWN_OUTPUTS) || index >= subquery.outputs.size()
+            ? null
+            : subquery.outputs.get(index).term().column();
+    return origin == null ? null : findOrigin(origin);
   }
 
   private static Namespace createNamespace(

@@ -171,9 +171,13 @@ public final class Source {
   public List<SourceColumn> getGroupableColumns() {
     List<Column> declared = requireNonNull(table).columns();
     return getReferencedColumns().stream()
-        .filter(
-            column -> !declared.get(columns.indexOf(column)).typeName().matches("json|xml|point"))
+        .filter(column -> isGroupable(declared.get(columns.indexOf(column))))
         .toList();
+  }
+
+  /** Returns false for the common types that have no equality. */
+  public static boolean isGroupable(Column column) {
+    return !column.typeName().matches("(json|xml|point)(\\[])?");
   }
 
   /** Tests whether one row can stand for all rows of this table with equal referenced columns. */

@@ -11,6 +11,7 @@ import io.kiloshard.core.catalog.TableAccess;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.catalog.WriteRules;
 import io.kiloshard.core.catalog.WriteRules.Event;
+import io.kiloshard.core.error.SqlException;
 import io.kiloshard.sql.syntax.Insert;
 import io.kiloshard.sql.syntax.Modification;
 import java.util.ArrayList;
@@ -79,6 +80,59 @@ public final class WriteReach {
         || reach.mayChangeAnyTable;
   }
 
+  /**
+   * Tests whether a BEFORE trigger can read the shard key of a row that is inserted into {@code
+   * table}.
+   */
+  public static boolean readsInsertedKey(Catalog catalog, Table table) {
+    var reach = new WriteReach(catalog);
+    return reach.listTriggers(new Write(table, Event.INSERT), true).stream()
+            .anyMatch(WriteRules.Trigger::readsKey)
+        || reach.mayReadAnyTable;
+  }
+
+  /**
+   * Throws 0A000 if a trigger could notice that several statements in turn insert the rows of one.
+   */
+  public static void checkInsertInParts(Catalog catalog, Table table) {
+    if (observesInsertParts(catalog, table)) {
+      throw SqlException.unsupported(
+          "an INSERT or COPY that runs in parts is not supported for table %s, because its AFTER trigger would see only some of the rows"
+              .formatted(table.name()),
+          "Insert fewer rows in each statement, or list them in VALUES.");
+    }
+  }
+
+  public static boolean observesInsertParts(Catalog catalog, Table table) {
+    var insert = new Write(table, Event.INSERT);
+    var rowPhase = new WriteReach(catalog);
+    var endPhase = new WriteReach(catalog);
+    rowPhase.addRowPhase(insert);
+    endPhase.addEndPhase(insert, _ -> false);
+    return endPhase.conflictsWith(rowPhase);
+  }
+
+  /**
+   * Throws 0A000 if a trigger of {@code write} reads a transition table, of which each shard has a
+   * part.
+   */
+  public static void checkTransitionTables(Catalog catalog, Block write) {
+    listWrites(write).forEach(part -> checkTransitionTables(catalog, part.table, part.event));
+  }
+
+  /** The same for {@code event} on {@code table}. */
+  public static void checkTransitionTables(Catalog catalog, Table table, Event event) {
+    if (table.isDistributed()
+        && new WriteReach(catalog)
+            .listTriggers(new Write(table, event), false).stream()
+                .anyMatch(WriteRules.Trigger::hasTransitionTable)) {
+      throw SqlException.unsupported(
+          "a write to several buckets of table %s is not supported, because its trigger has a transition table"
+              .formatted(table.name()),
+          "Write one shard key in each statement, or let the trigger use only NEW and OLD.");
+    }
+  }
+
   public boolean mayChange(Table table) {
     return mayChangeAnyTable || changedTables.stream().anyMatch(table::mayShareRows);
   }
@@ -121,7 +175,12 @@ public final class WriteReach {
   }
 
   private void addEndPhase(Write write, Predicate<List<String>> assignsAny) {
-    listTriggers(write, false).forEach(trigger -> addAccess(trigger.access()));
+    for (WriteRules.Trigger trigger : listTriggers(write, false)) {
+      addAccess(trigger.access());
+      if (trigger.hasTransitionTable()) {
+        readTables.add(write.table);
+      }
+    }
     if (write.event == Event.INSERT) {
       return;
     }

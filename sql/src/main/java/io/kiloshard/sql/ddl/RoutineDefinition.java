@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param argumentNames of the input arguments; an empty string for one without a name
  * @param argumentPositions of the input arguments among all arguments, counted from 1
  * @param searchPath the function's own setting, if it has one
+ * @param userSchemas those for which "$user" in that setting can stand
  */
 public record RoutineDefinition(
     long oid,
@@ -24,4 +25,5 @@ public record RoutineDefinition(
     List<String> argumentNames,
     List<Integer> argumentTypes,
     List<Integer> argumentPositions,
-    @Nullable String searchPath) {}
+    @Nullable String searchPath,
+    List<String> userSchemas) {}

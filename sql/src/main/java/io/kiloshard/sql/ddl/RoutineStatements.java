@@ -111,11 +111,21 @@ final class RoutineStatements {
    */
   private List<List<String>> listSearchPaths(Set<String> names) {
     if (definition.searchPath() != null) {
-      return List.of(
+      List<String> setting =
           Lexer.tokenize(definition.searchPath()).stream()
               .filter(Token::isIdentifier)
               .map(Token::value)
-              .toList());
+              .toList();
+      return Stream.concat(
+              Stream.of(setting),
+              definition.userSchemas().stream()
+                  .map(
+                      user ->
+                          setting.stream()
+                              .map(name -> name.equals("$user") ? user : name)
+                              .toList()))
+          .distinct()
+          .toList();
     }
     List<String> schemas =
         Stream.concat(

@@ -2,6 +2,7 @@ package io.kiloshard.sql.plan;
 
 import static java.util.stream.Collectors.joining;
 
+import io.kiloshard.core.catalog.Table;
 import java.util.ArrayList;
 import java.util.Map;
 import java.util.Set;
@@ -18,6 +19,7 @@ import java.util.stream.IntStream;
  *     repetition would need a probe
  */
 public record InsertChunks(
+    Table table,
     String targetSql,
     SqlTemplate suffix,
     int[] clientTypes,
@@ -26,6 +28,11 @@ public record InsertChunks(
     Map<Integer, String> literals,
     Set<Integer> untypedColumnIndexes,
     boolean updatesOnConflict) {
+
+  /** Tests whether the values of a column travel as text, because its type has no binary format. */
+  public boolean usesTextFormat(int columnIndex) {
+    return ResultColumn.lacksBinaryFormat(userTypeNames.getOrDefault(columnIndex, ""));
+  }
 
   /** Renders {@code rowCount} rows, whose values follow the client's parameters. */
   public RenumberedSql renderChunk(int rowCount) {

@@ -9,9 +9,12 @@ import io.kiloshard.core.catalog.GlobalUniqueKey;
 import io.kiloshard.core.catalog.Routine;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.Table;
+import io.kiloshard.core.catalog.WriteRules;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.sql.analysis.Functions;
+import io.kiloshard.sql.analysis.KeyColumns;
+import io.kiloshard.sql.analysis.WriteReach;
 import io.kiloshard.sql.rewrite.InsertDefaults;
 import io.kiloshard.sql.syntax.Expression;
 import io.kiloshard.sql.syntax.Insert;
@@ -23,11 +26,14 @@ import io.kiloshard.sql.syntax.TokenCursor;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.StringJoiner;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The text of an INSERT ... VALUES, from which parts and variants are rendered. Immutable. */
@@ -228,14 +234,124 @@ public final class InsertText {
                   table
                       .findColumn(name)
                       .orElseThrow(() -> createDiversionError("the whole row \"excluded\""));
-              String cell = findCell(rowIndex, column);
-              if (cell != null) {
-                splicer.replaceSpan(span, formatCast(cell, column));
-              } else if (name.equals(table.shardKey())) {
-                throw createDiversionError("the generated value of excluded." + name);
-              }
+              splicer.replaceSpan(span, formatProposedValue(rowIndex, column));
             });
     return splicer.renderSpan(new Span(0, suffix.length()));
+  }
+
+  /**
+   * Returns the value of {@code excluded.column} for the shard key that the client has proposed.
+   */
+  private String formatProposedValue(int rowIndex, Column column) {
+    if (column.generation() == Column.Generation.COMPUTED) {
+      return formatEvaluation(
+          formatCast(requireNonNull(column.defaultExpression()), column),
+          KeyColumns.listInputs(table, column),
+          input -> formatProposedValue(rowIndex, input));
+    }
+    String cell = KeyColumns.dependsOnKey(table, column.name()) ? findCell(rowIndex, column) : null;
+    if (cell == null && column.name().equals(table.shardKey())) {
+      throw createDiversionError("the generated value of excluded." + column.name());
+    }
+    return cell != null
+        ? formatCast(cell, column)
+        : "excluded." + SqlText.quoteIdentifier(column.name());
+  }
+
+  /** Returns a subquery for {@code expression} over a row that has the given {@code columns}. */
+  private static String formatEvaluation(
+      String expression, List<Column> columns, Function<Column, String> valueFormatter) {
+    return "(SELECT %s FROM (SELECT %s) kiloshard_row)"
+        .formatted(
+            expression,
+            columns.stream()
+                .map(
+                    column ->
+                        valueFormatter.apply(column)
+                            + " AS "
+                            + SqlText.quoteIdentifier(column.name()))
+                .collect(joining(", ")));
+  }
+
+  /** Returns the CHECK constraints that read a key which a diversion replaces in the row. */
+  public List<WriteRules.Check> listKeyChecks(int rowIndex) {
+    WriteRules rules = table.writeRules();
+    // A generated ID is as arbitrary as the key that replaces it.
+    return rules == null
+        ? List.of()
+        : rules.keyChecks().stream()
+            .filter(
+                check ->
+                    listColumns(check).stream()
+                        .flatMap(
+                            column ->
+                                Stream.concat(
+                                    Stream.of(column),
+                                    KeyColumns.listInputs(table, column).stream()))
+                        .anyMatch(
+                            column ->
+                                KeyColumns.dependsOnKey(table, column.name())
+                                    && findCell(rowIndex, column) != null))
+            .toList();
+  }
+
+  /**
+   * Returns a query for the names of the {@link #listKeyChecks} that the given rows violate with
+   * their own keys, or null if there is no such constraint. Throws 0A000 if a diversion would show
+   * in another way.
+   */
+  public @Nullable RenumberedSql formatDiversionCheck(
+      Collection<Integer> rowIndexes, Catalog catalog) {
+    if (WriteReach.readsInsertedKey(catalog, table)) {
+      throw createDiversionError("a BEFORE INSERT trigger that reads the shard key");
+    }
+    var results = new StringJoiner(", ");
+    for (int rowIndex : rowIndexes) {
+      for (WriteRules.Check check : listKeyChecks(rowIndex)) {
+        results.add(
+            "(%s, %s)"
+                .formatted(
+                    SqlText.quoteLiteral(check.name()),
+                    formatEvaluation(
+                        check.expression(),
+                        listColumns(check),
+                        column -> formatCheckedValue(rowIndex, column, catalog))));
+      }
+    }
+    return results.length() == 0
+        ? null
+        : new SqlTemplate(
+                getWithClause()
+                    + " SELECT name FROM (VALUES "
+                    + results
+                    + ") checks (name, passes) WHERE NOT passes LIMIT 1")
+            .renderSql();
+  }
+
+  private String formatCheckedValue(int rowIndex, Column column, Catalog catalog) {
+    if (column.generation() == Column.Generation.COMPUTED) {
+      return formatEvaluation(
+          formatCast(requireNonNull(column.defaultExpression()), column),
+          KeyColumns.listInputs(table, column),
+          input -> formatCheckedValue(rowIndex, input, catalog));
+    }
+    String value = formatStoredValue(rowIndex, column, catalog);
+    if (value == null
+        || requireNonNull(table.writeRules()).triggers().stream()
+            .anyMatch(
+                trigger ->
+                    trigger.events().contains(WriteRules.Event.INSERT)
+                        && trigger.assignedColumns().contains(column.name()))) {
+      throw createDiversionError(
+          "a CHECK constraint on the shard key and the computed value of column \""
+              + column.name()
+              + '"');
+    }
+    return value;
+  }
+
+  private List<Column> listColumns(WriteRules.Check check) {
+    return check.columns().stream().map(name -> table.findColumn(name).orElseThrow()).toList();
   }
 
   /** Returns the column of each such reference in the suffix, or "" for a whole row. */
@@ -245,7 +361,7 @@ public final class InsertText {
       if (cursor.peek().isIdentifier() && cursor.peek().value().equals("excluded")) {
         String name =
             cursor.peek(1).is(".") && cursor.peek(2).isIdentifier() ? cursor.peek(2).value() : "";
-        if (name.isEmpty() || name.equals(table.shardKey()) || name.equals(table.routingId())) {
+        if (name.isEmpty() || KeyColumns.dependsOnKey(table, name)) {
           references.put(new Span(cursor.peek().start(), cursor.peek(2).end()), name);
         }
       }
@@ -275,11 +391,11 @@ public final class InsertText {
             : " COLLATE " + SqlText.quoteIdentifier(column.collation()));
   }
 
-  private SqlException createDiversionError(String construct) {
+  public SqlException createDiversionError(String construct) {
     return SqlException.unsupported(
         construct
             + " is not supported when a row conflicts with one of another shard key in "
             + table.name(),
-        "Name the needed columns, and pass their values as parameters.");
+        "Name the needed columns and pass their values as parameters, or UPDATE by the unique key first.");
   }
 }

@@ -6,5 +6,6 @@ package io.kiloshard.sql.plan;
  * @param candidates lists the bucket and the keys of each row, in order and without locks
  * @param locker locks and returns the candidates that it is given
  */
-public record LockRowsNode(Binding candidates, RowSourceNode locker, LimitClause range)
+public record LockRowsNode(
+    Binding candidates, RowSourceNode locker, LimitClause range, boolean skipsLockedRows)
     implements PlanNode {}

@@ -31,6 +31,17 @@ public record ResultColumn(
           Map.entry(TypeOids.NUMERIC, 1231),
           Map.entry(TypeOids.UUID, 2951));
 
+  /** Tests whether equal values stay equal under every implicit cast and every collation. */
+  public boolean hasStableEquality() {
+    return (collation == null || isComparable)
+        && !(TypeOids.isUserDefined(typeOid) && typeName.matches("(.*\\.)?citext|.*\\[]"));
+  }
+
+  /** Tests for the types of the extensions isn, seg and intarray that have only a text format. */
+  public static boolean lacksBinaryFormat(String typeName) {
+    return typeName.matches("(.*\\.)?(ean13|is[bms]n(13)?|upc|seg|query_int)(\\[])?");
+  }
+
   /** Tests whether values travel between steps in binary format. Others travel as text. */
   public boolean isBinary() {
     return BINARY_ARRAY_TYPES.containsKey(typeOid);

@@ -17,6 +17,7 @@ import io.kiloshard.sql.analysis.BucketConstraint;
 import io.kiloshard.sql.analysis.EffectAnalyzer;
 import io.kiloshard.sql.analysis.Source;
 import io.kiloshard.sql.analysis.SourceColumn;
+import io.kiloshard.sql.analysis.WriteReach;
 import io.kiloshard.sql.plan.AlternativesNode;
 import io.kiloshard.sql.plan.AtomicNode;
 import io.kiloshard.sql.plan.CacheablePage;
@@ -28,8 +29,14 @@ import io.kiloshard.sql.plan.PlanningContext;
 import io.kiloshard.sql.plan.PrunePageNode;
 import io.kiloshard.sql.plan.ResultColumn;
 import io.kiloshard.sql.planner.TableFetcher.Selectivity;
+import io.kiloshard.sql.rewrite.UnionLimits;
+import io.kiloshard.sql.rewrite.ViewExpander;
 import io.kiloshard.sql.rewrite.WhereClauses;
+import io.kiloshard.sql.syntax.FromItem;
+import io.kiloshard.sql.syntax.Lexer;
 import io.kiloshard.sql.syntax.Query;
+import io.kiloshard.sql.syntax.Span;
+import io.kiloshard.sql.syntax.Splicer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -61,7 +68,18 @@ final class DistributedPlanner {
 
   /** The shard's {@code description} of the statement also proves that it is valid. */
   static PlanNode planStatement(
-      Analysis analysis, Description description, PlanningContext context) {
+      Analysis original, Description description, PlanningContext context) {
+    var splicer = new Splicer(original.sql());
+    ViewExpander.removeColumnSchemas(
+        splicer, original, source -> source.getTable() == null ? null : source.getTable().name());
+    UnionLimits.addLimits(splicer, original.sql(), original.root());
+    String sql = splicer.renderSpan(new Span(0, original.sql().length()));
+    Analysis analysis =
+        sql.equals(original.sql())
+            ? original
+            : new StatementPlanner(context)
+                .parseText(sql, description.parameterTypes())
+                .getAnalysis();
     PlanNode root = planSteps(analysis, description, context);
     return root instanceof LimitNode page ? prunePage(analysis, description, context, page) : root;
   }
@@ -146,6 +164,14 @@ final class DistributedPlanner {
           "a write inside WITH is not supported across shards", SINGLE_KEY_HINT);
     }
 
+    analysis.writes().stream()
+        .filter(write -> write.findWrittenTable() != null)
+        .forEach(write -> WriteReach.checkTransitionTables(analysis.catalog(), write));
+    if (root.getSubtreeSources().stream().anyMatch(this::hasFixedSampleSize)) {
+      throw SqlException.unsupported(
+          "TABLESAMPLE system_rows is not supported across shards",
+          "Use TABLESAMPLE SYSTEM with a percentage and a LIMIT.");
+    }
     if (analysis.hasFeature(Feature.SHARD_LOCAL_VALUE)) {
       throw SqlException.unsupported(
           "ctid, tableoid and functions of one server are not supported across shards",
@@ -156,6 +182,14 @@ final class DistributedPlanner {
           "an unqualified column in a subquery over a function or system relation is not supported across shards",
           "Qualify the subquery's columns with their table's name.");
     }
+  }
+
+  private boolean hasFixedSampleSize(Source source) {
+    return source.isDistributed()
+        && source.getItem() instanceof FromItem.TableReference table
+        && table.isSampled()
+        && Lexer.tokenize(table.span().getText(analysis.sql())).stream()
+            .anyMatch(token -> token.value().equals("system_rows"));
   }
 
   private DistributedPlan planColocatedWrites() {

@@ -93,6 +93,14 @@ final class InsertPlanner {
     int[] types = statement.getParameterTypes();
     ValuesPlan values =
         ValuesPlanner.planValues(analysis.sql(), insert, table, types.length, evaluatesAllKeys);
+    if (values.evaluatedCells().size() > CELLS_PER_QUERY
+        && insert.with().stream().anyMatch(entry -> analysis.callsVolatileFunction(entry.span()))) {
+      throw SqlException.unsupported(
+          "a volatile WITH query is not supported with more than "
+              + CELLS_PER_QUERY
+              + " computed values in VALUES",
+          "Use INSERT ... SELECT.");
+    }
     var prefix = new SqlTemplate(getWithClause(analysis.sql(), insert) + "SELECT ");
     var cellQueries = new ArrayList<Plan>();
     for (List<SqlTemplate> cells :
@@ -146,6 +154,9 @@ final class InsertPlanner {
                 ? select.items()
                 : List.of(),
             columnTypes.length);
+    statement.analysis().root().getNestedBlocks().stream()
+        .filter(nested -> nested.span().equals(insert.sourceSpan()))
+        .forEach(source -> literals.keySet().removeIf(source.block()::isInGroupingSet));
     Set<Integer> untypedIndexes =
         literals.entrySet().stream()
             .filter(entry -> RelativeWords.containsWord(entry.getValue()))
@@ -155,6 +166,7 @@ final class InsertPlanner {
     return new InsertSelectNode(
         planner.planPart(query, types).root(),
         new InsertChunks(
+            requireNonNull(statement.analysis().findTarget()),
             sql.substring(insert.table().span().start(), insert.sourceSpan().start()),
             new SqlTemplate(sql.substring(insert.sourceSpan().end(), insert.span().end())),
             types,

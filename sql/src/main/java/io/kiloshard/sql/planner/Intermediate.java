@@ -24,9 +24,11 @@ record Intermediate(
     List<ResultColumn> columns,
     int firstParameterIndex,
     @Nullable Step combiner) {
+  private static final String RELATION_NAME = "kiloshard_intermediate";
+
   /** Returns a reference to a column of {@link #formatRelation}. */
   static String formatColumn(int index) {
-    return "intermediate." + formatColumnName(index);
+    return RELATION_NAME + '.' + formatColumnName(index);
   }
 
   List<String> getColumnNames() {
@@ -49,7 +51,7 @@ record Intermediate(
       arrays.add("$" + (firstParameterIndex + index + 1));
       names.add(formatColumnName(index));
     }
-    return "(SELECT %s FROM unnest(%s) u(%s)) intermediate".formatted(values, arrays, names);
+    return "(SELECT %s FROM unnest(%s) u(%s)) %s".formatted(values, arrays, names, RELATION_NAME);
   }
 
   /** Returns a query over the relation that gives {@code values} the {@code names}. */

@@ -52,6 +52,11 @@ record NodePlanner(StatementPlanner planner) {
           StagedWritePlanner.planStages(
               planner, TypedStatement.describeStatement(planner, statement));
     }
+    if (InsertSubqueries.isApplicable(analysis)) {
+      return () ->
+          InsertSubqueries.planStages(
+              planner, TypedStatement.describeStatement(planner, statement));
+    }
     if (TimeDefaults.needsColumnCount(analysis)) {
       return () ->
           planner.planRewritten(

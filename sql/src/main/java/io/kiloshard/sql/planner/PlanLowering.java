@@ -92,7 +92,11 @@ record PlanLowering(int[] parameterTypes, BitSet singleUseParameters, PlanningCo
     }
     RowSourceNode rows = createRowSource(step, cacheable);
     if (merge.lockCandidates() != null) {
-      return new LockRowsNode(createUnlimitedBinding(merge.lockCandidates()), rows, merge.range());
+      return new LockRowsNode(
+          createUnlimitedBinding(merge.lockCandidates()),
+          rows,
+          merge.range(),
+          Lexer.tokenize(merge.locking()).stream().anyMatch(token -> token.is("locked")));
     }
     return merge.range().equals(LimitClause.ALL) ? rows : new LimitNode(rows, merge.range());
   }

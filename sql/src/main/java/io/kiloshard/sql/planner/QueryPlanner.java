@@ -1,12 +1,18 @@
 package io.kiloshard.sql.planner;
 
+import static io.kiloshard.core.catalog.SqlText.quoteIdentifier;
+
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.shard.ShardStatement.Access;
 import io.kiloshard.sql.analysis.Analysis;
 import io.kiloshard.sql.analysis.Block;
 import io.kiloshard.sql.analysis.BucketConstraint;
+import io.kiloshard.sql.analysis.ColumnNames;
 import io.kiloshard.sql.analysis.Source;
 import io.kiloshard.sql.plan.Binding;
+import io.kiloshard.sql.plan.ResultColumn;
+import io.kiloshard.sql.syntax.Expression;
+import io.kiloshard.sql.syntax.FromItem;
 import io.kiloshard.sql.syntax.Span;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -28,6 +34,7 @@ final class QueryPlanner {
   private final Set<Span> blocksLockedInPlace = new HashSet<>();
   private final Map<Block, Intermediate> materializedBlocks = new HashMap<>();
   private final Map<Span, Block> evaluatedCommonTables = new HashMap<>();
+  private final Map<Span, Intermediate> functionResults = new HashMap<>();
 
   /**
    * Creates a planner.
@@ -119,13 +126,43 @@ final class QueryPlanner {
     Intermediate rows = materializedBlocks.get(block);
     if (rows == null) {
       rows = builder.addIntermediate(Binding.Role.SUBQUERY, planQuery(block));
-      if (block.hasTrait(Block.Trait.IGNORES_DUPLICATES)) {
+      if (block.hasTrait(Block.Trait.IGNORES_DUPLICATES)
+          && rows.columns().stream().allMatch(ResultColumn::hasStableEquality)) {
         builder.setDistinctCombiner();
       }
       materializedBlocks.put(block, rows);
     }
     materializedBlocks.put(reference, rows);
     return rows;
+  }
+
+  /** Returns the FROM entry that replaces {@code function} by the rows of one call. */
+  String renderFunctionRows(FromItem.FunctionTable function) {
+    if (function.calls().stream()
+        .anyMatch(call -> call.containsMatch(Expression.Subquery.class::isInstance))) {
+      throw SqlException.unsupported(
+          "a volatile function in FROM with a subquery as its argument is not supported across shards",
+          "Call it in a WITH query.");
+    }
+    Intermediate rows =
+        functionResults.computeIfAbsent(
+            function.span(),
+            span ->
+                builder.addIntermediate(
+                    Binding.Role.SUBQUERY,
+                    builder.createStep(
+                        "SELECT * FROM " + span.getText(getSql()),
+                        null,
+                        BucketConstraint.NONE,
+                        Access.READ)));
+    String name =
+        function.alias() != null
+            ? function.getVisibleName()
+            : ColumnNames.getImplicitName(function.calls().getFirst());
+    return "(%s) AS %s"
+        .formatted(
+            rows.formatQuery(rows.getColumnNames(), Intermediate::formatColumn),
+            quoteIdentifier(name));
   }
 
   Step createScatter(Anchor anchor, Function<StepWriter, String> renderer) {

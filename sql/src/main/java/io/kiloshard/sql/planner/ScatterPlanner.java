@@ -13,6 +13,7 @@ import io.kiloshard.sql.analysis.SourceColumn;
 import io.kiloshard.sql.analysis.Term;
 import io.kiloshard.sql.plan.Binding;
 import io.kiloshard.sql.plan.LimitClause;
+import io.kiloshard.sql.plan.ResultColumn;
 import io.kiloshard.sql.syntax.Expression;
 import io.kiloshard.sql.syntax.FromItem;
 import io.kiloshard.sql.syntax.Query;
@@ -35,6 +36,7 @@ final class ScatterPlanner {
   private final Block block;
   private final Query query;
   private final Anchor anchor;
+  private boolean dropsDuplicates;
 
   ScatterPlanner(QueryPlanner planner, Block block, Anchor anchor) {
     this.planner = planner;
@@ -49,11 +51,39 @@ final class ScatterPlanner {
    * them.
    */
   @Nullable Step planScatter() {
-    if (!block.hasTrait(Trait.UNKNOWN_OUTPUTS)) {
-      Step merged = planMerge();
-      return merged != null || expandsSetsAfterSorting() ? merged : planFinalQuery();
+    if (block.hasTrait(Trait.UNKNOWN_OUTPUTS)
+        && (block.getSelect() == null || !query.orderBy().isEmpty())) {
+      return null;
     }
-    return block.getSelect() != null && query.orderBy().isEmpty() ? planMerge() : null;
+    dropsDuplicates = canDropDuplicates();
+    Step merged = planMerge();
+    return merged != null || block.hasTrait(Trait.UNKNOWN_OUTPUTS) || expandsSetsAfterSorting()
+        ? merged
+        : planFinalQuery();
+  }
+
+  /** The outer query may convert the values before it compares them. */
+  private boolean canDropDuplicates() {
+    return block.hasTrait(Trait.IGNORES_DUPLICATES)
+        && block.getDistinctTerms().isEmpty()
+        && !query.hasRowLimit()
+        && !block.locksRows()
+        && builder
+            .describeColumns(
+                planner.createScatter(anchor, writer -> renderSelect(writer, List.of())))
+            .stream()
+            .allMatch(ResultColumn::hasStableEquality);
+  }
+
+  /** PostgreSQL does not evaluate the select list of such a query. */
+  private boolean ignoresOutputs() {
+    return block.hasTrait(Trait.TESTED_FOR_EXISTENCE)
+        && !block.hasTrait(Trait.AGGREGATED)
+        && !block.hasTrait(Trait.NONDETERMINISTIC)
+        && block.getSortTerms().isEmpty()
+        && block.getDistinctTerms().isEmpty()
+        && block.getOutputTerms().stream()
+            .noneMatch(term -> term.containsMatch(Functions::returnsSet));
   }
 
   /**
@@ -231,7 +261,7 @@ final class ScatterPlanner {
           "(%s) u(%s)"
               .formatted(writer.renderSpan(block, query.body().span()), String.join(", ", columns));
     } else {
-      for (SelectItem item : select.items()) {
+      for (SelectItem item : ignoresOutputs() ? List.<SelectItem>of() : select.items()) {
         items.add(select.isTableCommand() ? "*" : writer.renderSpan(block, item.span()));
       }
       input = renderInput(writer, select);
@@ -244,10 +274,7 @@ final class ScatterPlanner {
       items.add(writer.renderTerm(block, hidden.get(index)) + " AS kiloshard_sort_" + (index + 1));
     }
     String distinct = createShardClauses(writer, hidden).formatDistinct();
-    if (distinct.isEmpty()
-        && block.hasTrait(Trait.IGNORES_DUPLICATES)
-        && !query.hasRowLimit()
-        && !block.locksRows()) {
+    if (distinct.isEmpty() && dropsDuplicates) {
       distinct = "DISTINCT ";
     }
     return "SELECT " + distinct + String.join(", ", items) + " FROM " + input;

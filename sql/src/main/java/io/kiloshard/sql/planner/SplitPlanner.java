@@ -3,10 +3,12 @@ package io.kiloshard.sql.planner;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
+import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.sql.analysis.Block;
 import io.kiloshard.sql.analysis.Block.Trait;
 import io.kiloshard.sql.analysis.Functions;
+import io.kiloshard.sql.analysis.Source;
 import io.kiloshard.sql.analysis.SourceColumn;
 import io.kiloshard.sql.analysis.Term;
 import io.kiloshard.sql.analysis.TermSignature;
@@ -58,6 +60,7 @@ final class SplitPlanner {
   private final Set<TermSignature> groupedTerms = new HashSet<>();
   private final Set<Integer> dependentIndexes = new LinkedHashSet<>();
   private final Map<Span, Function<Intermediate, String>> replacements = new HashMap<>();
+  private final Map<Integer, String> originalTypeNames = new HashMap<>();
   private boolean hasUngroupedColumn;
 
   private SplitPlanner(
@@ -89,6 +92,11 @@ final class SplitPlanner {
 
   static boolean isDecomposable(FunctionCall aggregate) {
     String name = aggregate.getName();
+    // The shards evaluate the argument of avg, and the FILTER of a DISTINCT aggregate, twice.
+    if ((name.equals("avg") || aggregate.isDistinct() && aggregate.filter() != null)
+        && aggregate.containsMatch(Functions::isVolatile)) {
+      return false;
+    }
     return aggregate.isDistinct()
         || (aggregate.orderBy().isEmpty()
             && (SELF_COMBINING.contains(name)
@@ -191,7 +199,9 @@ final class SplitPlanner {
       call.getChildren().forEach(child -> collectExpression(child, !aggregatesOnShards));
     } else if (call.isDistinct() && !canSumDistinctCounts()) {
       call.getChildren()
-          .forEach(call.filter() == null ? this::collectDistinctInput : this::collectFilteredInput);
+          .forEach(
+              child ->
+                  collectDistinctInput(child, child.equals(call.filter()) ? null : call.filter()));
     } else if (name.equals("avg")) {
       // Multiplying by 1 turns real into double precision, in which avg accumulates.
       int sumIndex = addPartial(writer -> renderOverArgument(writer, "sum((%s) * 1)", call), "sum");
@@ -223,27 +233,39 @@ final class SplitPlanner {
         && block.createTerm(call.arguments().getFirst()).isKeyOf(anchor.tables().getFirst());
   }
 
-  /** The shards also group by the inputs of a DISTINCT aggregate, which keeps every value. */
-  private void collectDistinctInput(Expression input) {
+  /**
+   * The shards also group by the inputs of a DISTINCT aggregate, which keeps every value. An input
+   * may fail on the rows that {@code filter} excludes, so it is NULL for those.
+   */
+  private void collectDistinctInput(Expression input, @Nullable Expression filter) {
     if (input instanceof Expression.Operation row && row.operator() == Expression.Operator.ROW) {
-      row.operands().forEach(this::collectDistinctInput);
-    } else if (!(input instanceof Expression.Literal)) {
-      replaceByColumn(input.span(), addValue(block.createTerm(input)));
-    } else if (valueIndexes.isEmpty()) {
-      // Without GROUP BY, a shard that has no input row would still send one.
-      addValue(block.createTerm(input));
+      row.operands().forEach(operand -> collectDistinctInput(operand, filter));
+    } else if (input instanceof Expression.Literal) {
+      if (valueIndexes.isEmpty()) {
+        // Without GROUP BY, a shard that has no input row would still send one.
+        addValue(block.createTerm(input));
+      }
+    } else {
+      replaceByColumn(
+          input.span(),
+          filter == null ? addValue(block.createTerm(input)) : addFilteredValue(input, filter));
     }
   }
 
-  /** An argument may fail on the rows that FILTER excludes, so the shards send only its columns. */
-  private void collectFilteredInput(Expression input) {
-    if (input.containsMatch(node -> block.findColumn(node) != null)
-        && !input.containsMatch(
-            node -> Functions.isVolatile(node) || node instanceof Expression.Subquery)) {
-      collectExpression(input, true);
-    } else {
-      collectDistinctInput(input);
-    }
+  private int addFilteredValue(Expression input, Expression filter) {
+    return valueIndexes.computeIfAbsent(
+        new TermSignature(
+            List.of(
+                createSignature(block.createTerm(filter)),
+                createSignature(block.createTerm(input)))),
+        _ ->
+            addPartial(
+                writer ->
+                    "CASE WHEN %s THEN %s END"
+                        .formatted(
+                            writer.renderSpan(block, filter.span()),
+                            writer.renderSpan(block, input.span())),
+                null));
   }
 
   private String renderOverArgument(StepWriter writer, String template, FunctionCall call) {
@@ -254,9 +276,30 @@ final class SplitPlanner {
         : text + " FILTER (WHERE " + writer.renderSpan(block, filter.span()) + ')';
   }
 
+  /** A column of a type without equality travels as text, by which a query can group. */
   private int addValue(Term term) {
-    return valueIndexes.computeIfAbsent(
-        createSignature(term), _ -> addPartial(writer -> writer.renderTerm(block, term), null));
+    Column definition = term.column() == null ? null : term.column().findDefinition();
+    boolean needsText =
+        block.hasTrait(Trait.AGGREGATED) && definition != null && !Source.isGroupable(definition);
+    int index =
+        valueIndexes.computeIfAbsent(
+            createSignature(term),
+            _ ->
+                addPartial(
+                    writer ->
+                        writer.renderTerm(block, term) + (needsText ? "::pg_catalog.text" : ""),
+                    null));
+    if (needsText) {
+      originalTypeNames.put(index, requireNonNull(definition).typeName());
+    }
+    return index;
+  }
+
+  /** Refers to the value at {@code index} in the final query. */
+  private String formatValue(int index) {
+    String typeName = originalTypeNames.get(index);
+    String column = Intermediate.formatColumn(index);
+    return typeName == null ? column : "(" + column + "::" + typeName + ")";
   }
 
   private int addPartial(Function<StepWriter, String> renderer, @Nullable String combiner) {
@@ -265,7 +308,7 @@ final class SplitPlanner {
   }
 
   private void replaceByColumn(Span span, int index) {
-    replacements.put(span, _ -> Intermediate.formatColumn(index));
+    replacements.put(span, _ -> formatValue(index));
   }
 
   private boolean isGrouped(SourceColumn column) {
@@ -333,7 +376,7 @@ final class SplitPlanner {
     Function<Term, String> termFormatter =
         term ->
             term.expression() == null
-                ? Intermediate.formatColumn(addValue(term))
+                ? formatValue(addValue(term))
                 : writer.renderSpan(block, term.expression().span(), texts);
     var clauses = new ResultClauses(block, writer, termFormatter);
     List<String> values = block.getOutputTerms().stream().map(termFormatter).toList();

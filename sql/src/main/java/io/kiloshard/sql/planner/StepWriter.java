@@ -8,6 +8,7 @@ import static java.util.stream.Collectors.joining;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.sql.analysis.Block;
 import io.kiloshard.sql.analysis.Block.Trait;
+import io.kiloshard.sql.analysis.BucketConstraint;
 import io.kiloshard.sql.analysis.Source;
 import io.kiloshard.sql.analysis.SourceColumn;
 import io.kiloshard.sql.analysis.Term;
@@ -102,6 +103,10 @@ record StepWriter(QueryPlanner planner, Anchor anchor, int filterParameter, Stri
       addSubqueryEdits(splicer, subquery, derived.querySpan());
     } else if (subquery != null) {
       splicer.replaceSpan(span, renderCommonTable(source, subquery));
+    } else if (isScatter()
+        && source.getItem() instanceof FromItem.FunctionTable function
+        && isCalledOnce(source, function)) {
+      splicer.replaceSpan(span, planner.renderFunctionRows(function));
     } else if (!anchor.coversSource(source)) {
       splicer.replaceSpan(span, planner.getFetcher().renderFetchedTable(source, anchor));
       if (block.groupsByPrimaryKey(source)) {
@@ -114,6 +119,13 @@ record StepWriter(QueryPlanner planner, Anchor anchor, int filterParameter, Stri
     } else if (anchor.tables().contains(source)) {
       addAnchorFilters(splicer, block, source);
     }
+  }
+
+  /** Tests for a volatile function in FROM whose arguments depend on no row. */
+  private static boolean isCalledOnce(Source source, FromItem.FunctionTable function) {
+    return Anchor.isVolatileFunction(source)
+        && function.calls().stream()
+            .noneMatch(call -> call.containsMatch(Expression.ColumnReference.class::isInstance));
   }
 
   private void addSubqueryEdits(Splicer splicer, Block subquery, Span span) {
@@ -157,9 +169,10 @@ record StepWriter(QueryPlanner planner, Anchor anchor, int filterParameter, Stri
   }
 
   private String renderPlanned(Block subquery) {
-    if (!isScatter() && !planner.isMaterialized(subquery)) {
+    if (!planner.isMaterialized(subquery) && (!isScatter() || computesFromTotals(subquery))) {
       Step step = planner.planQuery(subquery);
-      if (!step.isScatter()) {
+      if (!step.isScatter()
+          && (!isScatter() || step.query().buckets().equals(BucketConstraint.NONE))) {
         return step.statement().sql();
       }
     }
@@ -167,10 +180,29 @@ record StepWriter(QueryPlanner planner, Anchor anchor, int filterParameter, Stri
     return rows.formatQuery(rows.getColumnNames(), index -> renderOutput(subquery, index));
   }
 
+  /**
+   * Tests for a query that computes an expression from one row of partial aggregates for each
+   * shard. Inside a scatter, PostgreSQL evaluates that expression only if a row needs it.
+   */
+  private static boolean computesFromTotals(Block query) {
+    Anchor queryAnchor = Anchor.chooseAnchor(query);
+    return queryAnchor != null
+        && query.hasTrait(Trait.AGGREGATED)
+        && !query.hasTrait(Trait.NONDETERMINISTIC)
+        && !query.hasTrait(Trait.INDIVISIBLE)
+        && query.getGroupings().isEmpty()
+        && query.getSubtreeSources().stream().allMatch(queryAnchor::coversSource)
+        && query.getAggregates().stream()
+            .allMatch(call -> !call.isDistinct() && SplitPlanner.isDecomposable(call))
+        && query.getOutputTerms().stream()
+            .anyMatch(term -> !query.getAggregates().contains(term.expression()));
+  }
+
   /** Refers to an output in an intermediate result. An untyped literal must stay so in a UNION. */
   String renderOutput(Block block, int index) {
     if (!block.hasTrait(Trait.UNKNOWN_OUTPUTS)
         && index < block.getOutputs().size()
+        && !block.isInGroupingSet(index)
         && block.getOutputs().get(index).term().expression()
             instanceof Expression.Literal literal) {
       return literal.span().getText(planner.getSql());

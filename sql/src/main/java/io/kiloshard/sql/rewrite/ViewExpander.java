@@ -19,6 +19,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -68,7 +69,8 @@ public final class ViewExpander {
     }
     analysis.root().getSubtreeSources().forEach(ViewExpander::checkExpandable);
 
-    removeColumnSchemas(splicer, analysis);
+    removeColumnSchemas(
+        splicer, analysis, source -> source.getView() == null ? null : source.getView().name());
     return splicer.renderSpan(new Span(0, analysis.sql().length()));
   }
 
@@ -86,31 +88,54 @@ public final class ViewExpander {
     }
   }
 
-  /** ORMs write {@code schema.view.column}, but a subquery's alias has no schema. */
-  private static void removeColumnSchemas(Splicer splicer, Analysis analysis) {
-    var viewsByVisibleName = new HashMap<String, Optional<TableName>>();
+  /**
+   * ORMs write {@code schema.relation.column}, but a subquery's alias has no schema. This removes
+   * it for each relation that {@code nameFinder} names, unless another has the same visible name.
+   */
+  public static void removeColumnSchemas(
+      Splicer splicer, Analysis analysis, Function<Source, @Nullable TableName> nameFinder) {
+    var relationsByVisibleName = new HashMap<String, Optional<TableName>>();
     for (Source source : analysis.root().getSubtreeSources()) {
       FromItem.Alias alias = source.getItem().alias();
       if (alias != null) {
-        viewsByVisibleName.put(alias.name(), Optional.empty());
+        relationsByVisibleName.put(alias.name(), Optional.empty());
       } else if (source.getItem() instanceof FromItem.TableReference reference) {
-        viewsByVisibleName.merge(
+        relationsByVisibleName.merge(
             reference.getVisibleName(),
-            Optional.ofNullable(source.getView()).map(View::name),
+            Optional.ofNullable(nameFinder.apply(source)),
             (first, second) -> first.equals(second) ? first : Optional.empty());
       }
     }
     removeColumnSchemas(
         splicer,
         analysis.sql(),
-        name -> Optional.of(name).equals(viewsByVisibleName.get(name.name())));
+        name -> Optional.of(name).equals(relationsByVisibleName.get(name.name())));
   }
 
   static void removeColumnSchemas(Splicer splicer, String sql, Predicate<TableName> isReplaced) {
     for (var cursor = new TokenCursor(sql); !cursor.isAtEnd(); cursor.next()) {
       var name = new TableName(cursor.peek().value(), cursor.peek(2).value());
-      if (cursor.peek(1).is(".") && cursor.peek(3).is(".") && isReplaced.test(name)) {
+      // The schema cannot be left out after the name of the database.
+      if (cursor.peek(1).is(".")
+          && cursor.peek(3).is(".")
+          && isReplaced.test(name)
+          && !sql.startsWith(".", cursor.peek().start() - 1)) {
         splicer.replaceSpan(new Span(cursor.peek().start(), cursor.peek(2).start()), "");
+      }
+    }
+  }
+
+  /**
+   * Throws 0A000 if a shard would choose other operators for {@code expansion} than its views have.
+   */
+  public static void checkOperators(Expansion expansion, Catalog catalog, List<String> searchPath) {
+    for (View view : catalog.views()) {
+      if (expansion.views().contains(view.name())
+          && !searchPath.containsAll(view.operatorSchemas())) {
+        throw SqlException.unsupported(
+            "view %s is not supported unless search_path has schema %s, whose operator = it uses"
+                .formatted(view.name(), String.join(", ", view.operatorSchemas())),
+            "Add the schema to search_path, or write = instead of USING, CASE, NULLIF and IS DISTINCT FROM in the view.");
       }
     }
   }

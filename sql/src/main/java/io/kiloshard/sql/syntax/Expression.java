@@ -91,6 +91,8 @@ public sealed interface Expression {
     CASE,
     COLLATE,
     AT_TIME_ZONE,
+    OVERLAPS,
+    IS_NORMALIZED,
     SUBSCRIPT,
     /** ROLLUP, CUBE, GROUPING SETS or the empty grouping set. */
     GROUPING_SET,

@@ -189,7 +189,7 @@ final class ExpressionParser {
     if (!cursor.next().is("is")) {
       return Operator.OTHER;
     }
-    cursor.acceptTokens("not");
+    boolean isNegated = cursor.acceptTokens("not");
     if (cursor.acceptTokens("distinct", "from")) {
       operands.add(parseAbove(Precedence.IS));
     } else if (cursor.acceptTokens("json")) {
@@ -197,6 +197,7 @@ final class ExpressionParser {
     } else if (!cursor.acceptAny("null", "true", "false", "unknown", "document")) {
       cursor.acceptAny("nfc", "nfd", "nfkc", "nfkd");
       cursor.expectTokens("normalized");
+      return isNegated ? Operator.OTHER : Operator.IS_NORMALIZED;
     }
     return Operator.OTHER;
   }
@@ -220,7 +221,9 @@ final class ExpressionParser {
       operator = isNegated || isSymmetric ? Operator.OTHER : Operator.BETWEEN;
       operands.add(parseAbove(Precedence.NOT));
       cursor.expectTokens("and");
-    } else if (!cursor.acceptAny("like", "ilike", "overlaps")) {
+    } else if (cursor.acceptTokens("overlaps")) {
+      operator = Operator.OVERLAPS;
+    } else if (!cursor.acceptAny("like", "ilike")) {
       cursor.expectTokens("similar", "to");
     }
     operands.add(parseRightOperand(Precedence.MEMBERSHIP));

@@ -29,6 +29,11 @@ final class FunctionParser {
   /** Parses from the opening parenthesis of a call that begins at {@code start}. */
   Expression parseCall(int start, List<String> names) {
     cursor.expectTokens("(");
+    List<String> calledNames =
+        names.equals(List.of("trim"))
+            ? List.of(
+                cursor.isAt("leading") ? "ltrim" : cursor.isAt("trailing") ? "rtrim" : "btrim")
+            : names;
     boolean isDistinct = !cursor.acceptTokens("all") && cursor.acceptTokens("distinct");
     List<Expression> arguments =
         cursor.acceptTokens("*") || cursor.isAt(")") ? List.of() : parseArguments(names.getLast());
@@ -50,7 +55,7 @@ final class FunctionParser {
               : new Window(cursor.expectIdentifier(), List.of(), List.of());
     }
     return new FunctionCall(
-        parser.getSpanFrom(start), names, arguments, isDistinct, orderBy, filter, window);
+        parser.getSpanFrom(start), calledNames, arguments, isDistinct, orderBy, filter, window);
   }
 
   Window parseWindow() {

@@ -16,7 +16,9 @@ class QueryScriptTest {
         "page-joins",
         "outer-joins",
         "merge-clauses",
-        "write-visibility"
+        "write-visibility",
+        "moved-values",
+        "divided-inserts"
       })
   void matchesOnePostgresql(String name) throws SQLException, IOException {
     StatementScripts.assertSameOutcomes(getClass(), name);

@@ -158,6 +158,21 @@ class RowLockTest {
     assertThat(claim.get()).isEqualTo("199 198");
   }
 
+  @Test
+  void rowThatChangesItsKeyIsStillTheFirst() throws Exception {
+    Sql.executeSql(first, "UPDATE steps SET name = 'c' WHERE id = 200 AND name = 'b'");
+    var claim =
+        new FutureTask<>(
+            () ->
+                queryIds(
+                    second,
+                    "SELECT name FROM steps ORDER BY id DESC, name DESC LIMIT 1 FOR UPDATE"));
+    Thread.startVirtualThread(claim);
+    Polling.waitUntil("the claim waits for the last step", this::hasLockWaiter);
+    first.commit();
+    assertThat(claim.get()).isEqualTo("c");
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {

@@ -2,10 +2,18 @@ package io.kiloshard.proxy.engine.unique;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.kiloshard.core.catalog.TableName;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.proxy.engine.Operator;
 import io.kiloshard.proxy.engine.QueryContext;
 import io.kiloshard.proxy.engine.QueryEngine;
+import io.kiloshard.proxy.engine.merge.Results;
 import io.kiloshard.sql.plan.InsertText;
+import io.kiloshard.sql.plan.RenumberedSql;
+import java.nio.charset.StandardCharsets;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +22,7 @@ final class InsertVariants {
   private record PlannedText(String sql, Operator write) {}
 
   private final QueryEngine engine;
+  private final InsertText text;
   private final boolean hasOneRow;
 
   /** Repeated upserts of one row differ only in their parameters. */
@@ -21,7 +30,52 @@ final class InsertVariants {
 
   InsertVariants(QueryEngine engine, InsertText text) {
     this.engine = engine;
+    this.text = text;
     hasOneRow = text.getRowCount() == 1;
+  }
+
+  /** Fails with 23514 if a row that is about to be diverted violates a CHECK with its own key. */
+  CompletableFuture<Void> checkDivertedRows(
+      QueryContext context, Parameters parameters, Set<Integer> rowIndexes) {
+    RenumberedSql query =
+        rowIndexes.isEmpty()
+            ? null
+            : text.formatDiversionCheck(rowIndexes, context.getGateway().getCatalog());
+    if (query == null) {
+      return CompletableFuture.allOf();
+    }
+    return engine
+        .prepare(context, query.sql(), query.selectTypes(text.getParameterTypes()))
+        .thenCompose(
+            prepared ->
+                prepared.execute(context, query.selectParameters(parameters).withResultFormats()))
+        .thenCompose(result -> Results.collectRows(result, Integer.MAX_VALUE))
+        .thenAccept(
+            result -> {
+              if (result.rows().rowCount() > 0) {
+                String name =
+                    new String(result.rows().decodeRows().getFirst()[0], StandardCharsets.UTF_8);
+                TableName table = text.getTable().name();
+                throw new SqlException(
+                        SqlState.CHECK_VIOLATION,
+                        "new row for relation \"%s\" violates check constraint \"%s\""
+                            .formatted(table.name(), name))
+                    .withField('s', table.schema())
+                    .withField('t', table.name())
+                    .withField('n', name);
+              }
+            });
+  }
+
+  /** The key that a diverted row takes can violate a CHECK that its own key satisfies. */
+  SqlException translateDiversionError(SqlException error, Set<Integer> rowIndexes) {
+    String name = error.getFields().getOrDefault('n', "");
+    return error.hasSqlState(SqlState.CHECK_VIOLATION)
+            && rowIndexes.stream()
+                .flatMap(index -> text.listKeyChecks(index).stream())
+                .anyMatch(check -> check.name().equals(name))
+        ? text.createDiversionError("CHECK constraint \"" + name + "\", which reads the shard key,")
+        : error;
   }
 
   CompletableFuture<Operator> planRows(QueryContext context, InsertText.RenderedRows rows) {

@@ -16,6 +16,7 @@ import io.kiloshard.proxy.engine.Operator;
 import io.kiloshard.proxy.engine.QueryContext;
 import io.kiloshard.proxy.engine.QueryEngine;
 import io.kiloshard.proxy.transport.Futures;
+import io.kiloshard.sql.analysis.WriteReach;
 import io.kiloshard.sql.plan.InsertText;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -280,9 +281,21 @@ record UniqueInsert(
       }
       InsertText.RenderedRows rows =
           plan.text.renderRows(parameters, range.start(), range.end(), diversions);
+      if (range.end() - range.start() < plan.text.getRowCount()) {
+        WriteReach.checkInsertInParts(context.getGateway().getCatalog(), plan.text.getTable());
+      }
       return plan.variants
-          .planRows(context, rows)
-          .thenCompose(operator -> write.executeWrite(operator, rows.parameters()));
+          .checkDivertedRows(context, parameters, diversions.keySet())
+          .thenCompose(_ -> plan.variants.planRows(context, rows))
+          .thenCompose(
+              operator ->
+                  write
+                      .executeWrite(operator, rows.parameters())
+                      .exceptionally(
+                          failure -> {
+                            throw plan.variants.translateDiversionError(
+                                SqlException.from(failure), diversions.keySet());
+                          }));
     }
 
     private CompletableFuture<?> writeRows(RowRange range) {

@@ -1,0 +1,39 @@
+-- A row that conflicts on a global unique key keeps its own shard key.
+CREATE TABLE users (id bigint PRIMARY KEY, email text UNIQUE, referrer_id bigint CHECK (referrer_id <> id), handle text GENERATED ALWAYS AS (email || '-' || id::text) STORED, alias text) WITH (shard_key = 'id')
+INSERT INTO users VALUES (1, 'a')
+INSERT INTO users VALUES (9, 'a') ON CONFLICT (email) DO UPDATE SET alias = excluded.handle
+INSERT INTO users VALUES (9, 'a', 9) ON CONFLICT (email) DO NOTHING
+INSERT INTO users VALUES (8, 'b', 1), (9, 'a', 2) ON CONFLICT (email) DO NOTHING
+REFUSED INSERT INTO users VALUES (9, 'a', 1) ON CONFLICT (email) DO UPDATE SET alias = 'referred'
+CREATE TABLE signups (user_id bigint) WITH (shard_key = 'user_id')
+CREATE FUNCTION prepare_user() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.alias := 'new'; RETURN NEW; END $$
+CREATE TRIGGER prepare_user BEFORE INSERT ON users FOR EACH ROW EXECUTE FUNCTION prepare_user()
+ALTER TABLE users DROP CONSTRAINT users_check
+INSERT INTO users VALUES (9, 'b') ON CONFLICT (email) DO UPDATE SET alias = excluded.alias
+CREATE OR REPLACE FUNCTION prepare_user() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO signups VALUES (NEW.id); RETURN NEW; END $$
+REFUSED INSERT INTO users VALUES (9, 'a') ON CONFLICT DO NOTHING
+INSERT INTO users VALUES (1, 'a'), (2, 'c') ON CONFLICT DO NOTHING
+SELECT * FROM users ORDER BY 1
+SELECT * FROM signups ORDER BY 1
+-- An AFTER trigger sees the whole statement.
+CREATE TABLE lines (buyer_id bigint, line int, next_line int, PRIMARY KEY (buyer_id, line), FOREIGN KEY (buyer_id, next_line) REFERENCES lines) WITH (shard_key = 'buyer_id')
+CREATE TABLE totals (buyer_id bigint, line_count bigint) WITH (shard_key = 'buyer_id')
+REFUSED INSERT INTO lines SELECT 1, n, CASE WHEN n = 1 THEN 6000 END FROM generate_series(1, 6000) n
+CREATE FUNCTION store_total() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO totals VALUES (NEW.buyer_id, 0); RETURN NULL; END $$
+CREATE TRIGGER store_total AFTER INSERT ON lines FOR EACH ROW WHEN (NEW.line = 1) EXECUTE FUNCTION store_total()
+INSERT INTO lines SELECT 2, n, NULL FROM generate_series(1, 6000) n
+CREATE OR REPLACE FUNCTION store_total() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO totals SELECT NEW.buyer_id, count(*) FROM lines WHERE buyer_id = NEW.buyer_id; RETURN NULL; END $$
+INSERT INTO lines SELECT b, n FROM generate_series(3, 9) b, generate_series(1, 100) n
+REFUSED INSERT INTO lines SELECT 10, n, NULL FROM generate_series(1, 6000) n
+SELECT * FROM totals ORDER BY 1
+-- So does a transition table.
+CREATE TABLE events (buyer_id bigint, number int) WITH (shard_key = 'buyer_id')
+CREATE FUNCTION count_events() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO totals SELECT NEW.buyer_id, count(*) FROM written; RETURN NULL; END $$
+CREATE TRIGGER count_inserts AFTER INSERT ON events REFERENCING NEW TABLE AS written FOR EACH ROW EXECUTE FUNCTION count_events()
+CREATE TRIGGER count_updates AFTER UPDATE ON events REFERENCING NEW TABLE AS written FOR EACH ROW EXECUTE FUNCTION count_events()
+INSERT INTO events VALUES (20, 1), (20, 2)
+UPDATE events SET number = number + 1 WHERE buyer_id = 20
+REFUSED INSERT INTO events SELECT n, 1 FROM generate_series(1, 12) n
+REFUSED UPDATE events SET number = 0
+DELETE FROM events
+SELECT * FROM totals WHERE buyer_id >= 10 ORDER BY 1
