@@ -255,21 +255,30 @@ STABLE RETURN pg_catalog.age(value);
 CREATE OR REPLACE FUNCTION kiloshard.assign_value(template anyelement, value anycompatible) RETURNS anyelement
 LANGUAGE plpgsql STABLE PARALLEL SAFE AS 'BEGIN RETURN value; END';
 
+-- Tests whether an assignment converts source_type to target_type. Pseudo-types are left to the caller's cast.
+CREATE OR REPLACE FUNCTION kiloshard.has_assignment_cast(source_type oid, target_type oid) RETURNS boolean
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN CASE WHEN s.oid = t.oid OR 'p' IN (s.typtype, t.typtype) THEN true
+              WHEN s.typtype = 'd' THEN kiloshard.has_assignment_cast(s.typbasetype, t.oid)
+              WHEN t.typtype = 'd' THEN kiloshard.has_assignment_cast(s.oid, t.typbasetype)
+              WHEN castcontext IS NOT NULL THEN castcontext <> 'e'
+              WHEN s.typcategory = 'A' AND t.typcategory = 'A' THEN kiloshard.has_assignment_cast(s.typelem, t.typelem)
+              ELSE t.typcategory = 'S' END
+    FROM pg_type s CROSS JOIN pg_type t LEFT JOIN pg_cast ON (castsource, casttarget) = (s.oid, t.oid)
+   WHERE s.oid = source_type AND t.oid = target_type;
+END
+$$;
+
 -- Wraps an argument of EXECUTE, and fails if only an explicit cast converts it to target_type.
 CREATE OR REPLACE FUNCTION kiloshard.check_assignable(value anyelement, target_type regtype) RETURNS anyelement
 LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  IF pg_typeof(value) <> target_type THEN
-    PERFORM FROM pg_type s CROSS JOIN pg_type t
-            LEFT JOIN pg_cast ON (castsource, casttarget) = (s.oid, t.oid)
-      WHERE s.oid = pg_typeof(value) AND t.oid = target_type
-        AND coalesce(castcontext = 'e', s.typcategory = 'S' AND t.typcategory <> 'S');
-    IF FOUND THEN
-      RAISE datatype_mismatch USING
-        MESSAGE = format('parameter of type %s cannot be coerced to the expected type %s',
-                         pg_typeof(value), target_type),
-        HINT = 'Cast the argument.';
-    END IF;
+  IF NOT kiloshard.has_assignment_cast(pg_typeof(value), target_type) THEN
+    RAISE datatype_mismatch USING
+      MESSAGE = format('parameter of type %s cannot be coerced to the expected type %s',
+                       pg_typeof(value), target_type),
+      HINT = 'Cast the argument.';
   END IF;
   RETURN value;
 END

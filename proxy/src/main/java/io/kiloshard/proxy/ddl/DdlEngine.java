@@ -1,7 +1,10 @@
 package io.kiloshard.proxy.ddl;
 
+import static java.util.stream.Collectors.joining;
+
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.GlobalUniqueKey;
+import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.BucketSet;
@@ -70,9 +73,10 @@ public final class DdlEngine {
       case DdlStatement.SchemaChange change -> changeSchema(context, change, List.of(change.sql()));
       case DdlStatement.Truncate(DdlStatement.SchemaChange change) ->
           changeSchema(context, change, List.of());
-      case DdlStatement.ConcurrentDrop(DdlStatement.SchemaChange drop) -> {
+      case DdlStatement.ConcurrentDrop(DdlStatement.SchemaChange drop, List<String> indexName) -> {
         requireAutocommit(context, "DROP INDEX CONCURRENTLY");
-        yield executeStatement(context, drop);
+        yield refusePartitionedIndex(context, indexName)
+            .thenCompose(_ -> executeStatement(context, drop));
       }
       case DdlStatement.CommentWithPlacement comment -> applyPlacementComment(context, comment);
       case DdlStatement.Lock lock -> lockTables(context, lock);
@@ -217,6 +221,25 @@ public final class DdlEngine {
         ShardCall.ofText(transactional ? Access.WRITE : Access.MAINTENANCE, maintenance.sql())
             .withWriteScope(WriteScope.EMPTY);
     return gateway.executeOnShards(gateway.getCatalog().shardIds(), call).thenApply(List::getFirst);
+  }
+
+  private static CompletableFuture<Void> refusePartitionedIndex(
+      QueryContext context, List<String> indexName) {
+    return context
+        .getGateway()
+        .executeOnAnyShard(
+            ShardCall.ofText(
+                Access.READ,
+                "SELECT FROM pg_catalog.pg_class WHERE oid = pg_catalog.to_regclass($1) AND relkind = 'I'",
+                indexName.stream().map(SqlText::quoteIdentifier).collect(joining("."))))
+        .thenAccept(
+            result -> {
+              if (result.rows().rowCount() > 0) {
+                throw SqlException.unsupported(
+                    "cannot drop partitioned index \"" + indexName.getLast() + "\" concurrently",
+                    "Leave out CONCURRENTLY.");
+              }
+            });
   }
 
   private static void requireAutocommit(QueryContext context, String command) {

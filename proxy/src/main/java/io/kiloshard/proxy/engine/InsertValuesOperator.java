@@ -2,6 +2,7 @@ package io.kiloshard.proxy.engine;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kiloshard.core.catalog.WriteRules;
 import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.Parameters;
@@ -22,6 +23,7 @@ import io.kiloshard.proxy.routing.ShardResult;
 import io.kiloshard.proxy.routing.StatementGroup;
 import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.sql.analysis.KeyValue;
+import io.kiloshard.sql.analysis.WriteReach;
 import io.kiloshard.sql.plan.InsertValuesNode;
 import io.kiloshard.sql.plan.Invalidation;
 import io.kiloshard.sql.plan.RenumberedSql;
@@ -157,6 +159,12 @@ final class InsertValuesOperator implements Operator {
               buckets[0],
               call.withRouting(
                   call.keyHash(), plan.evaluatedCells().isEmpty() && !context.isSubstatement()));
+    }
+    WriteReach.checkTransitionTables(
+        context.getGateway().getCatalog(), node.table(), WriteRules.Event.INSERT);
+    if (plan.updatesOnConflict()) {
+      WriteReach.checkTransitionTables(
+          context.getGateway().getCatalog(), node.table(), WriteRules.Event.UPDATE);
     }
     return tryShareTransaction(context, arguments, buckets)
         .thenCompose(

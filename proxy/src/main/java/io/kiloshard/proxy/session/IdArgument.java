@@ -7,6 +7,7 @@ import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.pgwire.value.ShardKeys;
 import io.kiloshard.pgwire.value.ValueDecoder;
 import io.kiloshard.sql.command.SessionCall;
+import io.kiloshard.sql.rewrite.UntypedKeys;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,8 @@ record IdArgument(SessionCall.Kind kind, String text) {
     int index = Integer.parseInt(text.substring(1)) - 1;
     byte[] value = parameters.values()[index];
     return value == null
+            || types[index] == TypeOids.TEXT
+                && UntypedKeys.mayHaveOtherType(new String(value, US_ASCII))
         ? null
         : convertValue(
             types[index], parameters.getFormat(index) == Parameters.BINARY_FORMAT, value);

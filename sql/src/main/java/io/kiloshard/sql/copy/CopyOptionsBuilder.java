@@ -26,10 +26,17 @@ final class CopyOptionsBuilder {
     }
   }
 
+  /**
+   * No shard gets FREEZE, which only saves later vacuum work, and which it accepts in few
+   * transactions.
+   */
+  boolean removeFreeze() {
+    List<String> values = arguments.remove("freeze");
+    return values != null && values.stream().noneMatch(value -> value.matches("(?i)false|off|0"));
+  }
+
   CopyOptions buildOptions(boolean isInput) {
     Format format = removeFormat();
-    // FREEZE only saves later vacuum work, and a shard accepts it in few transactions.
-    arguments.remove("freeze");
     String encoding = removeText("encoding", "utf8");
     if (!UTF8_NAMES.contains(encoding.toLowerCase(Locale.ROOT))) {
       throw SqlException.unsupported(

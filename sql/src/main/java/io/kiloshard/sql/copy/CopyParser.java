@@ -57,7 +57,9 @@ public final class CopyParser {
           "Filter the input, or use INSERT ... SELECT from a staging table.");
     }
     cursor.expectEnd();
-    return new CopyStatement(isInput, tableName, columns, query, options.buildOptions(isInput));
+    boolean freezes = options.removeFreeze();
+    return new CopyStatement(
+        isInput, tableName, columns, query, options.buildOptions(isInput), freezes);
   }
 
   private String parseQuery() {

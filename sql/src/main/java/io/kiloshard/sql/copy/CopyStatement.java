@@ -14,4 +14,5 @@ public record CopyStatement(
     List<String> tableName,
     List<String> columns,
     @Nullable String query,
-    CopyOptions options) {}
+    CopyOptions options,
+    boolean freezes) {}

@@ -152,13 +152,13 @@ public final class DdlParser {
         new SchemaChange(
             "DROP INDEX" + sql.substring(cursor.getPreviousEnd()), ChangeKind.ALTER_INDEX);
     cursor.acceptTokens("if", "exists");
-    cursor.expectQualifiedName();
+    List<String> indexName = cursor.expectQualifiedName();
     if (cursor.isAtAny(",", "cascade")) {
       throw SqlException.unsupported(
           "DROP INDEX CONCURRENTLY does not support several indexes or CASCADE",
           "Drop one index at a time.");
     }
-    return new DdlStatement.ConcurrentDrop(drop);
+    return new DdlStatement.ConcurrentDrop(drop, indexName);
   }
 
   private DdlStatement parseOtherObject(String command) {

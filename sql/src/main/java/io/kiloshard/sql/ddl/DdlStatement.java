@@ -56,7 +56,7 @@ public sealed interface DdlStatement {
   record Reindex(String sql, List<String> indexName) implements DdlStatement {}
 
   /** {@code DROP INDEX CONCURRENTLY}, where {@code drop} lacks that keyword. */
-  record ConcurrentDrop(SchemaChange drop) implements DdlStatement {}
+  record ConcurrentDrop(SchemaChange drop, List<String> indexName) implements DdlStatement {}
 
   /** {@code COMMENT ON TABLE} with placement options, which {@code comment} lacks. */
   record CommentWithPlacement(SchemaChange placement, SchemaChange comment)

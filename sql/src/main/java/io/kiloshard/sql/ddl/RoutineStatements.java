@@ -89,7 +89,7 @@ final class RoutineStatements {
       Statement statement = Parser.parseStatement(sql);
       for (List<String> searchPath : listSearchPaths(names)) {
         Analysis analysis = Analysis.analyzeStatement(sql, statement, catalog, searchPath);
-        String expandedSql = ViewExpander.expandViews(analysis, catalog, searchPath).sql();
+        String expandedSql = ViewExpander.expandForAnalysis(analysis, catalog, searchPath).sql();
         if (!expandedSql.equals(sql)) {
           expandedTexts.add(expandedSql);
         }

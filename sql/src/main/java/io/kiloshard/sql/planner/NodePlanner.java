@@ -22,6 +22,7 @@ import io.kiloshard.sql.plan.ShardQuery;
 import io.kiloshard.sql.rewrite.InsertDefaults;
 import io.kiloshard.sql.rewrite.TimeDefaults;
 import io.kiloshard.sql.rewrite.TimeTextGuard;
+import io.kiloshard.sql.rewrite.UntypedKeys;
 import io.kiloshard.sql.rewrite.WriteGuard;
 import io.kiloshard.sql.syntax.Insert;
 import java.util.List;
@@ -37,6 +38,27 @@ record NodePlanner(StatementPlanner planner) {
 
   /** Returns the planning of {@code statement}, and asks no shard before that. */
   Supplier<Plan> matchStatement(ParsedStatement statement) {
+    return UntypedKeys.listCalls(statement.getAnalysis()).isEmpty()
+        ? matchTypedKeys(statement)
+        : () -> planUntypedKeys(statement);
+  }
+
+  private Plan planUntypedKeys(ParsedStatement statement) {
+    int[] types =
+        planner
+            .getContext()
+            .describeStatement(statement.getSql(), statement.getDeclaredTypes())
+            .parameterTypes();
+    String typedSql = UntypedKeys.addCasts(statement.getAnalysis(), types);
+    if (typedSql.equals(statement.getSql())) {
+      return matchTypedKeys(statement).get();
+    }
+    // The rewrite depends on all tables.
+    Plan plan = planner.planRewritten(statement, typedSql, types);
+    return new Plan(plan.description(), plan.root(), false);
+  }
+
+  private Supplier<Plan> matchTypedKeys(ParsedStatement statement) {
     Analysis analysis = statement.getAnalysis();
     var timeGuard = new TimeTextGuard(analysis, analysis.catalog());
     String checkedSql = timeGuard.getSql();

@@ -7,6 +7,7 @@ import io.kiloshard.core.catalog.Table;
 import io.kiloshard.sql.analysis.Functions;
 import io.kiloshard.sql.analysis.KeyKind;
 import io.kiloshard.sql.analysis.KeyValue;
+import io.kiloshard.sql.plan.ResultColumn;
 import io.kiloshard.sql.plan.SqlTemplate;
 import io.kiloshard.sql.plan.ValuesPlan;
 import io.kiloshard.sql.rewrite.InsertDefaults;
@@ -104,13 +105,17 @@ public final class ValuesPlanner {
         value = new KeyValue.Parameter(nextEvaluatedIndex++);
         cellSql = "$" + nextEvaluatedIndex;
       } else if (kind != null && value == null || cell.containsMatch(this::needsOtherShard)) {
+        String typeName = columns.get(index).typeName();
+        boolean usesText =
+            cell.containsMatch(Expression.Subquery.class::isInstance)
+                && ResultColumn.lacksBinaryFormat(typeName);
         evaluatedCells.add(
             new SqlTemplate(
                 kind == null
-                    ? formatValue(cell, columns.get(index))
+                    ? formatValue(cell, columns.get(index)) + (usesText ? "::pg_catalog.text" : "")
                     : formatKeyCast(cellSql, kind)));
         value = new KeyValue.Parameter(nextEvaluatedIndex++);
-        cellSql = "$" + nextEvaluatedIndex;
+        cellSql = "$" + nextEvaluatedIndex + (usesText ? "::" + typeName : "");
       }
       text.add(cellSql);
       if (isKey) {

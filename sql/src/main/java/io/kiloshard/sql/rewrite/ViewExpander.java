@@ -8,9 +8,11 @@ import io.kiloshard.core.error.SqlException;
 import io.kiloshard.sql.analysis.Analysis;
 import io.kiloshard.sql.analysis.Block;
 import io.kiloshard.sql.analysis.Source;
+import io.kiloshard.sql.syntax.Expression;
 import io.kiloshard.sql.syntax.FromItem;
 import io.kiloshard.sql.syntax.Parser;
 import io.kiloshard.sql.syntax.QueryBody;
+import io.kiloshard.sql.syntax.SelectItem;
 import io.kiloshard.sql.syntax.Span;
 import io.kiloshard.sql.syntax.Splicer;
 import io.kiloshard.sql.syntax.TokenCursor;
@@ -21,6 +23,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Replaces views by their queries, so that the planner sees the tables that they read. */
@@ -30,7 +33,16 @@ public final class ViewExpander {
   /** A statement without views, and the views at any depth that it replaces. */
   public record Expansion(String sql, Set<TableName> views) {}
 
+  /** Returns a statement that a shard can run instead of {@code original}. */
   public static Expansion expandViews(Analysis original, Catalog catalog, List<String> searchPath) {
+    Expansion expansion = expandForAnalysis(original, catalog, searchPath);
+    checkOperators(expansion, catalog, searchPath);
+    return expansion;
+  }
+
+  /** Returns a statement that reads the same tables as {@code original}. */
+  public static Expansion expandForAnalysis(
+      Analysis original, Catalog catalog, List<String> searchPath) {
     var views = new HashSet<TableName>();
     Analysis analysis = original;
     for (String sql = expandLevel(analysis, views);
@@ -62,6 +74,7 @@ public final class ViewExpander {
         analysis.checkRowTypeUnused(source);
         views.add(view.name());
         replaceRelation(splicer, source, view.query());
+        restoreRowType(splicer, analysis, source, view);
       }
     }
     if (expandedSpans.isEmpty()) {
@@ -72,6 +85,42 @@ public final class ViewExpander {
     removeColumnSchemas(
         splicer, analysis, source -> source.getView() == null ? null : source.getView().name());
     return splicer.renderSpan(new Span(0, analysis.sql().length()));
+  }
+
+  /**
+   * A subquery's row has the type record. The cast through text keeps a NULL row and GROUP BY
+   * valid.
+   */
+  private static void restoreRowType(Splicer splicer, Analysis analysis, Source source, View view) {
+    Block root = analysis.root();
+    List<String> name = List.of(source.getItem().getVisibleName());
+    for (SelectItem item : root.getItems()) {
+      if (source.getBlock() == root
+          && root.getSelect() != null
+          && root.getSources().stream()
+              .allMatch(other -> other == source || other.getTable() != null)
+          && root.getDistinctTerms().isEmpty()
+          && item.expression() instanceof Expression.ColumnReference reference
+          && reference.names().equals(name)
+          && root.getSources().stream()
+              .flatMap(other -> other.getColumns().stream())
+              .noneMatch(column -> name.contains(column.getName()))
+          && !listColumnNames(source, view, analysis.catalog()).contains(name.getFirst())) {
+        splicer.insertText(reference.span().end(), "::pg_catalog.text::" + view.name().toSql());
+      }
+    }
+  }
+
+  private static List<String> listColumnNames(Source source, View view, Catalog catalog) {
+    FromItem.Alias alias = source.getItem().alias();
+    Block query =
+        Analysis.analyzeStatement(
+                view.query(), Parser.parseStatement(view.query()), catalog, List.of())
+            .root();
+    return Stream.concat(
+            query.getOutputNames().stream(),
+            alias == null ? Stream.empty() : alias.columnNames().stream())
+        .toList();
   }
 
   private static void checkExpandable(Source source) {
@@ -128,7 +177,8 @@ public final class ViewExpander {
   /**
    * Throws 0A000 if a shard would choose other operators for {@code expansion} than its views have.
    */
-  public static void checkOperators(Expansion expansion, Catalog catalog, List<String> searchPath) {
+  private static void checkOperators(
+      Expansion expansion, Catalog catalog, List<String> searchPath) {
     for (View view : catalog.views()) {
       if (expansion.views().contains(view.name())
           && !searchPath.containsAll(view.operatorSchemas())) {

@@ -6,9 +6,12 @@ import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Types;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Properties;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
@@ -30,6 +33,7 @@ class IdsWithoutShardsTest {
         fetchBucket(connection, key);
       }
       Sql.queryRows(connection, NEXT_IDS, 1);
+      assertUntypedKeysHaveTheirType(connection, bucketByKey);
 
       cluster.runCommand("node", "stop", "shard-0");
 
@@ -41,6 +45,23 @@ class IdsWithoutShardsTest {
       assertThat(Sql.queryRows(connection, NEXT_IDS, 3)).hasSize(3);
       assertThat(Sql.queryRows(connection, "SELECT kiloshard.next_ids(4)")).hasSize(4);
     }
+  }
+
+  private static void assertUntypedKeysHaveTheirType(
+      Connection connection, Map<Object, Long> bucketByKey) throws SQLException {
+    try (var nextId = connection.prepareStatement(NEXT_ID + " AS untyped")) {
+      for (Object key : List.<Object>of(7, -7L, new UUID(1, 2))) {
+        nextId.setObject(1, key.toString(), Types.OTHER);
+        ResultSet result = nextId.executeQuery();
+        assertThat(result.next()).isTrue();
+        assertThat(result.getLong(1) % Buckets.COUNT).isEqualTo(bucketByKey.get(key));
+        assertThat(Sql.queryLong(connection, "SELECT * FROM kiloshard.get_bucket('" + key + "')"))
+            .isEqualTo(bucketByKey.get(key));
+      }
+    }
+    Sql.executeSql(connection, "CREATE TABLE tenants (name text) WITH (shard_key = 'name')");
+    assertThat(Sql.queryLong(connection, "SELECT * FROM kiloshard.get_bucket('7')"))
+        .isEqualTo(bucketByKey.get("7"));
   }
 
   /** The alias gives each key type its own prepared statement. */

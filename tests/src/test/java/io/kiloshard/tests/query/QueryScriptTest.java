@@ -18,7 +18,8 @@ class QueryScriptTest {
         "merge-clauses",
         "write-visibility",
         "moved-values",
-        "divided-inserts"
+        "divided-inserts",
+        "rejected-statements"
       })
   void matchesOnePostgresql(String name) throws SQLException, IOException {
     StatementScripts.assertSameOutcomes(getClass(), name);

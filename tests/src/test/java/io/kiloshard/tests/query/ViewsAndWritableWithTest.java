@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kiloshard.tests.harness.MirroredSchema;
 import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
+import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
@@ -47,6 +48,25 @@ class ViewsAndWritableWithTest {
       })
   void viewReadsAllShards(String sql) throws SQLException {
     assertThat(schema.assertSameRows(sql)).isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT t FROM totals t WHERE id = 7",
+        "SELECT t AS whole FROM totals t ORDER BY id",
+        "SELECT t FROM users u LEFT JOIN totals t ON t.id = u.id + 30 ORDER BY u.id"
+      })
+  void wholeRowHasTheTypeOfItsView(String sql) throws SQLException, IOException {
+    schema.assertSameRows(sql);
+    schema.assertSameOutcome(
+        sql,
+        connection -> {
+          try (var statement = connection.createStatement()) {
+            var metadata = statement.executeQuery(sql).getMetaData();
+            return List.of(metadata.getColumnLabel(1), metadata.getColumnTypeName(1));
+          }
+        });
   }
 
   @Test

@@ -53,6 +53,25 @@ class CopyTest {
     schema.close();
   }
 
+  @Test
+  void afterTriggerSeesAllRowsOrRefusesTheLoad() throws SQLException, IOException {
+    schema.executeOnBoth(
+        "CREATE TABLE lines (buyer int, line int, note text) WITH (shard_key = 'buyer')",
+        "CREATE TABLE totals (buyer int, line_count bigint) WITH (shard_key = 'buyer')",
+        """
+        CREATE FUNCTION store_total() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+          INSERT INTO totals SELECT NEW.buyer, count(*) FROM lines WHERE buyer = NEW.buyer; RETURN NULL; END $$""",
+        "CREATE TRIGGER store_total AFTER INSERT ON lines FOR EACH ROW WHEN (NEW.line = 1) EXECUTE FUNCTION store_total()");
+    String row = "1\t2\t" + "x".repeat(1000) + "\n";
+
+    Sql.copyText(connection, "COPY lines FROM STDIN", "1\t1\t\n" + row.repeat(2999));
+    assertThatThrownBy(() -> Sql.copyText(connection, "COPY lines FROM STDIN", row.repeat(9000)))
+        .hasFieldOrPropertyWithValue("SQLState", "0A000");
+
+    assertThat(Sql.queryLong(connection, "SELECT line_count FROM totals")).isEqualTo(3000);
+    assertThat(Sql.queryLong(connection, "SELECT count(*) FROM lines")).isEqualTo(3000);
+  }
+
   static Stream<Arguments> listInputs() {
     return Stream.of(
         arguments(

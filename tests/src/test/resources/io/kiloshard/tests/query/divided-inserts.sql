@@ -1,15 +1,15 @@
 -- A row that conflicts on a global unique key keeps its own shard key.
-CREATE TABLE users (id bigint PRIMARY KEY, email text UNIQUE, referrer_id bigint CHECK (referrer_id <> id), handle text GENERATED ALWAYS AS (email || '-' || id::text) STORED, alias text) WITH (shard_key = 'id')
+CREATE TABLE users (id bigint PRIMARY KEY, email text UNIQUE, referrer_id bigint CHECK (referrer_id <> id), handle text GENERATED ALWAYS AS (email || '-' || id::text) STORED, nickname text) WITH (shard_key = 'id')
 INSERT INTO users VALUES (1, 'a')
-INSERT INTO users VALUES (9, 'a') ON CONFLICT (email) DO UPDATE SET alias = excluded.handle
+INSERT INTO users VALUES (9, 'a') ON CONFLICT (email) DO UPDATE SET nickname = excluded.handle
 INSERT INTO users VALUES (9, 'a', 9) ON CONFLICT (email) DO NOTHING
 INSERT INTO users VALUES (8, 'b', 1), (9, 'a', 2) ON CONFLICT (email) DO NOTHING
-REFUSED INSERT INTO users VALUES (9, 'a', 1) ON CONFLICT (email) DO UPDATE SET alias = 'referred'
+REFUSED INSERT INTO users VALUES (9, 'a', 1) ON CONFLICT (email) DO UPDATE SET nickname = 'referred'
 CREATE TABLE signups (user_id bigint) WITH (shard_key = 'user_id')
-CREATE FUNCTION prepare_user() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.alias := 'new'; RETURN NEW; END $$
+CREATE FUNCTION prepare_user() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.nickname := 'new'; RETURN NEW; END $$
 CREATE TRIGGER prepare_user BEFORE INSERT ON users FOR EACH ROW EXECUTE FUNCTION prepare_user()
 ALTER TABLE users DROP CONSTRAINT users_check
-INSERT INTO users VALUES (9, 'b') ON CONFLICT (email) DO UPDATE SET alias = excluded.alias
+INSERT INTO users VALUES (9, 'b') ON CONFLICT (email) DO UPDATE SET nickname = excluded.nickname
 CREATE OR REPLACE FUNCTION prepare_user() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO signups VALUES (NEW.id); RETURN NEW; END $$
 REFUSED INSERT INTO users VALUES (9, 'a') ON CONFLICT DO NOTHING
 INSERT INTO users VALUES (1, 'a'), (2, 'c') ON CONFLICT DO NOTHING

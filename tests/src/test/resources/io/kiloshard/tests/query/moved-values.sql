@@ -11,7 +11,7 @@ UPDATE orders SET merchant_id = 7 WHERE merchant_id = 2 AND number = 5 RETURNING
 CREATE SEQUENCE batches
 UPDATE orders SET status = batch FROM gen_random_uuid() batch
 SELECT count(DISTINCT status) FROM orders
-UPDATE orders SET status = nextval FROM nextval('batches')
+UPDATE orders SET status = batch FROM nextval('batches') batch
 SELECT DISTINCT status FROM orders
 INSERT INTO orders SELECT n, n FROM generate_series(1, 40) n ON CONFLICT (buyer_id, number) DO UPDATE SET status = (SELECT gen_random_uuid())
 SELECT count(DISTINCT status) FROM orders
@@ -58,9 +58,12 @@ REFUSED SELECT (number).label FROM orders WHERE buyer_id = 1
 REFUSED SELECT n.count_equal FROM generate_series(1, 2) n
 SELECT (s).label FROM statuses s ORDER BY 1
 -- A function can find its table in the user's schema.
-CREATE FUNCTION count_orders() RETURNS bigint LANGUAGE plpgsql SET search_path = "$user", public AS 'BEGIN RETURN (SELECT count(*) FROM orders); END'
-REFUSED SELECT count_orders()
--- A view keeps its operators and its row type.
+CREATE SCHEMA kiloshard_read_only
+CREATE TABLE kiloshard_read_only.visits (buyer_id bigint) WITH (shard_key = 'buyer_id')
+CREATE FUNCTION count_visits() RETURNS bigint LANGUAGE plpgsql SET search_path = "$user", public AS 'BEGIN RETURN (SELECT count(*) FROM visits); END'
+REFUSED SELECT count_visits()
+DROP SCHEMA kiloshard_read_only CASCADE
+-- A view keeps its operators.
 CREATE VIEW rates AS SELECT buyer_id, CASE coupon WHEN 'SALE' THEN 10 ELSE 0 END AS percent FROM uses
 CREATE VIEW sales AS SELECT buyer_id FROM uses JOIN orders USING (buyer_id) WHERE coupon = 'SALE'
 SELECT sum(percent) FROM rates

@@ -11,6 +11,7 @@ import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.pgwire.value.ArrayValues;
 import io.kiloshard.proxy.engine.QueryContext;
 import io.kiloshard.proxy.transport.Futures;
+import io.kiloshard.sql.analysis.WriteReach;
 import java.util.Arrays;
 import java.util.List;
 import java.util.StringJoiner;
@@ -25,6 +26,9 @@ record CopyAsInsert(CopyIn plan, QueryContext context) {
 
   /** Returns the number of rows that were stored. Each row has the fields of the client's data. */
   CompletableFuture<Long> insertRows(List<byte[][]> rows) {
+    if (rows.size() > VALUES_PER_STATEMENT / plan.columns().size()) {
+      WriteReach.checkInsertInParts(context.getGateway().getCatalog(), plan.table());
+    }
     var rowCount = new AtomicLong();
     return Futures.runSequentially(
             rows.stream()

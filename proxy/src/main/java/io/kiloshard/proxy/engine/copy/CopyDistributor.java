@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TypeOids;
+import io.kiloshard.core.catalog.WriteRules;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.BucketSet;
@@ -20,6 +21,7 @@ import io.kiloshard.proxy.engine.bucket.RowsByBucket;
 import io.kiloshard.proxy.engine.copy.CopyReader.Batch;
 import io.kiloshard.proxy.routing.ShardGateway;
 import io.kiloshard.proxy.transport.Futures;
+import io.kiloshard.sql.analysis.WriteReach;
 import io.kiloshard.sql.copy.CopyOptions;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -121,6 +123,9 @@ final class CopyDistributor {
     }
     int[] buckets = routeRows(batch, values);
     var rows = new RowsByBucket(buckets);
+    if (rows.getBuckets().size() > 1) {
+      WriteReach.checkTransitionTables(gateway.getCatalog(), table, WriteRules.Event.INSERT);
+    }
     return Futures.mapConcurrently(
             gateway.splitByShard(rows.getBuckets()),
             part -> sendPart(batch, values, rows, buckets, part))

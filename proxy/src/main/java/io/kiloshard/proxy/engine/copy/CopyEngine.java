@@ -72,7 +72,8 @@ public final class CopyEngine {
                               "COPY FROM into " + quoteNames(name, ".") + " is not supported",
                               "Copy into a user table.")),
                   columns,
-                  copy.options());
+                  copy.options(),
+                  copy.freezes());
             });
   }
 

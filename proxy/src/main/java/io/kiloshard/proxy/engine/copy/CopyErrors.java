@@ -1,11 +1,7 @@
 package io.kiloshard.proxy.engine.copy;
 
-import io.kiloshard.core.catalog.ForeignKey;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.error.SqlException;
-import io.kiloshard.core.error.SqlState;
-import java.util.List;
-import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -55,23 +51,5 @@ final class CopyErrors {
     }
     return error.withField(
         CONTEXT_FIELD, match.replaceFirst(", line " + batch.lineNumbers()[rowIndexes[position]]));
-  }
-
-  /** Foreign keys are checked after each batch, so a later batch may have the referenced row. */
-  static SqlException translateSelfReference(SqlException error, Table table) {
-    List<ForeignKey> keys = Objects.requireNonNullElse(table.foreignKeys(), List.of());
-    return error.hasSqlState(SqlState.FOREIGN_KEY_VIOLATION)
-            && keys.stream()
-                .anyMatch(
-                    key ->
-                        key.target().equals(table.name())
-                            && key.name().equals(error.getFields().get('n')))
-        ? SqlException.unsupported(
-            "a COPY of this size cannot refer to a later row, or to a missing one: "
-                + error.getFields().get('D'),
-            "Put each referenced row first, or defer constraint \""
-                + error.getFields().get('n')
-                + "\".")
-        : error;
   }
 }

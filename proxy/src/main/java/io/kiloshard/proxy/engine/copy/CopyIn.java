@@ -2,15 +2,18 @@ package io.kiloshard.proxy.engine.copy;
 
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.proxy.engine.EmptyInsert;
+import io.kiloshard.proxy.engine.ForeignKeyErrors;
 import io.kiloshard.proxy.engine.PreparedQuery;
 import io.kiloshard.proxy.engine.QueryContext;
 import io.kiloshard.proxy.engine.QueryEngine;
 import io.kiloshard.proxy.engine.ReferenceCopies;
 import io.kiloshard.proxy.engine.SubstatementContext;
+import io.kiloshard.sql.analysis.WriteReach;
 import io.kiloshard.sql.copy.CopyOptions;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -23,7 +26,8 @@ import java.util.concurrent.CompletableFuture;
  *
  * @param columns the columns of the client's data
  */
-record CopyIn(QueryEngine engine, Table table, List<String> columns, CopyOptions options)
+record CopyIn(
+    QueryEngine engine, Table table, List<String> columns, CopyOptions options, boolean freezes)
     implements PreparedQuery {
   /** Large enough that a shard's cost per COPY statement is small beside its cost for the rows. */
   private static final int BATCH_BYTES_PER_SHARD = 32 << 10;
@@ -34,6 +38,13 @@ record CopyIn(QueryEngine engine, Table table, List<String> columns, CopyOptions
   /** Bounds the generated values of a batch of very short rows. */
   private static final int MAX_BATCH_ROWS = 50_000;
 
+  /**
+   * The limits for a table whose triggers must see all rows, and which therefore gets one batch.
+   */
+  private static final int SINGLE_BATCH_BYTES = 8 << 20;
+
+  private static final int SINGLE_BATCH_ROWS = 200_000;
+
   @Override
   public Description getDescription() {
     return Description.NO_DATA;
@@ -41,6 +52,12 @@ record CopyIn(QueryEngine engine, Table table, List<String> columns, CopyOptions
 
   @Override
   public CompletableFuture<Result> execute(QueryContext context, Parameters parameters) {
+    if (freezes && !context.getGateway().hasWritten()) {
+      return CompletableFuture.failedFuture(
+          new SqlException(
+              SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+              "cannot perform COPY FREEZE because the table was not created or truncated in the current subtransaction"));
+    }
     return SubstatementContext.runAtomically(
         context,
         atomicContext -> {
@@ -60,6 +77,8 @@ record CopyIn(QueryEngine engine, Table table, List<String> columns, CopyOptions
     private final CopyReader reader;
     private final CopyDistributor distributor;
     private final CompletableFuture<Result> result = new CompletableFuture<>();
+    private final boolean needsSingleBatch;
+    private boolean hasLoadedRows;
     private boolean isHeaderPending;
     private long rowCount;
 
@@ -68,12 +87,17 @@ record CopyIn(QueryEngine engine, Table table, List<String> columns, CopyOptions
       this.context = context;
       codec = CopyCodec.createCodec(plan.options, context.getServerMajorVersion());
       long shardCount = context.getGateway().getCatalog().shardIds().size();
+      needsSingleBatch =
+          WriteReach.observesInsertParts(context.getGateway().getCatalog(), plan.table);
       reader =
           new CopyReader(
               context::readCopyData,
               codec,
               plan.table,
-              Math.clamp(shardCount * BATCH_BYTES_PER_SHARD, MIN_BATCH_BYTES, MAX_BATCH_BYTES));
+              needsSingleBatch
+                  ? SINGLE_BATCH_BYTES
+                  : Math.clamp(
+                      shardCount * BATCH_BYTES_PER_SHARD, MIN_BATCH_BYTES, MAX_BATCH_BYTES));
       distributor = new CopyDistributor(plan, context, codec);
       isHeaderPending = plan.options.header() != CopyOptions.Header.ABSENT;
     }
@@ -86,7 +110,12 @@ record CopyIn(QueryEngine engine, Table table, List<String> columns, CopyOptions
 
     private void loadBatch(CopyReader.Batch input) {
       CopyReader.Batch batch = skipHeader(input);
-      int endRow = Math.min(batch.getRowCount(), MAX_BATCH_ROWS);
+      int endRow =
+          Math.min(batch.getRowCount(), needsSingleBatch ? SINGLE_BATCH_ROWS : MAX_BATCH_ROWS);
+      if (hasLoadedRows && endRow > 0) {
+        WriteReach.checkInsertInParts(context.getGateway().getCatalog(), plan.table);
+      }
+      hasLoadedRows |= endRow > 0;
       CompletableFuture<Void> loaded =
           resolveTimes(batch.sliceRows(0, endRow))
               .thenCompose(distributor::loadRows)
@@ -98,7 +127,8 @@ record CopyIn(QueryEngine engine, Table table, List<String> columns, CopyOptions
                             || endRow < batch.getRowCount()
                             || !plan.table.globalUniqueKeys().isEmpty();
                     throw hasMoreRows
-                        ? CopyErrors.translateSelfReference(SqlException.from(failure), plan.table)
+                        ? ForeignKeyErrors.translateSelfReference(
+                            SqlException.from(failure), plan.table)
                         : SqlException.from(failure);
                   });
       if (endRow < batch.getRowCount()) {

@@ -54,6 +54,14 @@ public final class SettingResolver {
       ShardStatement.of(
               ShardStatement.Access.READ, "SELECT pg_catalog.current_setting($1)", TypeOids.TEXT)
           .withEffects(Effects.READS_SETTINGS);
+  private static final String CANNOT_CHANGE_PARAMETER = "55P02";
+  private static final ShardStatement READ_RESTRICTION =
+      ShardStatement.of(
+              ShardStatement.Access.READ,
+              "SELECT context FROM pg_catalog.pg_settings WHERE pg_catalog.lower(name) = $1 AND context <> 'user'"
+                  + " AND NOT (context = 'superuser' AND pg_catalog.has_parameter_privilege(name, 'SET'))",
+              TypeOids.TEXT)
+          .withEffects(Effects.READS_SETTINGS);
   private static final ShardCall READ_DEFAULTS =
       new ShardCall(
           ShardStatement.of(
@@ -132,6 +140,27 @@ public final class SettingResolver {
     return gateway
         .executeOnAnyShard(new ShardCall(READ_VALUE, Parameters.ofText(name)))
         .thenApply(result -> new String(result.rows().decodeRows().getFirst()[0], UTF_8));
+  }
+
+  /** Fails as RESET does for an unknown parameter, or for one that the user cannot change. */
+  static CompletableFuture<?> checkReset(ShardGateway gateway, String name) {
+    return readValue(gateway, name)
+        .thenCompose(
+            _ ->
+                gateway.executeOnAnyShard(new ShardCall(READ_RESTRICTION, Parameters.ofText(name))))
+        .thenAccept(
+            result -> {
+              if (result.rows().rowCount() > 0) {
+                throw new String(result.rows().decodeRows().getFirst()[0], UTF_8)
+                        .equals("superuser")
+                    ? new SqlException(
+                        SqlState.INSUFFICIENT_PRIVILEGE,
+                        "permission denied to set parameter \"" + name + '"')
+                    : new SqlException(
+                        CANNOT_CHANGE_PARAMETER,
+                        "parameter \"" + name + "\" cannot be changed now");
+              }
+            });
   }
 
   /** Validates {@code value} and returns it as SHOW prints it. */

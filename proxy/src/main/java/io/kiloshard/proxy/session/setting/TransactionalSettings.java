@@ -40,11 +40,11 @@ public final class TransactionalSettings {
   /** Validates and assigns {@code value}. Null restores the value that the login established. */
   public CompletableFuture<Void> setValue(String name, @Nullable String value, boolean isLocal) {
     if (value == null) {
-      // Reading the parameter rejects an unknown name. A qualified name is always valid.
+      // A qualified name is always valid.
       CompletableFuture<?> checked =
           currentValues.findValue(name) != null || name.contains(".")
               ? CompletableFuture.allOf()
-              : SettingResolver.readValue(gateway.withoutTransaction(), name);
+              : SettingResolver.checkReset(gateway.withoutTransaction(), name);
       return checked.thenRun(() -> assignValue(name, resetValues.findValue(name), isLocal));
     }
     return resolver
