@@ -4,6 +4,7 @@ import io.kiloshard.core.json.Json;
 import io.kiloshard.core.routing.Address;
 import io.kiloshard.metadata.Versioned;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The durable state of one server number. Methods block, and throw if the outcome is unknown. */
 interface CeilingStore {
@@ -11,7 +12,11 @@ interface CeilingStore {
   Versioned<Ceiling> ABSENT =
       new Versioned<>(
           new Ceiling(
-              Ceiling.FORMAT_VERSION, 0, 0, new Holder(0, new Address("", 0), Set.of()), Set.of()),
+              Ceiling.FORMAT_VERSION,
+              0,
+              0,
+              new Holder(0, new Address("", 0), Set.of(), null),
+              Set.of()),
           -1);
 
   /**
@@ -19,8 +24,9 @@ interface CeilingStore {
    *
    * @param token its random identity
    * @param witnesses the servers whose confirmation lets it issue without ZooKeeper
+   * @param endpoint null in the record of an earlier release
    */
-  record Holder(long token, Address address, Set<Address> witnesses) {}
+  record Holder(long token, Address address, Set<Address> witnesses, @Nullable Endpoint endpoint) {}
 
   /**
    * No ID of this server number has a time at or above {@code ceilingMillis}.

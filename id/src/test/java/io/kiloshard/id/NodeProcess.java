@@ -10,6 +10,7 @@ import java.net.HttpURLConnection;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** A metadata member or an ID server with a settable wall clock, in a child process. */
@@ -17,11 +18,12 @@ final class NodeProcess implements AutoCloseable {
   private final NodeConfig node;
   private final Process process;
 
-  NodeProcess(ClusterConfig config, String nodeName, long clockErrorMillis) throws IOException {
+  NodeProcess(ClusterConfig config, String nodeName, long clockErrorMillis, String... jvmOptions)
+      throws IOException {
     Path configFile = Files.createTempFile(Path.of(config.dataDirectory()), nodeName, ".yaml");
     ConfigFile.writeConfig(configFile, config);
     node = config.getNode(nodeName);
-    process =
+    ProcessBuilder builder =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-Xms64m",
@@ -39,8 +41,9 @@ final class NodeProcess implements AutoCloseable {
                 configFile.toString(),
                 nodeName,
                 String.valueOf(clockErrorMillis))
-            .redirectError(Path.of(configFile + ".log").toFile())
-            .start();
+            .redirectError(Path.of(configFile + ".log").toFile());
+    builder.command().addAll(1, List.of(jvmOptions));
+    process = builder.start();
   }
 
   /** Runs the node until standard input ends. */
