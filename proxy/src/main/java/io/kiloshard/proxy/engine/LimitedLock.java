@@ -83,7 +83,7 @@ final class LimitedLock {
               var unseen = new RowBatchBuilder();
               listCandidates(rows).stream()
                   .filter(seenCandidates::add)
-                  .forEach(row -> unseen.appendRow(row.array(), row.position()));
+                  .forEach(row -> unseen.appendRow(rows.data(), row.position()));
               pendingCandidates = unseen.build();
               mayHaveMoreCandidates = rows.rowCount() == prefixLength;
               prefixLength *= mayHaveMoreCandidates ? PREFIX_GROWTH_FACTOR : 1;
