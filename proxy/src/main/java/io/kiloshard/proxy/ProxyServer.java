@@ -22,6 +22,7 @@ import io.kiloshard.proxy.engine.QueryEngine;
 import io.kiloshard.proxy.engine.unique.UniqueKeyOperators;
 import io.kiloshard.proxy.frontend.SqlListener;
 import io.kiloshard.proxy.routing.OwnerSession;
+import io.kiloshard.proxy.session.ResultMemory;
 import io.kiloshard.proxy.session.SessionServices;
 import io.kiloshard.proxy.session.setting.SettingResolver;
 import io.kiloshard.proxy.transport.ClusterView;
@@ -106,6 +107,7 @@ public final class ProxyServer implements AutoCloseable {
     var queryEngine = new QueryEngine(config, new UniqueKeyOperators());
     var ddlEngine = new DdlEngine();
     var settingResolver = new SettingResolver(config);
+    var resultMemory = new ResultMemory(Runtime.getRuntime().maxMemory());
     var services = new HashMap<EventLoop, SessionServices>();
     for (EventExecutor executor : group) {
       EventLoop loop = (EventLoop) executor;
@@ -116,7 +118,8 @@ public final class ProxyServer implements AutoCloseable {
               new IdClient(loop, config),
               queryEngine,
               ddlEngine,
-              settingResolver));
+              settingResolver,
+              resultMemory));
     }
     return services;
   }

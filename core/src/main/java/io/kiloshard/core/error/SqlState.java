@@ -44,6 +44,7 @@ public final class SqlState {
   public static final String DUPLICATE_PREPARED_STATEMENT = "42P05";
   public static final String DUPLICATE_TABLE = "42P07";
   public static final String UNAVAILABLE = "53000";
+  public static final String OUT_OF_MEMORY = "53200";
   public static final String OVERLOADED = "53300";
   public static final String PROGRAM_LIMIT_EXCEEDED = "54000";
   public static final String STATEMENT_TOO_COMPLEX = "54001";

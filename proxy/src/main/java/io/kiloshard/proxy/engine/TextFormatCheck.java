@@ -6,11 +6,10 @@ import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.sql.plan.ResultColumn;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Set;
 
 /** Refuses a plan whose steps exchange values as text that the session's settings make inexact. */
-final class TextFormatCheck {
+public final class TextFormatCheck {
   /** The arrays of float4 and float8, and the geometric types with their arrays. */
   private static final Set<Integer> FLOAT_CONTAINERS =
       Set.of(1021, 1022, 600, 601, 602, 603, 604, 628, 629, 718, 719, 1017, 1018, 1019, 1020, 1027);
@@ -22,16 +21,32 @@ final class TextFormatCheck {
 
   private TextFormatCheck() {}
 
+  /** Whether a session with {@code settings} reads each value back as it has printed it. */
+  public static boolean printsExactly(SessionSettings settings) {
+    return printsFloatsExactly(settings) && printsDatesExactly(settings);
+  }
+
   static void checkColumns(List<ResultColumn> columns, SessionSettings settings) {
-    Map<String, String> values = settings.getValues();
-    String floatDigits = values.getOrDefault("extra_float_digits", "1");
-    if (floatDigits.equals("0") || floatDigits.startsWith("-")) {
+    if (!printsFloatsExactly(settings)) {
       refuseTypes(columns, FLOAT_CONTAINERS, "extra_float_digits", "1");
     }
-    // The other styles can print an ambiguous time zone, or another field order than they read.
-    if (!values.getOrDefault("datestyle", "ISO").toUpperCase(Locale.ROOT).contains("ISO")) {
+    if (!printsDatesExactly(settings)) {
       refuseTypes(columns, DATE_CONTAINERS, "DateStyle", "ISO");
     }
+  }
+
+  private static boolean printsFloatsExactly(SessionSettings settings) {
+    String floatDigits = settings.getValues().getOrDefault("extra_float_digits", "1");
+    return !floatDigits.equals("0") && !floatDigits.startsWith("-");
+  }
+
+  /** The other styles can print an ambiguous time zone, or another field order than they read. */
+  private static boolean printsDatesExactly(SessionSettings settings) {
+    return settings
+        .getValues()
+        .getOrDefault("datestyle", "ISO")
+        .toUpperCase(Locale.ROOT)
+        .contains("ISO");
   }
 
   private static void refuseTypes(

@@ -21,6 +21,9 @@ sealed interface ClientMessage {
 
   record CopyData(byte[] data) implements ClientMessage {}
 
+  /** A CopyData message for which the proxy had no memory. */
+  record RefusedCopyData(SqlException error) implements ClientMessage {}
+
   record CopyFail(String reason) implements ClientMessage {}
 
   /**

@@ -64,6 +64,7 @@ final class CopyStream {
         case ClientMessage.CopyFail(String reason) ->
             failReads(
                 new SqlException(SqlState.QUERY_CANCELED, "COPY from stdin failed: " + reason));
+        case ClientMessage.RefusedCopyData(SqlException error) -> failReads(error);
         // Drivers send these after Execute without knowing that the statement is a COPY.
         case ClientMessage.Signal.SYNC, ClientMessage.Signal.FLUSH -> {}
         default ->

@@ -100,12 +100,14 @@ final class MessageInput {
     if (additionalBytes > 0) {
       if (!budget.tryReserve(additionalBytes)) {
         bytesToDiscard = 1 + length;
-        return new ClientMessage.Invalid(
+        SqlException error =
             new SqlException(
                     SqlState.OVERLOADED,
                     "the proxy has no free memory for a message of " + length + " bytes")
-                .withHint("Retry the statement."),
-            type == 'Q');
+                .withHint("Retry the statement.");
+        return type == 'd'
+            ? new ClientMessage.RefusedCopyData(error)
+            : new ClientMessage.Invalid(error, type == 'Q');
       }
       reservedBytes += additionalBytes;
     }

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +49,9 @@ final class QueryProtocol {
 
   /** Whether the error to report belongs to a deferred Execute instead of the current message. */
   private boolean hasExecuteFailed;
+
+  /** The named portal of the last Bind, until another message than its Describe arrives. */
+  private @Nullable String boundPortalName;
 
   private boolean isSkippingUntilSync;
   private boolean isReady;
@@ -91,6 +95,15 @@ final class QueryProtocol {
       session.clearCancellation();
       session.getTransaction().clearStartTimeIfIdle();
     }
+    String portalName = boundPortalName;
+    if (portalName != null && !(message instanceof ClientMessage.Describe)) {
+      boundPortalName = null;
+      if (!startsOrEndsPortal(message, portalName)) {
+        return startPortal(session.getPortals().getPortal(portalName))
+            .whenComplete((_, failure) -> hasExecuteFailed = failure != null)
+            .thenCompose(_ -> handleMessage(message));
+      }
+    }
     if (pipeline.isEmpty()) {
       return dispatchMessage(message);
     }
@@ -103,6 +116,20 @@ final class QueryProtocol {
           .thenCompose(_ -> dispatchMessage(message));
     }
     return executePipelineOnError(() -> dispatchMessage(message));
+  }
+
+  private boolean startsOrEndsPortal(ClientMessage message, String portalName) {
+    return switch (message) {
+      case ClientMessage.Execute execute -> execute.portalName().equals(portalName);
+      case ClientMessage.Close close -> close.isPortal() && close.name().equals(portalName);
+      case ClientMessage.Signal.SYNC -> !session.getTransaction().isExplicit();
+      default -> false;
+    };
+  }
+
+  private CompletableFuture<Void> startPortal(Portal portal) {
+    activity.startStatement(portal.getStatement().getText().sql());
+    return Futures.callSafely(() -> portal.takeSnapshot().thenRun(activity::finishStatement));
   }
 
   /** Tests for a message that does not depend on earlier statements, and is easy to undo. */
@@ -151,6 +178,7 @@ final class QueryProtocol {
   /** Aborts the statement and reports {@code error}. The future never fails. */
   CompletableFuture<Void> handleError(ClientMessage message, SqlException failure) {
     SqlException error = session.translateError(failure);
+    boundPortalName = null;
     isDescribeDeferred = false;
     copyStream.abortCopy(error);
     activity.finishStatement();
@@ -205,6 +233,7 @@ final class QueryProtocol {
   private static boolean isCopyRemainder(ClientMessage message) {
     return message instanceof ClientMessage.CopyData
         || message instanceof ClientMessage.CopyFail
+        || message instanceof ClientMessage.RefusedCopyData
         || message == ClientMessage.Signal.COPY_DONE;
   }
 
@@ -214,7 +243,7 @@ final class QueryProtocol {
         .thenCompose(
             statements ->
                 statements.size() == 1
-                    ? bindSimpleStatement(statements.getFirst())
+                    ? bindSimpleStatement(statements.getFirst(), UnaryOperator.identity())
                         .thenCompose(
                             portal -> executeSimpleStatement(portal, StatementPosition.LAST, true))
                     : QuerySyntax.checkQuery(session, sql, statements)
@@ -236,7 +265,7 @@ final class QueryProtocol {
   private CompletableFuture<Void> addQueryStatement(
       String sql, List<StatementText> statements, int index) {
     boolean isLast = index == statements.size() - 1;
-    return runInQuery(sql, index, () -> bindSimpleStatement(statements.get(index)))
+    return bindSimpleStatement(statements.get(index), error -> locateInQuery(error, sql, index))
         .thenCompose(
             portal ->
                 deferOrExecute(
@@ -272,10 +301,38 @@ final class QueryProtocol {
         'P', Integer.toString(query.codePointCount(0, startOffset) + Integer.parseInt(position)));
   }
 
-  private CompletableFuture<Portal> bindSimpleStatement(StatementText text) {
+  /**
+   * A failed description would abort the transaction on its shard, so the deferred statements run
+   * before one.
+   *
+   * @param errorLocator applies to the errors of {@code text} only
+   */
+  private CompletableFuture<ClientStatement> prepareStatement(
+      StatementText text, int[] parameterTypes, UnaryOperator<SqlException> errorLocator) {
+    if (!pipeline.isEmpty() && session.getGateway().hasWritten()) {
+      return session
+          .prepareOutsideTransaction(text, parameterTypes)
+          .exceptionallyCompose(
+              _ ->
+                  pipeline
+                      .executeStatements(false)
+                      .thenCompose(
+                          _ -> {
+                            activity.startStatement(text.sql());
+                            return prepareStatement(text, parameterTypes, errorLocator);
+                          }));
+    }
+    return Futures.callSafely(() -> session.prepareStatement(text, parameterTypes))
+        .exceptionally(
+            failure -> {
+              throw errorLocator.apply(SqlException.from(failure));
+            });
+  }
+
+  private CompletableFuture<Portal> bindSimpleStatement(
+      StatementText text, UnaryOperator<SqlException> errorLocator) {
     activity.startStatement(text.sql());
-    return session
-        .prepareStatement(text, NO_TYPES)
+    return prepareStatement(text, NO_TYPES, errorLocator)
         .thenApply(
             statement -> {
               if (statement.getParameterTypes().length > 0) {
@@ -321,7 +378,8 @@ final class QueryProtocol {
     activity.startStatement(parse.sql());
     return PlanningTasks.runOffLoopIfLong(
             session, parse.sql(), () -> StatementText.parseStatement(parse.sql()))
-        .thenCompose(text -> session.prepareStatement(text, parse.parameterTypes()))
+        .thenCompose(
+            text -> prepareStatement(text, parse.parameterTypes(), UnaryOperator.identity()))
         .thenAccept(
             statement -> {
               session.getStatements().addStatement(parse.statementName(), statement);
@@ -335,6 +393,7 @@ final class QueryProtocol {
         bind.portalName(),
         session.getStatements().getStatement(bind.statementName()),
         bind.parameters());
+    boundPortalName = bind.portalName().isEmpty() ? null : bind.portalName();
     pipeline.writeReply(() -> BackendMessages.writeBindComplete(output.getBuffer()));
     return DONE;
   }

@@ -37,7 +37,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -173,11 +173,11 @@ final class Dispatcher {
             shardId,
             call.statement(),
             writes,
-            participation ->
+            (participation, sentSettings) ->
                 new ShardRequest.Execute(
                     shardId,
                     call,
-                    settings,
+                    sentSettings,
                     findStartTimes(call.statement()),
                     buckets,
                     getRequestVersion(buckets),
@@ -267,11 +267,11 @@ final class Dispatcher {
             shardId,
             described,
             false,
-            participation ->
+            (participation, sentSettings) ->
                 new ShardRequest.Describe(
                     shardId,
                     described,
-                    settings,
+                    sentSettings,
                     findStartTimes(described),
                     getRequestVersion(BucketSet.EMPTY),
                     participation,
@@ -289,9 +289,14 @@ final class Dispatcher {
       int shardId,
       ShardStatement shardStatement,
       boolean writes,
-      Function<@Nullable Participation, ShardRequest> requestFactory) {
+      BiFunction<@Nullable Participation, SessionSettings, ShardRequest> requestFactory) {
     if (owner == null) {
-      return sendAutocommit(requestFactory.apply(null));
+      return sendAutocommit(requestFactory.apply(null, settings));
+    }
+    if (session.isTransactionReserved()) {
+      return CompletableFuture.failedFuture(
+          new SqlException(
+              SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "earlier statements have not run yet"));
     }
     admitRequest(shardId);
     if (statement.cancellation != null) {
@@ -299,8 +304,19 @@ final class Dispatcher {
     }
     int writeCount = writes ? 1 : 0;
     statement.transactionWriteCount += writeCount;
+    // After SET TRANSACTION READ ONLY, a part with writes must still be able to store a decision.
+    SessionSettings sentSettings =
+        owner.hasWrittenInReadWriteMode(shardId)
+                && (!writes || shardStatement.effects().hasFlag(Effects.Flag.LOCKS_TABLES))
+            ? Transaction.allowWrites(settings)
+            : settings;
     return owner
-        .sendRequest(shardId, shardStatement, writes, settings, requestFactory)
+        .sendRequest(
+            shardId,
+            shardStatement,
+            writes,
+            sentSettings,
+            participation -> requestFactory.apply(participation, sentSettings))
         .thenApply(
             reply -> {
               statement.transactionWriteCount -= reply instanceof NotExecuted ? writeCount : 0;

@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.routing;
 
+import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.Isolation;
@@ -9,10 +10,12 @@ import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardRequest;
 import io.kiloshard.core.shard.StartTimes;
+import io.kiloshard.core.shard.TableSet;
 import io.kiloshard.proxy.transaction.ReadPlan;
 import io.kiloshard.proxy.transaction.Transaction;
 import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.proxy.transport.ShardClient;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -29,6 +32,11 @@ public final class SessionGateway extends RoutingGateway {
   /** The effects of a session up to some time. It changes with each that has not been undone. */
   public record EffectMark(long irreversibleCount, long transactionChangeCount) {}
 
+  /** Learns the size of each reply's rows, and may throw to reject them. */
+  public interface ReplyListener {
+    void recordReply(int shardId, int byteCount);
+  }
+
   private final ShardClient client;
   private final long sessionId;
   private long statementCount;
@@ -38,6 +46,8 @@ public final class SessionGateway extends RoutingGateway {
   private @Nullable Transaction transaction;
   private long irreversibleEffectCount;
   private boolean hasCommittedWrites;
+  private boolean isTransactionReserved;
+  private ReplyListener replyListener = (_, _) -> {};
 
   /** Null in a gateway without a client, whose statements use each shard's own time. */
   private @Nullable Supplier<StartTimes> clock;
@@ -68,6 +78,22 @@ public final class SessionGateway extends RoutingGateway {
 
   public void setClock(Supplier<StartTimes> clock) {
     this.clock = clock;
+  }
+
+  public void setReplyListener(ReplyListener listener) {
+    replyListener = listener;
+  }
+
+  /**
+   * While this is set, earlier statements have yet to run, and each request in the transaction
+   * fails.
+   */
+  public void setTransactionReserved(boolean isReserved) {
+    isTransactionReserved = isReserved;
+  }
+
+  boolean isTransactionReserved() {
+    return isTransactionReserved;
   }
 
   public void setSettings(SessionSettings settings) {
@@ -202,6 +228,26 @@ public final class SessionGateway extends RoutingGateway {
     requireTransaction().setIsolation(isolation);
   }
 
+  /** Returns the shards whose deferred triggers would run under other settings than these. */
+  public List<Integer> listShardsWithOtherSettings(SessionSettings expected) {
+    if (transaction == null) {
+      return List.of();
+    }
+    List<Integer> shardIds = transaction.listShardsWithOtherSettings(TableSet.ALL, expected);
+    return shardIds.isEmpty()
+        ? shardIds
+        : transaction.listShardsWithOtherSettings(
+            TableSet.of(
+                getCatalog().tables().stream()
+                    .filter(
+                        table ->
+                            table.hasDeferrableConstraints()
+                                && table.hasTrait(Table.Trait.TRIGGERS))
+                    .map(Table::name)
+                    .toList()),
+            expected);
+  }
+
   /** Commits the transaction, if any. It has ended afterwards, also when the future fails. */
   public CompletableFuture<Void> commit() {
     return endTransaction(Transaction::commit);
@@ -240,6 +286,7 @@ public final class SessionGateway extends RoutingGateway {
 
   Result convertReply(
       @Nullable Transaction owner, int shardId, int rowLimit, ShardReply.Completed reply) {
+    replyListener.recordReply(shardId, reply.rows().length());
     statement.statistics.recordReply(shardId, reply.rows().rowCount());
     statement.isMultiRound = true;
     statement.forwardNotices(reply.notices(), noticeConsumer);

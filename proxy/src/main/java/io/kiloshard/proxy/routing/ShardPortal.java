@@ -27,9 +27,8 @@ record ShardPortal(
       return close().thenCompose(_ -> CompletableFuture.failedFuture(cancellation));
     }
     statement.contactedShardIds.set(shardId);
-    return session
-        .getClient()
-        .sendRequest(
+    return transaction
+        .sendFetch(
             new ShardRequest.Fetch(
                 shardId, transaction.getId(), portalId, fetchLimit, statement.queryId))
         .thenApply(

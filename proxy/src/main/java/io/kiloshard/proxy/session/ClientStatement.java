@@ -21,8 +21,10 @@ import io.kiloshard.proxy.engine.PreparedQuery;
 import io.kiloshard.proxy.engine.QueryEngine;
 import io.kiloshard.proxy.engine.copy.CopyEngine;
 import io.kiloshard.proxy.routing.RoutedStatement;
+import io.kiloshard.sql.analysis.Analysis;
 import io.kiloshard.sql.command.Command;
 import io.kiloshard.sql.rewrite.ParameterCasts;
+import io.kiloshard.sql.syntax.Parser;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -75,6 +77,14 @@ public final class ClientStatement {
 
   public boolean returnsRows() {
     return requireNonNull(plan).getDescription().fields() != null;
+  }
+
+  Analysis analyzeText(Session session) {
+    return Analysis.analyzeStatement(
+        text.sql(),
+        Parser.parseStatement(text.sql()),
+        session.getGateway().getCatalog(),
+        session.getSearchPath());
   }
 
   /** Returns the SQL name of each parameter's type. */

@@ -2,12 +2,15 @@ package io.kiloshard.proxy.session;
 
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.WriteScope;
 import io.kiloshard.proxy.engine.PreparedQuery;
 import io.kiloshard.proxy.routing.ShardGateway;
 import io.kiloshard.sql.command.Command;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Turns session commands into executable statements. */
@@ -43,7 +46,12 @@ final class CommandPlanner {
     ShardGateway gateway = session.getGateway();
     ShardCall call =
         ShardCall.ofText(ShardStatement.Access.WRITE, sql).withWriteScope(WriteScope.EMPTY);
-    return gateway.executeOnShards(gateway.getCatalog().shardIds(), call);
+    // Without earlier changes it has nothing to check, and like LOCK takes no snapshot.
+    return gateway.executeOnShards(
+        gateway.getCatalog().shardIds(),
+        gateway.markEffects().transactionChangeCount() == 0
+            ? call.withEffects(new Effects(List.of(), List.of(), Set.of(Effects.Flag.LOCKS_TABLES)))
+            : call);
   }
 
   private static CompletableFuture<String> discardAll(Session session) {

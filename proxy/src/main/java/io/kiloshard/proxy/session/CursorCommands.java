@@ -12,7 +12,6 @@ import io.kiloshard.proxy.engine.PreparedQuery;
 import io.kiloshard.proxy.engine.merge.Results;
 import io.kiloshard.sql.analysis.Analysis;
 import io.kiloshard.sql.command.Command;
-import io.kiloshard.sql.syntax.Parser;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -51,23 +50,29 @@ final class CursorCommands {
       throw new SqlException(
           SqlState.NO_ACTIVE_TRANSACTION, "DECLARE CURSOR can only be used in transaction blocks");
     }
-    checkQuery(session, command);
+    Analysis analysis = statement.analyzeText(session);
+    checkQuery(analysis, command);
+    if (hasSideEffects(analysis)) {
+      // The commit of a holdable cursor evaluates all its rows.
+      session.getTransaction().beginImplicit();
+    }
     short format = command.isBinary() ? Parameters.BINARY_FORMAT : Parameters.TEXT_FORMAT;
     var portal =
         new Portal(session, statement, parameters.withResultFormats(format), command.isHoldable());
-    session.getPortals().addPortal(command.name(), portal);
+    portal.register(command.name());
     // The query starts now, because a cursor must not see later changes.
     return portal.readRows(0, "FETCH").thenApply(_ -> Result.ofCommand("DECLARE CURSOR"));
   }
 
+  static boolean hasSideEffects(Analysis analysis) {
+    return !analysis.writes().isEmpty()
+        || !analysis.lockingBlocks().isEmpty()
+        || analysis.routineCalls().writesTables()
+        || analysis.hasFeature(Analysis.Feature.WRITES_HOME);
+  }
+
   /** Applies PostgreSQL's restrictions, since no shard receives the DECLARE. */
-  private static void checkQuery(Session session, Command.Declare command) {
-    Analysis analysis =
-        Analysis.analyzeStatement(
-            command.sql(),
-            Parser.parseStatement(command.sql()),
-            session.getGateway().getCatalog(),
-            session.getSearchPath());
+  private static void checkQuery(Analysis analysis, Command.Declare command) {
     if (!analysis.writes().isEmpty()) {
       throw SqlException.unsupported(
           "DECLARE CURSOR must not contain data-modifying statements in WITH",
@@ -78,19 +83,6 @@ final class CursorCommands {
           "DECLARE CURSOR WITH HOLD with FOR UPDATE or FOR SHARE is not supported",
           "Remove WITH HOLD or the locking clause.");
     }
-  }
-
-  /** Rows that have left the cursor are lost after an error, so the cursor cannot continue. */
-  private static CompletableFuture<Result> convertRows(
-      Portal portal, FormatConverter converter, Result result) {
-    return Results.cleanUpOnFailure(converter.convertRows(result.rows()), portal::close)
-        .thenApply(
-            rows ->
-                new Result(
-                    rows,
-                    result.commandTag(),
-                    Results.mapContinuation(
-                        result.continuation(), next -> convertRows(portal, converter, next))));
   }
 
   private static PreparedQuery planFetch(Session session, Portal portal, Command.Fetch command) {
@@ -113,13 +105,6 @@ final class CursorCommands {
         requireNonNullElse(portal.getStatement().pinDescription().fields(), List.of());
     return new LocalQuery(
         new Description(new int[0], fields),
-        parameters -> {
-          var converter = new FormatConverter(session, fields, portal.getParameters(), parameters);
-          return converter.checkNeeded()
-              ? portal
-                  .readRows(command.rowCount(), "FETCH")
-                  .thenCompose(result -> convertRows(portal, converter, result))
-              : portal.readRows(command.rowCount(), "FETCH");
-        });
+        parameters -> portal.fetchRows(command.rowCount(), "FETCH", parameters));
   }
 }

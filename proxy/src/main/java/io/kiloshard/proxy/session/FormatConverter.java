@@ -21,12 +21,18 @@ import java.util.stream.IntStream;
 /**
  * Converts a cursor's rows between text and binary format on a shard. A cursor fixes its format at
  * DECLARE, but each FETCH may ask for another, as pgjdbc does from a statement's sixth execution.
+ *
+ * @param printsTimesAgain whether the settings for the texts of dates and times have changed
  */
 record FormatConverter(
-    Session session, List<Description.Field> fields, Parameters source, Parameters target) {
+    Session session,
+    List<Description.Field> fields,
+    Parameters source,
+    Parameters target,
+    boolean printsTimesAgain) {
   private static final int MAX_PARAMETER_COUNT = 4096;
 
-  /** Tests whether any column changes its format. Throws 0A000 if that would not be exact. */
+  /** Tests whether any column needs a conversion. Throws 0A000 if that would not be exact. */
   boolean checkNeeded() {
     int[] typeOids =
         IntStream.range(0, fields.size())
@@ -43,7 +49,7 @@ record FormatConverter(
           "FETCH cannot change the result format of a cursor with these types or settings",
           "Use DECLARE ... BINARY CURSOR for binary results.");
     }
-    return typeOids.length > 0;
+    return typeOids.length > 0 || printsTimesAgain;
   }
 
   private boolean changesFormat(int columnIndex) {
@@ -51,6 +57,9 @@ record FormatConverter(
   }
 
   CompletableFuture<RowBatch> convertRows(RowBatch batch) {
+    if (batch.rowCount() == 0) {
+      return CompletableFuture.completedFuture(batch);
+    }
     var output = new RowBatchBuilder();
     List<List<byte[][]>> chunks =
         Lists.partition(batch.decodeRows(), MAX_PARAMETER_COUNT / fields.size());
@@ -71,7 +80,9 @@ record FormatConverter(
     for (int index = 0; index < values.length; index++) {
       int columnIndex = index % columnCount;
       // The other columns pass through as bytes.
-      boolean changes = changesFormat(columnIndex);
+      boolean changes =
+          changesFormat(columnIndex)
+              || printsTimesAgain && TypeOids.holdsTime(fields.get(columnIndex).typeOid());
       types[index] = changes ? fields.get(columnIndex).typeOid() : TypeOids.BYTEA;
       formats[index] = changes ? source.getResultFormat(columnIndex) : Parameters.BINARY_FORMAT;
       resultFormats[columnIndex] =

@@ -1,21 +1,27 @@
 package io.kiloshard.proxy.session;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.proxy.engine.QueryContext;
 import io.kiloshard.proxy.engine.merge.Results;
+import io.kiloshard.proxy.session.setting.SettingValues;
 import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.sql.command.Command;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A statement with bound parameters, whose result is read in parts. It buffers one batch. */
@@ -40,7 +46,9 @@ public final class Portal {
   private final Parameters parameters;
   private final boolean isHoldable;
   private final long sequenceNumber;
+  private final PortalMemory memory;
   private State state = State.NEW;
+  private @Nullable OutputSettings outputSettings;
   private boolean isDetached;
   private RowBatch bufferedRows = RowBatch.EMPTY;
   private String commandTag = "";
@@ -53,6 +61,23 @@ public final class Portal {
     this.parameters = parameters;
     this.isHoldable = isHoldable;
     sequenceNumber = session.getPortals().allocateSequenceNumber();
+    memory = new PortalMemory(session.getMemoryAccount());
+  }
+
+  /** Adds the portal to its session. The message budget covers the unnamed one's parameters. */
+  void register(String name) {
+    try {
+      if (!name.isEmpty()) {
+        memory.recordParameters(
+            Arrays.stream(parameters.values())
+                .mapToLong(value -> value == null ? 0 : value.length)
+                .sum());
+      }
+      session.getPortals().addPortal(name, this);
+    } catch (SqlException error) {
+      memory.releaseAll();
+      throw error;
+    }
   }
 
   public ClientStatement getStatement() {
@@ -77,7 +102,23 @@ public final class Portal {
       state = State.LOADING;
       return new RowReader(rowLimit, null).awaitBatch(executeOutsideBlockIfRequired());
     }
-    return readRows(rowLimit, null);
+    return state == State.NEW ? readRows(rowLimit, null) : fetchRows(rowLimit, null, parameters);
+  }
+
+  /**
+   * Starts a query without side effects, because PostgreSQL takes its snapshot at Bind. It returns
+   * no row yet.
+   */
+  public CompletableFuture<?> takeSnapshot() {
+    StatementText text = statement.getText();
+    if (state != State.NEW || !text.isQuery()) {
+      return DONE;
+    }
+    if (CursorCommands.hasSideEffects(statement.analyzeText(session))) {
+      return DONE;
+    }
+    session.getTransaction().admitStatement(text, false);
+    return readRows(0, "FETCH");
   }
 
   /**
@@ -134,11 +175,58 @@ public final class Portal {
                     : failedFuture(failure));
   }
 
+  /** As {@link #readRows}, in the result formats of {@code target} and the current settings. */
+  CompletableFuture<Result> fetchRows(
+      long rowLimit, @Nullable String commandName, Parameters target) {
+    List<Description.Field> fields =
+        requireNonNullElse(statement.pinDescription().fields(), List.of());
+    int[] textTypeOids =
+        IntStream.range(0, fields.size())
+            .filter(index -> parameters.getResultFormat(index) == Parameters.TEXT_FORMAT)
+            .map(index -> fields.get(index).typeOid())
+            .toArray();
+    return session
+        .runStatement(
+            () ->
+                outputSettings == null
+                    ? completedFuture(false)
+                    : outputSettings.checkTypes(session, textTypeOids))
+        .thenCompose(
+            printsTimesAgain -> {
+              var converter =
+                  new FormatConverter(session, fields, parameters, target, printsTimesAgain);
+              return converter.checkNeeded()
+                  ? readRows(rowLimit, commandName)
+                      .thenCompose(result -> convertResult(converter, result))
+                  : readRows(rowLimit, commandName);
+            });
+  }
+
+  /** The rows of a failed conversion are lost, so the portal cannot continue. */
+  private CompletableFuture<Result> convertResult(FormatConverter converter, Result result) {
+    return Results.cleanUpOnFailure(converter.convertRows(result.rows()), this::close)
+        .thenApply(
+            rows ->
+                new Result(
+                    rows,
+                    result.commandTag(),
+                    Results.mapContinuation(
+                        result.continuation(), next -> convertResult(converter, next))));
+  }
+
+  /** Called with the settings of each statement of the session. */
+  void recordSettings(SettingValues values) {
+    if (outputSettings != null && continuation != null) {
+      outputSettings.recordValues(values);
+    }
+  }
+
   /** With a {@code commandName}, the command tag is that name and the row count. */
   CompletableFuture<Result> readRows(long rowLimit, @Nullable String commandName) {
     var reader = new RowReader(rowLimit, commandName);
     if (state == State.NEW) {
-      state = State.LOADING;
+      startLoading();
+      outputSettings = new OutputSettings(session.getSettingValues());
       session.setFetchSize(statement.returnsRows() ? rowLimit : QueryContext.ALL_ROWS);
       Result ready = groupResult;
       groupResult = null;
@@ -155,20 +243,34 @@ public final class Portal {
   CompletableFuture<Void> close() {
     state = State.CLOSED;
     bufferedRows = RowBatch.EMPTY;
+    memory.releaseAll();
     return continuation == null ? DONE : takeContinuation().close();
   }
 
   /** Lets a holdable cursor outlive its transaction, by buffering the rows that depend on it. */
-  CompletableFuture<Void> detachFromTransaction() {
+  CompletableFuture<?> bufferRemainingRows() {
     if (isDetached || continuation == null || !session.getGateway().isInTransaction()) {
-      isDetached = true;
       return DONE;
     }
-    state = State.LOADING;
+    startLoading();
     var remainder = new Result(bufferedRows, commandTag, takeContinuation());
-    return new RowReader(0, null)
-        .awaitBatch(Results.collectRows(remainder, MAX_HOLDABLE_BYTES))
-        .thenRun(() -> isDetached = true);
+    return new RowReader(0, null).awaitBatch(Results.collectRows(remainder, MAX_HOLDABLE_BYTES));
+  }
+
+  /** Called for a holdable cursor once its transaction has committed. */
+  void detachFromTransaction() {
+    isDetached = true;
+  }
+
+  private void startLoading() {
+    state = State.LOADING;
+    session.getGateway().setReplyListener(this::recordReply);
+  }
+
+  private void recordReply(int shardId, int byteCount) {
+    if (state == State.LOADING) {
+      memory.recordReply(shardId, byteCount);
+    }
   }
 
   /** False while the portal's statement runs, which may be the COMMIT or CLOSE ALL that asks. */
@@ -210,7 +312,7 @@ public final class Portal {
       if (state == State.CLOSED) {
         return failedFuture(createClosedError());
       }
-      state = State.LOADING;
+      startLoading();
       return awaitBatch(takeContinuation().fetchNext(rowLimit - rowCount));
     }
 
@@ -225,6 +327,7 @@ public final class Portal {
           (result, failure) -> {
             if (failure != null) {
               state = State.CLOSED;
+              memory.releaseAll();
               throw SqlException.from(failure);
             }
             bufferedRows = result.rows();
@@ -251,6 +354,15 @@ public final class Portal {
       rowCount += rows.rowCount();
       if (rows.rowCount() > 0) {
         session.getGateway().recordIrreversibleEffect();
+      }
+      if (continuation == null) {
+        memory.releaseReplies();
+      }
+      try {
+        memory.recordBuffer(bufferedRows.rowCount() == 0 ? 0 : bufferedRows.data().length);
+      } catch (SqlException error) {
+        Portal.this.close();
+        throw error;
       }
       return rowCount < rowLimit && continuation != null
           ? new Result(rows, "", this)

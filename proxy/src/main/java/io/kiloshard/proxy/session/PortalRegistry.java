@@ -2,6 +2,7 @@ package io.kiloshard.proxy.session;
 
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.proxy.session.setting.SettingValues;
 import io.kiloshard.proxy.transport.Futures;
 import java.util.HashMap;
 import java.util.List;
@@ -22,6 +23,7 @@ public final class PortalRegistry {
   private @Nullable Portal unnamedPortal;
 
   private long lastSequenceNumber;
+  private @Nullable SettingValues recordedValues;
 
   /** Returns the portal, or throws 34000. */
   public Portal getPortal(String name) {
@@ -82,7 +84,7 @@ public final class PortalRegistry {
     return CompletableFuture.allOf(closed, Futures.mapConcurrently(names, this::closePortal));
   }
 
-  /** Closes the transaction's portals, and detaches the holdable ones from it. */
+  /** Closes the transaction's portals, and buffers the rows of the holdable ones. */
   CompletableFuture<Void> prepareForCommit() {
     CompletableFuture<Void> closed =
         closePortals(portal -> portal.isIdle() && !portal.isHoldable());
@@ -92,7 +94,23 @@ public final class PortalRegistry {
             _ ->
                 Futures.runSequentially(
                     namedPortals.values().stream().filter(Portal::isHoldable).toList(),
-                    Portal::detachFromTransaction));
+                    Portal::bufferRemainingRows));
+  }
+
+  void finishCommit() {
+    for (Portal portal : namedPortals.values()) {
+      if (portal.isHoldable()) {
+        portal.detachFromTransaction();
+      }
+    }
+  }
+
+  /** Tells the cursors the settings of a statement that is about to run. */
+  void recordSettings(SettingValues values) {
+    if (!values.equals(recordedValues)) {
+      recordedValues = values;
+      namedPortals.values().forEach(portal -> portal.recordSettings(values));
+    }
   }
 
   /** Closes the portals that the transaction created after {@code sequenceNumber}. */

@@ -6,8 +6,11 @@ import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.error.StaleCatalogException;
 import io.kiloshard.core.json.Json;
+import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.SessionSettings;
+import io.kiloshard.core.shard.ShardCall;
+import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.StartTimes;
 import io.kiloshard.proxy.engine.QueryContext;
 import io.kiloshard.proxy.routing.SessionGateway;
@@ -31,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 /** The SQL-level state of one client connection. It is confined to the connection's event loop. */
 public final class Session implements QueryContext {
 
+  private static final ShardCall APPLY_SETTINGS =
+      ShardCall.ofText(ShardStatement.Access.READ, "SELECT").withEffects(Effects.READS_SETTINGS);
+
   private static final int MAX_STALE_CATALOG_RETRIES = 20;
 
   /** Exceeds the 10 s by which one ID server's IDs can be ahead of another's. */
@@ -48,6 +54,7 @@ public final class Session implements QueryContext {
   private final UserTypes userTypes = new UserTypes();
   private final TransactionBlock transaction;
   private final AdvisoryLocks advisoryLocks;
+  private final ResultMemory.Account memoryAccount;
   private @Nullable SqlException cancellation;
 
   private long fetchSize = ALL_ROWS;
@@ -65,8 +72,10 @@ public final class Session implements QueryContext {
     this.client = client;
     this.gateway = gateway;
     this.settings = settings;
-    transaction = new TransactionBlock(gateway, settings, portals, client);
+    transaction =
+        new TransactionBlock(gateway, settings, portals, client, this::applyCommitSettings);
     advisoryLocks = new AdvisoryLocks(services.shardClient(), client);
+    memoryAccount = services.resultMemory().createAccount();
     gateway.setClock(this::getStartTimes);
     services.shardClient().getLoadShedder().addSessions(1);
   }
@@ -107,11 +116,22 @@ public final class Session implements QueryContext {
     return runStatement(() -> statement.refreshPlan(this)).thenApply(_ -> statement);
   }
 
+  /**
+   * As {@link #prepareStatement}, but fails instead of sending a request in the transaction, which
+   * an error would abort.
+   */
+  public CompletableFuture<ClientStatement> prepareOutsideTransaction(
+      StatementText text, int[] declaredTypes) {
+    gateway.setTransactionReserved(true);
+    return Futures.callSafely(() -> prepareStatement(text, declaredTypes))
+        .whenComplete((_, _) -> gateway.setTransactionReserved(false));
+  }
+
   public Portal bindPortal(String name, ClientStatement statement, Parameters parameters) {
     transaction.checkStatementAllowed(statement.getText());
     statement.checkParameters(parameters);
     var portal = new Portal(this, statement, parameters, false);
-    portals.addPortal(name, portal);
+    portal.register(name);
     return portal;
   }
 
@@ -190,6 +210,7 @@ public final class Session implements QueryContext {
   public void close() {
     cancelStatement(SessionClient.createDisconnectError());
     portals.closePortals(_ -> true);
+    memoryAccount.close();
     gateway.rollback();
     advisoryLocks.releaseAll();
     services.shardClient().getLoadShedder().addSessions(-1);
@@ -335,6 +356,14 @@ public final class Session implements QueryContext {
         () -> retryOnStaleCatalog(retryIndex -> startAttempt(attempt, retryIndex), 0));
   }
 
+  /** A deferred trigger runs with the settings of its shard's last statement. */
+  private CompletableFuture<?> applyCommitSettings() {
+    List<Integer> shardIds = gateway.listShardsWithOtherSettings(getSettings());
+    return shardIds.isEmpty()
+        ? CompletableFuture.allOf()
+        : runStatement(() -> gateway.executeOnShards(shardIds, APPLY_SETTINGS));
+  }
+
   /** Throws if the running statement has been cancelled or the client has disconnected. */
   void checkNotCancelled() {
     // An error would tell the client that writes which have committed were not applied.
@@ -348,6 +377,7 @@ public final class Session implements QueryContext {
     checkNotCancelled();
 
     gateway.setSettings(getSettings());
+    portals.recordSettings(getSettingValues());
     // The first retry may follow a change that preceded the statement.
     return gateway.runStatement(
         retryIndex < 2
@@ -368,6 +398,10 @@ public final class Session implements QueryContext {
 
   TransactionalSettings getTransactionalSettings() {
     return settings;
+  }
+
+  ResultMemory.Account getMemoryAccount() {
+    return memoryAccount;
   }
 
   UserTypes getUserTypes() {

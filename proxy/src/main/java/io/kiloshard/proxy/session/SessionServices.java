@@ -12,4 +12,5 @@ public record SessionServices(
     IdClient idClient,
     QueryEngine queryEngine,
     DdlEngine ddlEngine,
-    SettingResolver settingResolver) {}
+    SettingResolver settingResolver,
+    ResultMemory resultMemory) {}

@@ -4,9 +4,11 @@ import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.move.ExactText;
 import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.proxy.engine.PreparedQuery;
+import io.kiloshard.proxy.engine.TextFormatCheck;
 import io.kiloshard.sql.command.Command;
 import io.kiloshard.sql.syntax.Lexer;
 import io.kiloshard.sql.syntax.Token;
@@ -84,7 +86,8 @@ final class StatementCommands {
   /**
    * An untyped literal or row takes the parameter's type, so it has no type of its own to check.
    */
-  private static String formatArgument(String argument, String typeName, int typeOid) {
+  private static String formatArgument(
+      String argument, String typeName, int typeOid, boolean printsExactly) {
     List<Token> tokens = Lexer.tokenize(argument);
     boolean isUntyped =
         tokens.getFirst().is("(")
@@ -102,9 +105,14 @@ final class StatementCommands {
       return "(" + value + ")::" + typeName;
     }
     // Such a value is bound as text. A cast to a domain would truncate a long string.
-    return isUntyped
-        ? "(" + value + ")::text"
-        : "kiloshard.assign_value((SELECT NULL::%s WHERE false), %s)".formatted(typeName, value);
+    boolean isLiteral =
+        tokens.size() == 1 && !tokens.getFirst().isIdentifier() || tokens.getFirst().is("null");
+    if (isUntyped && (printsExactly || isLiteral)) {
+      return "(" + value + ")::text";
+    }
+    String assigned =
+        "kiloshard.assign_value((SELECT NULL::%s WHERE false), %s)".formatted(typeName, value);
+    return printsExactly ? assigned : ExactText.formatExactValue(assigned);
   }
 
   private static CompletableFuture<PreparedQuery> planExecute(
@@ -131,7 +139,8 @@ final class StatementCommands {
                             formatArgument(
                                 command.arguments().get(index),
                                 typeNames.get(index),
-                                description.parameterTypes()[index]))
+                                description.parameterTypes()[index],
+                                TextFormatCheck.printsExactly(session.getSettings())))
                     .toList())
         .thenCompose(casts -> ExpressionList.prepare(session, casts, NO_TYPES))
         .thenApply(

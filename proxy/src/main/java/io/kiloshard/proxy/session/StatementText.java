@@ -11,6 +11,7 @@ import io.kiloshard.sql.syntax.Lexer;
 import io.kiloshard.sql.syntax.StatementSplitter;
 import io.kiloshard.sql.syntax.Token;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,6 +60,14 @@ public record StatementText(
 
   boolean isLock() {
     return isDdl && Lexer.tokenize(sql).getFirst().is("lock");
+  }
+
+  boolean isQuery() {
+    return !runsInProxy()
+        && Lexer.tokenize(sql).stream()
+            .limit(1)
+            .anyMatch(
+                token -> Stream.of("select", "with", "table", "values", "(").anyMatch(token::is));
   }
 
   boolean runsInProxy() {

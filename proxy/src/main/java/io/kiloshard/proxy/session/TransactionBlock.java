@@ -40,6 +40,7 @@ public final class TransactionBlock {
   private final TransactionalSettings settings;
   private final PortalRegistry portals;
   private final SessionClient client;
+  private final Supplier<CompletableFuture<?>> commitPreparation;
   private final List<Savepoint> savepoints = new ArrayList<>();
   private State state = State.AUTOCOMMIT;
   private String isolationLevel = "";
@@ -51,11 +52,14 @@ public final class TransactionBlock {
   /** Zero until the transaction starts or an autocommit statement asks for it. */
   private long startMicros;
 
+  /** {@code commitPreparation} runs before each commit on shards. */
   TransactionBlock(
       SessionGateway gateway,
       TransactionalSettings settings,
       PortalRegistry portals,
-      SessionClient client) {
+      SessionClient client,
+      Supplier<CompletableFuture<?>> commitPreparation) {
+    this.commitPreparation = commitPreparation;
     this.gateway = gateway;
     this.settings = settings;
     this.portals = portals;
@@ -112,8 +116,14 @@ public final class TransactionBlock {
       return rollback();
     }
     state = State.FAILED;
-    // Without a savepoint nothing can be recovered, so the locks are released now.
-    return savepoints.isEmpty() ? rollBackShards() : CompletableFuture.allOf();
+    if (savepoints.isEmpty()) {
+      return rollBackShards();
+    }
+    // As in PostgreSQL, the failed subtransaction releases its locks now. If that fails, so does
+    // the
+    // client's ROLLBACK TO.
+    portals.rollBackTo(savepoints.getLast().sequenceNumber());
+    return gateway.rollbackToSavepoint(savepoints.size() - 1).handle((_, _) -> null);
   }
 
   void checkStatementAllowed(StatementText text) {
@@ -290,10 +300,14 @@ public final class TransactionBlock {
     }
     // An error from here on ends the transaction instead of leaving it failed.
     state = State.IMPLICIT;
-    return portalsClosed.thenCompose(_ -> gateway.commit()).thenRun(this::finishCommit);
+    return portalsClosed
+        .thenCompose(_ -> commitPreparation.get())
+        .thenCompose(_ -> gateway.commit())
+        .thenRun(this::finishCommit);
   }
 
   private void finishCommit() {
+    portals.finishCommit();
     settings.commit();
     resetState();
   }

@@ -48,7 +48,8 @@ public record CommitPlan(
 
   /** Only a decision shard can commit reservations in a group, without locking their rows. */
   private static int rankAsDecider(Participant participant) {
-    return (participant.hints.contains(CommitHint.CONTENDED) ? 2 : 0)
+    return (participant.mayBeReadOnly ? 0 : 4)
+        + (participant.hints.contains(CommitHint.CONTENDED) ? 2 : 0)
         + (participant.hints.contains(CommitHint.HAS_RESERVATIONS) ? 1 : 0);
   }
 

@@ -1,12 +1,14 @@
 package io.kiloshard.proxy.transaction;
 
 import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.core.shard.ShardReply.CommitHint;
 import io.kiloshard.core.shard.ShardRequest;
 import io.kiloshard.core.shard.TableSet;
 import java.util.EnumSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** One shard's part of a {@link Transaction}. */
 final class Participant {
@@ -17,6 +19,14 @@ final class Participant {
 
   boolean begun;
   boolean written;
+  boolean hasWrittenInReadWriteMode;
+
+  /** A part in read-only mode cannot store a decision. */
+  boolean mayBeReadOnly;
+
+  /** Those of the last statement, or null if they are unknown. */
+  @Nullable SessionSettings settings;
+
   TableSet writtenTables = TableSet.EMPTY;
   BucketSet writtenBuckets = BucketSet.EMPTY;
 

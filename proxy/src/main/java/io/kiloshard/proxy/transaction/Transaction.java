@@ -34,6 +34,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The proxy's state of a distributed transaction: its participants and savepoints. */
 public final class Transaction {
+  private static final String READ_ONLY_SETTING = "default_transaction_read_only";
+
   private record Savepoint(@Nullable Catalog stagedCatalog, long changeCount) {}
 
   private final ShardClient client;
@@ -167,6 +169,11 @@ public final class Transaction {
     return participant != null && participant.written;
   }
 
+  public boolean hasWrittenInReadWriteMode(int shardId) {
+    Participant participant = participants.get(shardId);
+    return participant != null && participant.hasWrittenInReadWriteMode;
+  }
+
   public boolean hasWritten() {
     return participants.values().stream().anyMatch(participant -> participant.written);
   }
@@ -179,9 +186,14 @@ public final class Transaction {
         .findFirst();
   }
 
-  /** A SERIALIZABLE transaction that only reads can still fail at its commit. */
+  /**
+   * A SERIALIZABLE transaction that only reads can still fail at its commit. A READ ONLY one has
+   * nothing but locks, which a rollback releases too.
+   */
   private boolean needsCommit(Participant participant) {
-    return isolation == Isolation.SERIALIZABLE ? isPinned(participant) : participant.written;
+    return isolation == Isolation.SERIALIZABLE
+        ? isPinned(participant)
+        : participant.hasWrittenInReadWriteMode;
   }
 
   private boolean isPinned(Participant participant) {
@@ -210,6 +222,27 @@ public final class Transaction {
                 _ -> enqueueRequest(shardId, statement, writes, currentSettings, requestFactory));
   }
 
+  /** A portal's further rows can write, lock or fail, so they too follow the savepoints. */
+  public CompletableFuture<ShardReply> sendFetch(ShardRequest.Fetch request) {
+    Participant participant = Objects.requireNonNull(participants.get(request.shardId()));
+    CompletableFuture<ShardReply> reply =
+        participant.lastRequest.thenCompose(_ -> sendAfterSavepoints(participant, _ -> request));
+    participant.lastRequest = reply;
+    return reply;
+  }
+
+  /**
+   * Returns the shards that have written one of {@code tables}, and may have other settings than
+   * {@code expected}.
+   */
+  public List<Integer> listShardsWithOtherSettings(TableSet tables, SessionSettings expected) {
+    return participants.values().stream()
+        .filter(participant -> participant.writtenTables.intersects(tables))
+        .filter(participant -> !expected.equals(participant.settings))
+        .map(participant -> participant.shardId)
+        .toList();
+  }
+
   private CompletableFuture<ShardReply> enqueueRequest(
       int shardId,
       ShardStatement statement,
@@ -219,6 +252,9 @@ public final class Transaction {
     settings = currentSettings;
     Participant participant = participants.computeIfAbsent(shardId, Participant::new);
     participant.statementCount++;
+    boolean isReadOnly = "on".equals(currentSettings.getValues().get(READ_ONLY_SETTING));
+    participant.mayBeReadOnly |= isReadOnly;
+    participant.settings = currentSettings;
     CompletableFuture<ShardReply> reply =
         participant
             .lastRequest
@@ -232,12 +268,14 @@ public final class Transaction {
             .thenApply(
                 received -> {
                   if (received instanceof ShardReply.NotExecuted) {
+                    participant.settings = null;
                     participant.statementCount--;
                     if (snapshot != null && !hasSnapshot()) {
                       snapshot.forgetLocalShard();
                     }
                   } else if (writes) {
                     participant.written = true;
+                    participant.hasWrittenInReadWriteMode |= !isReadOnly;
                     changeCount += WriteEffects.mayHaveChangedData(statement, received) ? 1 : 0;
                     hasChangedClientData |=
                         WriteEffects.mayHaveChangedClientData(statement, received);
@@ -294,9 +332,12 @@ public final class Transaction {
 
   /** A savepoint may begin the shard's transaction, and a rollback to it may undo READ ONLY. */
   private SessionSettings getSavepointSettings() {
-    String name = "default_transaction_read_only";
-    return settings.getValues().containsKey(name)
-        ? settings.withValues(Map.of(name, "off"))
+    return allowWrites(settings);
+  }
+
+  public static SessionSettings allowWrites(SessionSettings settings) {
+    return settings.getValues().containsKey(READ_ONLY_SETTING)
+        ? settings.withValues(Map.of(READ_ONLY_SETTING, "off"))
         : settings;
   }
 
@@ -362,7 +403,12 @@ public final class Transaction {
         participants.values().stream()
             .filter(participant -> participant.savepointCount > index)
             .toList();
-    affected.forEach(participant -> participant.savepointCount = remainingCount);
+    for (Participant participant : affected) {
+      participant.savepointCount = remainingCount;
+      if (command == Action.ROLLBACK_TO) {
+        participant.settings = null;
+      }
+    }
     return Futures.discardValue(
         Futures.mapConcurrently(
             affected,

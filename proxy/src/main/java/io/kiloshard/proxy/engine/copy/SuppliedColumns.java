@@ -8,10 +8,12 @@ import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TypeOids;
+import io.kiloshard.core.move.ExactText;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.id.Ids;
 import io.kiloshard.proxy.engine.QueryContext;
 import io.kiloshard.proxy.engine.QueryEngine;
+import io.kiloshard.proxy.engine.TextFormatCheck;
 import io.kiloshard.sql.rewrite.InsertDefaults;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -57,6 +59,11 @@ final class SuppliedColumns {
     String sql =
         defaultColumns.stream()
             .map(this::formatDefault)
+            .map(
+                value ->
+                    isBinary || TextFormatCheck.printsExactly(context.getSettings())
+                        ? value
+                        : ExactText.formatExactValue(value))
             .collect(joining(", ", "SELECT ", " FROM pg_catalog.generate_series(1, $1)"));
     Parameters parameters =
         Parameters.ofText(Integer.toString(rowCount))
@@ -80,16 +87,9 @@ final class SuppliedColumns {
               : "NULL";
     }
     // The result has no type modifier, so the shard's COPY checks the length.
-    String value =
-        column.typeName().contains("(") || TypeOids.isUserDefined(column.typeOid())
-            ? InsertDefaults.formatAssignment(table, column, expression)
-            : "(" + expression + ")::" + column.typeName();
-    // JSON uses ISO 8601, whereas a session's DateStyle may not read its own output back.
-    return !isBinary
-            && List.of(TypeOids.DATE, TypeOids.TIMESTAMP, TypeOids.TIMESTAMPTZ)
-                .contains(column.typeOid())
-        ? "pg_catalog.to_json(" + value + ") #>> '{}'"
-        : value;
+    return column.typeName().contains("(") || TypeOids.isUserDefined(column.typeOid())
+        ? InsertDefaults.formatAssignment(table, column, expression)
+        : "(" + expression + ")::" + column.typeName();
   }
 
   /** The supplied values of consecutive rows. */

@@ -41,6 +41,8 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -272,7 +274,15 @@ public final class ClaimStore {
     return rows.thenApply(found -> !found.isEmpty());
   }
 
-  /** Returns the claim's shard key and the version of its row, or an empty list. */
+  /** Returns the shard key of each version in a result of {@link #readClaim}. */
+  static Stream<@Nullable String> listShardKeys(List<@Nullable String> claim) {
+    return IntStream.range(0, claim.size() / 2).mapToObj(index -> claim.get(2 * index));
+  }
+
+  /**
+   * Returns the shard key and the row version of each visible version of the claim. A transaction
+   * with one snapshot sees two if it has claimed a key that another has released since.
+   */
   CompletableFuture<List<@Nullable String>> readClaim(ShardGateway gateway, UUID digest) {
     return executeOnClaim(gateway, readClaim, digest)
         .thenApply(
@@ -297,7 +307,9 @@ public final class ClaimStore {
                     .collect(
                         Collectors.toMap(
                             ClaimStore::decodeDigest,
-                            row -> Arrays.stream(row).skip(1).map(Claim::decodeText).toList())));
+                            row -> Arrays.stream(row).skip(1).map(Claim::decodeText).toList(),
+                            (first, second) ->
+                                Stream.concat(first.stream(), second.stream()).toList())));
   }
 
   /**

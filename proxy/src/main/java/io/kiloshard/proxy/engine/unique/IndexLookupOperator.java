@@ -26,11 +26,21 @@ record IndexLookupOperator(IndexLookupNode node, ClaimStore store, Operator rout
   @Override
   public CompletableFuture<Result> execute(QueryContext context, Parameters parameters) {
     UUID digest = computeDigest(parameters);
-    return digest == null
-        ? plain.execute(context, parameters)
-        : store
-            .readClaim(context.getGateway(), digest)
-            .thenCompose(claim -> executeRouted(context, parameters, digest, claim));
+    if (digest == null) {
+      return plain.execute(context, parameters);
+    }
+    // No shard would report a transaction that has deleted the key since an earlier step.
+    boolean needsClaim =
+        !context.getGateway().hasSingleSnapshot()
+            && context.isSubstatement()
+            && !context.getGateway().canSpeculate();
+    return store
+        .readClaim(context.getGateway(), digest)
+        .thenCompose(
+            claim ->
+                ClaimStore.listShardKeys(claim).count() > 1 || claim.isEmpty() && needsClaim
+                    ? plain.execute(context, parameters)
+                    : executeRouted(context, parameters, digest, claim));
   }
 
   @Override

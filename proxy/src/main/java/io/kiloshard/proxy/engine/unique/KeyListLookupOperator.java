@@ -158,7 +158,10 @@ record KeyListLookupOperator(
       Parameters parameters, Map<UUID, List<@Nullable String>> claims) {
     String array =
         SqlText.formatArray(
-            claims.values().stream().map(List::getFirst).filter(Objects::nonNull).distinct());
+            claims.values().stream()
+                .flatMap(ClaimStore::listShardKeys)
+                .filter(Objects::nonNull)
+                .distinct());
     return parameters.appendValue(Parameters.TEXT_FORMAT, array.getBytes(UTF_8));
   }
 }

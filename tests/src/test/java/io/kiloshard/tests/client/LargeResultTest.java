@@ -1,0 +1,68 @@
+package io.kiloshard.tests.client;
+
+import static io.kiloshard.tests.harness.Sql.executeSql;
+import static io.kiloshard.tests.harness.Sql.queryLong;
+import static io.kiloshard.tests.harness.Sql.tryExecuteSql;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kiloshard.core.testing.Polling;
+import io.kiloshard.tests.harness.TestCluster;
+import io.netty.buffer.Unpooled;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** Large rows, cursors and messages work, or fail only their own statement. */
+class LargeResultTest {
+  private static final TestCluster CLUSTER = TestCluster.getShared();
+
+  @BeforeAll
+  static void createTable() throws SQLException {
+    try (Connection connection = CLUSTER.openConnection()) {
+      executeSql(
+          connection,
+          "CREATE TABLE large_notes (id int, note text) WITH (shard_key = 'id')",
+          "INSERT INTO large_notes SELECT generate_series(1, 100), 'x'");
+    }
+  }
+
+  @Test
+  void heldCursorsExhaustOnlyTheirOwnSessionsMemory() throws SQLException {
+    String declare =
+        "BEGIN; DECLARE export_%d CURSOR WITH HOLD FOR SELECT repeat(note, 300000) FROM large_notes; COMMIT";
+    try (Connection exporter = CLUSTER.openConnection();
+        Connection other = CLUSTER.openConnection()) {
+      String outcome = "success";
+      for (int index = 0; index < 100 && outcome.equals("success"); index++) {
+        outcome = tryExecuteSql(exporter, declare.formatted(index));
+      }
+      assertThat(outcome).isEqualTo("53200");
+      assertThat(queryLong(other, "SELECT count(*) FROM large_notes")).isEqualTo(100);
+      executeSql(exporter, "ROLLBACK", "CLOSE ALL", declare.formatted(0));
+    }
+  }
+
+  @Test
+  void copyBesideLargeMessageLeavesItsConnectionUsable() throws Exception {
+    String url = CLUSTER.getUrls().getFirst();
+    String chunk = "CopyData " + "0\\tx\\n".repeat(40_000) + '\n';
+    String script =
+        "BEGIN\nCOPY large_notes FROM STDIN\n" + chunk.repeat(3) + "CopyDone\nROLLBACK\nTerminate";
+    try (var holder = new WireClient(url)) {
+      // The header alone reserves the memory for the whole message.
+      holder.sendBytes(Unpooled.buffer().writeByte('Q').writeInt(17_000_000));
+      Polling.waitUntil(
+          "the COPY is refused",
+          () -> {
+            try (var loader = new WireClient(url)) {
+              loader.sendBytes(MessageScript.encodeScript(script));
+              List<String> transcript = loader.readTranscript();
+              assertThat(transcript).anyMatch(line -> line.startsWith("C ROLLBACK"));
+              return transcript.contains("E ERROR 53300");
+            }
+          });
+    }
+  }
+}

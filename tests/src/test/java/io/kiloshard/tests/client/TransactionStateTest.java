@@ -1,0 +1,142 @@
+package io.kiloshard.tests.client;
+
+import static io.kiloshard.tests.harness.Sql.assertSqlState;
+import static io.kiloshard.tests.harness.Sql.executeSql;
+import static io.kiloshard.tests.harness.Sql.executeUpdate;
+import static io.kiloshard.tests.harness.Sql.queryLong;
+import static io.kiloshard.tests.harness.Sql.queryRows;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kiloshard.tests.harness.TestCluster;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What a transaction sees and locks, beside another session. */
+class TransactionStateTest {
+  private final TestCluster cluster = TestCluster.getShared();
+  private final Connection connection = cluster.openConnection(0);
+  private final Connection rival = cluster.openConnection(1);
+
+  TransactionStateTest() throws SQLException {}
+
+  @BeforeEach
+  void createTable() throws SQLException {
+    executeSql(
+        connection,
+        "CREATE TABLE state_seats (id int PRIMARY KEY, code text UNIQUE, price int) WITH (shard_key = 'id')",
+        "INSERT INTO state_seats SELECT id, id, 1 FROM generate_series(1, 20) id");
+  }
+
+  @AfterEach
+  void dropTable() throws SQLException {
+    try (connection;
+        rival) {
+      executeSql(rival, "ROLLBACK");
+      executeSql(connection, "ROLLBACK", "DROP TABLE state_seats");
+    }
+  }
+
+  @Test
+  void namedPortalHasTheSnapshotOfItsBind() {
+    try (var client = new WireClient(cluster.getUrls().getFirst())) {
+      client.sendBytes(
+          MessageScript.encodeScript(
+              """
+              BEGIN
+              Parse total SELECT sum(price) FROM state_seats
+              Bind cursor total
+              DescribePortal cursor
+              Sync
+              UPDATE state_seats SET price = 2
+              Execute cursor
+              Sync
+              Terminate"""));
+      assertThat(client.readTranscript())
+          .filteredOn(line -> line.matches("[DE] .*"))
+          .singleElement()
+          .asString()
+          .endsWith(">20");
+    }
+  }
+
+  @Test
+  void queryReportsTheErrorOfItsInvalidStatement() {
+    String updates = "UPDATE state_seats SET price = 0 WHERE id = %d; ";
+    var query = new StringBuilder("UPDATE state_seats SET price = 2; ");
+    for (int id = 1; id <= 8; id++) {
+      query.append(updates.formatted(id));
+    }
+    query.append("UPDATE state_seats SET misspelled = 0");
+    assertSqlState("42703", connection, query.toString());
+    try (var client = new WireClient(cluster.getUrls().getFirst())) {
+      client.sendBytes(MessageScript.encodeScript(query + "\nTerminate"));
+      List<String> transcript = client.readTranscript();
+      assertThat(transcript).filteredOn(line -> line.startsWith("C ")).hasSize(9);
+      assertThat(transcript).contains("E ERROR 42703");
+      assertThat(client.getLastError().getFields())
+          .containsEntry('P', Integer.toString(query.indexOf("misspelled") + 1));
+    }
+  }
+
+  @Test
+  void repeatableReadLookupFindsBothRowsOfReusedKey() throws SQLException {
+    executeSql(connection, "BEGIN ISOLATION LEVEL REPEATABLE READ", "SELECT FROM state_seats");
+    executeSql(rival, "DELETE FROM state_seats WHERE id = 1");
+    executeSql(connection, "INSERT INTO state_seats VALUES (21, '1', 1)");
+    for (String condition : List.of("code = '1'", "code IN ('1', 'absent')")) {
+      assertThat(queryRows(connection, "SELECT id FROM state_seats WHERE " + condition))
+          .containsExactlyInAnyOrder(List.of("1"), List.of("21"));
+    }
+    assertThat(
+            executeUpdate(
+                connection, "UPDATE state_seats SET price = 2 WHERE code = '1' AND id + 0 = 21"))
+        .isOne();
+  }
+
+  @Test
+  void failedSubtransactionReleasesItsLocksOnAllShards() throws SQLException {
+    executeSql(connection, "BEGIN", "SAVEPOINT step", "UPDATE state_seats SET price = 2");
+    assertSqlState(
+        "22012", connection, "UPDATE state_seats SET price = 1 / (price - 2) WHERE id = 1");
+    assertThat(queryRows(rival, "SELECT id FROM state_seats FOR UPDATE NOWAIT")).hasSize(20);
+    executeSql(
+        connection, "ROLLBACK TO step", "UPDATE state_seats SET price = price + 2", "COMMIT");
+    assertThat(queryLong(rival, "SELECT sum(price) FROM state_seats")).isEqualTo(60);
+  }
+
+  @Test
+  void setConstraintsTakesNoSnapshot() throws SQLException {
+    executeSql(connection, "BEGIN ISOLATION LEVEL REPEATABLE READ", "SET CONSTRAINTS ALL DEFERRED");
+    executeSql(rival, "UPDATE state_seats SET price = 2");
+    executeSql(connection, "LOCK TABLE state_seats IN SHARE MODE");
+    assertThat(queryLong(connection, "SELECT sum(price) FROM state_seats")).isEqualTo(40);
+  }
+
+  /** An escrow reservation makes its shard decide the commit. */
+  @Test
+  void transactionCommitsItsWritesAfterBecomingReadOnly() throws SQLException {
+    executeSql(
+        connection,
+        "CREATE TABLE state_stock (id int PRIMARY KEY, quantity int) WITH (shard_key = 'id')",
+        "ALTER TABLE state_stock ALTER quantity SET (escrow = true)",
+        "INSERT INTO state_stock VALUES (1, 10)");
+    executeSql(
+        connection,
+        "BEGIN",
+        "UPDATE state_seats SET price = 2",
+        "UPDATE state_stock SET quantity = quantity - 1 WHERE id = 1",
+        "SET TRANSACTION READ ONLY",
+        "SELECT count(*) FROM state_seats",
+        "LOCK TABLE state_seats IN ACCESS SHARE MODE",
+        "SAVEPOINT step");
+    assertSqlState("25006", connection, "UPDATE state_seats SET price = 3");
+    executeSql(connection, "ROLLBACK TO step", "COMMIT");
+    assertThat(queryLong(rival, "SELECT sum(price) FROM state_seats")).isEqualTo(40);
+    assertThat(queryLong(rival, "SELECT quantity FROM state_stock")).isEqualTo(9);
+    executeSql(connection, "DROP TABLE state_stock");
+  }
+}
