@@ -1,0 +1,18 @@
+# Cursors had the wrong snapshot, savepoint or settings
+
+Found by model testers. Cases: `clients/driver_cursor_sees_later_writes`, `paging/cursor_ignores_later_settings`, `clients/fetch_escapes_savepoint`.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| asyncpg's cursor saw writes made after it was opened | Bind only stored the parameters | A named portal of a query without side effects starts as soon as another message than its Describe or Execute follows the Bind |
+| ROLLBACK TO kept the writes and locks of a FETCH, and did not recover from its error | A shard gets its savepoints on demand, and a fetch bypassed that | `Transaction.sendFetch` |
+| FETCH printed dates under the settings of DECLARE | The proxy buffers rows that are already text | `OutputSettings`: ISO dates and times are printed again, and any other affected text gets `0A000` |
+| A `WITH HOLD` cursor survived a failed COMMIT, with the rolled-back rows | It was marked as detached before the commit | It is marked afterwards |
+| A `WITH HOLD` cursor outside a transaction did not run its writing function for unread rows | It streamed | With side effects it is evaluated at the statement's commit |
+
+**Wrong guess.** Converting every text from the old settings to the new ones. A later statement brings the new settings to the cursor's backend, so its batches can have either, and only
+an ISO text means the same under both.
+
+**Limit.** A named portal that locks rows or calls a writing function still takes its snapshot at its first Execute. Starting it earlier would refuse sorted locking queries that work today.
+
+**Tests.** `TransactionStateTest.namedPortalHasTheSnapshotOfItsBind`, and `cursor-effects.sql` in `WriteScriptTest`.

@@ -1,0 +1,10 @@
+# SET CONSTRAINTS took the snapshot, and READ ONLY could fail the commit
+
+Found by a model tester. Cases: `clients/set_constraints_takes_snapshot`, `clients/read_only_transaction_cannot_commit`.
+
+**Snapshot.** SET CONSTRAINTS was sent as an ordinary write, which takes the cut of a REPEATABLE READ transaction. While the transaction has changed nothing, it is now sent as LOCK is.
+
+**Commit.** A decision shard inserts a row in the client's transaction, which fails in read-only mode. A part that has only locked under READ ONLY now ends by a rollback. A part with writes does not
+get the mode for reads and LOCK, which cannot write, and a part that may have it does not decide.
+
+**Tests.** `TransactionStateTest.setConstraintsTakesNoSnapshot` and `transactionCommitsItsWritesAfterBecomingReadOnly`.
