@@ -10,7 +10,9 @@ import io.kiloshard.agent.TestAgent;
 import io.kiloshard.agent.TestProxy;
 import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.schema.EpochFence;
+import io.kiloshard.agent.transaction.InheritedTransactions;
 import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.json.Json;
 import io.kiloshard.core.shard.AcceptDataLoss;
 import io.kiloshard.core.shard.Effects;
@@ -20,6 +22,7 @@ import io.kiloshard.core.shard.ShardReply.Completed;
 import io.kiloshard.core.shard.ShardRequest.Participation;
 import io.kiloshard.core.shard.ShardRequest.Step;
 import io.kiloshard.core.shard.ShardStatement.Access;
+import io.kiloshard.core.shard.TableSet;
 import io.kiloshard.core.testing.Polling;
 import io.kiloshard.core.testing.TestPostgres;
 import java.io.IOException;
@@ -57,6 +60,23 @@ class ShardRestartTest extends AgentFixture {
 
     // Without a decision row, recovery rolls the inherited transaction back and frees its key.
     assertThat(proxy.runWrite("INSERT INTO items VALUES (1)")).isEqualTo("INSERT 0 1");
+  }
+
+  @Test
+  void inheritedWriteToPartitionFencesItsAncestors() throws SQLException {
+    proxy.runWrite("CREATE TABLE events (year int) PARTITION BY LIST (year)");
+    proxy.runWrite(
+        "CREATE TABLE recent_events PARTITION OF events DEFAULT PARTITION BY LIST (year)");
+    proxy.runWrite("CREATE TABLE last_events PARTITION OF recent_events DEFAULT");
+    Participation prepared = createTransaction();
+    proxy.runWrite(prepared, "INSERT INTO last_events VALUES (1)");
+    proxy.runStep(prepared, Step.PREPARE);
+
+    TableSet fenced = agent.getRuntime().withConnection(InheritedTransactions::load).lockedTables();
+
+    proxy.runStep(prepared, Step.ROLLBACK_PREPARED);
+    assertThat(List.of("events", "recent_events", "last_events"))
+        .allMatch(name -> fenced.intersects(TableSet.of(List.of(new TableName("public", name)))));
   }
 
   @Test

@@ -7,8 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.agent.AgentFixture;
 import io.kiloshard.agent.TestProxy;
+import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.catalog.Routine;
 import io.kiloshard.core.json.Json;
+import io.kiloshard.core.routing.BucketOwner;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.InternalCall;
@@ -23,19 +26,89 @@ import io.kiloshard.core.shard.ShardRequest.Participation;
 import io.kiloshard.core.shard.ShardRequest.Step;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.ShardStatement.Access;
+import io.kiloshard.core.testing.Polling;
 import io.kiloshard.core.testing.TestTables;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class TransactionTest extends AgentFixture {
+  @Test
+  void preparedDdlOutlastsOtherOrphansUntilItsProxyDisconnects() throws SQLException {
+    Participation ddl = createTransaction();
+    Participation write = createTransaction();
+    proxy.sendStatement(ddl, Access.DDL, "CREATE TABLE slow_table (id int)").join();
+    proxy.runWrite(write, "INSERT INTO items VALUES (1)");
+    assertThat(proxy.runStep(ddl, Step.PREPARE)).isEqualTo("PREPARE TRANSACTION");
+    assertThat(proxy.runStep(write, Step.PREPARE)).isEqualTo("PREPARE TRANSACTION");
+
+    Polling.waitUntil("the later write is resolved", () -> !isPrepared(write));
+    assertThat(isPrepared(ddl)).isTrue();
+
+    long startNanos = System.nanoTime();
+    proxy.close();
+    Polling.waitUntil("the DDL is resolved", () -> !isPrepared(ddl));
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(Duration.ofSeconds(20));
+    proxy = agent.connectProxy();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"STABLE, 7", "VOLATILE, 40001"})
+  void functionOfAPortalNeverMissesTheRowsOfAMovedBucket(String volatility, String expected)
+      throws SQLException {
+    proxy.runWrite("INSERT INTO items VALUES (1, 7)");
+    proxy.runWrite(
+        "CREATE OR REPLACE FUNCTION get_amount() RETURNS int LANGUAGE plpgsql %s"
+                .formatted(volatility)
+            + " AS 'BEGIN RETURN (SELECT amount FROM items); END'");
+    ShardRuntime runtime = agent.getRuntime();
+    Catalog catalog = runtime.getCatalog();
+    runtime.setCatalog(
+        catalog.withRoutines(List.of(Routine.createRefused("get_amount", false, "a test"))));
+    Participation reader = createTransaction();
+    var batch =
+        (Completed)
+            proxy
+                .sendStatement(
+                    reader, Access.READ, "SELECT get_amount() FROM generate_series(1, 500)")
+                .join();
+    List<BucketOwner> owners = runtime.callOnLoop(runtime.getGate()::getKnownOwners);
+    setOwnedBuckets(BucketSet.of(0), owners);
+    try {
+      runtime.withConnection(
+          connection -> connection.createStatement().execute("DELETE FROM public.items"));
+
+      assertThat(awaitText(proxy.sendRequest(new Fetch(0, reader.id(), batch.portalId(), 1, 1))))
+          .isEqualTo(expected);
+    } finally {
+      setOwnedBuckets(BucketSet.ALL, owners);
+      runtime.setCatalog(catalog);
+    }
+  }
+
+  private void setOwnedBuckets(BucketSet buckets, List<BucketOwner> owners) {
+    agent
+        .getRuntime()
+        .getEventLoop()
+        .submit(() -> agent.getRuntime().getGate().setState(buckets, BucketSet.ALL, owners))
+        .syncUninterruptibly();
+  }
+
+  private boolean isPrepared(Participation transaction) {
+    return agent.getRuntime().getService(TransactionTable.class).listPrepared().stream()
+        .anyMatch(prepared -> prepared.name().transactionId().equals(transaction.id()));
+  }
+
   /** The exclusive backends of a shard with {@code max_connections} 20. */
   private static final int EXCLUSIVE_BACKEND_COUNT = 10;
 

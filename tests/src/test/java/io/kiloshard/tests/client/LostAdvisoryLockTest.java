@@ -9,7 +9,9 @@ import io.kiloshard.tests.harness.Sql;
 import io.kiloshard.tests.harness.TestCluster;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LostAdvisoryLockTest {
   private static final int LOCK_KEY = 918_273;
@@ -32,6 +34,27 @@ class LostAdvisoryLockTest {
 
       assertThatThrownBy(() -> Sql.executeSql(holder, "SELECT 1")).isInstanceOf(SQLException.class);
       assertThat(holder.isValid(5)).isFalse();
+    }
+  }
+
+  @Test
+  @ExpectedToFail("journal/bug-advisory-lock-two-holders.md")
+  void moreLocksThanBackendsCanBeHeld() throws SQLException {
+    var holders = new ArrayList<Connection>();
+    try {
+      for (int index = 0; index < 120; index++) {
+        if (index % 8 == 0) {
+          holders.add(TestCluster.getShared().openConnection());
+        }
+        Sql.executeSql(
+            holders.getLast(), "SELECT pg_advisory_lock(%d, %d)".formatted(LOCK_KEY, index));
+      }
+    } finally {
+      for (Connection holder : holders) {
+        try (holder) {
+          Sql.executeSql(holder, "SELECT pg_advisory_unlock_all()");
+        }
+      }
     }
   }
 }
