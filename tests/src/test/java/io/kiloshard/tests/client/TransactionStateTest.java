@@ -65,7 +65,7 @@ class TransactionStateTest {
 
   @Test
   void queryReportsTheErrorOfItsInvalidStatement() {
-    
+
     var query = new StringBuilder("UPDATE state_seats SET price = 2; ");
     for (int id = 1; id <= 8; id++) {
       query.append("UPDATE state_seats SET price = 0 WHERE id = %d; ".formatted(id));
@@ -77,7 +77,6 @@ class TransactionStateTest {
       List<String> transcript = client.readTranscript();
       assertThat(transcript).filteredOn(line -> line.startsWith("C ")).hasSize(9);
       assertThat(transcript).contains("E ERROR 42703");
-      
     }
   }
 
