@@ -32,7 +32,7 @@ final class CursorCommands {
                           new Description(statement.getParameterTypes(), null),
                           parameters -> declareCursor(session, declare, statement, parameters)));
       case Command.Fetch fetch ->
-          completedFuture(planFetch(session, portals.getPortal(fetch.name()), fetch));
+          completedFuture(planFetch(portals.getPortal(fetch.name()), fetch));
       case Command.Close(var name) ->
           LocalQuery.planAction(
               () ->
@@ -85,7 +85,7 @@ final class CursorCommands {
     }
   }
 
-  private static PreparedQuery planFetch(Session session, Portal portal, Command.Fetch command) {
+  private static PreparedQuery planFetch(Portal portal, Command.Fetch command) {
     if (!portal.isIdle()) {
       throw new SqlException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
