@@ -66,6 +66,9 @@ public final class PendingStatement extends PendingRequest {
    */
   private @Nullable Boolean hasCutSnapshot;
 
+  /** The time of the last commit that concerns a write's snapshot, once it has taken that. */
+  private @Nullable Long lastCommitNanos;
+
   /** The start of the wait that the queue timeout applies to. */
   public long waitStartNanos = receivedNanos;
 
@@ -172,15 +175,30 @@ public final class PendingStatement extends PendingRequest {
     return cut == null ? null : cut.getSnapshotName();
   }
 
-  /** Whether its cut holds commits until {@link #recordSnapshot}. */
+  /** Whether its cut holds commits, or its validation counts them, until {@link #recordSnapshot}. */
   public boolean awaitsSnapshot() {
-    return cut != null && cut.getSnapshotName() == null && hasCutSnapshot == null;
+    if (cut != null) {
+      return cut.getSnapshotName() == null && hasCutSnapshot == null;
+    }
+    // A pipeline's later statements must also see the commits that this one has waited for.
+    ReadScope scope = request.readScope();
+    return mayWrite() && scope != null && lastCommitNanos == null && !scope.equals(ReadScope.ALL_COMMITS);
+  }
+
+  public boolean readsCut() {
+    return cut != null;
   }
 
   /** Called once PostgreSQL is known to have taken the statement's snapshot. */
   public void recordSnapshot() {
     ReadScope scope = request.readScope();
-    if (cut != null && scope != null && awaitsSnapshot()) {
+    if (scope == null || !awaitsSnapshot()) {
+      return;
+    }
+    if (cut == null) {
+      long quietNanos = isolation.measureQuietNanos(getFootprint(), scope);
+      lastCommitNanos = System.nanoTime() - quietNanos;
+    } else {
       hasCutSnapshot = cut.isHolding();
       if (scope.isLastStep()) {
         cut.endHold();
@@ -199,7 +217,7 @@ public final class PendingStatement extends PendingRequest {
 
   private long measureQuietNanos(ReadScope scope) {
     if (cut == null) {
-      return isolation.measureQuietNanos(getFootprint(), scope);
+      return lastCommitNanos != null ? System.nanoTime() - lastCommitNanos : isolation.measureQuietNanos(getFootprint(), scope);
     }
     if (cut.getSnapshotName() != null) {
       return Long.MAX_VALUE;

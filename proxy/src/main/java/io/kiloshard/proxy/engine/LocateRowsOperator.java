@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.engine;
 
+import java.util.function.Predicate;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.kiloshard.core.error.ReadConflictException;
@@ -87,18 +88,9 @@ record LocateRowsOperator(
                   context,
                   transaction ->
                       operator
-                          .execute(
-                              isOneRow
-                                  ? SubstatementContext.createContext(
-                                      transaction, transaction.getGateway().withWatch(watch))
-                                  : transaction,
-                              arguments)
-                          .thenCompose(this::collectRows)
-                          .thenApply(result -> requireRowCount(result, rows.rowCount()))
-                          .thenCompose(
-                              result ->
-                                  requireNoNewCandidate(transaction, parameters, rows, watch)
-                                      .thenApply(_ -> result)));
+.execute(SubstatementContext.createContext(transaction, transaction.getGateway().withWatch(watch)), arguments)
+ .thenCompose(this::collectRows)
+ .thenCompose(result -> validateWrite(transaction, parameters, rows, result, watch).thenApply(_ -> result)));
             });
   }
 
@@ -115,23 +107,30 @@ record LocateRowsOperator(
     return candidates.bindRows(parameters, arrays);
   }
 
-  /**
-   * The write can have seen a transaction that committed after the first read, or waited for its
-   * table lock. It must then see that transaction's other rows too.
-   */
-  private CompletableFuture<Void> requireNoNewCandidate(
-      QueryContext context, Parameters parameters, RowBatch writtenRows, CommitWatch watch) {
+  /** Rejects {@code result} unless it has the rows that one snapshot selects. */
+  private CompletableFuture<Void> validateWrite(
+      QueryContext context, Parameters parameters, RowBatch candidateKeys, Result result, CommitWatch watch) {
+    List<byte[][]> keys = candidateKeys.decodeRows();
+    boolean hasAllRows = (node.isQuery() ? result.rows().rowCount() : result.getAffectedRowCount()) >= keys.size();
     if (watch.hasSeenWrite() && !watch.hasSeenCommit()) {
-      return CompletableFuture.allOf();
+      // The write's snapshots equal the first read's. But a missing row may have a new key, under which PostgreSQL would still find it. Its shard key, the first column, is unchanged.
+      return hasAllRows || node.hasImmutableKey()
+          ? CompletableFuture.allOf()
+          : requireNoCandidate(context, parameters, found -> keys.stream().anyMatch(key -> Arrays.equals(key[0], found[0])));
     }
-    List<byte[][]> writtenKeys = writtenRows.decodeRows();
+    // The write can have seen a transaction that committed after the first read, or waited for its
+    // table lock. It must then see that transaction's other rows too.
+    return hasAllRows
+        ? requireNoCandidate(context, parameters, found -> keys.stream().noneMatch(key -> Arrays.deepEquals(key, found)))
+        : failedFuture(new ReadConflictException());
+  }
+
+  private CompletableFuture<Void> requireNoCandidate(QueryContext context, Parameters parameters, Predicate<byte[][]> isConflict) {
     return readCandidates(context, parameters)
         .thenAccept(
             rows -> {
-              for (byte[][] key : rows.decodeRows()) {
-                if (writtenKeys.stream().noneMatch(written -> Arrays.deepEquals(written, key))) {
-                  throw new ReadConflictException();
-                }
+              if (rows.rowCount() > MAX_CANDIDATE_COUNT || rows.decodeRows().stream().anyMatch(isConflict)) {
+                throw new ReadConflictException();
               }
             });
   }
@@ -145,14 +144,5 @@ record LocateRowsOperator(
                     SqlException.from(failure).hasSqlState(SqlState.PROGRAM_LIMIT_EXCEEDED)
                         ? new ReadConflictException()
                         : failure));
-  }
-
-  /** A missing candidate may have a new key, under which PostgreSQL would still find it. */
-  private Result requireRowCount(Result result, int expectedCount) {
-    if ((node.isQuery() ? result.rows().rowCount() : result.getAffectedRowCount())
-        < expectedCount) {
-      throw new ReadConflictException();
-    }
-    return result;
   }
 }

@@ -7,7 +7,7 @@ import java.util.List;
 
 /**
  * Records whether the buckets of some calls have had a commit since the start of the client's
- * statement.
+ * statement. A write omits the commits that follow the start of its wait for a row.
  */
 public final class CommitWatch {
   final ReadScope scope;

@@ -1,5 +1,10 @@
 package io.kiloshard.proxy.routing;
 
+import io.kiloshard.proxy.transport.Futures;
+import io.kiloshard.core.shard.Result;
+import java.util.function.Function;
+import java.util.concurrent.CompletableFuture;
+import java.util.Map;
 import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.proxy.transaction.Transaction;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +37,16 @@ final class ScopedGateway extends RoutingGateway {
     var mark = session.markEffects();
     return new SessionGateway.EffectMark(
         mark.irreversibleCount(), transaction == null ? 0 : transaction.getChangeCount());
+  }
+
+  @Override
+  public CompletableFuture<Result> runAtomically(Function<ShardGateway, CompletableFuture<Result>> body) {
+    return transaction != null && readKey instanceof CommitWatch ? Futures.callSafely(() -> body.apply(this)) : super.runAtomically(body);
+  }
+
+  @Override
+  public ShardGateway withSettings(Map<String, String> overrides) {
+    return new ScopedGateway(session, transaction, settings.withValues(overrides), readKey);
   }
 
   @Override

@@ -1,5 +1,8 @@
 package io.kiloshard.tests.isolation;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import static io.kiloshard.tests.harness.Sql.executeUpdate;
 import static io.kiloshard.tests.harness.Sql.executeSql;
 import static io.kiloshard.tests.harness.Sql.queryLong;
 import static io.kiloshard.tests.harness.Sql.queryRows;
@@ -94,23 +97,37 @@ class InterleavingTest {
     }
   }
 
-  @Test
-  @ExpectedToFail("journal/bug-write-changes-later-rows.md")
-  void waitingDeleteKeepsALaterRow() throws Exception {
+  /** The last two conditions run on all shards. The counts are those of one PostgreSQL. */
+  @ParameterizedTest
+  @CsvSource(delimiter = '|', textBlock = """
+      id       | 1 | UPDATE orders SET line = line | merchant_id = 7  | 1
+      id       | 9 | UPDATE orders SET line = line | merchant_id = 7  | 9
+      id       | 9 | DELETE FROM orders            | merchant_id = 7  | 0
+      id, line | 1 | DELETE FROM orders            | merchant_id = 7  | 0
+      id, line | 9 | UPDATE orders SET line = 2    | merchant_id = 7  | 9
+      id       | 9 | UPDATE orders SET line = line | merchant_id >= 7 | 9
+      id       | 9 | DELETE FROM orders            | merchant_id >= 7 | 0
+      """)
+  void waitingDeleteSeesNoLaterSnapshot(String key, int rowCount, String holderSql, String condition, int expectedCount) throws Exception {
     executeSql(
         holder,
-        "CREATE TABLE orders (id int PRIMARY KEY, merchant_id int, note text) WITH (shard_key = 'id')",
-        "INSERT INTO orders VALUES (%d, 7)".formatted(firstKey),
+        "CREATE TABLE orders (id int, line int DEFAULT 1, merchant_id int, PRIMARY KEY (%s)) WITH (shard_key = 'id')".formatted(key),
+        "INSERT INTO orders (id, merchant_id) SELECT generate_series(1, %d), 7".formatted(rowCount),
         "BEGIN",
-        "UPDATE orders SET note = 'locked' WHERE id = " + firstKey);
-    executeSql(rival, "DELETE FROM orders WHERE merchant_id = 8");
-    Future<String> deletion =
-        startWaitingStatement(rival, "DELETE FROM orders WHERE merchant_id = 7");
-    executeSql(other, "INSERT INTO orders VALUES (%d, 7)".formatted(secondKey));
+        holderSql);
+    var deletion = new FutureTask<>(() -> executeUpdate(rival, "DELETE FROM orders WHERE " + condition));
+    Thread.startVirtualThread(deletion);
+    Polling.waitUntil("the statement waits", cluster::hasLockWaiter);
+    Thread.sleep(500);
+    // A row whose own key has changed is found only by a new snapshot.
+    boolean hasLaterRow = !holderSql.endsWith("line = 2");
+    if (hasLaterRow) {
+      executeSql(other, "INSERT INTO orders (id, merchant_id) VALUES (100, 7)");
+    }
     executeSql(holder, "COMMIT");
 
-    assertThat(deletion.get()).isEqualTo("success");
-    assertThat(queryLong(other, "SELECT count(*) FROM orders")).isOne();
+    assertThat(deletion.get()).isEqualTo(expectedCount);
+    assertThat(queryLong(other, "SELECT count(*) FROM orders")).isEqualTo(hasLaterRow ? 1 : 0);
   }
 
   @Test
