@@ -7,12 +7,12 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Makes and keeps the operator of a {@link DeferredPlan}. */
-final class DeferredOperator {
+public final class DeferredOperator {
   private final QueryEngine engine;
   private final DeferredPlan plan;
   private volatile @Nullable Operator operator;
 
-  DeferredOperator(QueryEngine engine, DeferredPlan plan) {
+  public DeferredOperator(QueryEngine engine, DeferredPlan plan) {
     this.engine = engine;
     this.plan = plan;
   }
@@ -20,7 +20,7 @@ final class DeferredOperator {
   /**
    * Sessions do not share an unfinished plan, since its failure may be particular to one of them.
    */
-  CompletableFuture<Operator> loadOperator(QueryContext context) {
+  public CompletableFuture<Operator> loadOperator(QueryContext context) {
     Operator loaded = operator;
     return loaded != null ? completedFuture(loaded) : engine.runPlanner(context, this::getOperator);
   }

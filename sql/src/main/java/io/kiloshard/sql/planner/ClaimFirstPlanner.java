@@ -1,5 +1,6 @@
 package io.kiloshard.sql.planner;
 
+import io.kiloshard.sql.syntax.Span;
 import static io.kiloshard.core.catalog.SqlText.quoteIdentifier;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
@@ -82,14 +83,32 @@ final class ClaimFirstPlanner {
                                     tokenNumber + 1 + index))
                     .collect(joining(" AND ")),
                 types.length);
+    String lockingSql = addTokenLock(sql, insert, columnNames.get(1), keyValues.getFirst().kinds().getFirst(), "kiloshard.check_claim($%d, true, $%d)".formatted(tokenNumber, types.length));
     return new ClaimFirstNode(
-        shardKey, keyValues, planner.planUnclaimedWrite(sql, types).root(), general);
+        shardKey, keyValues, planner.planUnclaimedWrite(sql, types).root(),
+        insert.onConflict() != null ? null : context -> new StatementPlanner(context).planUnclaimedWrite(lockingSql, types).root(), general);
+  }
+
+  /** Makes the cell of {@code columnName} evaluate {@code lockCall}, which is true or fails. */
+  private static String addTokenLock(String sql, Insert insert, String columnName, KeyKind kind, String lockCall) {
+    Span cell = listCells(insert).get(insert.columns().indexOf(columnName)).span();
+    // Without another branch, a string literal would become text.
+    String otherBranch =
+        switch (kind) {
+          case INTEGER, ID -> "NULL::pg_catalog.int8";
+          case UUID -> "NULL::pg_catalog.uuid";
+          case TEXT -> "NULL";
+        };
+    return "%s CASE WHEN %s THEN %s ELSE %s END %s".formatted(sql.substring(0, cell.start()), lockCall, cell.getText(sql), otherBranch, sql.substring(cell.end()));
+  }
+
+  private static List<Expression> listCells(Insert insert) {
+    return requireNonNull(InsertDefaults.findValuesRows(insert)).getFirst().cells();
   }
 
   private static @Nullable KeyValue findCell(Insert insert, String columnName, KeyKind kind) {
     int index = insert.columns().indexOf(columnName);
-    List<Expression> cells =
-        requireNonNull(InsertDefaults.findValuesRows(insert)).getFirst().cells();
+    List<Expression> cells = listCells(insert);
     return index < 0 || index >= cells.size()
         ? null
         : KeyValue.extractValue(cells.get(index), kind);

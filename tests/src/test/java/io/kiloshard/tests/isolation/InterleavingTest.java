@@ -130,17 +130,27 @@ class InterleavingTest {
     assertThat(queryLong(other, "SELECT count(*) FROM orders")).isEqualTo(hasLaterRow ? 1 : 0);
   }
 
-  @Test
-  @ExpectedToFail("journal/bug-later-insert-wins.md")
-  void waitingInsertKeepsItsKey() throws Exception {
-    executeSql(holder, "BEGIN", formatInsert(firstKey, "holder"));
-    Future<String> earlier = startWaitingStatement(rival, formatInsert(firstKey, "a"));
-    executeSql(other, "SET statement_timeout = '2s'");
-    tryExecuteSql(other, formatInsert(secondKey, "a"));
-    executeSql(other, "RESET statement_timeout");
+  @ParameterizedTest
+  @CsvSource({
+    "varchar(40), a", "int2, 7",
+    "uuid, 00000000-0000-0000-0000-000000000007"
+  })
+  void waitingInsertKeepsItsKey(String type, String key) throws Exception {
+    String insert = "INSERT INTO codes VALUES (%d, '" + key + "')";
+    executeSql(
+        holder,
+        "CREATE TABLE codes (id int, code %s UNIQUE) WITH (shard_key = 'id')".formatted(type),
+        "CREATE UNIQUE INDEX ON codes (id)",
+        "BEGIN",
+        "INSERT INTO codes VALUES (%d, NULL)".formatted(firstKey));
+    Future<String> earlier = startWaitingStatement(rival, insert.formatted(firstKey));
+    executeSql(other, "SET lock_timeout = '300ms'");
+    String laterOutcome = tryExecuteSql(other, insert.formatted(secondKey));
+    executeSql(other, "RESET lock_timeout");
     executeSql(holder, "ROLLBACK");
 
-    assertThat(earlier.get()).isEqualTo("success");
+    assertThat(List.of(earlier.get(), laterOutcome)).containsExactly("success", "55P03");
+    assertThat(tryExecuteSql(other, insert.formatted(secondKey))).isEqualTo("23505");
   }
 
   @Test

@@ -27,7 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** Runs a {@link ClaimFirstNode}. */
-record ClaimFirstOperator(ClaimFirstNode node, Operator insert, ClaimKeysOperator general)
+record ClaimFirstOperator(ClaimFirstNode node, ClaimedInsert insert, ClaimKeysOperator general)
     implements Operator {
   @Override
   public CompletableFuture<Result> execute(QueryContext context, Parameters parameters) {
@@ -65,12 +65,10 @@ record ClaimFirstOperator(ClaimFirstNode node, Operator insert, ClaimKeysOperato
               shardKey.getFirst(),
               token));
     }
-    return insertRow(
-            context,
-            arguments
+    Parameters allArguments = arguments
                 .appendBigint(context.getGateway().getCatalog().version())
-                .withBinaryColumns(general.getVisibleCount(), general.getVisibleCount() + 1),
-            claims)
+                .withBinaryColumns(general.getVisibleCount(), general.getVisibleCount() + 1);
+    return insert.loadOperator(context).thenCompose(operator -> insertRow(context, operator, allArguments, claims))
         .thenCompose(
             result -> {
               if (result.isEmpty()) {
@@ -103,7 +101,7 @@ record ClaimFirstOperator(ClaimFirstNode node, Operator insert, ClaimKeysOperato
 
   /** Returns nothing if the row was not inserted, and {@code general} must decide the outcome. */
   private CompletableFuture<Optional<Result>> insertRow(
-      QueryContext context, Parameters arguments, List<PendingClaim> claims) {
+      QueryContext context, Operator operator, Parameters arguments, List<PendingClaim> claims) {
     ShardGateway gateway = context.getGateway().withoutTransaction();
     return Futures.mapConcurrently(claims, claim -> claim.tryInsert(gateway))
         .exceptionallyCompose(
@@ -112,7 +110,7 @@ record ClaimFirstOperator(ClaimFirstNode node, Operator insert, ClaimKeysOperato
             outcomes ->
                 outcomes.contains(false)
                     ? deleteClaims(gateway, outcomes.contains(true) ? claims : List.of())
-                    : insert
+                    : operator
                         .execute(context, arguments)
                         .thenCompose(result -> Results.collectRows(result, Integer.MAX_VALUE))
                         .handle(

@@ -36,7 +36,7 @@ public final class UniqueKeyOperators implements UniqueKeyCompiler {
       case ClaimFirstNode node ->
           new ClaimFirstOperator(
               node,
-              inputCompiler.apply(node.insert()),
+              new ClaimedInsert(engine, node, inputCompiler.apply(node.insert())),
               (ClaimKeysOperator) inputCompiler.apply(node.general()));
       case ClaimKeysNode node ->
           new ClaimKeysOperator(engine, node, catalog, inputCompiler.apply(node.input()));
