@@ -91,13 +91,16 @@ class LocateRowsTest {
       throws Exception {
     Sql.executeSql(first, "BEGIN", "UPDATE located SET amount = 0 WHERE owner = 1");
     second.setAutoCommit(!isInBlock);
-    try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+    try (Connection shard = openShardOfFirstRow(); var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      // The write queues behind this request, and so takes its snapshot after the commit.
+      executor.execute(() -> Sql.tryExecuteSql(shard, "BEGIN; LOCK public.located IN SHARE MODE; COMMIT"));
+      waitForTableLockWaiters(1);
       Future<Integer> update =
           executor.submit(
               () ->
                   Sql.executeUpdate(
                       second, "UPDATE located SET amount = amount + 1 WHERE tag = 'one'"));
-      Polling.waitUntil("the update waits", cluster::hasLockWaiter);
+      waitForTableLockWaiters(2);
       Sql.executeSql(
           first,
           "INSERT INTO located SELECT n, 1, 'one' FROM generate_series(300, 308) n",
@@ -106,6 +109,22 @@ class LocateRowsTest {
     }
     second.setAutoCommit(true);
     assertThat(Sql.queryLong(first, "SELECT sum(amount) FROM located")).isEqualTo(10);
+  }
+
+  private Connection openShardOfFirstRow() throws SQLException {
+    for (int index = 0; ; index++) {
+      Connection shard = cluster.openShardConnection("shard-" + index);
+      if (Sql.queryLong(shard, "SELECT count(*) FROM public.located WHERE owner = 1") > 0) {
+        return shard;
+      }
+      shard.close();
+    }
+  }
+
+  private void waitForTableLockWaiters(int count) {
+    Polling.waitUntil(
+        count + " statements wait",
+        () -> cluster.queryShards("SELECT pid FROM pg_locks WHERE relation = 'public.located'::regclass AND NOT granted").size() == count);
   }
 
   /** The expected counts are those of one PostgreSQL. */
