@@ -175,14 +175,19 @@ public final class PendingStatement extends PendingRequest {
     return cut == null ? null : cut.getSnapshotName();
   }
 
-  /** Whether its cut holds commits, or its validation counts them, until {@link #recordSnapshot}. */
+  /**
+   * Whether its cut holds commits, or its validation counts them, until {@link #recordSnapshot}.
+   */
   public boolean awaitsSnapshot() {
     if (cut != null) {
       return cut.getSnapshotName() == null && hasCutSnapshot == null;
     }
     // A pipeline's later statements must also see the commits that this one has waited for.
     ReadScope scope = request.readScope();
-    return mayWrite() && scope != null && lastCommitNanos == null && !scope.equals(ReadScope.ALL_COMMITS);
+    return mayWrite()
+        && scope != null
+        && lastCommitNanos == null
+        && !scope.equals(ReadScope.ALL_COMMITS);
   }
 
   public boolean readsCut() {
@@ -217,7 +222,9 @@ public final class PendingStatement extends PendingRequest {
 
   private long measureQuietNanos(ReadScope scope) {
     if (cut == null) {
-      return lastCommitNanos != null ? System.nanoTime() - lastCommitNanos : isolation.measureQuietNanos(getFootprint(), scope);
+      return lastCommitNanos != null
+          ? System.nanoTime() - lastCommitNanos
+          : isolation.measureQuietNanos(getFootprint(), scope);
     }
     if (cut.getSnapshotName() != null) {
       return Long.MAX_VALUE;

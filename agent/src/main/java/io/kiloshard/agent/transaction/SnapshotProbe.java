@@ -10,7 +10,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Finds out that a running write has taken its snapshot, so that its cut can stop holding commits.
- * Otherwise the write could wait for a row lock of a held commit. Without a cut, the commits that follow need not reject the write. Confined to the event loop.
+ * Otherwise the write could wait for a row lock of a held commit. Without a cut, the commits that
+ * follow need not reject the write. Confined to the event loop.
  *
  * @param isFirstWrite whether the backend had no transaction ID before the statement
  */
@@ -28,7 +29,10 @@ record SnapshotProbe(
   void scheduleProbe() {
     // Without a cut no commit waits for the probe, so a long statement needs fewer.
     long ageMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - statement.receivedNanos);
-    long delayMillis = statement.readsCut() ? INTERVAL_MILLIS : Math.clamp(ageMillis, 2 * INTERVAL_MILLIS, MAX_INTERVAL_MILLIS);
+    long delayMillis =
+        statement.readsCut()
+            ? INTERVAL_MILLIS
+            : Math.clamp(ageMillis, 2 * INTERVAL_MILLIS, MAX_INTERVAL_MILLIS);
     shard.runtime().getEventLoop().schedule(this::runProbe, delayMillis, TimeUnit.MILLISECONDS);
   }
 

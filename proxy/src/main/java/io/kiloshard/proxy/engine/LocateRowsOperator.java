@@ -1,6 +1,5 @@
 package io.kiloshard.proxy.engine;
 
-import java.util.function.Predicate;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.kiloshard.core.error.ReadConflictException;
@@ -17,6 +16,7 @@ import io.kiloshard.sql.plan.LocateRowsNode;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /** Runs a {@link LocateRowsNode}. */
 record LocateRowsOperator(
@@ -88,9 +88,15 @@ record LocateRowsOperator(
                   context,
                   transaction ->
                       operator
-.execute(SubstatementContext.createContext(transaction, transaction.getGateway().withWatch(watch)), arguments)
- .thenCompose(this::collectRows)
- .thenCompose(result -> validateWrite(transaction, parameters, rows, result, watch).thenApply(_ -> result)));
+                          .execute(
+                              SubstatementContext.createContext(
+                                  transaction, transaction.getGateway().withWatch(watch)),
+                              arguments)
+                          .thenCompose(this::collectRows)
+                          .thenCompose(
+                              result ->
+                                  validateWrite(transaction, parameters, rows, result, watch)
+                                      .thenApply(_ -> result)));
             });
   }
 
@@ -109,27 +115,41 @@ record LocateRowsOperator(
 
   /** Rejects {@code result} unless it has the rows that one snapshot selects. */
   private CompletableFuture<Void> validateWrite(
-      QueryContext context, Parameters parameters, RowBatch candidateKeys, Result result, CommitWatch watch) {
+      QueryContext context,
+      Parameters parameters,
+      RowBatch candidateKeys,
+      Result result,
+      CommitWatch watch) {
     List<byte[][]> keys = candidateKeys.decodeRows();
-    boolean hasAllRows = (node.isQuery() ? result.rows().rowCount() : result.getAffectedRowCount()) >= keys.size();
+    boolean hasAllRows =
+        (node.isQuery() ? result.rows().rowCount() : result.getAffectedRowCount()) >= keys.size();
     if (watch.hasSeenWrite() && !watch.hasSeenCommit()) {
-      // The write's snapshots equal the first read's. But a missing row may have a new key, under which PostgreSQL would still find it. Its shard key, the first column, is unchanged.
+      // The write's snapshots equal the first read's. But a missing row may have a new key, under
+      // which PostgreSQL would still find it. Its shard key, the first column, is unchanged.
       return hasAllRows || node.hasImmutableKey()
           ? CompletableFuture.allOf()
-          : requireNoCandidate(context, parameters, found -> keys.stream().anyMatch(key -> Arrays.equals(key[0], found[0])));
+          : requireNoCandidate(
+              context,
+              parameters,
+              found -> keys.stream().anyMatch(key -> Arrays.equals(key[0], found[0])));
     }
     // The write can have seen a transaction that committed after the first read, or waited for its
     // table lock. It must then see that transaction's other rows too.
     return hasAllRows
-        ? requireNoCandidate(context, parameters, found -> keys.stream().noneMatch(key -> Arrays.deepEquals(key, found)))
+        ? requireNoCandidate(
+            context,
+            parameters,
+            found -> keys.stream().noneMatch(key -> Arrays.deepEquals(key, found)))
         : failedFuture(new ReadConflictException());
   }
 
-  private CompletableFuture<Void> requireNoCandidate(QueryContext context, Parameters parameters, Predicate<byte[][]> isConflict) {
+  private CompletableFuture<Void> requireNoCandidate(
+      QueryContext context, Parameters parameters, Predicate<byte[][]> isConflict) {
     return readCandidates(context, parameters)
         .thenAccept(
             rows -> {
-              if (rows.rowCount() > MAX_CANDIDATE_COUNT || rows.decodeRows().stream().anyMatch(isConflict)) {
+              if (rows.rowCount() > MAX_CANDIDATE_COUNT
+                  || rows.decodeRows().stream().anyMatch(isConflict)) {
                 throw new ReadConflictException();
               }
             });

@@ -1,12 +1,12 @@
 package io.kiloshard.proxy.routing;
 
-import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.core.shard.Result;
-import java.util.function.Function;
-import java.util.concurrent.CompletableFuture;
-import java.util.Map;
 import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.proxy.transaction.Transaction;
+import io.kiloshard.proxy.transport.Futures;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A session's gateway with a fixed transaction and fixed settings. */
@@ -40,8 +40,11 @@ final class ScopedGateway extends RoutingGateway {
   }
 
   @Override
-  public CompletableFuture<Result> runAtomically(Function<ShardGateway, CompletableFuture<Result>> body) {
-    return transaction != null && readKey instanceof CommitWatch ? Futures.callSafely(() -> body.apply(this)) : super.runAtomically(body);
+  public CompletableFuture<Result> runAtomically(
+      Function<ShardGateway, CompletableFuture<Result>> body) {
+    return transaction != null && readKey instanceof CommitWatch
+        ? Futures.callSafely(() -> body.apply(this))
+        : super.runAtomically(body);
   }
 
   @Override

@@ -1,6 +1,5 @@
 package io.kiloshard.sql.planner;
 
-import io.kiloshard.sql.syntax.Span;
 import static io.kiloshard.core.catalog.SqlText.quoteIdentifier;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
@@ -18,6 +17,7 @@ import io.kiloshard.sql.plan.PlanNode;
 import io.kiloshard.sql.rewrite.InsertDefaults;
 import io.kiloshard.sql.syntax.Expression;
 import io.kiloshard.sql.syntax.Insert;
+import io.kiloshard.sql.syntax.Span;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -83,14 +83,26 @@ final class ClaimFirstPlanner {
                                     tokenNumber + 1 + index))
                     .collect(joining(" AND ")),
                 types.length);
-    String lockingSql = addTokenLock(sql, insert, columnNames.get(1), keyValues.getFirst().kinds().getFirst(), "kiloshard.check_claim($%d, true, $%d)".formatted(tokenNumber, types.length));
+    String lockingSql =
+        addTokenLock(
+            sql,
+            insert,
+            columnNames.get(1),
+            keyValues.getFirst().kinds().getFirst(),
+            "kiloshard.check_claim($%d, true, $%d)".formatted(tokenNumber, types.length));
     return new ClaimFirstNode(
-        shardKey, keyValues, planner.planUnclaimedWrite(sql, types).root(),
-        insert.onConflict() != null ? null : context -> new StatementPlanner(context).planUnclaimedWrite(lockingSql, types).root(), general);
+        shardKey,
+        keyValues,
+        planner.planUnclaimedWrite(sql, types).root(),
+        insert.onConflict() != null
+            ? null
+            : context -> new StatementPlanner(context).planUnclaimedWrite(lockingSql, types).root(),
+        general);
   }
 
   /** Makes the cell of {@code columnName} evaluate {@code lockCall}, which is true or fails. */
-  private static String addTokenLock(String sql, Insert insert, String columnName, KeyKind kind, String lockCall) {
+  private static String addTokenLock(
+      String sql, Insert insert, String columnName, KeyKind kind, String lockCall) {
     Span cell = listCells(insert).get(insert.columns().indexOf(columnName)).span();
     // Without another branch, a string literal would become text.
     String otherBranch =
@@ -99,7 +111,13 @@ final class ClaimFirstPlanner {
           case UUID -> "NULL::pg_catalog.uuid";
           case TEXT -> "NULL";
         };
-    return "%s CASE WHEN %s THEN %s ELSE %s END %s".formatted(sql.substring(0, cell.start()), lockCall, cell.getText(sql), otherBranch, sql.substring(cell.end()));
+    return "%s CASE WHEN %s THEN %s ELSE %s END %s"
+        .formatted(
+            sql.substring(0, cell.start()),
+            lockCall,
+            cell.getText(sql),
+            otherBranch,
+            sql.substring(cell.end()));
   }
 
   private static List<Expression> listCells(Insert insert) {

@@ -71,7 +71,7 @@ final class LocatePlanner {
                 null),
             analysis.writes().isEmpty(),
             identity.table().hasTrait(Table.Trait.TRIGGERS),
- identity.isImmutable(),
+            identity.isImmutable(),
             restrictStatement(
                 analysis,
                 identity.formatMatch(qualifier, index -> "$" + (types.length + index + 1)),

@@ -1,9 +1,7 @@
 package io.kiloshard.tests.isolation;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import static io.kiloshard.tests.harness.Sql.executeUpdate;
 import static io.kiloshard.tests.harness.Sql.executeSql;
+import static io.kiloshard.tests.harness.Sql.executeUpdate;
 import static io.kiloshard.tests.harness.Sql.queryLong;
 import static io.kiloshard.tests.harness.Sql.queryRows;
 import static io.kiloshard.tests.harness.Sql.tryExecuteSql;
@@ -21,6 +19,8 @@ import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Fixed interleavings of sessions have the outcomes that they have in one PostgreSQL. */
@@ -99,7 +99,10 @@ class InterleavingTest {
 
   /** The last two conditions run on all shards. The counts are those of one PostgreSQL. */
   @ParameterizedTest
-  @CsvSource(delimiter = '|', textBlock = """
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
       id       | 1 | UPDATE orders SET line = line | merchant_id = 7  | 1
       id       | 9 | UPDATE orders SET line = line | merchant_id = 7  | 9
       id       | 9 | DELETE FROM orders            | merchant_id = 7  | 0
@@ -108,14 +111,18 @@ class InterleavingTest {
       id       | 9 | UPDATE orders SET line = line | merchant_id >= 7 | 9
       id       | 9 | DELETE FROM orders            | merchant_id >= 7 | 0
       """)
-  void waitingDeleteSeesNoLaterSnapshot(String key, int rowCount, String holderSql, String condition, int expectedCount) throws Exception {
+  void waitingDeleteSeesNoLaterSnapshot(
+      String key, int rowCount, String holderSql, String condition, int expectedCount)
+      throws Exception {
     executeSql(
         holder,
-        "CREATE TABLE orders (id int, line int DEFAULT 1, merchant_id int, PRIMARY KEY (%s)) WITH (shard_key = 'id')".formatted(key),
+        "CREATE TABLE orders (id int, line int DEFAULT 1, merchant_id int, PRIMARY KEY (%s)) WITH (shard_key = 'id')"
+            .formatted(key),
         "INSERT INTO orders (id, merchant_id) SELECT generate_series(1, %d), 7".formatted(rowCount),
         "BEGIN",
         holderSql);
-    var deletion = new FutureTask<>(() -> executeUpdate(rival, "DELETE FROM orders WHERE " + condition));
+    var deletion =
+        new FutureTask<>(() -> executeUpdate(rival, "DELETE FROM orders WHERE " + condition));
     Thread.startVirtualThread(deletion);
     Polling.waitUntil("the statement waits", cluster::hasLockWaiter);
     Thread.sleep(500);
@@ -131,10 +138,7 @@ class InterleavingTest {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "varchar(40), a", "int2, 7",
-    "uuid, 00000000-0000-0000-0000-000000000007"
-  })
+  @CsvSource({"varchar(40), a", "int2, 7", "uuid, 00000000-0000-0000-0000-000000000007"})
   void waitingInsertKeepsItsKey(String type, String key) throws Exception {
     String insert = "INSERT INTO codes VALUES (%d, '" + key + "')";
     executeSql(

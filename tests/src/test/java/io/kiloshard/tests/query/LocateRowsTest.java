@@ -91,9 +91,11 @@ class LocateRowsTest {
       throws Exception {
     Sql.executeSql(first, "BEGIN", "UPDATE located SET amount = 0 WHERE owner = 1");
     second.setAutoCommit(!isInBlock);
-    try (Connection shard = openShardOfFirstRow(); var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+    try (Connection shard = openShardOfFirstRow();
+        var executor = Executors.newVirtualThreadPerTaskExecutor()) {
       // The write queues behind this request, and so takes its snapshot after the commit.
-      executor.execute(() -> Sql.tryExecuteSql(shard, "BEGIN; LOCK public.located IN SHARE MODE; COMMIT"));
+      executor.execute(
+          () -> Sql.tryExecuteSql(shard, "BEGIN; LOCK public.located IN SHARE MODE; COMMIT"));
       waitForTableLockWaiters(1);
       Future<Integer> update =
           executor.submit(
@@ -124,7 +126,12 @@ class LocateRowsTest {
   private void waitForTableLockWaiters(int count) {
     Polling.waitUntil(
         count + " statements wait",
-        () -> cluster.queryShards("SELECT pid FROM pg_locks WHERE relation = 'public.located'::regclass AND NOT granted").size() == count);
+        () ->
+            cluster
+                    .queryShards(
+                        "SELECT pid FROM pg_locks WHERE relation = 'public.located'::regclass AND NOT granted")
+                    .size()
+                == count);
   }
 
   /** The expected counts are those of one PostgreSQL. */

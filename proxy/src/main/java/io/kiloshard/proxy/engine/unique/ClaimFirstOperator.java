@@ -65,10 +65,13 @@ record ClaimFirstOperator(ClaimFirstNode node, ClaimedInsert insert, ClaimKeysOp
               shardKey.getFirst(),
               token));
     }
-    Parameters allArguments = arguments
-                .appendBigint(context.getGateway().getCatalog().version())
-                .withBinaryColumns(general.getVisibleCount(), general.getVisibleCount() + 1);
-    return insert.loadOperator(context).thenCompose(operator -> insertRow(context, operator, allArguments, claims))
+    Parameters allArguments =
+        arguments
+            .appendBigint(context.getGateway().getCatalog().version())
+            .withBinaryColumns(general.getVisibleCount(), general.getVisibleCount() + 1);
+    return insert
+        .loadOperator(context)
+        .thenCompose(operator -> insertRow(context, operator, allArguments, claims))
         .thenCompose(
             result -> {
               if (result.isEmpty()) {

@@ -59,9 +59,17 @@ final class ClaimedInsert {
         .getGateway()
         .withoutTransaction()
         .executeOnAnyShard(
-            ShardCall.ofText(Access.READ, FIND_LATER_INDEX, node.general().table().name().toSql(), new String(Json.encode(names), UTF_8))
+            ShardCall.ofText(
+                    Access.READ,
+                    FIND_LATER_INDEX,
+                    node.general().table().name().toSql(),
+                    new String(Json.encode(names), UTF_8))
                 .withEffects(new Effects(List.of(), List.of(), Set.of())))
-        .thenCompose(result -> result.rows().rowCount() == 0 ? completedFuture(insert) : locking.loadOperator(context))
+        .thenCompose(
+            result ->
+                result.rows().rowCount() == 0
+                    ? completedFuture(insert)
+                    : locking.loadOperator(context))
         .thenApply(
             operator -> {
               chosenInsert = operator;
