@@ -118,6 +118,14 @@ RETURN CASE WHEN column_number = 0
             THEN kiloshard.add_global_option(pg_catalog.pg_get_indexdef(index_oid, 0, is_pretty), index_oid, is_pretty)
             ELSE pg_catalog.pg_get_indexdef(index_oid, column_number, is_pretty) END;
 
+-- Every privilege of the roles that a new object has by default, for pg_dump to revoke before it
+-- grants the real ones. No real entry has this grantor, so none is taken for an initial one.
+CREATE OR REPLACE FUNCTION kiloshard.add_default_grantees(object_type "char") RETURNS aclitem[] STABLE
+RETURN acldefault(object_type, to_regrole('kiloshard')) || ARRAY(
+  SELECT regexp_replace((acldefault(object_type, to_regrole('kiloshard')))[1]::text,
+                        '^kiloshard=(.*)/.*', grantee || '=\1/kiloshard_mover')::aclitem
+    FROM unnest(ARRAY['kiloshard_read_only', 'kiloshard_application']) grantee);
+
 -- Shows the privileges on system objects as initial ones. pg_dump would otherwise export the
 -- shard's own REVOKE statements, which a restore has no permission to run.
 CREATE OR REPLACE FUNCTION kiloshard.pg_list_initial_privileges() RETURNS SETOF pg_init_privs
@@ -130,5 +138,44 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
     SELECT oid, tableoid, nspacl FROM pg_namespace WHERE oid < 16384 AND nspname = 'public')
   SELECT oid, class_oid, 0, 'i'::"char", acl FROM system_object
    UNION ALL
+  SELECT oid, tableoid, 0, 'i', kiloshard.add_default_grantees(object_type::"char")
+    FROM (SELECT oid, tableoid, CASE relkind WHEN 'S' THEN 's' ELSE 'r' END FROM pg_class
+           WHERE relowner = 'kiloshard'::regrole AND relkind IN ('r', 'p', 'v', 'S') AND relname !~ '^kiloshard_index_'
+             AND relnamespace <> 'kiloshard_claims'::regnamespace
+           UNION ALL
+          SELECT oid, tableoid, 'n' FROM pg_namespace
+           WHERE nspowner = 'kiloshard'::regrole AND oid >= 16384 AND nspname <> 'kiloshard_claims') o(oid, tableoid, object_type)
+   WHERE kiloshard.shows_placement() AND (oid, tableoid) NOT IN (SELECT objoid, classoid FROM pg_init_privs)
+   UNION ALL
   SELECT * FROM pg_init_privs WHERE (objoid, classoid) NOT IN (SELECT oid, class_oid FROM system_object)
 $$;
+
+-- Answers pg_dump's query of pg_default_acl, so that it also revokes the built-in default privileges.
+CREATE OR REPLACE FUNCTION kiloshard.pg_list_default_privileges()
+RETURNS TABLE (oid oid, tableoid oid, defaclrole oid, defaclnamespace oid, defaclobjtype "char",
+               defaclacl aclitem[], acldefault aclitem[])
+LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+  SELECT coalesce(a.oid, 0), coalesce(a.tableoid, 0), defaclrole, defaclnamespace, defaclobjtype,
+         coalesce(defaclacl, acldefault(object_type, defaclrole)),
+         CASE WHEN is_built_in THEN kiloshard.add_default_grantees(object_type)
+              WHEN defaclnamespace = 0 THEN acldefault(object_type, defaclrole) ELSE '{}' END
+    FROM pg_default_acl a
+    FULL JOIN (SELECT 'kiloshard'::regrole::oid, 0::oid, unnest('{r,S,n}'::"char"[]), true WHERE kiloshard.shows_placement())
+              b(defaclrole, defaclnamespace, defaclobjtype, is_built_in) USING (defaclrole, defaclnamespace, defaclobjtype),
+         LATERAL (SELECT CASE defaclobjtype WHEN 'S' THEN 's' ELSE defaclobjtype END) t(object_type)
+   WHERE defaclnamespace <> 'kiloshard_claims'::regnamespace
+$$;
+
+-- A restored bigint column gets global IDs if its sequence has no option. For one that uses its
+-- sequence, the dump therefore has a maximum just below the default.
+CREATE OR REPLACE FUNCTION kiloshard.pg_get_exported_maximum(sequence_oid oid, maximum bigint) RETURNS bigint STABLE
+RETURN maximum - EXISTS (
+  SELECT FROM pg_sequence
+    JOIN pg_depend ON classid = 'pg_class'::regclass AND objid = seqrelid AND refclassid = classid
+    JOIN pg_attribute ON (attrelid, attnum) = (refobjid, refobjsubid)
+    JOIN pg_class c ON c.oid = refobjid
+    JOIN pg_namespace n ON n.oid = relnamespace
+    JOIN kiloshard.list_tables() ON (table_schema, table_name) = (nspname::text, relname::text)
+   WHERE seqrelid = sequence_oid AND kiloshard.shows_placement()
+     AND (seqstart, seqincrement, seqmin, seqmax, seqcycle) = (1, 1, 1, 9223372036854775807, false)
+     AND shard_key IS NOT NULL AND attname <> ALL (global_id_columns))::integer;

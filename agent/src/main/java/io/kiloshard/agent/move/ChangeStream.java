@@ -94,8 +94,32 @@ final class ChangeStream {
       Queries.execute(
           source,
           "SET TRANSACTION SNAPSHOT " + SqlText.quoteLiteral(row.getString("snapshot_name")));
+    } catch (SQLException e) {
+      if (runtime.isOpen()) {
+        terminateSender();
+      }
+      throw e;
     }
     slotSnapshot = SourceSnapshot.querySnapshot(source);
+  }
+
+  /** A WAL sender that waits for transactions does not notice a closed socket, and keeps its slot. */
+  private void terminateSender() throws SQLException {
+    // The interrupt of a cancellation would break the connection.
+    boolean isInterrupted = Thread.interrupted();
+    try {
+      runtime.withConnection(
+          other ->
+              Queries.queryColumn(
+                  other,
+                  Boolean.class,
+                  "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE backend_type = 'walsender' AND strpos(query, ?) > 0",
+                  slotName));
+    } finally {
+      if (isInterrupted) {
+        Thread.currentThread().interrupt();
+      }
+    }
   }
 
   /** Whether the last catch-up has seen a commit that it did not apply. */

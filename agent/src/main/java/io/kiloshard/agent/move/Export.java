@@ -40,7 +40,6 @@ final class Export {
   /** A shorter wait is an ordinary part of a move, and is not reported. */
   private static final long MIN_REPORTED_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  private static final int MAX_VERIFICATION_COUNT = 3;
 
   private record Wait(String reason, long startNanos) {}
 
@@ -122,7 +121,8 @@ final class Export {
     scheduler.waitForAdmission(runtime);
     Catalog initialCatalog = runtime.getCatalog();
     long baseVersion = initialCatalog.getRowHistory().baseVersion();
-    beginWait("the target first deletes its old rows of these buckets");
+    beginWait(
+        "the target first deletes its old rows of these buckets, and lets its running statements end");
     while (!peers.beginImport(attempt, baseVersion)) {
       Thread.sleep(50);
     }
@@ -152,16 +152,8 @@ final class Export {
       phase = Phase.COPYING;
       Map<MovingTable, Long> copiedRowCounts = copier.copyTables(source, tables, null, writer);
       phase = Phase.VERIFYING;
-      verifyCopy(
-          changes,
-          decoder,
-          () ->
-              new TableChecksums(
-                      decoder.listTables(),
-                      attempt.buckets(),
-                      copier::sampleStreamCount,
-                      new ObsoleteTables(runtime, writer))
-                  .findDifferences(source, writer));
+new CopyVerifier(runtime, source, changes, decoder, writer,
+ compared -> new TableChecksums(compared, attempt.buckets(), copier::sampleStreamCount, new ObsoleteTables(runtime, writer))).verifyCopy();
       phase = Phase.WARMING;
       TargetWarmer.analyzeTables(writer, copiedRowCounts);
       peers.warmTarget(attempt, TargetWarmer.describeBackends(runtime));
@@ -189,30 +181,6 @@ final class Export {
         new Wait(
             reason,
             previous != null && phase != Phase.STARTING ? previous.startNanos : System.nanoTime());
-  }
-
-  /**
-   * Fails if the checksums differ. The exception is a table that a reference table's foreign key
-   * action changes on the target during every comparison.
-   */
-  private static void verifyCopy(
-      ChangeStream changes, ChangeDecoder decoder, SnapshotReader<List<Difference>> comparison)
-      throws SQLException, InterruptedException, ExecutionException {
-    for (int count = 0; count < MAX_VERIFICATION_COUNT; count++) {
-      long actionCount = decoder.getReferenceActionCount();
-      List<Difference> differences = changes.catchUp(comparison);
-      if (differences.isEmpty()) {
-        return;
-      }
-      // This also detects a schema change as the cause.
-      changes.catchUp();
-      for (Difference difference : differences) {
-        if (!difference.moving().followsReferenceTable()
-            || decoder.getReferenceActionCount() == actionCount) {
-          throw new SqlException(SqlState.INTERNAL_ERROR, difference.formatMessage());
-        }
-      }
-    }
   }
 
   static SqlException createSchemaChangeError() {

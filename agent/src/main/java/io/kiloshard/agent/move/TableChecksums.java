@@ -30,11 +30,15 @@ record TableChecksums(
   }
 
   /** The target must have the changes that the snapshot of {@code source} sees, and no others. */
-  List<Difference> findDifferences(Connection source, ImportWriter writer)
+  List<Difference> findDifferences(Connection source, Connection target)
       throws SQLException, InterruptedException, ExecutionException {
-    try (Connection target = writer.openConnection();
-        ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-      Future<List<Checksum>> targetChecksums = executor.submit(() -> computeChecksums(target));
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      Future<List<Checksum>> targetChecksums = executor.submit(() -> {
+   List<Checksum> checksums = computeChecksums(target);
+   // Ends a transaction, which would time out while the source is slower.
+   target.setAutoCommit(true);
+   return checksums;
+ });
       try {
         List<Checksum> sourceChecksums = computeChecksums(source);
         var differences = new ArrayList<Difference>();

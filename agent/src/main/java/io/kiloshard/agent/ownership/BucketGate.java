@@ -52,6 +52,18 @@ public final class BucketGate {
 
     boolean isFinished();
 
+    /**
+     * Returns false if the statement uses no user table, like one that waits for an advisory lock.
+     */
+    default boolean mayUseRows() {
+      return true;
+    }
+
+    /**
+     * Called when a cutover holds the statement. It must not delay admitted statements meanwhile.
+     */
+    default void handleHold() {}
+
     /** The receiver releases {@code ticket} when the statement has ended. */
     void accept(Ticket ticket, boolean needsFilter);
 
@@ -141,13 +153,13 @@ public final class BucketGate {
       if (transaction != null) {
         transaction.writtenBuckets = transaction.writtenBuckets.union(request.getWrittenBuckets());
       }
-      request.accept(
-          new Ticket(statements, request.getWrittenBuckets(), false),
-          !buckets.containsAll(present));
+      var ticket = new Ticket(statements, request.getWrittenBuckets(), false);
+      ticket.mayUseRows = request.mayUseRows();
+      request.accept(ticket, !buckets.containsAll(present));
     }
   }
 
-  /** Completes when every statement admitted so far has ended or suspended its portal. */
+  /** Completes when every statement on rows admitted so far has ended or suspended its portal. */
   public CompletableFuture<Void> awaitAdmitted() {
     var future = new CompletableFuture<Void>();
     admissionWaits.add(new AdmissionWait(sequence, future));
@@ -187,6 +199,7 @@ public final class BucketGate {
     }
     long budgetMillis = request.getHoldBudgetMillis();
     scheduler.scheduleTask(() -> blockingHolds.forEach(Hold::cancelUnlessSealed), budgetMillis);
+    request.handleHold();
     return true;
   }
 
@@ -202,10 +215,23 @@ public final class BucketGate {
 
   private void completeAdmissionWaits() {
     while (!admissionWaits.isEmpty()
-        && (statements.isEmpty()
-            || statements.getFirst().ticketSequence > admissionWaits.element().lastSequence())) {
+        && findOldestSequence() > admissionWaits.element().lastSequence()) {
       admissionWaits.remove().future().complete(null);
     }
+  }
+
+  private long findOldestSequence() {
+    for (Ticket ticket : statements) {
+      if (ticket.mayUseRows) {
+        return ticket.ticketSequence;
+      }
+    }
+    return Long.MAX_VALUE;
+  }
+
+  /** Tests for an open or prepared transaction that has written or locked rows. */
+  public boolean hasWritingTransaction() {
+    return transactions.stream().anyMatch(ticket -> !ticket.writtenBuckets.isEmpty());
   }
 
   /** An admitted statement, or an open or prepared transaction. */
@@ -216,6 +242,7 @@ public final class BucketGate {
     private BucketSet writtenBuckets;
     private @Nullable Consumer<SqlException> abortHandler;
     private int blockedCutoverCount;
+    private boolean mayUseRows;
 
     private Ticket(Set<Ticket> registry, BucketSet writtenBuckets, boolean keepsSnapshot) {
       this.registry = registry;

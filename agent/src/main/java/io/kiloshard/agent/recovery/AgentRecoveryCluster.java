@@ -72,6 +72,11 @@ final class AgentRecoveryCluster implements RecoveryCluster {
   }
 
   @Override
+  public boolean isRemoved(int shardId) {
+    return agent.getRoutingTable().isRemoved(shardId);
+  }
+
+  @Override
   public Map<Integer, List<PreparedName>> listPreparedByShard() {
     Map<Integer, List<PreparedName>> namesByShard = new HashMap<>();
     for (var reply :
@@ -151,13 +156,17 @@ final class AgentRecoveryCluster implements RecoveryCluster {
 
   private PreparedTransactions listLocalPrepared() {
     Map<Integer, List<PreparedName>> namesByShard = new HashMap<>();
+    Set<Integer> writingShardIds = new HashSet<>();
     for (ShardRuntime shard : agent.listShards()) {
+      if (shard.callOnLoop(shard.getGate()::hasWritingTransaction)) {
+        writingShardIds.add(shard.getShardId());
+      }
       var prepared = shard.getService(TransactionControl.class).listPrepared();
       if (shard.callOnLoop(shard.getLease()::isValid)) {
         namesByShard.put(
             shard.getShardId(), prepared.stream().map(PreparedTransaction::name).toList());
       }
     }
-    return new PreparedTransactions(namesByShard);
+    return new PreparedTransactions(namesByShard, writingShardIds);
   }
 }

@@ -6,6 +6,7 @@ import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.shard.PartState;
 import io.kiloshard.core.shard.PreparedName;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -61,7 +62,9 @@ public final class OrphanResolver {
   /** Returns whether the transaction has committed. One conclusive part is enough. */
   private boolean resolveOutcome(PreparedName name) {
     SqlException failure = null;
-    for (int shardId : name.decisionShardIds()) {
+    List<Integer> shardIds =
+        name.decisionShardIds().stream().filter(shardId -> !cluster.isRemoved(shardId)).toList();
+    for (int shardId : shardIds) {
       try {
         PartState state = cluster.resolvePart(shardId, name.transactionId());
         if (state != PartState.PREPARED) {
@@ -74,7 +77,9 @@ public final class OrphanResolver {
     if (failure != null) {
       throw failure;
     }
-    return true;
+    // A shard is removed only once it has no open part, and no prepared part names it. Its part of
+    // this transaction therefore never prepared or committed.
+    return shardIds.size() == name.decisionShardIds().size();
   }
 
   private void resolveOrphan(PreparedName name) {

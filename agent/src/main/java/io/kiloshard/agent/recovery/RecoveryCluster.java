@@ -18,6 +18,9 @@ public interface RecoveryCluster {
   /** Ends the transaction on a decision shard if it is open there, then returns its state. */
   PartState resolvePart(int shardId, TransactionId id);
 
+  /** Tests whether the shard has left the cluster for good. */
+  boolean isRemoved(int shardId);
+
   /** Returns the prepared transactions of each shard that answers. */
   Map<Integer, List<PreparedName>> listPreparedByShard();
 

@@ -107,7 +107,7 @@ public final class ShardSchema {
     return Json.decode(document.getBytes(StandardCharsets.UTF_8), Catalog.class);
   }
 
-  private static boolean isInitialized(Connection connection) throws SQLException {
+  public static boolean isInitialized(Connection connection) throws SQLException {
     return Queries.queryValue(
         connection,
         Boolean.class,

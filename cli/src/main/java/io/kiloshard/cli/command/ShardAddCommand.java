@@ -1,5 +1,6 @@
 package io.kiloshard.cli.command;
 
+import io.kiloshard.agent.schema.ShardSchema;
 import io.kiloshard.bench.data.Endpoint;
 import io.kiloshard.cli.local.LocalCluster;
 import io.kiloshard.cli.local.LocalTopology;
@@ -11,9 +12,11 @@ import io.kiloshard.controller.status.ClusterStatus;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Role;
+import io.kiloshard.core.postgres.SuperuserConnections;
 import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.routing.ShardNode;
 import java.io.IOException;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -74,6 +77,9 @@ final class ShardAddCommand implements Callable<Integer> {
     ClusterOptions.checkRange("--count", shardCount, 1, Buckets.COUNT);
     try (AdminJob job = AdminJob.connect(options)) {
       List<List<ShardNode>> nodeLists = prepareShards(job.getInitialStatus());
+      for (List<ShardNode> nodes : nodeLists) {
+        checkUninitialized(options.readConfig(), nodes.getFirst());
+      }
       List<String> names = nodeLists.stream().map(nodes -> nodes.getFirst().name()).toList();
       job.getController().sendRequest(AddShards.METHOD, new AddShards(nodeLists, !skipRebalance));
       ClusterStatus finalStatus =
@@ -99,6 +105,21 @@ final class ShardAddCommand implements Callable<Integer> {
       }
     }
     return ExitCode.OK;
+  }
+
+  /** An interrupted {@code shard remove} leaves a configured node with the removed shard's data. */
+  private static void checkUninitialized(ClusterConfig config, ShardNode node) {
+    try (Connection connection =
+        SuperuserConnections.openConnection(
+            config, node.address(), (int) START_TIMEOUT.toSeconds())) {
+      if (ShardSchema.isInitialized(connection)) {
+        throw new IllegalArgumentException(
+            "%1$s has the data of a removed shard; delete its node, in a local cluster with 'kiloshard shard remove %1$s'"
+                .formatted(node.name()));
+      }
+    } catch (SQLException notStarted) {
+      // The controller waits for the node, and status reports why.
+    }
   }
 
   /** Returns the nodes of each new shard, primary first. */

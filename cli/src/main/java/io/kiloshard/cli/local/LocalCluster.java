@@ -199,12 +199,18 @@ public final class LocalCluster {
 
   /** Stops {@code nodes}, and deletes their directories and their configuration entries. */
   public void deleteNodes(List<NodeConfig> nodes) throws IOException, InterruptedException {
+    stopAndErase(nodes);
+    updateConfig(
+        config.withNodes(config.nodes().stream().filter(node -> !nodes.contains(node)).toList()));
+    // Another command can have started a node while it was still configured.
+    stopAndErase(nodes);
+  }
+
+  private void stopAndErase(List<NodeConfig> nodes) throws IOException, InterruptedException {
     stopNodes(nodes);
     for (NodeConfig node : nodes) {
       DurableFiles.deleteTree(config.getNodeDirectory(node.name()));
     }
-    updateConfig(
-        config.withNodes(config.nodes().stream().filter(node -> !nodes.contains(node)).toList()));
   }
 
   /** Keeps the supervisor from starting {@code nodes}, which need not be configured yet. */

@@ -44,7 +44,9 @@ final class ClusterArchiver implements AutoCloseable {
     this.state = state;
   }
 
-  /** Archives the new WAL. Returns nothing while a shard is joining or has no base backup yet. */
+  /**
+   * Archives the new WAL. Returns nothing while a member is not active or has no base backup yet.
+   */
   Optional<RestorePoint> createPoint(Archive archive, long requestMillis)
       throws IOException, InterruptedException {
     updateArchivers(state.readFoundedTable());
@@ -53,7 +55,17 @@ final class ClusterArchiver implements AutoCloseable {
             .containsValue(false);
     // A move leaves the plan after the table shows its result.
     MovePlan plan = state.readPlan();
-    RoutingTable routing = state.readTable();
+    RoutingTable table = state.readTable();
+    // A new shard that cannot join must not stop the points, and it has no data until it has
+    // joined.
+    List<Integer> newShardIds =
+        ClusterState.listShards(table, ShardInfo.State.CREATING).stream()
+            .map(ShardInfo::id)
+            .toList();
+    RoutingTable routing = table;
+    for (int shardId : newShardIds) {
+      routing = routing.withoutShard(shardId);
+    }
     if (!hasBases || !archivers.keySet().equals(Set.copyOf(routing.shards()))) {
       return Optional.empty();
     }
@@ -65,7 +77,11 @@ final class ClusterArchiver implements AutoCloseable {
     // Restoring and pruning rely on the order of the times, whatever the clocks do.
     lastPointMillis = Math.max(System.currentTimeMillis(), lastPointMillis) + 1;
     MovePlan laterPlan = state.readPlan();
-    if (!state.readTable().shards().equals(routing.shards())) {
+    boolean hasJoined =
+        !newShardIds.isEmpty()
+            && runOnShards(archiver -> archiver.getSource().hasAnyMember(newShardIds))
+                .containsValue(true);
+    if (hasJoined || !state.readTable().shards().equals(table.shards())) {
       return Optional.empty();
     }
     var point =

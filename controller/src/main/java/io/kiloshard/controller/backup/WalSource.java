@@ -81,6 +81,14 @@ final class WalSource implements AutoCloseable {
         pauseId);
   }
 
+  /** Tests whether the shard's catalog lists one of {@code shardIds} as a member. */
+  boolean hasAnyMember(List<Integer> shardIds) throws SQLException {
+    return queryValue(
+        Boolean.class,
+        "SELECT EXISTS (SELECT FROM kiloshard.catalog, json_array_elements_text(document::json -> 'shard_ids') id WHERE id::int = ANY (?))",
+        (Object) shardIds.stream().mapToInt(Integer::intValue).toArray());
+  }
+
   /** Resumes commits, and returns the end of the point's record. */
   long createRestorePoint(String name, long pauseId) throws SQLException {
     String sql = "SELECT coalesce(kiloshard.create_restore_point(?, ?) - '0/0', 0)::bigint";

@@ -8,6 +8,7 @@ import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Role;
 import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.move.BucketReport;
 import io.kiloshard.core.routing.BucketOwner;
 import io.kiloshard.core.routing.Buckets;
@@ -25,6 +26,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -42,11 +44,17 @@ public final class ShardLifecycle {
   /** How long ready shards wait for those that are still starting, so that all join together. */
   private static final Duration MAX_JOIN_DELAY = Duration.ofSeconds(20);
 
+  /**
+   * How long a removal waits for an agent that may be serving transactions although it is silent.
+   */
+  private static final Duration SILENT_AGENT_TIMEOUT = Duration.ofSeconds(60);
+
   private final ClusterConfig config;
   private final ClusterState state;
   private final AgentClient agents;
   private final ControlClient client;
   private final AtomicInteger proxyIndex = new AtomicInteger();
+  private final Map<Integer, Long> silenceStartNanosByShard = new HashMap<>();
   private OptionalLong joinDeadlineNanos = OptionalLong.empty();
 
   public ShardLifecycle(
@@ -122,14 +130,29 @@ public final class ShardLifecycle {
       return;
     }
     RoutingTable table = state.readTable();
+    var failures = new ArrayList<SqlException>();
     for (ShardInfo shard : ClusterState.listShards(table, ShardInfo.State.DRAINING)) {
-      if (table.getBuckets(shard.id()).isEmpty() && isDrained(table, shard.id())) {
-        changeMembership(MembershipChange.REMOVE_METHOD, List.of(shard.id()), table);
-        // The catalog change aborts any move that a deposed leader started after the first check.
-        if (isDrained(table, shard.id()) && !mayHoldNeededDecision(table, shard.id())) {
-          state.updateTable(current -> current.withoutShard(shard.id()));
-          LOG.info("Removed shard {}", shard.name());
-        }
+      try {
+        removeIfDrained(table, shard);
+      } catch (SqlException e) {
+        failures.add(e);
+      }
+    }
+    if (!failures.isEmpty()) {
+      throw failures.getLast();
+    }
+  }
+
+  private void removeIfDrained(RoutingTable table, ShardInfo shard) {
+    if (table.getBuckets(shard.id()).isEmpty() && isDrained(table, shard.id())) {
+      changeMembership(MembershipChange.REMOVE_METHOD, List.of(shard.id()), table);
+      // The catalog change aborts any move that a deposed leader started after the first check.
+      // A transaction that has ended on the shard has prepared all its parts, or never commits.
+      if (isDrained(table, shard.id())
+          && !mayHaveWriter(shard)
+          && !mayHoldNeededDecision(table, shard.id())) {
+        state.updateTable(current -> current.withoutShard(shard.id()));
+        LOG.info("Removed shard {}", shard.name());
       }
     }
   }
@@ -180,11 +203,35 @@ public final class ShardLifecycle {
             .noneMatch(move -> move.targetShardId() == shardId);
   }
 
+  /**
+   * A shard that has left the catalog admits no new transaction. Throws the reason for a long wait.
+   */
+  private boolean mayHaveWriter(ShardInfo shard) {
+    Optional<Boolean> hasWriter = agents.fetchHasWriter(shard);
+    if (hasWriter.isEmpty()) {
+      long startNanos =
+          silenceStartNanosByShard.computeIfAbsent(shard.id(), _ -> System.nanoTime());
+      return System.nanoTime() - startNanos < SILENT_AGENT_TIMEOUT.toNanos();
+    }
+    silenceStartNanosByShard.remove(shard.id());
+    if (hasWriter.get()) {
+      throw new SqlException(
+          SqlState.UNAVAILABLE,
+          "a transaction that has written on " + shard.name() + " must end first");
+    }
+    return false;
+  }
+
   private boolean mayHoldNeededDecision(RoutingTable table, int shardId) {
     Map<Integer, List<PreparedName>> namesByShard = agents.fetchPreparedTransactions(table);
-    return table.shards().stream()
-            .anyMatch(shard -> shard.id() != shardId && !namesByShard.containsKey(shard.id()))
-        || !namesByShard.getOrDefault(shardId, List.of()).isEmpty()
+    for (ShardInfo other : table.shards()) {
+      if (other.id() != shardId && !namesByShard.containsKey(other.id())) {
+        throw new SqlException(
+            SqlState.UNAVAILABLE,
+            other.name() + " must serve, or be removed, before another shard can be removed");
+      }
+    }
+    return !namesByShard.getOrDefault(shardId, List.of()).isEmpty()
         || namesByShard.values().stream()
             .flatMap(List::stream)
             .anyMatch(name -> name.decisionShardIds().contains(shardId));

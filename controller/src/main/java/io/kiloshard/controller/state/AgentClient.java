@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -46,6 +47,22 @@ public final class AgentClient {
         PreparedTransactions.METHOD,
         PreparedTransactions.class,
         PreparedTransactions::namesByShard);
+  }
+
+  /** Tests whether the shard has a write transaction. Returns nothing if its agent is silent. */
+  public Optional<Boolean> fetchHasWriter(ShardInfo shard) {
+    return client
+        .callAsync(
+            getAgentAddress(shard),
+            PreparedTransactions.METHOD,
+            new Empty(),
+            PreparedTransactions.class,
+            REPORT_TIMEOUT)
+        .thenApply(
+            reply ->
+                Optional.ofNullable(reply.writingShardIds()).map(ids -> ids.contains(shard.id())))
+        .exceptionally(_ -> Optional.empty())
+        .join();
   }
 
   /** Returns the old open transactions by shard ID. */

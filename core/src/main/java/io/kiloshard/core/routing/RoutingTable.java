@@ -68,6 +68,11 @@ public record RoutingTable(
         formatVersion, version, Math.max(nextShardId, shard.id() + 1), newShards, owners, epochs);
   }
 
+  /** IDs are never reused, so a true result also holds for every later table. */
+  public boolean isRemoved(int shardId) {
+    return shardId < nextShardId && findShard(shardId).isEmpty();
+  }
+
   public RoutingTable withoutShard(int shardId) {
     var newShards = shards.stream().filter(shard -> shard.id() != shardId).toList();
     return new RoutingTable(formatVersion, version, nextShardId, newShards, owners, epochs);

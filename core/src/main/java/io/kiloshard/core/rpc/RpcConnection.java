@@ -118,7 +118,7 @@ public final class RpcConnection {
     } else {
       Transport.createUnixBootstrap(loop)
           .disableResolver()
-          .handler(initializer)
+          .handler(new LocalPeerCheck(initializer, connectByTcp))
           .connect(localAddress)
           .addListener(
               result -> {

@@ -5,6 +5,7 @@ import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.net.TlsHandshakes;
 import io.kiloshard.core.net.Transport;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoop;
@@ -19,9 +20,13 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Listens on a node's RPC port. {@code start} and {@link #close} block the caller. */
 public final class RpcServer implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(RpcServer.class);
+
   private final ChannelGroup channels;
   private final InetSocketAddress address;
   private final EventLoopGroup group;
@@ -120,12 +125,19 @@ public final class RpcServer implements AutoCloseable {
   public void listenLocally(String host) {
     SocketAddress localAddress = Transport.createLocalAddress(host, address.getPort());
     if (localAddress != null) {
-      channels.add(
+      ChannelFuture bound =
           Transport.createLocalServerBootstrap(group)
               .childHandler(initializer)
               .bind(localAddress)
-              .syncUninterruptibly()
-              .channel());
+              .awaitUninterruptibly();
+      if (bound.isSuccess()) {
+        channels.add(bound.channel());
+      } else {
+        LOG.warn(
+            "Local clients use TCP, because the Unix socket of {} cannot be bound: {}",
+            address,
+            bound.cause().getMessage());
+      }
     }
   }
 

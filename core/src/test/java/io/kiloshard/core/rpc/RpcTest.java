@@ -2,13 +2,17 @@ package io.kiloshard.core.rpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.net.Transport;
+import io.kiloshard.core.routing.Address;
+import io.kiloshard.core.routing.LoopAddress;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.unix.DomainSocketAddress;
 import java.io.DataOutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -263,5 +267,35 @@ class RpcTest {
 
   private static RpcException getFailure(CompletableFuture<?> future) {
     return future.handle((_, failure) -> (RpcException) SqlException.from(failure)).join();
+  }
+
+  @Test
+  void ignoresALocalSocketOfAnotherUser() throws Exception {
+    assumeTrue(System.getProperty("user.name").equals("root"), "changing the user ID needs root");
+    String host = address.getHostString();
+    var localAddress = (DomainSocketAddress) Transport.createLocalAddress(host, address.getPort());
+    String script =
+        """
+        import os, socket, sys
+        os.setuid(65534)
+        listener = socket.socket(socket.AF_UNIX)
+        listener.bind(chr(0) + sys.argv[1])
+        listener.listen()
+        print(flush=True)
+        print(len(listener.accept()[0].recv(100)), flush=True)
+        """;
+    Process otherUser =
+        new ProcessBuilder("python3", "-c", script, localAddress.path().substring(1)).start();
+    try (var output = otherUser.inputReader()) {
+      assertThat(output.readLine()).isEmpty();
+      server.listenLocally(host);
+      var connection =
+          RpcConnection.connect(
+              loop, new LoopAddress(new Address(host, address.getPort()), 0), SECURITY);
+      assertThat(output.readLine()).as("bytes sent to the other user").isEqualTo("0");
+      assertThat(sendRequest(connection.join(), ECHO_LENGTH, 1).join()).isOne();
+    } finally {
+      otherUser.destroy();
+    }
   }
 }

@@ -76,6 +76,9 @@ final class CatalogBuilder {
     if (change.sql().toLowerCase(Locale.ROOT).contains("cache")) {
       rowChecks.add(OptionRules.createSequenceCacheCheck());
     }
+    if (change.sql().toLowerCase(Locale.ROOT).contains("unlogged")) {
+      rowChecks.add(OptionRules.createUnloggedSequenceCheck());
+    }
     if (!next.views().isEmpty()) {
       rowChecks.add(OptionRules.createBarrierCheck());
       rowChecks.add(OptionRules.createViewTriggerCheck());

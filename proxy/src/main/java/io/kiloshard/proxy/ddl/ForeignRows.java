@@ -26,6 +26,8 @@ final class ForeignRows {
   /** These can read rows although they have no target table. */
   private static final Set<ChangeKind> SCANNING_KINDS =
       Set.of(
+          // CREATE TABLE ... PARTITION OF scans the default partition.
+          ChangeKind.ALTER_TABLE,
           ChangeKind.CREATE_INDEX,
           ChangeKind.CREATE_UNIQUE_INDEX,
           ChangeKind.ALTER_INDEX,

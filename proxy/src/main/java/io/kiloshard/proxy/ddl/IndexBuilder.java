@@ -49,6 +49,12 @@ final class IndexBuilder {
   private static final String IS_VALID_SQL =
       "SELECT EXISTS (SELECT FROM pg_catalog.pg_index WHERE indexrelid = to_regclass($1) AND indisvalid)";
 
+  private static final String DEFINITION_SQL =
+      """
+      SELECT pg_catalog.replace(pg_catalog.pg_get_indexdef(oid), pg_catalog.quote_ident(relname), $2)
+        FROM pg_catalog.pg_class WHERE oid = $1::text::regclass
+      """;
+
   private final DdlEngine engine;
   private final QueryContext context;
   private final ShardGateway gateway;
@@ -91,18 +97,40 @@ final class IndexBuilder {
         new TableName(
             table.schema(),
             NAME_PREFIX + UUID.nameUUIDFromBytes(finalSql.getBytes(StandardCharsets.UTF_8)));
-    var rename =
-        new DdlStatement.SchemaChange(
-            "ALTER INDEX " + buildName.toSql() + " RENAME TO " + SqlText.quoteIdentifier(name),
-            ChangeKind.ALTER_INDEX);
-    return Futures.mapConcurrently(
-            gateway.getCatalog().shardIds(), shardId -> buildOnShard(shardId, table, buildName))
+    List<Integer> shardIds = gateway.getCatalog().shardIds();
+    return Futures.mapConcurrently(shardIds, shardId -> buildOnShard(shardId, table, buildName))
+        .thenCompose(_ -> publishIndex(shardIds, buildName, name))
         .exceptionallyCompose(
             failure ->
                 discardBuilds(buildName, SqlException.from(failure))
                     .thenCompose(_ -> CompletableFuture.failedFuture(failure)))
-        .thenCompose(_ -> engine.changeSchema(context, rename, List.of(finalSql)))
         .thenApply(_ -> CREATED);
+  }
+
+  /** Logs the definition as it is now, because an object that it names can have been renamed. */
+  private CompletableFuture<Result> publishIndex(
+      List<Integer> builtShardIds, TableName buildName, String name) {
+    String quotedName = SqlText.quoteIdentifier(name);
+    var rename =
+        new DdlStatement.SchemaChange(
+            "ALTER INDEX " + buildName.toSql() + " RENAME TO " + quotedName,
+            ChangeKind.ALTER_INDEX);
+    return engine.changeCatalog(
+        context.getGateway(),
+        context.getSettings(),
+        (access, catalog) -> {
+          if (!builtShardIds.containsAll(catalog.shardIds())) {
+            // The statement is repeated, and then builds only on the shards that have joined.
+            throw new StaleCatalogException();
+          }
+          return access
+              .queryValue(
+                  catalog.shardIds().getFirst(), DEFINITION_SQL, buildName.toSql(), quotedName)
+              .thenCompose(
+                  definition ->
+                      new SchemaChanger(access, context, catalog)
+                          .applyChange(rename, List.of(definition)));
+        });
   }
 
   private CompletableFuture<Result> buildOnShard(

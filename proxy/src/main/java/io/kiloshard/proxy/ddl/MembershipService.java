@@ -3,7 +3,10 @@ package io.kiloshard.proxy.ddl;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.MembershipChange;
 import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.RoutingTable;
+import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.core.rpc.ControlMethods;
 import io.kiloshard.core.shard.AcceptDataLoss;
 import io.kiloshard.core.shard.Result;
@@ -11,6 +14,7 @@ import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.WriteScope;
+import io.kiloshard.metadata.MetadataStore;
 import io.kiloshard.proxy.routing.OwnerSession;
 import io.kiloshard.proxy.routing.ShardGateway;
 import io.kiloshard.proxy.transport.Futures;
@@ -19,6 +23,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -53,17 +59,67 @@ public final class MembershipService {
   private MembershipChange.Reply setMembership(MembershipChange change, boolean member) {
     client.getView().updateRouting(change.routingTable());
     if (member) {
-      session.runAction((gateway, settings) -> prepareJoin(gateway, settings, change));
+      addMembers(change);
+    } else {
+      removeMembers(change);
     }
+    return new MembershipChange.Reply(client.getView().getCatalog().version());
+  }
+
+  private void addMembers(MembershipChange change) {
+    try (MetadataStore metadata = MetadataStore.connect(session.config())) {
+      session.runAction((gateway, settings) -> prepareJoin(gateway, settings, change));
+      runWithCatalogLock(
+          (access, catalog) ->
+              checkNotDraining(metadata, change.shardIds())
+                  .thenCompose(_ -> joinShards(access, catalog, change)));
+    }
+  }
+
+  /** A shard that has lost its disk can leave too, because it owns no bucket. */
+  private void removeMembers(MembershipChange change) {
+    try {
+      runWithCatalogLock(
+          (access, catalog) -> dropShards(access, catalog, change, change.shardIds()));
+    } catch (CompletionException e) {
+      if (!SqlException.from(e).hasSqlState(SqlState.UNAVAILABLE)) {
+        throw e;
+      }
+      runWithCatalogLock((access, catalog) -> dropShards(access, catalog, change, List.of()));
+    }
+  }
+
+  private void runWithCatalogLock(BiFunction<CatalogAccess, Catalog, CompletableFuture<?>> action) {
     session.runAction(
         (gateway, settings) ->
             engine.changeCatalog(
                 gateway,
                 settings,
                 (access, catalog) ->
-                    applyChange(access, catalog, change, member)
-                        .thenApply(_ -> Result.ofCommand(""))));
-    return new MembershipChange.Reply(client.getView().getCatalog().version());
+                    action.apply(access, catalog).thenApply(_ -> Result.ofCommand(""))));
+  }
+
+  /**
+   * A removal marks its shard in the routing table, and then takes the catalog lock. Under that
+   * lock, a join therefore either sees the mark or precedes the removal.
+   */
+  private CompletableFuture<Void> checkNotDraining(MetadataStore metadata, List<Integer> shardIds) {
+    return CompletableFuture.supplyAsync(
+            () -> metadata.readRoutingTable().orElseThrow(), Thread::startVirtualThread)
+        .whenCompleteAsync((_, _) -> {}, client.getEventLoop())
+        .thenAccept(
+            table -> {
+              for (int shardId : shardIds) {
+                if (table
+                    .findShard(shardId)
+                    .filter(shard -> shard.state() != ShardInfo.State.DRAINING)
+                    .isEmpty()) {
+                  throw new SqlException(
+                      SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                      "shard " + shardId + " cannot join, because it is being removed");
+                }
+              }
+            });
   }
 
   /** Copies the schema without the catalog lock, so that DDL waits only for the later entries. */
@@ -119,25 +175,14 @@ public final class MembershipService {
                     gateway, client.getView().getRoutingTable(), request.nodeName())));
   }
 
-  /** All shards of {@code change} join or leave with one catalog version. */
-  private static CompletableFuture<?> applyChange(
-      CatalogAccess access, Catalog catalog, MembershipChange change, boolean member) {
-    List<Integer> changedIds =
-        change.shardIds().stream().filter(id -> catalog.shardIds().contains(id) != member).toList();
-    if (changedIds.isEmpty()) {
-      return CompletableFuture.allOf();
-    }
-    List<Integer> joiningIds = member ? changedIds : List.of();
-    List<Integer> allIds = Stream.concat(catalog.shardIds().stream(), joiningIds.stream()).toList();
-    Catalog next =
-        catalog.changeMembers(
-            allIds.stream().filter(id -> member || !changedIds.contains(id)).toList());
-    RoutingTable table = change.routingTable();
-    ShardCall storeCall =
-        access
-            .createStoreCall(ShardStatement.Access.MEMBERSHIP, next)
-            .withWriteScope(WriteScope.EMPTY);
-    return (member ? copySchemas(access, catalog, change) : CompletableFuture.allOf())
+  /** All shards of {@code change} join with one catalog version. */
+  private static CompletableFuture<?> joinShards(
+      CatalogAccess access, Catalog catalog, MembershipChange change) {
+    List<Integer> joiningIds =
+        change.shardIds().stream().filter(id -> !catalog.shardIds().contains(id)).toList();
+    List<Integer> memberIds =
+        Stream.concat(streamMembers(catalog, change), joiningIds.stream()).toList();
+    return copySchemas(access, catalog, change)
         .thenCompose(
             _ ->
                 Futures.mapConcurrently(
@@ -149,8 +194,43 @@ public final class MembershipService {
             _ ->
                 Futures.mapConcurrently(
                     joiningIds, id -> ShardJoiner.copyReferenceRows(access, catalog, id)))
-        .thenCompose(
-            _ -> runByAgent(table, allIds, id -> access.gateway().executeOnShard(id, storeCall)))
+        .thenCompose(_ -> storeMembers(access, catalog, change, memberIds, List.of()));
+  }
+
+  /** Of the shards that leave, only {@code notifiedIds} store the new catalog. */
+  private static CompletableFuture<?> dropShards(
+      CatalogAccess access, Catalog catalog, MembershipChange change, List<Integer> notifiedIds) {
+    return storeMembers(
+        access,
+        catalog,
+        change,
+        streamMembers(catalog, change).filter(id -> !change.shardIds().contains(id)).toList(),
+        streamMembers(catalog, change).filter(notifiedIds::contains).toList());
+  }
+
+  /** Omits the members that have left the routing table. */
+  private static Stream<Integer> streamMembers(Catalog catalog, MembershipChange change) {
+    return catalog.shardIds().stream().filter(id -> !change.routingTable().isRemoved(id));
+  }
+
+  private static CompletableFuture<?> storeMembers(
+      CatalogAccess access,
+      Catalog catalog,
+      MembershipChange change,
+      List<Integer> memberIds,
+      List<Integer> leavingIds) {
+    if (memberIds.equals(catalog.shardIds())) {
+      return CompletableFuture.allOf();
+    }
+    Catalog next = catalog.changeMembers(memberIds);
+    ShardCall storeCall =
+        access
+            .createStoreCall(ShardStatement.Access.MEMBERSHIP, next)
+            .withWriteScope(WriteScope.EMPTY);
+    Function<Integer, CompletableFuture<?>> store =
+        id -> access.gateway().executeOnShard(id, storeCall);
+    return runByAgent(change.routingTable(), leavingIds, store)
+        .thenCompose(_ -> runByAgent(change.routingTable(), memberIds, store))
         .thenRun(() -> access.gateway().stageCatalog(next));
   }
 

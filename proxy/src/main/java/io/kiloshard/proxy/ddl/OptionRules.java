@@ -38,6 +38,14 @@ final class OptionRules {
             "a sequence with CACHE above 1 is not supported", "Remove the CACHE option."));
   }
 
+  /** A crash resets such a sequence, and a standby lacks it. */
+  static RowCheck createUnloggedSequenceCheck() {
+    return new RowCheck(
+        "SELECT EXISTS (SELECT FROM pg_catalog.pg_class WHERE relkind = 'S' AND relpersistence = 'u' AND relnamespace <> 'kiloshard'::regnamespace)",
+        "f",
+        SqlException.unsupported("an unlogged sequence is not supported", "Use ALTER SEQUENCE ... SET LOGGED."));
+  }
+
   /** Bucket moves decide the replica identity, so another choice would not last. */
   static void checkReplicaIdentity(Relation previous, Relation relation, Table table) {
     if (!relation.replicaIdentity().equals(previous.replicaIdentity())

@@ -19,6 +19,13 @@ public final class SchemaExports {
   private static final String[] ACTIVE_RECORD_COMMENT_QUERY =
       "select pg_catalog . obj_description ( c . oid ,".split(" ", -1);
 
+  private static final String[] DUMP_DEFAULT_PRIVILEGES_QUERY =
+      "select oid , tableoid , defaclrole , defaclnamespace , defaclobjtype , defaclacl , case"
+          .split(" ", -1);
+
+  private static final String[] DUMP_SEQUENCE_COLUMNS =
+      "format_type ( seqtypid , null ) , seqstart , seqincrement ,".split(" ", -1);
+
   private SchemaExports() {}
 
   /** Returns the rewritten text, or null if the statement needs no change. */
@@ -31,6 +38,21 @@ public final class SchemaExports {
             splicer, source, "SELECT * FROM kiloshard.pg_list_initial_privileges()");
         return splicer.renderSpan(new Span(0, sql.length()));
       }
+    }
+    if (new TokenCursor(sql, tokens).isAt(DUMP_DEFAULT_PRIVILEGES_QUERY)
+        && sql.contains("END AS acldefault FROM pg_default_acl")) {
+      return "SELECT * FROM kiloshard.pg_list_default_privileges()";
+    }
+    var sequenceCursor = new TokenCursor(sql, tokens);
+    sequenceCursor.acceptTokens("select");
+    // From PostgreSQL 18 on, pg_dump reads all sequences at once.
+    sequenceCursor.acceptTokens("seqrelid", ",");
+    if (sequenceCursor.acceptTokens(DUMP_SEQUENCE_COLUMNS) && sequenceCursor.isAt("seqmax", ",")) {
+      Token maximum = sequenceCursor.next();
+      splicer.replaceSpan(
+          new Span(maximum.start(), maximum.end()),
+          "kiloshard.pg_get_exported_maximum(seqrelid, seqmax) AS seqmax");
+      return splicer.renderSpan(new Span(0, sql.length()));
     }
     var cursor = new TokenCursor(sql, tokens);
     if (cursor.acceptTokens(ACTIVE_RECORD_COMMENT_QUERY)

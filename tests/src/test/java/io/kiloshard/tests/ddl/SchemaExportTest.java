@@ -90,6 +90,56 @@ class SchemaExportTest {
   }
 
   @Test
+  void dumpKeepsRevokedPrivilegesAndSequenceColumns() throws Exception {
+    String privilegesQuery =
+        """
+        SELECT has_table_privilege('kiloshard_read_only', 'vault.cards', 'SELECT'),
+               has_table_privilege('kiloshard_application', 'vault.cards', 'DELETE'),
+               has_table_privilege('kiloshard_application', 'vault.cards', 'INSERT'),
+               has_sequence_privilege('kiloshard_application', 'vault.cards_number_seq', 'USAGE'),
+               has_schema_privilege('kiloshard_read_only', 'vault', 'USAGE'),
+               has_table_privilege('kiloshard_read_only', 'orders', 'SELECT')
+        """;
+    executeSql(
+        connection,
+        """
+        CREATE SCHEMA vault;
+        CREATE TABLE vault.cards (buyer int, number serial, revision int GENERATED ALWAYS AS IDENTITY) WITH (shard_key = 'buyer');
+        ALTER TABLE vault.cards ALTER number TYPE bigint, ALTER revision TYPE bigint;
+        ALTER SEQUENCE vault.cards_number_seq AS bigint;
+        INSERT INTO vault.cards VALUES (1);
+        REVOKE ALL ON vault.cards FROM kiloshard_read_only;
+        REVOKE DELETE ON vault.cards FROM kiloshard_application;
+        REVOKE ALL ON SEQUENCE vault.cards_number_seq FROM kiloshard_application;
+        REVOKE ALL ON SCHEMA vault FROM kiloshard_read_only;
+        ALTER DEFAULT PRIVILEGES REVOKE SELECT ON SEQUENCES FROM kiloshard_read_only;
+        ALTER DEFAULT PRIVILEGES REVOKE USAGE ON SEQUENCES FROM kiloshard_application
+        """);
+    String dump = runProgram("pg_dump", "", "--clean");
+    String grantDefaultsSql =
+        """
+        ALTER DEFAULT PRIVILEGES GRANT SELECT ON SEQUENCES TO kiloshard_read_only;
+        ALTER DEFAULT PRIVILEGES GRANT USAGE ON SEQUENCES TO kiloshard_application
+        """;
+    executeSql(connection, grantDefaultsSql);
+
+    runProgram("psql", dump, "--no-psqlrc", "--set=ON_ERROR_STOP=1");
+
+    assertThat(queryRows(connection, privilegesQuery))
+        .containsExactly(List.of("f", "f", "t", "f", "f", "t"));
+    assertThat(
+            queryRows(connection, "INSERT INTO vault.cards VALUES (1) RETURNING number, revision"))
+        .containsExactly(List.of("2", "2"));
+    executeSql(connection, "CREATE SEQUENCE vault.later");
+    assertThat(
+            queryString(
+                connection,
+                "SELECT has_sequence_privilege('kiloshard_read_only', 'vault.later', 'SELECT')"))
+        .isEqualTo("f");
+    executeSql(connection, "DROP SCHEMA vault CASCADE", grantDefaultsSql);
+  }
+
+  @Test
   void dumpWithoutPlacementRestoresOnOnePostgresql() throws Exception {
     String dump =
         runProgram(

@@ -74,6 +74,11 @@ final class SimulatedRecovery implements RecoveryCluster, TransactionControl {
   }
 
   @Override
+  public boolean isRemoved(int shardId) {
+    return false;
+  }
+
+  @Override
   public Map<Integer, List<PreparedName>> listPreparedByShard() {
     Map<Integer, List<PreparedName>> namesByShard = new TreeMap<>();
     for (int shardId : IsolationSimulation.SHARD_IDS) {

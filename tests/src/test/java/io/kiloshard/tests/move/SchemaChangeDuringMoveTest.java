@@ -291,6 +291,19 @@ class SchemaChangeDuringMoveTest {
   }
 
   @Test
+  void createsAPartitionDespiteOutdatedRowsInTheDefaultPartition() throws SQLException {
+    Sql.executeSql(
+        connection,
+        "CREATE TABLE items (id int, amount int) PARTITION BY LIST (amount) WITH (shard_key = 'id')",
+        "CREATE TABLE others PARTITION OF items DEFAULT",
+        "INSERT INTO items SELECT n, 0 FROM " + MOVING_KEYS);
+    moveUntilCleanup();
+    Sql.executeSql(
+        connection, "DELETE FROM items", "CREATE TABLE zeros PARTITION OF items FOR VALUES IN (0)");
+    assertThat(cluster.queryShards("SELECT FROM m.zeros")).isEmpty();
+  }
+
+  @Test
   void convertsAReferencedColumnOfAnUnshardedTable() throws SQLException {
     Sql.executeSql(
         connection,

@@ -1,5 +1,11 @@
 package io.kiloshard.tests.move;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.ArrayList;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.core.testing.Polling;
@@ -159,8 +165,120 @@ class UserExpressionMoveTest {
     assertThat(Sql.queryRows(connection, "SELECT * FROM created")).isEmpty();
   }
 
+  @Test
+  void comparesATableThatForeignKeyActionsKeepChanging() throws Exception {
+    Sql.executeSql(
+        connection,
+        "CREATE TABLE kinds (id int PRIMARY KEY) WITH (reference = true)",
+        "CREATE TABLE items (id int PRIMARY KEY, kind int REFERENCES kinds ON DELETE CASCADE, amount int)",
+        "CREATE TABLE written_last (id int)",
+        "INSERT INTO items SELECT n, NULL, 1 FROM generate_series(1, 50000) n",
+        "INSERT INTO written_last VALUES (1)");
+    try (Connection target = cluster.openShardConnection("shard-" + (1 - sourceIndex))) {
+      Sql.executeSql(target, "BEGIN", "LOCK m.written_last IN SHARE MODE");
+      CompletableFuture<?> move = startMove();
+      Polling.waitUntil(
+          "the target's copy is damaged",
+          () -> Sql.executeUpdate(target, "UPDATE m.items SET amount = 2 WHERE id = 1") == 1);
+      Sql.executeSql(target, "COMMIT");
+      while (!move.isDone()) {
+        // The target's outdated copy can cause 40001.
+        assertThat(Sql.tryExecuteSql(connection, "INSERT INTO kinds VALUES (1); INSERT INTO items VALUES (0, 1, 1); DELETE FROM kinds"))
+            .isIn("success", "40001");
+      }
+      move.join();
+    }
+    assertThat(Sql.queryLong(connection, "SELECT sum(amount) FROM items")).isEqualTo(50_000);
+  }
+
+  @Test
+  @ExpectedToFail("journal/bug-move-checksum-gaps.md")
+  void detectsDamageThatFollowsTheChecksums() throws Exception {
+    Sql.executeSql(connection, "CREATE TABLE items (amount int)", "INSERT INTO items VALUES (1)");
+    moveBesideAction(
+        () -> cluster.queryShards("UPDATE m.items SET amount = 2 FROM kiloshard.imports RETURNING 1")).join();
+
+    assertThat(Sql.queryLong(connection, "SELECT amount FROM items")).isOne();
+  }
+
+  @Test
+  void movesToAShardWhereASessionWaitsForAnAdvisoryLock() throws Exception {
+    try (Connection waiter = cluster.openConnection()) {
+      Sql.executeSql(connection, "SELECT pg_advisory_lock(1)");
+      var wait = CompletableFuture.supplyAsync(() -> Sql.tryExecuteSql(waiter, "SELECT pg_advisory_lock(1)"), Thread::startVirtualThread);
+      try {
+        Polling.waitUntil("the second session waits", cluster::hasLockWaiter);
+        // Buckets 2 and 3 start on the shards 0 and 1.
+        finishMove(CompletableFuture.runAsync(() -> cluster.runCommand("bucket", "move", Integer.toString(3 - sourceIndex), "--to", "shard-" + sourceIndex)));
+      } finally {
+        Sql.executeSql(connection, "SELECT pg_advisory_unlock(1)");
+      }
+      assertThat(wait.join()).isEqualTo("success");
+    }
+  }
+
+  @Test
+  void movesARowThatTransactionsAndAutocommitStatementsQueueFor() throws Exception {
+    Sql.executeSql(connection, "CREATE TABLE accounts (id int PRIMARY KEY, balance int)", "INSERT INTO accounts VALUES (1, 0)");
+    var updateCount = new AtomicLong();
+    var isMoved = new AtomicBoolean();
+    try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      var updaters = new ArrayList<Future<Boolean>>();
+      for (int index = 0; index < 16; index++) {
+        boolean isAutocommit = index % 2 == 0;
+        updaters.add(
+            executor.submit(
+                () -> {
+                  try (Connection updater = cluster.openConnection()) {
+                    while (!isMoved.get()) {
+                      updater.setAutoCommit(isAutocommit);
+                      Sql.executeUpdate(updater, "UPDATE m.accounts SET balance = balance + 1 WHERE id = ?", 1);
+                      updater.setAutoCommit(true);
+                      updateCount.incrementAndGet();
+                    }
+                  }
+                  return true;
+                }));
+      }
+      try {
+        Polling.waitUntil("the row is contended", () -> updateCount.get() > 500);
+        startMove().join();
+      } finally {
+        isMoved.set(true);
+      }
+      for (Future<Boolean> updater : updaters) {
+        updater.get();
+      }
+    }
+    assertThat(Sql.queryLong(connection, "SELECT balance FROM accounts")).isEqualTo(updateCount.get());
+  }
+
+  @Test
+  void cancellationEndsTheWaitForASlot() throws Exception {
+    String senderQuery = "SELECT FROM pg_replication_slots";
+    Sql.executeSql(connection, "CREATE TABLE items (id int)", "BEGIN", "INSERT INTO items VALUES (1)");
+    try {
+      var move = CompletableFuture.supplyAsync(() -> cluster.tryCommand("bucket", "move", "0", "--to", "shard-" + (1 - sourceIndex)));
+      Polling.waitUntil("the attempt has a slot", () -> !cluster.queryShards(senderQuery).isEmpty());
+      cluster.runCommand("moves", "cancel");
+      assertThat(move.join().exitCode()).isNotZero();
+      Polling.waitUntil("the slot is dropped", () -> cluster.queryShards(senderQuery).isEmpty());
+      Sql.executeSql(connection, "INSERT INTO items VALUES (2)");
+    } finally {
+      Sql.executeSql(connection, "ROLLBACK");
+    }
+  }
+
   /** Runs {@code statements} after the checksums, while ANALYZE of a copied table waits. */
   private void moveBesideWrites(String... statements) throws Exception {
+    finishMove(moveBesideAction(() -> Sql.executeSql(connection, statements)));
+  }
+
+  private interface SqlAction {
+    void run() throws SQLException;
+  }
+
+  private CompletableFuture<?> moveBesideAction(SqlAction action) throws SQLException {
     Sql.executeSql(connection, "CREATE TABLE analyzed (id int)", "INSERT INTO analyzed VALUES (1)");
     CompletableFuture<?> move;
     try (Connection target = cluster.openShardConnection("shard-" + (1 - sourceIndex))) {
@@ -173,9 +291,7 @@ class UserExpressionMoveTest {
                   .queryShards(
                       "SELECT FROM pg_stat_activity WHERE query LIKE 'ANALYZE%' AND wait_event_type = 'Lock'")
                   .isEmpty());
-      Sql.executeSql(connection, statements);
-    }
-    finishMove(move);
+      action.run(); } return move;
   }
 
   private static CompletableFuture<?> startMove() {

@@ -56,3 +56,4 @@ CREATE DOMAIN receipt_number AS bigint DEFAULT nextval('receipt_numbers')
 CREATE TABLE receipts (buyer int PRIMARY KEY, number receipt_number) WITH (shard_key = 'buyer')
 ALTER SEQUENCE receipt_numbers RENAME TO receipt_serials
 INSERT INTO receipts (buyer) VALUES (1), (2) RETURNING number
+REFUSED ALTER SEQUENCE receipt_serials SET UNLOGGED

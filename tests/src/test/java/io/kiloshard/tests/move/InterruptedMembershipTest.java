@@ -1,0 +1,176 @@
+package io.kiloshard.tests.move;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kiloshard.core.config.NodeConfig;
+import io.kiloshard.core.config.Role;
+import io.kiloshard.core.config.Setting;
+import io.kiloshard.core.shard.PreparedName;
+import io.kiloshard.core.shard.TransactionId;
+import io.kiloshard.core.testing.Polling;
+import io.kiloshard.tests.harness.CommandResult;
+import io.kiloshard.tests.harness.Sql;
+import io.kiloshard.tests.harness.TestCluster;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Each test adds shard-1 to a cluster of one shard, and removes it. */
+class InterruptedMembershipTest {
+  private static TestCluster cluster;
+  private static Connection connection;
+
+  @BeforeAll
+  static void startCluster() throws SQLException {
+    cluster =
+        TestCluster.builder()
+            .withShards(1)
+            .withAgents(1)
+            .withProxies(1)
+            .withSetting(Setting.BACKUP_POINT_INTERVAL_MILLIS, 200)
+            .withSetting(Setting.IDLE_TRANSACTION_TIMEOUT_MILLIS, 0)
+            .start();
+    connection = cluster.openConnection();
+    Sql.executeSql(
+        connection, "CREATE TABLE rates (id serial PRIMARY KEY) WITH (reference = true)");
+  }
+
+  @AfterAll
+  static void stopCluster() throws SQLException {
+    connection.close();
+    cluster.close();
+  }
+
+  @Test
+  void joinThatARemovalOvertakesAddsNoMember(@TempDir Path archive) throws Exception {
+    cluster.runCommand("backup", "create", "--to", archive.toString());
+    Sql.executeSql(connection, "BEGIN", "COMMENT ON TABLE rates IS 'locks the catalog'");
+    var addition = startCommand("shard", "add", "--no-rebalance");
+    waitForLockWaiters(1);
+    String points = listPoints(archive);
+    Polling.waitUntil("restore points continue", () -> !listPoints(archive).equals(points));
+    cluster.runCommand("backup", "stop");
+    var removal = startCommand("shard", "remove", "shard-1");
+    waitForLockWaiters(2);
+    List<NodeConfig> controllers = cluster.getConfig().getNodes(Role.CONTROLLER);
+    controllers.forEach(node -> cluster.pauseNode(node.name()));
+    try {
+      Sql.executeSql(connection, "COMMIT");
+      // A refused join leaves no trace to wait for.
+      Thread.sleep(2000);
+    } finally {
+      controllers.forEach(node -> cluster.resumeNode(node.name()));
+    }
+    assertThat(removal.join().exitCode()).isZero();
+    addition.join();
+
+    Sql.executeSql(connection, "INSERT INTO rates DEFAULT VALUES");
+  }
+
+  @Test
+  void removalWaitsForAnOpenTransaction() throws SQLException {
+    cluster.runCommand("shard", "add", "--no-rebalance");
+    Sql.executeSql(connection, "BEGIN", "INSERT INTO rates DEFAULT VALUES");
+    var removal = startCommand("shard", "remove", "shard-1");
+    try {
+      Polling.waitUntil(
+          "the removal waits",
+          () -> removal.isDone() || cluster.getStatus().toString().contains("must end first"));
+      assertThat(removal).isNotDone();
+    } finally {
+      Sql.executeSql(connection, "COMMIT");
+    }
+    assertThat(removal.join().exitCode()).isZero();
+  }
+
+  @Test
+  void removesALostShardAndRollsBackTheTransactionsThatNameIt() throws Exception {
+    cluster.runCommand("shard", "add", "--no-rebalance");
+    int shardId =
+        Integer.parseInt(
+            cluster
+                .queryShards("SELECT document::json -> 'shard_ids' ->> 1 FROM kiloshard.catalog")
+                .getFirst()
+                .getFirst());
+    cluster.crashNode("shard-1");
+    var removal = startCommand("shard", "remove", "shard-1");
+    Polling.waitUntil("the removal ends", removal::isDone);
+    assertThat(removal.join().exitCode()).isZero();
+
+    try (Connection shard = cluster.openShardConnection("shard-0")) {
+      var name = new PreparedName(new TransactionId(1, 1), List.of(0, shardId));
+      Sql.executeSql(
+          shard, "BEGIN", "INSERT INTO rates VALUES (-1)", "PREPARE TRANSACTION '" + name + "'");
+    }
+    cluster.killNode("agent-0");
+    Polling.waitUntil(
+        "the transaction is resolved",
+        () -> cluster.queryShards("SELECT FROM pg_prepared_xacts").isEmpty());
+    cluster.waitUntilReady();
+    assertThat(Sql.queryRows(connection, "SELECT FROM rates WHERE id = -1")).isEmpty();
+  }
+
+  @Test
+  void additionRefusesTheNodeOfARemovedShard() {
+    cluster.runCommand("shard", "add", "--no-rebalance");
+    // Like an interrupted command, this form leaves the local node.
+    assertThat(
+            CommandResult.executeCommand(
+                    "shard", "remove", "shard-1", "--config=" + cluster.getConfigFile())
+                .exitCode())
+        .isZero();
+
+    var addition = startCommand("shard", "add", "--no-rebalance");
+    Polling.waitUntil("the addition ends", addition::isDone);
+    assertThat(addition.join().errorOutput()).contains("shard-1 has the data of a removed shard");
+    cluster.runCommand("shard", "remove", "shard-1");
+  }
+
+  @Test
+  void concurrentIndexBuildIncludesAShardThatJoinsMeanwhile() throws Exception {
+    Sql.executeSql(connection, "CREATE TABLE orders (id int) WITH (shard_key = 'id')");
+    try (Connection builder = cluster.openConnection()) {
+      Sql.executeSql(connection, "BEGIN", "INSERT INTO orders VALUES (1)");
+      var build =
+          CompletableFuture.supplyAsync(
+              () ->
+                  Sql.tryExecuteSql(
+                      builder, "CREATE UNIQUE INDEX CONCURRENTLY by_id ON orders (id)"),
+              Thread::startVirtualThread);
+      waitForLockWaiters(1);
+      cluster.runCommand("shard", "add", "--no-rebalance");
+      Sql.executeSql(connection, "COMMIT");
+
+      assertThat(build.join()).isEqualTo("success");
+      assertThat(
+              cluster.queryShards(
+                  "SELECT indexrelid::regclass FROM pg_index WHERE indrelid = 'orders'::regclass"))
+          .containsExactly(List.of("by_id"), List.of("by_id"));
+    } finally {
+      cluster.runCommand("shard", "remove", "shard-1");
+    }
+  }
+
+  private static String listPoints(Path archive) {
+    return CommandResult.executeCommand("backup", "list", "--from", archive.toString()).output();
+  }
+
+  private static CompletableFuture<CommandResult> startCommand(String... arguments) {
+    return CompletableFuture.supplyAsync(
+        () -> cluster.tryCommand(arguments), Thread::startVirtualThread);
+  }
+
+  private static void waitForLockWaiters(int count) throws SQLException {
+    try (Connection shard = cluster.openShardConnection("shard-0")) {
+      Polling.waitUntil(
+          count + " statements wait for a lock",
+          () -> Sql.queryLong(shard, "SELECT count(*) FROM pg_locks WHERE NOT granted") >= count);
+    }
+  }
+}
