@@ -1,6 +1,7 @@
 package io.kiloshard.id;
 
 import io.kiloshard.core.routing.Address;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -79,6 +80,21 @@ final class SuccessionFence {
     if (lastNotificationMillis <= startMillis - TAKEOVER_MILLIS) {
       leaser.removePredecessors();
     }
+  }
+
+  /** Returns the witnesses of earlier holders that have not answered. */
+  List<Address> listSilentWitnesses() {
+    return leaser.getPredecessorWitnesses().stream()
+        .filter(witness -> !notificationMillis.containsKey(witness))
+        .toList();
+  }
+
+  /** Counts the silent witnesses as told, and returns them. */
+  List<Address> skipSilentWitnesses() {
+    List<Address> witnesses = listSilentWitnesses();
+    witnesses.forEach(
+        witness -> notificationMillis.putIfAbsent(witness, monotonicMillis.getAsLong()));
+    return witnesses;
   }
 
   private void recordConfirmation(long requestMillis) {

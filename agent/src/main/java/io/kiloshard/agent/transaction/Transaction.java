@@ -18,6 +18,7 @@ import io.kiloshard.agent.runtime.TransactionControl;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.StaleCatalogException;
 import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.shard.AdvisoryLockCalls;
 import io.kiloshard.core.shard.Isolation;
 import io.kiloshard.core.shard.OldTransactions;
 import io.kiloshard.core.shard.PreparedName;
@@ -66,6 +67,7 @@ public final class Transaction extends TransactionPart {
   private final EscrowPart escrow;
 
   private final IsolationCheck isolationCheck;
+  private final FetchAdmission fetchAdmission;
 
   private long sessionId;
   boolean isAutocommit;
@@ -81,6 +83,11 @@ public final class Transaction extends TransactionPart {
   private boolean mayPrepareSlowly;
   private boolean needsVisibleCommit;
   private boolean isContended;
+  private boolean hasCalledNextval;
+  private boolean holdsSessionLock;
+
+  /** The reason why the session-level advisory lock is about to be released. */
+  private @Nullable SqlException revocation;
 
   /** Whether the next holder of a contended row can probably continue before this one's flush. */
   private boolean commitsAsynchronously;
@@ -104,12 +111,13 @@ public final class Transaction extends TransactionPart {
     backend = new PinnedBackend(shard);
     escrow = new EscrowPart(shardEscrow, id, new EscrowBackend(backend));
     isolationCheck = new IsolationCheck(shard.isolation());
+    fetchAdmission = new FetchAdmission(shard);
   }
 
   /** Makes cutovers wait for this transaction. A statement that runs alone has its own ticket. */
   void registerAtGate(boolean keepsSnapshot, BucketSet writtenBuckets) {
     ticket = shard.runtime().getGate().openTransaction(keepsSnapshot, writtenBuckets);
-    ticket.setAbortHandler(this::abort);
+    ticket.setAbortHandler(this::revoke);
   }
 
   /** Adopts a transaction that an earlier epoch prepared. It may have changed anything. */
@@ -136,12 +144,45 @@ public final class Transaction extends TransactionPart {
   void executeStatement(PendingStatement statement, Participation participation) {
     sessionId = QueryIds.getSessionId(statement.queryId);
     lastStatement = statement;
+    if (statement.profile.checksSessionLock && backend.getPid() != 0) {
+      enqueueOpenRequest(statement, () -> checkSessionLock(statement));
+      return;
+    }
     enqueueOpenRequest(
         statement,
         () ->
             statement.runAfter(
                 tableDrains.admitStatement(this, statement, participation),
                 () -> admitStatement(statement, participation)));
+  }
+
+  /** A failed check closes the session, so it waits for no fence, catalog change or cutover. */
+  private void checkSessionLock(PendingStatement statement) {
+    if (revocation != null) {
+      statement.completeWithError(revocation);
+      return;
+    }
+    holdsSessionLock = true;
+    shard.restartOnFailure(
+        backend
+            .runStatement(statement, statement.createCommand())
+            .thenAccept(statement::completeWithReply));
+  }
+
+  /**
+   * Aborts the transaction without its proxy's request. A session-level advisory lock stays until
+   * the proxy has closed the session and rolled back, or has had the time for that.
+   */
+  void revoke(SqlException error) {
+    if (!holdsSessionLock) {
+      abort(error);
+    } else if (revocation == null) {
+      revocation = error;
+      shard
+          .runtime()
+          .getEventLoop()
+          .schedule(() -> abort(error), AdvisoryLockCalls.GRACE_MILLIS, TimeUnit.MILLISECONDS);
+    }
   }
 
   private void admitStatement(PendingStatement statement, Participation participation) {
@@ -200,12 +241,10 @@ public final class Transaction extends TransactionPart {
   }
 
   private void runAlone(PendingStatement statement) {
-    long startNanos = System.nanoTime();
     runAndValidate(
         statement,
         statement.createCommand(),
         (reply, stale) -> {
-          statement.profile.recordIsolatedRun(System.nanoTime() - startNanos);
           ShardReply validReply =
               stale && statement.getAccess() != Access.MAINTENANCE
                   ? new NotExecuted(Reason.STALE_CATALOG)
@@ -238,10 +277,19 @@ public final class Transaction extends TransactionPart {
     enqueueOpenRequest(
         request,
         () ->
-            shard.restartOnFailure(
-                backend
-                    .fetchRows(request, fetch.portalId(), fetch.rowLimit())
-                    .thenAccept(request::completeWithReply)));
+            fetchAdmission.admitFetch(
+                request,
+                fetch.portalId(),
+                () ->
+                    backend
+                        .fetchRows(request, fetch.portalId(), fetch.rowLimit())
+                        .thenAccept(
+                            reply -> {
+                              if (reply instanceof Completed batch && batch.portalId() == 0) {
+                                fetchAdmission.forgetPortal(fetch.portalId());
+                              }
+                              sendReply(request, reply, hasCalledNextval);
+                            })));
   }
 
   void closePortal(PendingRequest request, int portalId) {
@@ -249,6 +297,7 @@ public final class Transaction extends TransactionPart {
         request,
         () -> {
           backend.closePortal(portalId);
+          fetchAdmission.forgetPortal(portalId);
           request.completeWithReply(Completed.ofCommand("", 0));
         });
   }
@@ -445,6 +494,7 @@ public final class Transaction extends TransactionPart {
     // Catalogs have no fence, and the next COPY of a load should not overtake this one's commit.
     needsVisibleCommit |= changesCatalog || statement.isCopy();
     statementCount++;
+    hasCalledNextval |= statement.profile.callsNextval;
     recordWrites(statement);
     Command command = statement.createCommand();
     if (changesCatalog && !statement.profile.statement.isBookkeeping()) {
@@ -456,7 +506,16 @@ public final class Transaction extends TransactionPart {
         command,
         (reply, stale) -> {
           if (!stale) {
-            statement.completeWithReply(addHints(statement, translateErrors(reply)));
+            if (reply instanceof Completed batch
+                && batch.portalId() != 0
+                && ticket != null
+                && !ticket.keepsSnapshot()) {
+              fetchAdmission.recordPortal(statement, batch.portalId());
+            }
+            sendReply(
+                statement,
+                addHints(statement, translateErrors(reply)),
+                statement.profile.callsNextval);
           } else if (statementCount == 1) {
             statementCount = 0;
             escrow.reset();
@@ -471,6 +530,18 @@ public final class Transaction extends TransactionPart {
             statement.completeWithError(error);
           }
         });
+  }
+
+  /**
+   * Another transaction can store a sequence value on another shard before this one commits, so the
+   * sequence's WAL record must be durable first.
+   */
+  private void sendReply(PendingRequest request, ShardReply reply, boolean mayHaveSequenceValues) {
+    if (mayHaveSequenceValues && reply instanceof Completed) {
+      asynchronousCommits.flushWal().thenRun(() -> request.completeWithReply(reply));
+    } else {
+      request.completeWithReply(reply);
+    }
   }
 
   private ShardReply addHints(PendingStatement statement, ShardReply reply) {

@@ -10,7 +10,9 @@ import io.kiloshard.agent.TestAgent;
 import io.kiloshard.agent.TestProxy;
 import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.schema.EpochFence;
+import io.kiloshard.agent.transaction.InheritedTransactions;
 import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.json.Json;
 import io.kiloshard.core.shard.AcceptDataLoss;
 import io.kiloshard.core.shard.Effects;
@@ -20,8 +22,10 @@ import io.kiloshard.core.shard.ShardReply.Completed;
 import io.kiloshard.core.shard.ShardRequest.Participation;
 import io.kiloshard.core.shard.ShardRequest.Step;
 import io.kiloshard.core.shard.ShardStatement.Access;
+import io.kiloshard.core.shard.TableSet;
 import io.kiloshard.core.testing.Polling;
 import io.kiloshard.core.testing.TestPostgres;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,6 +36,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ShardRestartTest extends AgentFixture {
   @Test
@@ -54,6 +60,23 @@ class ShardRestartTest extends AgentFixture {
 
     // Without a decision row, recovery rolls the inherited transaction back and frees its key.
     assertThat(proxy.runWrite("INSERT INTO items VALUES (1)")).isEqualTo("INSERT 0 1");
+  }
+
+  @Test
+  void inheritedWriteToPartitionFencesItsAncestors() throws SQLException {
+    proxy.runWrite("CREATE TABLE events (year int) PARTITION BY LIST (year)");
+    proxy.runWrite(
+        "CREATE TABLE recent_events PARTITION OF events DEFAULT PARTITION BY LIST (year)");
+    proxy.runWrite("CREATE TABLE last_events PARTITION OF recent_events DEFAULT");
+    Participation prepared = createTransaction();
+    proxy.runWrite(prepared, "INSERT INTO last_events VALUES (1)");
+    proxy.runStep(prepared, Step.PREPARE);
+
+    TableSet fenced = agent.getRuntime().withConnection(InheritedTransactions::load).lockedTables();
+
+    proxy.runStep(prepared, Step.ROLLBACK_PREPARED);
+    assertThat(List.of("events", "recent_events", "last_events"))
+        .allMatch(name -> fenced.intersects(TableSet.of(List.of(new TableName("public", name)))));
   }
 
   @Test
@@ -99,12 +122,26 @@ class ShardRestartTest extends AgentFixture {
   }
 
   @Test
-  void diskCopiedBetweenTheMarkAndTheCommitRecordIsStale() throws Exception {
+  void agentsDiskKnowsACommitBeforeItIsAcknowledged() throws Exception {
+    undoWithOldDisk(
+        () -> {
+          proxy.runWrite("INSERT INTO items VALUES (1)");
+          crashAgent();
+        });
+    startAgentAndReconnect();
+
+    acceptDataLossOnceStale();
+    assertThat(proxy.runRead("SELECT count(*) FROM items")).isEqualTo("0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void diskCopiedBetweenTheMarkAndTheCommitRecordIsStale(boolean hasAgentCrashed) throws Exception {
     Participation transaction = createTransaction();
     try (Connection blocker = agent.getPostgres().openConnection()) {
       Queries.execute(
           blocker,
-          "CREATE TABLE keys (id integer UNIQUE INITIALLY DEFERRED); GRANT ALL ON keys TO PUBLIC");
+          "DROP TABLE IF EXISTS keys; CREATE TABLE keys (id integer UNIQUE INITIALLY DEFERRED); GRANT ALL ON keys TO PUBLIC");
       Queries.execute(blocker, "BEGIN; INSERT INTO keys VALUES (1)");
       proxy.runWrite(transaction, "INSERT INTO keys VALUES (1)");
       var commit = CompletableFuture.supplyAsync(() -> proxy.runStep(transaction, Step.COMMIT));
@@ -116,7 +153,13 @@ class ShardRestartTest extends AgentFixture {
           () -> {
             Queries.execute(blocker, "ROLLBACK");
             assertThat(commit.join()).isEqualTo("COMMIT");
+            if (hasAgentCrashed) {
+              crashAgent();
+            }
           });
+    }
+    if (hasAgentCrashed) {
+      startAgentAndReconnect();
     }
 
     acceptDataLossOnceStale();
@@ -227,6 +270,12 @@ class ShardRestartTest extends AgentFixture {
     runProgram("rm", "-r", directory.toString(), copy + "/postmaster.pid");
     Files.move(copy, directory);
     postgres.startServer();
+  }
+
+  /** Stops the agent, and deletes the file that a crash leaves up to a second behind. */
+  private void crashAgent() throws IOException {
+    agent.stopAgent();
+    Files.delete(agent.getConfig().getNodeDirectory("agent-0").resolve("commit-counters.json"));
   }
 
   private void startAgentAndReconnect() {

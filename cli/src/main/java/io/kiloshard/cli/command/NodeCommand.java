@@ -6,6 +6,7 @@ import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Role;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.replication.WitnessWait;
 import io.kiloshard.core.rpc.ControlClient;
 import io.kiloshard.core.rpc.Empty;
 import io.kiloshard.core.rpc.RpcSecurity;
@@ -97,6 +98,21 @@ final class NodeCommand {
         }
       }
       Thread.sleep(REPAIR_RETRY_DELAY);
+    }
+  }
+
+  @Command(
+      name = "skip-witnesses",
+      description = "Let the shards and ID servers that now wait for witnesses serve without them.")
+  void skipWitnesses(@Mixin ClusterOptions options) throws IOException {
+    List<WitnessWait> waits = WitnessWaits.callNodes(options.readConfig(), WitnessWait.SKIP_METHOD);
+    if (waits.isEmpty()) {
+      options.getProgressOutput().println("No reachable node waits for a witness");
+    }
+    for (WitnessWait wait : waits) {
+      options
+          .getProgressOutput()
+          .printf("%s serves without %s%n", wait.name(), String.join(", ", wait.witnessNames()));
     }
   }
 

@@ -67,6 +67,11 @@ public final class EffectAnalyzer {
     if (sources.stream().anyMatch(source -> !isInsertTarget(source))) {
       flags.add(Effects.Flag.SCANS_ROWS);
     }
+    // A function that writes is volatile, so each of its statements has a snapshot of its own.
+    if (sources.stream().anyMatch(this::isUnlockedSource)
+        || analysis.routineCalls().readsTables() && !analysis.routineCalls().writesTables()) {
+      flags.add(Effects.Flag.SCANS_UNLOCKED_ROWS);
+    }
     if (analysis.writes().stream()
         .anyMatch(
             write ->
@@ -84,7 +89,9 @@ public final class EffectAnalyzer {
       // A batch that times out is repeated, which would skip the values that it has drawn.
       flags.addAll(List.of(Effects.Flag.CALLS_NEXTVAL, Effects.Flag.UNBATCHABLE));
     }
-    if (names.contains("nextval") || names.contains("setval")) {
+    if (names.contains("nextval")
+        || names.contains("setval")
+        || analysis.routineCalls().mayAdvanceSequence()) {
       flags.add(Effects.Flag.CALLS_NEXTVAL);
     }
     if (Stream.concat(names.stream(), isReadOnly ? Stream.empty() : listDefaultNames())
@@ -92,7 +99,8 @@ public final class EffectAnalyzer {
       flags.add(Effects.Flag.UNBATCHABLE);
     }
 
-    if (analysis.hasFeature(Analysis.Feature.CALLS_ROUTINE)) {
+    if (analysis.hasFeature(Analysis.Feature.CALLS_ROUTINE)
+        || !isReadOnly && (reach.mayFireOtherTriggers || callsRoutineInDefault(names))) {
       // A function's body can observe anything that a batch shares.
       flags.add(Effects.Flag.UNBATCHABLE);
     }
@@ -175,6 +183,12 @@ public final class EffectAnalyzer {
         : listTables(written, reach.changedTables);
   }
 
+  private boolean callsRoutineInDefault(Set<String> names) {
+    return (names.contains("default")
+            || analysis.writes().stream().anyMatch(write -> write.statement instanceof Insert))
+        && listDefaultNames().anyMatch(name -> analysis.catalog().findRoutine(name).isPresent());
+  }
+
   /** Returns the identifiers in the column defaults of the written tables. */
   private Stream<String> listDefaultNames() {
     return analysis.writes().stream()
@@ -201,6 +215,20 @@ public final class EffectAnalyzer {
                 column ->
                     column.isIdentity()
                         || Objects.toString(column.defaultExpression(), "").contains("nextval("));
+  }
+
+  /** The subqueries in the VALUES of a sharded table run as statements of their own. */
+  private boolean isUnlockedSource(Source source) {
+    Table target = analysis.findTarget();
+    return !source.isLocked()
+        && analysis.writes().stream()
+            .noneMatch(write -> write.getSources().getFirst().equals(source))
+        && !(target != null
+            && target.isDistributed()
+            && analysis.root().getStatement() instanceof Insert insert
+            && insert.source() != null
+            && insert.source().body() instanceof QueryBody.Values
+            && source.getItem().span().start() < insert.sourceSpan().end());
   }
 
   private static boolean isInsertTarget(Source source) {
