@@ -1,5 +1,6 @@
 package io.kiloshard.agent.admission;
 
+import io.kiloshard.core.shard.Effects;
 import io.kiloshard.agent.ownership.BucketGate;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.routing.BucketSet;
@@ -70,6 +71,23 @@ public record Admission(
   @Override
   public boolean isFinished() {
     return statement.isFinished() || !shard.runtime().isOpen();
+  }
+
+  @Override
+  public boolean mayUseRows() {
+    Effects effects = statement.request.call().statement().effects();
+    return effects.readTables() == null
+        || effects.writtenTables() == null
+        || !effects.readTables().isEmpty()
+        || !effects.writtenTables().isEmpty();
+  }
+
+  /** The autocommit statements in the row's queue are already admitted, so the drain waits for them. */
+  @Override
+  public void handleHold() {
+    if (statement.rowWaiter != null) {
+      statement.rowWaiter.passTurn();
+    }
   }
 
   @Override

@@ -103,7 +103,9 @@ final class ChangeStream {
     slotSnapshot = SourceSnapshot.querySnapshot(source);
   }
 
-  /** A WAL sender that waits for transactions does not notice a closed socket, and keeps its slot. */
+  /**
+   * A WAL sender that waits for transactions does not notice a closed socket, and keeps its slot.
+   */
   private void terminateSender() throws SQLException {
     // The interrupt of a cancellation would break the connection.
     boolean isInterrupted = Thread.interrupted();

@@ -39,7 +39,9 @@ record CopyVerifier(
     long actionCount = decoder.getReferenceActionCount();
     List<Difference> differences;
     try (Connection target = writer.openConnection()) {
-      differences = changes.catchUp(() -> checksumFactory.apply(decoder.listTables()).findDifferences(source, target));
+      differences =
+          changes.catchUp(
+              () -> checksumFactory.apply(decoder.listTables()).findDifferences(source, target));
     }
     if (differences.isEmpty()) {
       return;
@@ -48,8 +50,10 @@ record CopyVerifier(
     changes.catchUp();
     // A reference table's foreign key action changes the target independently of the stream.
     if (decoder.getReferenceActionCount() > actionCount
-        && differences.stream().allMatch(difference -> difference.moving().followsReferenceTable())) {
-      differences = compareBetweenReferenceWrites(differences.stream().map(Difference::moving).toList());
+        && differences.stream()
+            .allMatch(difference -> difference.moving().followsReferenceTable())) {
+      differences =
+          compareBetweenReferenceWrites(differences.stream().map(Difference::moving).toList());
       changes.catchUp();
     }
     if (!differences.isEmpty()) {
@@ -67,7 +71,8 @@ record CopyVerifier(
           throw e;
         }
         if (tryNumber == MAX_LOCK_TRY_COUNT) {
-          throw new SQLException("transactions on reference tables leave no pause for the comparison of checksums", e);
+          throw new SQLException(
+              "transactions on reference tables leave no pause for the comparison of checksums", e);
         }
       }
       Thread.sleep(LOCK_RETRY_DELAY_MILLIS);

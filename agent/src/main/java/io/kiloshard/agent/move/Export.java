@@ -1,8 +1,6 @@
 package io.kiloshard.agent.move;
 
 import io.kiloshard.agent.cache.ShardPublisher;
-import io.kiloshard.agent.move.ChangeStream.SnapshotReader;
-import io.kiloshard.agent.move.TableChecksums.Difference;
 import io.kiloshard.agent.ownership.BucketGate;
 import io.kiloshard.agent.ownership.Ownership;
 import io.kiloshard.agent.runtime.Queries;
@@ -39,7 +37,6 @@ final class Export {
 
   /** A shorter wait is an ordinary part of a move, and is not reported. */
   private static final long MIN_REPORTED_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
-
 
   private record Wait(String reason, long startNanos) {}
 
@@ -152,8 +149,19 @@ final class Export {
       phase = Phase.COPYING;
       Map<MovingTable, Long> copiedRowCounts = copier.copyTables(source, tables, null, writer);
       phase = Phase.VERIFYING;
-new CopyVerifier(runtime, source, changes, decoder, writer,
- compared -> new TableChecksums(compared, attempt.buckets(), copier::sampleStreamCount, new ObsoleteTables(runtime, writer))).verifyCopy();
+      new CopyVerifier(
+              runtime,
+              source,
+              changes,
+              decoder,
+              writer,
+              compared ->
+                  new TableChecksums(
+                      compared,
+                      attempt.buckets(),
+                      copier::sampleStreamCount,
+                      new ObsoleteTables(runtime, writer)))
+          .verifyCopy();
       phase = Phase.WARMING;
       TargetWarmer.analyzeTables(writer, copiedRowCounts);
       peers.warmTarget(attempt, TargetWarmer.describeBackends(runtime));

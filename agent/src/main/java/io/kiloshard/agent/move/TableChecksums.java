@@ -33,12 +33,14 @@ record TableChecksums(
   List<Difference> findDifferences(Connection source, Connection target)
       throws SQLException, InterruptedException, ExecutionException {
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-      Future<List<Checksum>> targetChecksums = executor.submit(() -> {
-   List<Checksum> checksums = computeChecksums(target);
-   // Ends a transaction, which would time out while the source is slower.
-   target.setAutoCommit(true);
-   return checksums;
- });
+      Future<List<Checksum>> targetChecksums =
+          executor.submit(
+              () -> {
+                List<Checksum> checksums = computeChecksums(target);
+                // Ends a transaction, which would time out while the source is slower.
+                target.setAutoCommit(true);
+                return checksums;
+              });
       try {
         List<Checksum> sourceChecksums = computeChecksums(source);
         var differences = new ArrayList<Difference>();

@@ -1,5 +1,6 @@
 package io.kiloshard.cli.command;
 
+import java.io.Closeable;
 import io.kiloshard.cli.local.LocalCluster;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.ConfigFile;
@@ -43,6 +44,11 @@ final class ClusterOptions {
 
   LocalCluster openCluster() throws IOException {
     return LocalCluster.open(getExistingConfigFile());
+  }
+
+  /** Does nothing with --config, whose file only the operator edits. */
+  Closeable lockTopology() throws IOException {
+    return configFile == null ? openCluster().lockTopology() : () -> {};
   }
 
   ClusterConfig readConfig() throws IOException {

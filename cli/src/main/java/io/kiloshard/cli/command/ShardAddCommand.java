@@ -76,12 +76,7 @@ final class ShardAddCommand implements Callable<Integer> {
   public Integer call() throws IOException, SQLException, InterruptedException {
     ClusterOptions.checkRange("--count", shardCount, 1, Buckets.COUNT);
     try (AdminJob job = AdminJob.connect(options)) {
-      List<List<ShardNode>> nodeLists = prepareShards(job.getInitialStatus());
-      for (List<ShardNode> nodes : nodeLists) {
-        checkUninitialized(options.readConfig(), nodes.getFirst());
-      }
-      List<String> names = nodeLists.stream().map(nodes -> nodes.getFirst().name()).toList();
-      job.getController().sendRequest(AddShards.METHOD, new AddShards(nodeLists, !skipRebalance));
+      List<String> names = submitShards(job);
       ClusterStatus finalStatus =
           job.waitUntil(
               status ->
@@ -105,6 +100,18 @@ final class ShardAddCommand implements Callable<Integer> {
       }
     }
     return ExitCode.OK;
+  }
+
+  /** Returns the names of the new shards. */
+  private List<String> submitShards(AdminJob job) throws IOException, SQLException, InterruptedException {
+    try (var _ = options.lockTopology()) {
+      List<List<ShardNode>> nodeLists = prepareShards(job.getController().getStatus());
+      for (List<ShardNode> nodes : nodeLists) {
+        checkUninitialized(options.readConfig(), nodes.getFirst());
+      }
+      job.getController().sendRequest(AddShards.METHOD, new AddShards(nodeLists, !skipRebalance));
+      return nodeLists.stream().map(nodes -> nodes.getFirst().name()).toList();
+    }
   }
 
   /** An interrupted {@code shard remove} leaves a configured node with the removed shard's data. */
@@ -167,6 +174,8 @@ final class ShardAddCommand implements Callable<Integer> {
     List<String> names =
         new ArrayList<>(listUnjoinedShards(config, status).stream().limit(shardCount).toList());
     LocalTopology topology = LocalTopology.from(config);
+    // An attached shard has no node in the file.
+    status.shards().forEach(shard -> topology.reserveName(shard.name()));
     int standbyCount =
         status.shards().stream().mapToInt(shard -> shard.nodes().size() - 1).min().orElse(0);
     while (names.size() < shardCount) {

@@ -28,7 +28,10 @@ final class ShardAddStandbyCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (AdminJob job = AdminJob.connect(options)) {
-      NodeConfig standby = findOrCreateNode(job.getInitialStatus().getShard(shardName));
+      NodeConfig standby;
+      try (var _ = options.lockTopology()) {
+        standby = findOrCreateNode(job.getInitialStatus().getShard(shardName));
+      }
       job.getController()
           .sendRequest(
               AddStandby.METHOD,

@@ -1,5 +1,6 @@
 package io.kiloshard.cli.local;
 
+import java.io.Closeable;
 import io.kiloshard.cli.node.JavaLauncher;
 import io.kiloshard.cli.node.ShardLauncher;
 import io.kiloshard.cli.node.Signals;
@@ -84,6 +85,14 @@ public final class LocalCluster {
   public LocalCluster updateConfig(ClusterConfig newConfig) throws IOException {
     ConfigFile.writeConfig(configFile, newConfig);
     return new LocalCluster(configFile, newConfig);
+  }
+
+  /**
+   * Excludes the other commands that add or delete nodes, until the result is closed. The caller must
+   * then read the configuration again.
+   */
+  public Closeable lockTopology() throws IOException {
+    return runDirectory.lockTopology();
   }
 
   public boolean isRunning(NodeConfig node) {
@@ -199,11 +208,14 @@ public final class LocalCluster {
 
   /** Stops {@code nodes}, and deletes their directories and their configuration entries. */
   public void deleteNodes(List<NodeConfig> nodes) throws IOException, InterruptedException {
+    try (var _ = lockTopology()) {
     stopAndErase(nodes);
+    ClusterConfig current = ConfigFile.readConfig(configFile);
     updateConfig(
-        config.withNodes(config.nodes().stream().filter(node -> !nodes.contains(node)).toList()));
+        current.withNodes(current.nodes().stream().filter(node -> !nodes.contains(node)).toList()));
     // Another command can have started a node while it was still configured.
     stopAndErase(nodes);
+    }
   }
 
   private void stopAndErase(List<NodeConfig> nodes) throws IOException, InterruptedException {

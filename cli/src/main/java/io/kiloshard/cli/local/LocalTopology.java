@@ -1,5 +1,6 @@
 package io.kiloshard.cli.local;
 
+import java.util.stream.Stream;
 import io.kiloshard.core.config.AccessLevel;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
@@ -29,7 +30,8 @@ public final class LocalTopology {
   private static final SecureRandom RANDOM = new SecureRandom();
 
   private final List<NodeConfig> nodes;
-  private final int firstPort;
+  private final List<String> reservedNames = new ArrayList<>();
+ private final int firstPort;
   private int nextPort;
 
   private LocalTopology(List<NodeConfig> nodes, int firstPort, int nextPort) {
@@ -83,6 +85,11 @@ public final class LocalTopology {
         .toList();
   }
 
+  /** Keeps {@link #addShard(int, boolean)} from choosing {@code name}. */
+  public void reserveName(String name) {
+    reservedNames.add(name);
+  }
+
   public List<NodeConfig> getNodes() {
     return List.copyOf(nodes);
   }
@@ -98,8 +105,7 @@ public final class LocalTopology {
    */
   public String addShard(int standbyCount, boolean added) {
     int highestNumber =
-        nodes.stream()
-            .map(NodeConfig::name)
+        Stream.concat(nodes.stream().map(NodeConfig::name), reservedNames.stream())
             .filter(name -> name.matches("shard-\\d{1,9}"))
             .mapToInt(name -> Integer.parseInt(name.substring("shard-".length())))
             .max()

@@ -1,5 +1,9 @@
 package io.kiloshard.cli.local;
 
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.locks.Lock;
+import java.io.Closeable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
@@ -28,7 +32,9 @@ public final class RunDirectory {
   /** A JVM can hold a file lock only once, so its threads take this monitor first. */
   private static final Object LAUNCH_MONITOR = new Object();
 
-  private static final long MAX_LOG_BYTES = 64 << 20;
+  private static final Lock TOPOLOGY_LOCK = new ReentrantLock();
+
+ private static final long MAX_LOG_BYTES = 64 << 20;
   private static final int LOG_TAIL_BYTES = 4096;
 
   private final Path stateDirectory;
@@ -44,6 +50,32 @@ public final class RunDirectory {
     Files.createDirectories(
         logDirectory,
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+  }
+
+  /** See {@link LocalCluster#lockTopology}. */
+  Closeable lockTopology() throws IOException {
+    createDirectories();
+    TOPOLOGY_LOCK.lock();
+    FileChannel lockFile = null;
+    try {
+      lockFile = FileChannel.open(stateDirectory.resolve("topology.lock"), CREATE, WRITE);
+      lockFile.lock();
+      FileChannel lockedFile = lockFile;
+      return () -> unlockTopology(lockedFile);
+    } catch (IOException | RuntimeException e) {
+      unlockTopology(lockFile);
+      throw e;
+    }
+  }
+
+  private static void unlockTopology(@Nullable FileChannel lockFile) throws IOException {
+    try {
+      if (lockFile != null) {
+        lockFile.close();
+      }
+    } finally {
+      TOPOLOGY_LOCK.unlock();
+    }
   }
 
   /** Returns the running process recorded under {@code name}. */

@@ -43,7 +43,8 @@ final class OptionRules {
     return new RowCheck(
         "SELECT EXISTS (SELECT FROM pg_catalog.pg_class WHERE relkind = 'S' AND relpersistence = 'u' AND relnamespace <> 'kiloshard'::regnamespace)",
         "f",
-        SqlException.unsupported("an unlogged sequence is not supported", "Use ALTER SEQUENCE ... SET LOGGED."));
+        SqlException.unsupported(
+            "an unlogged sequence is not supported", "Use ALTER SEQUENCE ... SET LOGGED."));
   }
 
   /** Bucket moves decide the replica identity, so another choice would not last. */

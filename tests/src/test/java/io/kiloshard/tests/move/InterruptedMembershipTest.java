@@ -1,5 +1,6 @@
 package io.kiloshard.tests.move;
 
+import io.kiloshard.cli.local.LocalCluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.core.config.NodeConfig;
@@ -155,6 +156,16 @@ class InterruptedMembershipTest {
     } finally {
       cluster.runCommand("shard", "remove", "shard-1");
     }
+  }
+
+  @Test
+  void deletionKeepsTheNodesThatAnotherCommandHasAdded() throws Exception {
+    LocalCluster earlier = LocalCluster.open(cluster.getConfigFile());
+    cluster.runCommand("shard", "add", "--no-rebalance");
+    earlier.deleteNodes(List.of());
+
+    assertThat(cluster.getConfig().findNode("shard-1")).isPresent();
+    cluster.runCommand("shard", "remove", "shard-1");
   }
 
   private static String listPoints(Path archive) {

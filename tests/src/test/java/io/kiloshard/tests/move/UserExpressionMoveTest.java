@@ -1,11 +1,5 @@
 package io.kiloshard.tests.move;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.ArrayList;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kiloshard.core.testing.Polling;
@@ -14,13 +8,19 @@ import io.kiloshard.tests.harness.TestCluster;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Moves of bucket 0 finish at the first attempt, with the same rows, whatever the schema evaluates.
@@ -183,7 +183,10 @@ class UserExpressionMoveTest {
       Sql.executeSql(target, "COMMIT");
       while (!move.isDone()) {
         // The target's outdated copy can cause 40001.
-        assertThat(Sql.tryExecuteSql(connection, "INSERT INTO kinds VALUES (1); INSERT INTO items VALUES (0, 1, 1); DELETE FROM kinds"))
+        assertThat(
+                Sql.tryExecuteSql(
+                    connection,
+                    "INSERT INTO kinds VALUES (1); INSERT INTO items VALUES (0, 1, 1); DELETE FROM kinds"))
             .isIn("success", "40001");
       }
       move.join();
@@ -196,7 +199,10 @@ class UserExpressionMoveTest {
   void detectsDamageThatFollowsTheChecksums() throws Exception {
     Sql.executeSql(connection, "CREATE TABLE items (amount int)", "INSERT INTO items VALUES (1)");
     moveBesideAction(
-        () -> cluster.queryShards("UPDATE m.items SET amount = 2 FROM kiloshard.imports RETURNING 1")).join();
+            () ->
+                cluster.queryShards(
+                    "UPDATE m.items SET amount = 2 FROM kiloshard.imports RETURNING 1"))
+        .join();
 
     assertThat(Sql.queryLong(connection, "SELECT amount FROM items")).isOne();
   }
@@ -205,11 +211,22 @@ class UserExpressionMoveTest {
   void movesToAShardWhereASessionWaitsForAnAdvisoryLock() throws Exception {
     try (Connection waiter = cluster.openConnection()) {
       Sql.executeSql(connection, "SELECT pg_advisory_lock(1)");
-      var wait = CompletableFuture.supplyAsync(() -> Sql.tryExecuteSql(waiter, "SELECT pg_advisory_lock(1)"), Thread::startVirtualThread);
+      var wait =
+          CompletableFuture.supplyAsync(
+              () -> Sql.tryExecuteSql(waiter, "SELECT pg_advisory_lock(1)"),
+              Thread::startVirtualThread);
       try {
         Polling.waitUntil("the second session waits", cluster::hasLockWaiter);
         // Buckets 2 and 3 start on the shards 0 and 1.
-        finishMove(CompletableFuture.runAsync(() -> cluster.runCommand("bucket", "move", Integer.toString(3 - sourceIndex), "--to", "shard-" + sourceIndex)));
+        finishMove(
+            CompletableFuture.runAsync(
+                () ->
+                    cluster.runCommand(
+                        "bucket",
+                        "move",
+                        Integer.toString(3 - sourceIndex),
+                        "--to",
+                        "shard-" + sourceIndex)));
       } finally {
         Sql.executeSql(connection, "SELECT pg_advisory_unlock(1)");
       }
@@ -219,7 +236,10 @@ class UserExpressionMoveTest {
 
   @Test
   void movesARowThatTransactionsAndAutocommitStatementsQueueFor() throws Exception {
-    Sql.executeSql(connection, "CREATE TABLE accounts (id int PRIMARY KEY, balance int)", "INSERT INTO accounts VALUES (1, 0)");
+    Sql.executeSql(
+        connection,
+        "CREATE TABLE accounts (id int PRIMARY KEY, balance int)",
+        "INSERT INTO accounts VALUES (1, 0)");
     var updateCount = new AtomicLong();
     var isMoved = new AtomicBoolean();
     try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
@@ -232,7 +252,8 @@ class UserExpressionMoveTest {
                   try (Connection updater = cluster.openConnection()) {
                     while (!isMoved.get()) {
                       updater.setAutoCommit(isAutocommit);
-                      Sql.executeUpdate(updater, "UPDATE m.accounts SET balance = balance + 1 WHERE id = ?", 1);
+                      Sql.executeUpdate(
+                          updater, "UPDATE m.accounts SET balance = balance + 1 WHERE id = ?", 1);
                       updater.setAutoCommit(true);
                       updateCount.incrementAndGet();
                     }
@@ -250,16 +271,22 @@ class UserExpressionMoveTest {
         updater.get();
       }
     }
-    assertThat(Sql.queryLong(connection, "SELECT balance FROM accounts")).isEqualTo(updateCount.get());
+    assertThat(Sql.queryLong(connection, "SELECT balance FROM accounts"))
+        .isEqualTo(updateCount.get());
   }
 
   @Test
   void cancellationEndsTheWaitForASlot() throws Exception {
     String senderQuery = "SELECT FROM pg_replication_slots";
-    Sql.executeSql(connection, "CREATE TABLE items (id int)", "BEGIN", "INSERT INTO items VALUES (1)");
+    Sql.executeSql(
+        connection, "CREATE TABLE items (id int)", "BEGIN", "INSERT INTO items VALUES (1)");
     try {
-      var move = CompletableFuture.supplyAsync(() -> cluster.tryCommand("bucket", "move", "0", "--to", "shard-" + (1 - sourceIndex)));
-      Polling.waitUntil("the attempt has a slot", () -> !cluster.queryShards(senderQuery).isEmpty());
+      var move =
+          CompletableFuture.supplyAsync(
+              () ->
+                  cluster.tryCommand("bucket", "move", "0", "--to", "shard-" + (1 - sourceIndex)));
+      Polling.waitUntil(
+          "the attempt has a slot", () -> !cluster.queryShards(senderQuery).isEmpty());
       cluster.runCommand("moves", "cancel");
       assertThat(move.join().exitCode()).isNotZero();
       Polling.waitUntil("the slot is dropped", () -> cluster.queryShards(senderQuery).isEmpty());
@@ -291,7 +318,9 @@ class UserExpressionMoveTest {
                   .queryShards(
                       "SELECT FROM pg_stat_activity WHERE query LIKE 'ANALYZE%' AND wait_event_type = 'Lock'")
                   .isEmpty());
-      action.run(); } return move;
+      action.run();
+    }
+    return move;
   }
 
   private static CompletableFuture<?> startMove() {
