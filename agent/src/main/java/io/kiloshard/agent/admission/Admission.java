@@ -1,9 +1,9 @@
 package io.kiloshard.agent.admission;
 
-import io.kiloshard.core.shard.Effects;
 import io.kiloshard.agent.ownership.BucketGate;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.Isolation;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardReply.NotExecuted;
@@ -82,7 +82,9 @@ public record Admission(
         || !effects.writtenTables().isEmpty();
   }
 
-  /** The autocommit statements in the row's queue are already admitted, so the drain waits for them. */
+  /**
+   * The autocommit statements in the row's queue are already admitted, so the drain waits for them.
+   */
   @Override
   public void handleHold() {
     if (statement.rowWaiter != null) {

@@ -1,9 +1,9 @@
 package io.kiloshard.cli.command;
 
-import java.io.Closeable;
 import io.kiloshard.cli.local.LocalCluster;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.ConfigFile;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;

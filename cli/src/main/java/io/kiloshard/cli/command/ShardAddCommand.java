@@ -103,7 +103,8 @@ final class ShardAddCommand implements Callable<Integer> {
   }
 
   /** Returns the names of the new shards. */
-  private List<String> submitShards(AdminJob job) throws IOException, SQLException, InterruptedException {
+  private List<String> submitShards(AdminJob job)
+      throws IOException, SQLException, InterruptedException {
     try (var _ = options.lockTopology()) {
       List<List<ShardNode>> nodeLists = prepareShards(job.getController().getStatus());
       for (List<ShardNode> nodes : nodeLists) {

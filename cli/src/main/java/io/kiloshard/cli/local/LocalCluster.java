@@ -1,6 +1,5 @@
 package io.kiloshard.cli.local;
 
-import java.io.Closeable;
 import io.kiloshard.cli.node.JavaLauncher;
 import io.kiloshard.cli.node.ShardLauncher;
 import io.kiloshard.cli.node.Signals;
@@ -9,6 +8,7 @@ import io.kiloshard.core.config.ConfigFile;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Role;
 import io.kiloshard.core.file.DurableFiles;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -88,8 +88,8 @@ public final class LocalCluster {
   }
 
   /**
-   * Excludes the other commands that add or delete nodes, until the result is closed. The caller must
-   * then read the configuration again.
+   * Excludes the other commands that add or delete nodes, until the result is closed. The caller
+   * must then read the configuration again.
    */
   public Closeable lockTopology() throws IOException {
     return runDirectory.lockTopology();
@@ -209,12 +209,13 @@ public final class LocalCluster {
   /** Stops {@code nodes}, and deletes their directories and their configuration entries. */
   public void deleteNodes(List<NodeConfig> nodes) throws IOException, InterruptedException {
     try (var _ = lockTopology()) {
-    stopAndErase(nodes);
-    ClusterConfig current = ConfigFile.readConfig(configFile);
-    updateConfig(
-        current.withNodes(current.nodes().stream().filter(node -> !nodes.contains(node)).toList()));
-    // Another command can have started a node while it was still configured.
-    stopAndErase(nodes);
+      stopAndErase(nodes);
+      ClusterConfig current = ConfigFile.readConfig(configFile);
+      updateConfig(
+          current.withNodes(
+              current.nodes().stream().filter(node -> !nodes.contains(node)).toList()));
+      // Another command can have started a node while it was still configured.
+      stopAndErase(nodes);
     }
   }
 

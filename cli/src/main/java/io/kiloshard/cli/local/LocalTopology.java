@@ -1,6 +1,5 @@
 package io.kiloshard.cli.local;
 
-import java.util.stream.Stream;
 import io.kiloshard.core.config.AccessLevel;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
@@ -14,6 +13,7 @@ import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Assigns names, consecutive loopback ports and agents to the nodes of a single-host cluster. */
@@ -31,7 +31,7 @@ public final class LocalTopology {
 
   private final List<NodeConfig> nodes;
   private final List<String> reservedNames = new ArrayList<>();
- private final int firstPort;
+  private final int firstPort;
   private int nextPort;
 
   private LocalTopology(List<NodeConfig> nodes, int firstPort, int nextPort) {

@@ -1,15 +1,12 @@
 package io.kiloshard.cli.local;
 
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.locks.ReentrantLock;
-import java.util.concurrent.locks.Lock;
-import java.io.Closeable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.kiloshard.core.config.ClusterConfig;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -23,6 +20,9 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The pid files, stop markers and logs of one host. The commands and the supervisor share all
@@ -34,7 +34,7 @@ public final class RunDirectory {
 
   private static final Lock TOPOLOGY_LOCK = new ReentrantLock();
 
- private static final long MAX_LOG_BYTES = 64 << 20;
+  private static final long MAX_LOG_BYTES = 64 << 20;
   private static final int LOG_TAIL_BYTES = 4096;
 
   private final Path stateDirectory;

@@ -18,13 +18,18 @@ final class PlanCache {
   /** A longer statement is seldom repeated, and would evict many others. */
   static final int MAX_SQL_LENGTH = 32 << 10;
 
-  /** The catalog is compared by identity: uncommitted catalogs can share a version number. */
-  record Key(Catalog catalog, List<String> searchPath, String sql, int[] parameterTypes) {
+  /**
+   * The catalog is compared by identity: uncommitted catalogs can share a version number.
+   * Descriptions have the home shard's OIDs.
+   */
+  record Key(
+      Catalog catalog, int homeShardId, List<String> searchPath, String sql, int[] parameterTypes) {
     @Override
     @SuppressWarnings("ReferenceEquality")
     public boolean equals(@Nullable Object other) {
       return other instanceof Key key
           && catalog == key.catalog
+          && homeShardId == key.homeShardId
           && sql.equals(key.sql)
           && Arrays.equals(parameterTypes, key.parameterTypes)
           && searchPath.equals(key.searchPath);
@@ -51,7 +56,11 @@ final class PlanCache {
 
   static Key createKey(QueryContext context, String sql, int[] parameterTypes) {
     return new Key(
-        context.getGateway().getPlanningCatalog(), context.getSearchPath(), sql, parameterTypes);
+        context.getGateway().getPlanningCatalog(),
+        context.getGateway().getHomeShardId(),
+        context.getSearchPath(),
+        sql,
+        parameterTypes);
   }
 
   @Nullable Entry findPlan(Key key) {
@@ -65,7 +74,10 @@ final class PlanCache {
       return current;
     }
     for (Catalog earlier : earlierCatalogs) {
-      Entry entry = findPlan(new Key(earlier, key.searchPath(), key.sql(), key.parameterTypes()));
+      Entry entry =
+          findPlan(
+              new Key(
+                  earlier, key.homeShardId(), key.searchPath(), key.sql(), key.parameterTypes()));
       if (entry != null) {
         if (Arrays.stream(key.parameterTypes()).anyMatch(TypeOids::isUserDefined)
             || entry.dependencies().mayBeAffected(earlier, key.catalog())) {

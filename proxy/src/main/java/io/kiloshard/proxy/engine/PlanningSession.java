@@ -28,6 +28,7 @@ final class PlanningSession implements PlanningContext, ExplainContext {
   private final QueryContext session;
   private final Executor eventLoop;
   private final Catalog catalog;
+  private final int homeShardId;
   private final List<String> searchPath;
   private final PlanCompiler compiler;
 
@@ -37,6 +38,7 @@ final class PlanningSession implements PlanningContext, ExplainContext {
     this.session = session;
     eventLoop = session.getGateway().getEventLoop();
     catalog = session.getGateway().getPlanningCatalog();
+    homeShardId = session.getGateway().getHomeShardId();
     searchPath = session.getSearchPath();
     compiler = new PlanCompiler(engine, catalog);
   }
@@ -100,7 +102,7 @@ final class PlanningSession implements PlanningContext, ExplainContext {
   @Override
   public @Nullable Plan findCachedPlan(String sql, int[] parameterTypes) {
     PlanCache.Entry entry =
-        cache.findPlan(new PlanCache.Key(catalog, searchPath, sql, parameterTypes));
+        cache.findPlan(new PlanCache.Key(catalog, homeShardId, searchPath, sql, parameterTypes));
     if (entry == null) {
       return null;
     }
@@ -113,7 +115,7 @@ final class PlanningSession implements PlanningContext, ExplainContext {
       String sql, int[] parameterTypes, Plan plan, Supplier<PlanDependencies> dependencies) {
     if (sql.length() <= PlanCache.MAX_SQL_LENGTH) {
       cache.storePlan(
-          new PlanCache.Key(catalog, searchPath, sql, parameterTypes),
+          new PlanCache.Key(catalog, homeShardId, searchPath, sql, parameterTypes),
           new PlanCache.Entry(plan, compilePlan(plan), dependencies.get()));
     }
   }

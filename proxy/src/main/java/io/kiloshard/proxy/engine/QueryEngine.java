@@ -81,6 +81,7 @@ public final class QueryEngine {
             : cache.findPlan(
                 new PlanCache.Key(
                     key.catalog(),
+                    key.homeShardId(),
                     key.searchPath(),
                     template.getSql(),
                     template.getParameterTypes()),

@@ -88,6 +88,11 @@ abstract class RoutingGateway implements ShardGateway {
   }
 
   @Override
+  public int getHomeShardId() {
+    return getRouting().getOwner(Buckets.HOME_BUCKET);
+  }
+
+  @Override
   public void adoptNewestCatalog() {
     getSession().getStatement().catalogs = getClient().getView().getCatalogs();
   }
@@ -120,7 +125,7 @@ abstract class RoutingGateway implements ShardGateway {
     Dispatcher dispatcher = createDispatcher();
     return repeatUntilExecuted(
         () -> {
-          int homeShardId = getRouting().getOwner(Buckets.HOME_BUCKET);
+          int homeShardId = getHomeShardId();
           if (getClient().getOutageNanos(homeShardId) < 0) {
             // A transaction's own DDL and locks can affect a description.
             return hasWritten()

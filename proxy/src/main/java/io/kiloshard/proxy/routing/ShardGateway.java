@@ -41,6 +41,9 @@ public interface ShardGateway extends ScatterGateway {
    */
   List<Catalog> listEarlierCatalogs();
 
+  /** Returns the owner of the home bucket, whose OIDs clients see. */
+  int getHomeShardId();
+
   /** Lets a statement that commits several schema changes continue under the newest one. */
   void adoptNewestCatalog();
 

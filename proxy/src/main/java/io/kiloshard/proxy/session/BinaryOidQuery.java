@@ -32,6 +32,9 @@ record BinaryOidQuery(PreparedQuery source, List<Description.Field> fields, Sess
   /** Returns {@code query} itself if all its columns have built-in types. */
   static PreparedQuery wrapIfNeeded(PreparedQuery query, Session session) {
     List<Description.Field> fields = requireNonNullElse(query.getDescription().fields(), List.of());
+    if (fields.stream().anyMatch(field -> TypeOids.isUserDefined(field.typeOid()))) {
+      session.getUserTypes().recordHomeShard(session.getGateway());
+    }
     return fields.stream().anyMatch(field -> BinaryOidRewriter.mayContainUserOid(field.typeOid()))
         ? new BinaryOidQuery(query, fields, session)
         : query;
@@ -47,6 +50,16 @@ record BinaryOidQuery(PreparedQuery source, List<Description.Field> fields, Sess
     int[] columnTypes = listBinaryTypes(parameters);
     if (Arrays.stream(columnTypes).noneMatch(BinaryOidRewriter::mayContainUserOid)) {
       return source.execute(context, parameters);
+    }
+    if (Arrays.stream(columnTypes).anyMatch(TypeOids::isUserDefined)
+        && !session.getUserTypes().recordHomeShard(context.getGateway())) {
+      // Drivers cache their decoders by OID for the life of a connection.
+      var error =
+          new SqlException(
+              SqlState.ADMIN_SHUTDOWN,
+              "terminating connection because a move of bucket 0 has changed the OIDs of its types");
+      session.getClient().terminate(error);
+      throw error;
     }
     if (context.getFetchSize() != 0
         && Arrays.stream(columnTypes).anyMatch(BinaryOidRewriter::isAnonymousRecord)) {

@@ -156,7 +156,7 @@ class LifecycleTest {
     try (TestPostgres postgres =
         TestPostgres.start("max_prepared_transactions = 0", "intervalstyle = iso_8601")) {
       String[] command = {
-        "shard", "add", "--attach", postgres.getUrl(), "--name=external", "--agent=agent-0"
+        "shard", "add", "--attach", postgres.getUrl(), "--name=shard-2", "--agent=agent-0"
       };
       assertThat(cluster.tryCommand(command).errorOutput())
           .contains("fsync is off, but must be on", "max_prepared_transactions is 0");
@@ -182,7 +182,10 @@ class LifecycleTest {
         assertThat(Sql.queryRows(connection, "SELECT interval '1 day'::text FROM spans"))
             .containsOnly(List.of("1 day"));
       }
-      cluster.runCommand("shard", "remove", "external");
+      assertThat(cluster.runCommand("shard", "add", "--no-rebalance"))
+          .isEqualToIgnoringNewLines("shard-3");
+      cluster.runCommand("shard", "remove", "shard-3");
+      cluster.runCommand("shard", "remove", "shard-2");
     }
     assertThat(hasAllRows()).isTrue();
   }

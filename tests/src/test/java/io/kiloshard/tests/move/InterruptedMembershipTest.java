@@ -1,8 +1,8 @@
 package io.kiloshard.tests.move;
 
-import io.kiloshard.cli.local.LocalCluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kiloshard.cli.local.LocalCluster;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Role;
 import io.kiloshard.core.config.Setting;

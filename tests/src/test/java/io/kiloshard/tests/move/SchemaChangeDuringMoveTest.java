@@ -17,6 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * DDL while a shard has rows of bucket 0 without owning it. Tables are copied and cleaned in the
@@ -301,6 +302,18 @@ class SchemaChangeDuringMoveTest {
     Sql.executeSql(
         connection, "DELETE FROM items", "CREATE TABLE zeros PARTITION OF items FOR VALUES IN (0)");
     assertThat(cluster.queryShards("SELECT FROM m.zeros")).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("journal/bug-second-copy-causes-errors.md")
+  void evaluatesNoConditionOnOutdatedRows() throws SQLException {
+    Sql.executeSql(
+        connection,
+        "CREATE TABLE items (id int, amount int) WITH (shard_key = 'id')",
+        "INSERT INTO items SELECT n, 0 FROM " + MOVING_KEYS);
+    moveUntilCleanup();
+    Sql.executeSql(connection, "DELETE FROM items");
+    assertThat(countRows("items WHERE 100 / amount > 1")).isZero();
   }
 
   @Test

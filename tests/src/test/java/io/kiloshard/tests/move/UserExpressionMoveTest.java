@@ -1,6 +1,7 @@
 package io.kiloshard.tests.move;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kiloshard.core.testing.Polling;
 import io.kiloshard.tests.harness.Sql;
@@ -10,6 +11,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -294,6 +296,46 @@ class UserExpressionMoveTest {
     } finally {
       Sql.executeSql(connection, "ROLLBACK");
     }
+  }
+
+  @Test
+  void connectionsUseTheTypeOidsOfOneHomeShard() throws Exception {
+    createTypeWithDifferentOids();
+    String query = "SELECT NULL::m.mood";
+    var binary = new Properties();
+    binary.setProperty("prepareThreshold", "-1");
+    binary.setProperty(
+        "binaryTransferEnable",
+        Sql.queryString(connection, "SELECT oid FROM pg_type WHERE typname = 'mood'"));
+    try (Connection earlier = cluster.openConnection(0, binary);
+        var earlierStatement = earlier.prepareStatement(query)) {
+      earlierStatement.execute();
+      finishMove(startMove());
+
+      try (Connection later = cluster.openConnection();
+          var statement = later.prepareStatement(query)) {
+        assertThat(statement.getMetaData().getColumnTypeName(1)).contains("mood");
+      }
+      assertThatThrownBy(earlierStatement::execute).hasMessageContaining("has changed the OIDs");
+    }
+  }
+
+  @Test
+  @ExpectedToFail("journal/bug-stale-type-oids-after-home-move.md")
+  void openConnectionKeepsItsTypeOids() throws Exception {
+    createTypeWithDifferentOids();
+    String query = "SELECT oid FROM pg_type WHERE typname = 'mood'";
+    String typeOid = Sql.queryString(connection, query);
+    finishMove(startMove());
+
+    assertThat(Sql.queryString(connection, query)).isEqualTo(typeOid);
+  }
+
+  private void createTypeWithDifferentOids() throws SQLException {
+    // Each large object consumes an OID.
+    cluster.queryShards(
+        "SELECT lo_unlink(lo_create(0)) FROM generate_series(1, 5000 * (inet_server_port() % 2))");
+    Sql.executeSql(connection, "CREATE TYPE mood AS ENUM ('good')");
   }
 
   /** Runs {@code statements} after the checksums, while ANALYZE of a copied table waits. */
