@@ -1,0 +1,17 @@
+# A move's checksums had two gaps (K16)
+
+**Found by** the model that wrote journal/exact-moves.md.
+
+**Symptom.** A difference was ignored if foreign key actions of a reference table overlapped three comparisons. Changes after the comparison are checked only by
+their row counts.
+
+**Cause.** Such an action changes the target independently of the stream, so the two sides were read at different states. A comparison inside the write hold
+would take too long.
+
+**Fix.** After such a difference, both snapshots are taken under a brief SHARE lock on the reference tables, and any difference restarts the attempt. **The
+second gap is open.** Its known triggers, TRUNCATE and generated columns, are fixed.
+
+**Test.** `UserExpressionMoveTest.comparesATableThatForeignKeyActionsKeepChanging`; `detectsDamageThatFollowsTheChecksums` is expected to fail.
+
+**Attempts and costs.** The lock delays reference writes by under 2 s. An attempt fails if 30 tries find no pause between their transactions. Comparing only the
+changed rows in the hold was rejected: it scans a table without a key, and misses damage to other rows.
