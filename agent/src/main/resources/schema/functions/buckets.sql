@@ -39,7 +39,7 @@ DECLARE
 BEGIN
   FOR relation IN
     SELECT DISTINCT oid FROM pg_class, unnest(ARRAY['SELECT', 'INSERT', 'UPDATE', 'DELETE']) privilege
-     WHERE oid >= 16384 AND relkind = 'r' AND relnamespace <> 'kiloshard'::regnamespace
+     WHERE oid >= 16384 AND relkind IN ('r', 'p') AND relnamespace <> 'kiloshard'::regnamespace
        AND NOT has_table_privilege('kiloshard_mover', oid, privilege)
   LOOP
     -- Excludes schema changes, which fail on a concurrently updated row of a system catalog.

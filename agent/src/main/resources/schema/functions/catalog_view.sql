@@ -27,8 +27,15 @@ SELECT name ->> 'schema' AS table_schema, name ->> 'name' AS table_name, lower(k
  WHERE name ->> 'schema' <> 'kiloshard_claims' AND NOT starts_with(name ->> 'name', 'kiloshard_index_');
 $$;
 
-CREATE OR REPLACE VIEW kiloshard.tables AS SELECT * FROM kiloshard.list_tables();
-GRANT SELECT ON kiloshard.tables TO PUBLIC;
+-- Replacing the view would wait for a prepared transaction that has read it.
+DO $$
+BEGIN
+  IF NOT EXISTS (SELECT FROM kiloshard.shard WHERE format_version >= 3) THEN
+    CREATE OR REPLACE VIEW kiloshard.tables AS SELECT * FROM kiloshard.list_tables();
+    GRANT SELECT ON kiloshard.tables TO PUBLIC;
+  END IF;
+END
+$$;
 
 CREATE OR REPLACE FUNCTION kiloshard.shows_placement() RETURNS boolean STABLE
 RETURN current_setting('kiloshard.show_placement', true) IS DISTINCT FROM 'off';

@@ -28,10 +28,6 @@ record CopyVerifier(
   private static final int MAX_LOCK_TRY_COUNT = 30;
   private static final long LOCK_RETRY_DELAY_MILLIS = 1000;
 
-  /** Reference writes wait for these locks, so even a stalled agent holds them for under 2 s. */
-  private static final String LOCK_SQL =
-      "SET statement_timeout = '400ms'; SET idle_in_transaction_session_timeout = '1s'; LOCK %s IN SHARE MODE";
-
   /** A timeout of either kind, and a deadlock. */
   private static final Set<String> LOCK_SQL_STATES = Set.of("57014", "25P03", "40P01");
 
@@ -108,7 +104,11 @@ record CopyVerifier(
             .toList();
     connection.setAutoCommit(false);
     if (!names.isEmpty()) {
-      Queries.execute(connection, LOCK_SQL.formatted(String.join(",", names)));
+      // Reference writes wait for these locks, so even a stalled agent holds them for under 2 s.
+      Queries.execute(
+          connection,
+          "SET statement_timeout = '400ms'; SET idle_in_transaction_session_timeout = '1s'; LOCK %s IN SHARE MODE"
+              .formatted(String.join(",", names)));
     }
   }
 }

@@ -77,6 +77,7 @@ final class RowCleaner {
           BucketRows.ignoreDroppedTable(e);
         }
       }
+      deleteRowsThatChangedPartition(connection, catalog, buckets);
       // After a schema change, the next run deletes the remaining rows.
       if (ShardSchema.readCatalog(connection).getRowHistory().baseVersion()
           != catalog.getRowHistory().baseVersion()) {
@@ -89,6 +90,25 @@ final class RowCleaner {
     store.applyTransition(ownership -> ownership.recordDeletion(buckets));
     lastError = null;
     importWaiting = false;
+  }
+
+  /** A write to a reference table can move a row to a partition that has been cleaned. */
+  private static void deleteRowsThatChangedPartition(
+      Connection connection, Catalog catalog, BucketSet buckets) throws SQLException {
+    for (Table table : catalog.tables()) {
+      try {
+        if (table.hasTrait(Table.Trait.PARTITIONED) && hasUpdatingForeignKey(connection, table)) {
+          Queries.execute(
+              connection,
+              "DELETE "
+                  + BucketRows.formatSelection(table, buckets)
+                  + " AND "
+                  + formatCatalogCondition(catalog, table));
+        }
+      } catch (SQLException e) {
+        BucketRows.ignoreDroppedTable(e);
+      }
+    }
   }
 
   /** Runs between two ranges of pages. */

@@ -317,6 +317,23 @@ class SchemaChangeDuringMoveTest {
   }
 
   @Test
+  void cleanupFindsARowThatACascadeMovesToACleanedPartition() throws SQLException {
+    Sql.executeSql(
+        connection,
+        "CREATE TABLE kinds (id int PRIMARY KEY) WITH (reference = true)",
+        "CREATE TABLE items (id int, kind int REFERENCES kinds ON DELETE SET NULL) PARTITION BY LIST (kind) WITH (shard_key = 'id')",
+        "CREATE TABLE p1 PARTITION OF items FOR VALUES IN (NULL)",
+        "CREATE TABLE p2 (id int)",
+        "CREATE TABLE p3 PARTITION OF items FOR VALUES IN (1)",
+        "INSERT INTO kinds VALUES (1)",
+        "INSERT INTO items SELECT n, 1 FROM " + MOVING_KEYS);
+    moveUntilLockWait(source, "m.p2");
+    Sql.executeSql(connection, "DELETE FROM kinds");
+    finishMove();
+    assertThat(countRows("items")).isEqualTo(countRows(MOVING_KEYS));
+  }
+
+  @Test
   void convertsAReferencedColumnOfAnUnshardedTable() throws SQLException {
     Sql.executeSql(
         connection,
