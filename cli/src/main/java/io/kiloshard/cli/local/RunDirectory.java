@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.kiloshard.core.config.ClusterConfig;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -19,6 +20,9 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The pid files, stop markers and logs of one host. The commands and the supervisor share all
@@ -27,6 +31,8 @@ import java.util.Optional;
 public final class RunDirectory {
   /** A JVM can hold a file lock only once, so its threads take this monitor first. */
   private static final Object LAUNCH_MONITOR = new Object();
+
+  private static final Lock TOPOLOGY_LOCK = new ReentrantLock();
 
   private static final long MAX_LOG_BYTES = 64 << 20;
   private static final int LOG_TAIL_BYTES = 4096;
@@ -44,6 +50,32 @@ public final class RunDirectory {
     Files.createDirectories(
         logDirectory,
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+  }
+
+  /** See {@link LocalCluster#lockTopology}. */
+  Closeable lockTopology() throws IOException {
+    createDirectories();
+    TOPOLOGY_LOCK.lock();
+    FileChannel lockFile = null;
+    try {
+      lockFile = FileChannel.open(stateDirectory.resolve("topology.lock"), CREATE, WRITE);
+      lockFile.lock();
+      FileChannel lockedFile = lockFile;
+      return () -> unlockTopology(lockedFile);
+    } catch (IOException | RuntimeException e) {
+      unlockTopology(lockFile);
+      throw e;
+    }
+  }
+
+  private static void unlockTopology(@Nullable FileChannel lockFile) throws IOException {
+    try {
+      if (lockFile != null) {
+        lockFile.close();
+      }
+    } finally {
+      TOPOLOGY_LOCK.unlock();
+    }
   }
 
   /** Returns the running process recorded under {@code name}. */
