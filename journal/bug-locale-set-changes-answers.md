@@ -12,3 +12,4 @@ unique key that can depend on the locale.
 **Test.** `LocaleTest`, in its second and third step.
 
 **Attempts and costs.** Rebuilding such an index automatically needs the proxies, which would serve stale pages until then.
+The case still failed at first, because a refused command returned before the nodes served again. It now waits for them.

@@ -1,6 +1,7 @@
 # `locale set` ran users' functions as the superuser (K17)
 
 **Found by** the journal, and confirmed by a model tester. Case: `operator/locale_set_runs_functions_as_superuser`.
+A later model tester confirmed the second symptom as `locale_set_changes_extension_owner`.
 
 **Symptom.** A generated column's function saw the superuser. Extensions also passed to the superuser, so their owner could no longer drop them.
 

@@ -1,6 +1,6 @@
 # `restart` ended ZooKeeper's quorum
 
-**Found by** a model tester, on 593509b0. Case: `operator/restart_loses_metadata_quorum`.
+**Found by** a model tester, on 593509b0. Case: `operator/restart_loses_metadata_quorum`, and a later one's `interrupted_restart_leaves_node_down`.
 
 **Symptom.** With one metadata node down, the command stopped a second one, whose start then waited for the third.
 

@@ -109,6 +109,12 @@ final class BackupCommand {
       config = restorer.createLocalConfig(directory, firstPort);
     } else if (port == null) {
       config = options.readConfig();
+      if (!options.openCluster().getLocalNodes().equals(config.nodes())
+          && (time == null || parseTime(time) > archive.listPoints().last())) {
+        throw new IllegalArgumentException(
+            "every host must restore the same point, so pass the same --time on each, at most "
+                + Instant.ofEpochMilli(archive.listPoints().last()));
+      }
     } else {
       throw new IllegalArgumentException("--port and --config cannot be combined");
     }

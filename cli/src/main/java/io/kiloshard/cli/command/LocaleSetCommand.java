@@ -45,9 +45,17 @@ final class LocaleSetCommand implements Callable<Integer> {
       waitForShards(config, locale);
       cluster.stopNodes(selectNodes(localNodes, Set.of(Role.CONTROLLER, Role.AGENT)));
       changeLocale(cluster, locale);
-    } finally {
+    } catch (IOException | SQLException | RuntimeException e) {
       cluster.startNodes(localNodes);
+      try {
+        // After a refusal the cluster serves again. After other failures it may not.
+        cluster.waitForNodes(localNodes, SETTLE_TIMEOUT, _ -> {});
+      } catch (IOException startFailure) {
+        e.addSuppressed(startFailure);
+      }
+      throw e;
     }
+    cluster.startNodes(localNodes);
     cluster.waitUntilReady(localNodes, _ -> {});
     options.getOutput().println(locale);
     return ExitCode.OK;

@@ -88,6 +88,18 @@ class RestoreTest {
   }
 
   @Test
+  void restoreOnSeveralHostsNeedsAFixedPoint() throws Exception {
+    Path archive = copyArchive("archive");
+    tryRestore(archive, "first");
+    Path file = directory.resolve("first").resolve("cluster.yaml");
+    // No interface has this address, and the command contacts no node.
+    Files.writeString(file, Files.readString(file).replaceFirst("127.0.0.1", "192.0.2.1"));
+
+    assertThat(CommandResult.executeCommand("backup", "restore", "--from=" + archive, "--config=" + file).errorOutput())
+        .contains("the same --time");
+  }
+
+  @Test
   @ExpectedToFail("journal/bug-two-restores-issue-same-ids.md")
   void restoresFromTwoCopiesHaveDifferentIdNumbers() throws Exception {
     tryRestore(copyArchive("archive"), "first");

@@ -134,7 +134,6 @@ class LocaleTest {
     assertThat(cluster.tryCommand("locale", "set", "--icu-locale=en-US").errorOutput())
         .contains("no shard was changed", "logins_lower_idx");
 
-    cluster.waitUntilReady();
     checkAnswers(0);
     checkLocaleOfAllNodes(new DatabaseLocale("C", "C", null, null));
     try (Connection connection = cluster.openConnection()) {
