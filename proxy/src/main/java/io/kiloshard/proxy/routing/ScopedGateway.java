@@ -1,7 +1,12 @@
 package io.kiloshard.proxy.routing;
 
+import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.proxy.transaction.Transaction;
+import io.kiloshard.proxy.transport.Futures;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A session's gateway with a fixed transaction and fixed settings. */
@@ -32,6 +37,19 @@ final class ScopedGateway extends RoutingGateway {
     var mark = session.markEffects();
     return new SessionGateway.EffectMark(
         mark.irreversibleCount(), transaction == null ? 0 : transaction.getChangeCount());
+  }
+
+  @Override
+  public CompletableFuture<Result> runAtomically(
+      Function<ShardGateway, CompletableFuture<Result>> body) {
+    return transaction != null && readKey instanceof CommitWatch
+        ? Futures.callSafely(() -> body.apply(this))
+        : super.runAtomically(body);
+  }
+
+  @Override
+  public ShardGateway withSettings(Map<String, String> overrides) {
+    return new ScopedGateway(session, transaction, settings.withValues(overrides), readKey);
   }
 
   @Override

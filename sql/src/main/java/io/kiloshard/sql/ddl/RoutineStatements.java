@@ -89,7 +89,7 @@ final class RoutineStatements {
       Statement statement = Parser.parseStatement(sql);
       for (List<String> searchPath : listSearchPaths(names)) {
         Analysis analysis = Analysis.analyzeStatement(sql, statement, catalog, searchPath);
-        String expandedSql = ViewExpander.expandViews(analysis, catalog, searchPath).sql();
+        String expandedSql = ViewExpander.expandForAnalysis(analysis, catalog, searchPath).sql();
         if (!expandedSql.equals(sql)) {
           expandedTexts.add(expandedSql);
         }
@@ -111,11 +111,21 @@ final class RoutineStatements {
    */
   private List<List<String>> listSearchPaths(Set<String> names) {
     if (definition.searchPath() != null) {
-      return List.of(
+      List<String> setting =
           Lexer.tokenize(definition.searchPath()).stream()
               .filter(Token::isIdentifier)
               .map(Token::value)
-              .toList());
+              .toList();
+      return Stream.concat(
+              Stream.of(setting),
+              definition.userSchemas().stream()
+                  .map(
+                      user ->
+                          setting.stream()
+                              .map(name -> name.equals("$user") ? user : name)
+                              .toList()))
+          .distinct()
+          .toList();
     }
     List<String> schemas =
         Stream.concat(

@@ -1,6 +1,7 @@
 package io.kiloshard.tests.isolation;
 
 import static io.kiloshard.tests.harness.Sql.executeSql;
+import static io.kiloshard.tests.harness.Sql.executeUpdate;
 import static io.kiloshard.tests.harness.Sql.queryLong;
 import static io.kiloshard.tests.harness.Sql.queryRows;
 import static io.kiloshard.tests.harness.Sql.tryExecuteSql;
@@ -18,6 +19,8 @@ import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Fixed interleavings of sessions have the outcomes that they have in one PostgreSQL. */
@@ -94,36 +97,64 @@ class InterleavingTest {
     }
   }
 
-  @Test
-  @ExpectedToFail("journal/bug-write-changes-later-rows.md")
-  void waitingDeleteKeepsALaterRow() throws Exception {
+  /** The last two conditions run on all shards. The counts are those of one PostgreSQL. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      id       | 1 | UPDATE orders SET line = line | merchant_id = 7  | 1
+      id       | 9 | UPDATE orders SET line = line | merchant_id = 7  | 9
+      id       | 9 | DELETE FROM orders            | merchant_id = 7  | 0
+      id, line | 1 | DELETE FROM orders            | merchant_id = 7  | 0
+      id, line | 9 | UPDATE orders SET line = 2    | merchant_id = 7  | 9
+      id       | 9 | UPDATE orders SET line = line | merchant_id >= 7 | 9
+      id       | 9 | DELETE FROM orders            | merchant_id >= 7 | 0
+      """)
+  void waitingDeleteSeesNoLaterSnapshot(
+      String key, int rowCount, String holderSql, String condition, int expectedCount)
+      throws Exception {
     executeSql(
         holder,
-        "CREATE TABLE orders (id int PRIMARY KEY, merchant_id int, note text) WITH (shard_key = 'id')",
-        "INSERT INTO orders VALUES (%d, 7)".formatted(firstKey),
+        "CREATE TABLE orders (id int, line int DEFAULT 1, merchant_id int, PRIMARY KEY (%s)) WITH (shard_key = 'id')"
+            .formatted(key),
+        "INSERT INTO orders (id, merchant_id) SELECT generate_series(1, %d), 7".formatted(rowCount),
         "BEGIN",
-        "UPDATE orders SET note = 'locked' WHERE id = " + firstKey);
-    executeSql(rival, "DELETE FROM orders WHERE merchant_id = 8");
-    Future<String> deletion =
-        startWaitingStatement(rival, "DELETE FROM orders WHERE merchant_id = 7");
-    executeSql(other, "INSERT INTO orders VALUES (%d, 7)".formatted(secondKey));
+        holderSql);
+    var deletion =
+        new FutureTask<>(() -> executeUpdate(rival, "DELETE FROM orders WHERE " + condition));
+    Thread.startVirtualThread(deletion);
+    Polling.waitUntil("the statement waits", cluster::hasLockWaiter);
+    Thread.sleep(500);
+    // A row whose own key has changed is found only by a new snapshot.
+    boolean hasLaterRow = !holderSql.endsWith("line = 2");
+    if (hasLaterRow) {
+      executeSql(other, "INSERT INTO orders (id, merchant_id) VALUES (100, 7)");
+    }
     executeSql(holder, "COMMIT");
 
-    assertThat(deletion.get()).isEqualTo("success");
-    assertThat(queryLong(other, "SELECT count(*) FROM orders")).isOne();
+    assertThat(deletion.get()).isEqualTo(expectedCount);
+    assertThat(queryLong(other, "SELECT count(*) FROM orders")).isEqualTo(hasLaterRow ? 1 : 0);
   }
 
-  @Test
-  @ExpectedToFail("journal/bug-later-insert-wins.md")
-  void waitingInsertKeepsItsKey() throws Exception {
-    executeSql(holder, "BEGIN", formatInsert(firstKey, "holder"));
-    Future<String> earlier = startWaitingStatement(rival, formatInsert(firstKey, "a"));
-    executeSql(other, "SET statement_timeout = '2s'");
-    tryExecuteSql(other, formatInsert(secondKey, "a"));
-    executeSql(other, "RESET statement_timeout");
+  @ParameterizedTest
+  @CsvSource({"varchar(40), a", "int2, 7", "uuid, 00000000-0000-0000-0000-000000000007"})
+  void waitingInsertKeepsItsKey(String type, String key) throws Exception {
+    String insert = "INSERT INTO codes VALUES (%d, '" + key + "')";
+    executeSql(
+        holder,
+        "CREATE TABLE codes (id int, code %s UNIQUE) WITH (shard_key = 'id')".formatted(type),
+        "CREATE UNIQUE INDEX ON codes (id)",
+        "BEGIN",
+        "INSERT INTO codes VALUES (%d, NULL)".formatted(firstKey));
+    Future<String> earlier = startWaitingStatement(rival, insert.formatted(firstKey));
+    executeSql(other, "SET lock_timeout = '300ms'");
+    String laterOutcome = tryExecuteSql(other, insert.formatted(secondKey));
+    executeSql(other, "RESET lock_timeout");
     executeSql(holder, "ROLLBACK");
 
-    assertThat(earlier.get()).isEqualTo("success");
+    assertThat(List.of(earlier.get(), laterOutcome)).containsExactly("success", "55P03");
+    assertThat(tryExecuteSql(other, insert.formatted(secondKey))).isEqualTo("23505");
   }
 
   @Test

@@ -16,7 +16,10 @@ class QueryScriptTest {
         "page-joins",
         "outer-joins",
         "merge-clauses",
-        "write-visibility"
+        "write-visibility",
+        "moved-values",
+        "divided-inserts",
+        "rejected-statements"
       })
   void matchesOnePostgresql(String name) throws SQLException, IOException {
     StatementScripts.assertSameOutcomes(getClass(), name);
