@@ -95,7 +95,10 @@ class RestoreTest {
     // No interface has this address, and the command contacts no node.
     Files.writeString(file, Files.readString(file).replaceFirst("127.0.0.1", "192.0.2.1"));
 
-    assertThat(CommandResult.executeCommand("backup", "restore", "--from=" + archive, "--config=" + file).errorOutput())
+    assertThat(
+            CommandResult.executeCommand(
+                    "backup", "restore", "--from=" + archive, "--config=" + file)
+                .errorOutput())
         .contains("the same --time");
   }
 
