@@ -121,11 +121,13 @@ class InterleavingTest {
         "INSERT INTO orders (id, merchant_id) SELECT generate_series(1, %d), 7".formatted(rowCount),
         "BEGIN",
         holderSql);
+    // With the tolerance for clock rates, a commit this recent would count as concurrent.
+    Thread.sleep(500);
     var deletion =
         new FutureTask<>(() -> executeUpdate(rival, "DELETE FROM orders WHERE " + condition));
     Thread.startVirtualThread(deletion);
     Polling.waitUntil("the statement waits", cluster::hasLockWaiter);
-    Thread.sleep(500);
+    Thread.sleep(1000);
     // A row whose own key has changed is found only by a new snapshot.
     boolean hasLaterRow = !holderSql.endsWith("line = 2");
     if (hasLaterRow) {
