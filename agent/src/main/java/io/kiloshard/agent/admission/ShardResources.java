@@ -1,5 +1,6 @@
 package io.kiloshard.agent.admission;
 
+import io.kiloshard.core.shard.DeferrableTables;
 import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.cache.CommitObserver;
 import io.kiloshard.agent.durability.CommitCounter;

@@ -1,5 +1,6 @@
 package io.kiloshard.agent.escrow;
 
+import java.util.HashMap;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.kiloshard.agent.admission.PendingRequest;
@@ -66,6 +67,8 @@ public final class EscrowPart {
   private final NavigableMap<EscrowRow, Reservation> reservations =
       new TreeMap<>(EscrowRow.LOCK_ORDER);
   private final List<Savepoint> savepoints = new ArrayList<>(0);
+
+  private final Map<Integer, PendingStatement> writersByPortalId = new HashMap<>(0);
 
   /** A load would see these uncommitted writes. */
   private final WriteSet ordinaryWrites = new WriteSet();
@@ -137,7 +140,45 @@ public final class EscrowPart {
                     ? completedFuture(reply)
                     : prepareOrdinary(statement).thenApply(_ -> null))
         .exceptionally(failure -> new ShardReply.Failed(SqlException.from(failure)))
-        .thenCompose(reply -> reply != null ? completedFuture(reply) : ordinary.get());
+        .thenCompose(reply -> reply != null ? completedFuture(reply) : ordinary.get())
+        .thenApply(
+            reply -> {
+              if (reply instanceof ShardReply.Completed batch
+                  && batch.portalId() != 0
+                  && escrow.changesRows(statement)) {
+                writersByPortalId.put(batch.portalId(), statement);
+              }
+              return reply;
+            });
+  }
+
+  /** A locking query locks its rows as they are fetched, so each fetch waits like the statement. */
+  public CompletableFuture<ShardReply> runFetch(
+      PendingRequest request, int portalId, Supplier<CompletableFuture<ShardReply>> fetch) {
+    PendingStatement statement = writersByPortalId.get(portalId);
+    if (statement == null) {
+      return fetch.get();
+    }
+    return awaitWriterTurn(request, statement)
+        .handle(
+            (_, failure) ->
+                failure == null
+                    ? fetch.get()
+                    : CompletableFuture.<ShardReply>completedFuture(
+                        new ShardReply.Failed(SqlException.from(failure))))
+        .thenCompose(reply -> reply)
+        .thenApply(
+            reply -> {
+              escrow.removeWriter(statement);
+              if (reply instanceof ShardReply.Completed batch && batch.portalId() == 0) {
+                forgetPortal(portalId);
+              }
+              return reply;
+            });
+  }
+
+  public void forgetPortal(int portalId) {
+    writersByPortalId.remove(portalId);
   }
 
   /**
@@ -262,13 +303,10 @@ public final class EscrowPart {
     if (statement.mayWrite()) {
       ordinaryWrites.addRows(statement.getWrittenFootprint());
     }
-    CompletableFuture<Void> drained = CompletableFuture.allOf();
-    if (escrow.changesRows(statement)) {
-      Writer writer = escrow.addWriter(statement, id);
-      drained =
-          awaitObstacles(statement, () -> findForeignReservations(statement))
-              .thenRun(() -> escrow.startWriter(writer));
-    }
+    CompletableFuture<Void> drained =
+        escrow.changesRows(statement)
+            ? awaitWriterTurn(statement, statement)
+            : CompletableFuture.allOf();
     return hasReservations() && (changesCatalog || ShardEscrow.usesExistingRows(statement))
         ? drained.thenCompose(
             _ ->
@@ -276,6 +314,13 @@ public final class EscrowPart {
                     statement,
                     row -> changesCatalog || row.isReachedBy(statement, statement.getFootprint())))
         : drained;
+  }
+
+  private CompletableFuture<Void> awaitWriterTurn(
+      PendingRequest request, PendingStatement statement) {
+    Writer writer = escrow.addWriter(statement, id);
+    return awaitObstacles(request, () -> findForeignReservations(statement))
+        .thenRun(() -> escrow.startWriter(writer));
   }
 
   /** Two holders of one row that waited for each other would deadlock, unlike in PostgreSQL. */

@@ -1,8 +1,8 @@
 package io.kiloshard.agent.server;
 
+import io.kiloshard.core.shard.DeferrableTables;
 import io.kiloshard.agent.admission.Admission;
 import io.kiloshard.agent.admission.CatalogBarrier;
-import io.kiloshard.agent.admission.DeferrableTables;
 import io.kiloshard.agent.admission.EntryFence;
 import io.kiloshard.agent.admission.IsolationCheck;
 import io.kiloshard.agent.admission.LockProbe;
@@ -299,7 +299,7 @@ public final class ShardExecutor {
   }
 
   private ShardExecutor startServing(InheritedTransactions inherited) {
-    inherited.names().forEach(name -> transactions.inheritPrepared(name, inherited.lockedTables()));
+    inherited.names().forEach(name -> transactions.inheritPrepared(name, inherited.getFootprint(name)));
     shard
         .runtime()
         .getGate()

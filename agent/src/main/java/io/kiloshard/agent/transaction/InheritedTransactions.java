@@ -1,5 +1,9 @@
 package io.kiloshard.agent.transaction;
 
+import io.kiloshard.agent.isolation.Footprint;
+import io.kiloshard.core.shard.ShardCall;
+import io.kiloshard.core.routing.BucketSet;
+import java.util.Map;
 import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.Table;
@@ -19,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param lockedTables all that they have written or locked, and the tables of which those are
  *     partitions
  */
-public record InheritedTransactions(List<PreparedName> names, TableSet lockedTables) {
+public record InheritedTransactions(List<PreparedName> names, TableSet lockedTables, Map<PreparedName, BucketSet> bucketsByName) {
   private static final String SELECT_LOCKED_TABLES =
       """
       SELECT DISTINCT n.nspname, c.relname
@@ -45,6 +49,12 @@ public record InheritedTransactions(List<PreparedName> names, TableSet lockedTab
         : tables.stream().map(Table::name).toList();
   }
 
+  /** Returns the rows that the transaction {@code name} may have written or locked. */
+  public Footprint getFootprint(PreparedName name) {
+    return new Footprint(
+        lockedTables, bucketsByName.getOrDefault(name, BucketSet.ALL), ShardCall.ANY_KEY);
+  }
+
   public static InheritedTransactions load(Connection connection) throws SQLException {
     List<PreparedName> names =
         Queries.queryColumn(
@@ -61,6 +71,6 @@ public record InheritedTransactions(List<PreparedName> names, TableSet lockedTab
         tables.add(new TableName(rows.getString(1), rows.getString(2)));
       }
     }
-    return new InheritedTransactions(names, TableSet.of(tables).union(TableSet.OTHER_LOCKS));
+    return new InheritedTransactions(names, TableSet.of(tables).union(TableSet.OTHER_LOCKS), PreparedBuckets.load(connection));
   }
 }

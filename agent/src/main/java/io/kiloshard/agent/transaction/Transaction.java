@@ -1,5 +1,7 @@
 package io.kiloshard.agent.transaction;
 
+import io.kiloshard.core.shard.DeferrableTables;
+import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.agent.admission.Admission;
 import io.kiloshard.agent.admission.IsolationCheck;
 import io.kiloshard.agent.admission.PendingRequest;
@@ -84,6 +86,7 @@ public final class Transaction extends TransactionPart {
   private boolean needsVisibleCommit;
   private boolean isContended;
   private boolean hasCalledNextval;
+  private boolean hasCheckedConstraints;
   private boolean holdsSessionLock;
 
   /** The reason why the session-level advisory lock is about to be released. */
@@ -121,13 +124,13 @@ public final class Transaction extends TransactionPart {
   }
 
   /** Adopts a transaction that an earlier epoch prepared. It may have changed anything. */
-  void inheritPrepared(PreparedName name, TableSet lockedTables) {
-    writes.addRows(Footprint.ofTables(lockedTables));
+  void inheritPrepared(PreparedName name, Footprint footprint) {
+    writes.addRows(footprint);
     shard
         .writes()
         .inheritTransaction(
             id,
-            InheritedTransactions.findWrittenTables(lockedTables, shard.runtime().getCatalog()));
+            InheritedTransactions.findWrittenTables(footprint.tables(), shard.runtime().getCatalog()));
     changesCatalog = true;
     changesSchema = true;
     registerAtGate(false, BucketSet.ALL);
@@ -250,23 +253,36 @@ public final class Transaction extends TransactionPart {
                   ? new NotExecuted(Reason.STALE_CATALOG)
                   : reply;
           if (statement.needsCommit() && validReply instanceof Completed result) {
-            endWithReply(
-                statement,
-                commitLocally()
-                    .thenApply(
-                        commitReply ->
-                            commitReply instanceof Completed commit
-                                ? new Completed(
-                                    result.rows(),
-                                    result.commandTag(),
-                                    0,
-                                    result.notices(),
-                                    commit.commitCounter())
-                                : commitReply));
+            shard.restartOnFailure(
+                checkConstraints(statement, /* isAwaited= */ false)
+                    .thenAccept(
+                        error -> {
+                          if (error == null) {
+                            commitAlone(statement, result);
+                          } else {
+                            endWithRollback(statement, new Failed(error));
+                          }
+                        }));
           } else {
             endWithRollback(statement, translateErrors(validReply));
           }
         });
+  }
+
+  private void commitAlone(PendingStatement statement, Completed result) {
+    endWithReply(
+        statement,
+        commitLocally()
+            .thenApply(
+                reply ->
+                    reply instanceof Completed commit
+                        ? new Completed(
+                            result.rows(),
+                            result.commandTag(),
+                            0,
+                            result.notices(),
+                            commit.commitCounter())
+                        : reply));
   }
 
   boolean isOpenIn(long session) {
@@ -281,8 +297,11 @@ public final class Transaction extends TransactionPart {
                 request,
                 fetch.portalId(),
                 () ->
-                    backend
-                        .fetchRows(request, fetch.portalId(), fetch.rowLimit())
+                    escrow
+                        .runFetch(
+                            request,
+                            fetch.portalId(),
+                            () -> backend.fetchRows(request, fetch.portalId(), fetch.rowLimit()))
                         .thenAccept(
                             reply -> {
                               if (reply instanceof Completed batch && batch.portalId() == 0) {
@@ -298,6 +317,7 @@ public final class Transaction extends TransactionPart {
         () -> {
           backend.closePortal(portalId);
           fetchAdmission.forgetPortal(portalId);
+          escrow.forgetPortal(portalId);
           request.completeWithReply(Completed.ofCommand("", 0));
         });
   }
@@ -325,19 +345,35 @@ public final class Transaction extends TransactionPart {
                     : CompletableFuture.completedFuture(error));
   }
 
-  /** Runs the deferred checks, which can wait for locks, before a step that others wait for. */
+  /**
+   * Runs the deferred checks, which can wait for locks, before a step that others wait for or that
+   * could not be cancelled.
+   */
   private CompletableFuture<@Nullable SqlException> checkConstraints(
       PendingRequest request, End end) {
-    boolean isAwaited =
-        (end.step() == Step.COMMIT && commitsAsynchronously)
+    return checkConstraints(
+        request,
+        end.step() == Step.LOCK_RESERVATIONS
+            || (end.step() == Step.COMMIT && commitsAsynchronously)
             || end.step() == Step.COMMIT_WITH_DECISION
-            || (end.step() == Step.PREPARE && end.getPreparedName().isOneRound());
-    return isAwaited
-            && (changesCatalog
-                || shard
-                    .deferrableTables()
-                    .find(shard.runtime().getCatalog())
-                    .intersects(writes.getUnion().tables()))
+            || (end.step() == Step.PREPARE && end.getPreparedName().isOneRound()));
+  }
+
+  private CompletableFuture<@Nullable SqlException> checkConstraints(
+      PendingRequest request, boolean isAwaited) {
+    Catalog catalog = shard.runtime().getCatalog();
+    TableSet written = writes.getUnion().tables();
+    DeferrableTables deferrable = shard.deferrableTables();
+    boolean hasChecks = deferrable.find(catalog).intersects(written);
+    boolean needsCheck =
+        !hasCheckedConstraints
+            && (isAwaited
+                ? hasChecks || changesCatalog
+                : hasChecks
+                    && !changesCatalog
+                    && !deferrable.findWithWritingTriggers(catalog).intersects(written));
+    hasCheckedConstraints |= needsCheck;
+    return needsCheck
         ? backend
             .checkConstraints(request)
             .thenApply(
@@ -377,7 +413,7 @@ public final class Transaction extends TransactionPart {
                       mark, new Command(COMMIT), asynchronousCommits, writes))
           .thenApply(this::translateErrors);
     }
-    return runCommit(() -> backend.commit(mark, new Command(COMMIT)))
+    return runCommit(() -> backend.commit(List.of(), mark, new Command(COMMIT)))
         .thenApply(this::translateErrors);
   }
 
@@ -385,6 +421,7 @@ public final class Transaction extends TransactionPart {
   protected CompletableFuture<ShardReply> sendPrepare(PreparedName name) {
     return backend
         .commit(
+            PreparedBuckets.createCommand(writes.getUnion().buckets()).stream().toList(),
             CommitCounter.createMarkCommand(),
             Command.ofUnprepared("PREPARE TRANSACTION '" + name + "'"))
         .thenApply(

@@ -1,5 +1,6 @@
 package io.kiloshard.agent.transaction;
 
+import io.kiloshard.agent.isolation.Footprint;
 import io.kiloshard.agent.admission.PendingRequest;
 import io.kiloshard.agent.admission.PendingStatement;
 import io.kiloshard.agent.admission.ShardResources;
@@ -20,7 +21,6 @@ import io.kiloshard.core.shard.ShardRequest.End;
 import io.kiloshard.core.shard.ShardRequest.Fetch;
 import io.kiloshard.core.shard.ShardRequest.Participation;
 import io.kiloshard.core.shard.ShardRequest.Step;
-import io.kiloshard.core.shard.TableSet;
 import io.kiloshard.core.shard.TransactionId;
 import java.util.List;
 import java.util.Optional;
@@ -90,9 +90,9 @@ public final class TransactionTable implements TransactionControl {
             .anyMatch(transaction -> nowNanos - transaction.startNanos > LONG_TRANSACTION_NANOS);
   }
 
-  public void inheritPrepared(PreparedName name, TableSet lockedTables) {
+  public void inheritPrepared(PreparedName name, Footprint footprint) {
     hasLongTransaction = true;
-    createTransaction(name.transactionId(), this).inheritPrepared(name, lockedTables);
+    createTransaction(name.transactionId(), this).inheritPrepared(name, footprint);
   }
 
   public void executeStatement(PendingStatement statement, Participation participation) {

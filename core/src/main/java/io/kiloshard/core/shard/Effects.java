@@ -79,6 +79,10 @@ public record Effects(
           null,
           Set.of(Flag.STRING_LITERAL, Flag.CONTAINER_LITERAL, Flag.CASTS_WITH_TIME_CHECK));
 
+  /** For a statement that reads no row of a user's table, and so waits for no fence. */
+  public static final Effects READS_CATALOGS =
+      new Effects(List.of(), List.of(), UNKNOWN.flags()).withFlags(Flag.DEPENDS_ON_ANY_TABLE);
+
   /** For a statement that reads the backend's settings. */
   public static final Effects READS_SETTINGS =
       new Effects(List.of(), List.of(), Set.of(Flag.UNBATCHABLE));

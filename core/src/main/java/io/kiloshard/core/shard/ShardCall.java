@@ -51,6 +51,11 @@ public record ShardCall(
         newStatement, newParameters, copyData, rowLimit, keyHash, isWholeStatement, executionCount);
   }
 
+  /** As {@link #ofText}, for a query with {@link Effects#READS_CATALOGS}. */
+  public static ShardCall ofCatalogRead(String sql, @Nullable String... arguments) {
+    return ofText(ShardStatement.Access.READ, sql, arguments).withEffects(Effects.READS_CATALOGS);
+  }
+
   /** Creates a call with text arguments of inferred types, text results and no bucket filter. */
   public static ShardCall ofText(
       ShardStatement.Access access, String sql, @Nullable String... arguments) {

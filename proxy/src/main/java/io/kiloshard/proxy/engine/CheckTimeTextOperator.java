@@ -3,7 +3,6 @@ package io.kiloshard.proxy.engine;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.ShardCall;
-import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.sql.rewrite.RelativeWords;
 import io.kiloshard.sql.rewrite.TimeTextGuard.ParameterCast;
@@ -38,9 +37,7 @@ record CheckTimeTextOperator(List<ParameterCast> casts, Operator input) implemen
     return context
         .getDetachedGateway()
         .executeOnAnyShard(
-            ShardCall.ofText(
-                ShardStatement.Access.READ,
-                "SELECT kiloshard.check_time_text('now', $1)",
+            ShardCall.ofCatalogRead("SELECT kiloshard.check_time_text('now', $1)",
                 typeName));
   }
 }

@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.engine;
 
+import io.kiloshard.core.shard.Effects;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.kiloshard.core.error.SqlException;
@@ -50,7 +51,7 @@ record CheckViewsOperator(CheckViewsNode node, ViewPrivileges privileges, Operat
                     : context
                         .getDetachedGateway()
                         .executeOnAnyShard(
-                            new ShardCall(node.explainOriginal(), parameters.withResultFormats()))
+                            new ShardCall(node.explainOriginal(), parameters.withResultFormats()).withEffects(Effects.READS_CATALOGS))
                         .thenCompose(result -> Results.closeAll(List.of(result)))
                         .thenApply(_ -> false));
   }

@@ -3,7 +3,6 @@ package io.kiloshard.proxy.engine;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.ShardCall;
-import io.kiloshard.core.shard.ShardStatement;
 import java.util.Collections;
 import java.util.concurrent.CompletableFuture;
 
@@ -30,7 +29,7 @@ public final class EmptyInsert {
             .formatted(targetSql, String.join(", ", Collections.nCopies(columnCount, "NULL")));
     return context
         .getGateway()
-        .executeOnAnyShard(ShardCall.ofText(ShardStatement.Access.READ, sql))
+        .executeOnAnyShard(ShardCall.ofCatalogRead(sql))
         .thenAccept(_ -> {});
   }
 }

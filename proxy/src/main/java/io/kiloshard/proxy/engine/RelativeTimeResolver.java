@@ -11,7 +11,6 @@ import io.kiloshard.core.json.Json;
 import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.ShardCall;
-import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.core.shard.StartTimes;
 import io.kiloshard.proxy.routing.ShardGateway;
 import io.kiloshard.sql.rewrite.RelativeWords;
@@ -122,9 +121,7 @@ SELECT (SELECT string_agg(coalesce(kiloshard.has_invalid_time(probe, $2)::int::t
 
     return getGateway()
         .executeOnAnyShard(
-            ShardCall.ofText(
-                ShardStatement.Access.READ,
-                PROBE_QUERY,
+            ShardCall.ofCatalogRead(PROBE_QUERY,
                 new String(Json.encode(probes), UTF_8),
                 types,
                 StartTimes.formatTime(context.getStartTimes().transactionMicros())))
@@ -134,9 +131,7 @@ SELECT (SELECT string_agg(coalesce(kiloshard.has_invalid_time(probe, $2)::int::t
   /** Returns the type's name if it contains a date or time, and otherwise an empty string. */
   private CompletableFuture<String> findTimeTypeName(String type) {
     ShardCall call =
-        ShardCall.ofText(
-            ShardStatement.Access.READ,
-            "SELECT CASE WHEN kiloshard.contains_type($1, '^(date|time)') THEN $1::text ELSE '' END",
+        ShardCall.ofCatalogRead("SELECT CASE WHEN kiloshard.contains_type($1, '^(date|time)') THEN $1::text ELSE '' END",
             type);
     return getGateway()
         .execute(Buckets.HOME_BUCKET, call)

@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.engine;
 
+import io.kiloshard.core.shard.Effects;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -79,7 +80,7 @@ final class ShardDescriber {
             sql,
             Arrays.stream(types)
                 .map(oid -> oid == TypeOids.UNSPECIFIED ? TypeOids.TEXT : oid)
-                .toArray());
+                .toArray()).withEffects(Effects.READS_CATALOGS);
     return gateway
         .executeOnAnyShard(
             new ShardCall(probe, Parameters.ofText(new String[query.parameterTypes().length])))

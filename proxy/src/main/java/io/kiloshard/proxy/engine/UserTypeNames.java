@@ -7,7 +7,6 @@ import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.json.Json;
 import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.shard.ShardCall;
-import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.proxy.routing.ShardGateway;
 import java.util.Arrays;
 import java.util.Map;
@@ -35,7 +34,7 @@ public final class UserTypeNames {
     ShardGateway gateway = context.getGateway();
     ShardGateway detached = gateway.withoutTransaction();
     return (gateway.getCatalog().version() == detached.getCatalog().version() ? detached : gateway)
-        .execute(Buckets.HOME_BUCKET, ShardCall.ofText(ShardStatement.Access.READ, QUERY, oids))
+        .execute(Buckets.HOME_BUCKET, ShardCall.ofCatalogRead(QUERY, oids))
         .thenApply(
             result -> {
               String[] names =

@@ -8,7 +8,6 @@ import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.core.shard.ShardCall;
-import io.kiloshard.core.shard.ShardStatement;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -35,9 +34,7 @@ final class ViewPrivileges {
     return context
         .getDetachedGateway()
         .executeOnAnyShard(
-            ShardCall.ofText(
-                ShardStatement.Access.READ,
-                "SELECT 1 WHERE kiloshard.can_expand_view($1)",
+            ShardCall.ofCatalogRead("SELECT 1 WHERE kiloshard.can_expand_view($1)",
                 view.toSql()))
         .thenApply(
             result -> {

@@ -1,5 +1,8 @@
 package io.kiloshard.proxy.routing;
 
+import java.util.List;
+import java.util.HashSet;
+import java.util.Set;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.Isolation;
@@ -31,6 +34,7 @@ public final class SessionGateway extends RoutingGateway {
 
   private final ShardClient client;
   private final long sessionId;
+  private final Set<Transaction> cancellableCommits = new HashSet<>(0);
   private long statementCount;
   private final Consumer<SqlException> noticeConsumer;
   private SessionSettings settings;
@@ -143,6 +147,7 @@ public final class SessionGateway extends RoutingGateway {
   /** Creates a transaction that ends within the current statement. */
   Transaction createImplicitTransaction(SessionSettings initialSettings) {
     var implicit = new Transaction(client, sessionId, initialSettings, Isolation.READ_COMMITTED);
+    implicit.setCancellableCommits(cancellableCommits);
     implicit.setCommitListener(this::recordCommittedWrites);
     return implicit;
   }
@@ -153,6 +158,11 @@ public final class SessionGateway extends RoutingGateway {
     statement.contactedShardIds.stream()
         .forEach(
             shardId -> client.sendRequest(new ShardRequest.Cancel(shardId, statement.queryId)));
+  }
+
+  /** Fails a commit that is waiting for a row. As in PostgreSQL, no timeout may do that. */
+  public void cancelCommits(SqlException reason) {
+    List.copyOf(cancellableCommits).forEach(commit -> commit.cancelCommit(reason));
   }
 
   /** Fails with 53300 if the proxy is too busy to start another transaction. */
@@ -196,6 +206,7 @@ public final class SessionGateway extends RoutingGateway {
       throw new IllegalStateException("a transaction is already open");
     }
     transaction = new Transaction(client, sessionId, settings, isolation);
+    transaction.setCancellableCommits(cancellableCommits);
   }
 
   public void setIsolation(Isolation isolation) {

@@ -9,7 +9,6 @@ import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.shard.AdvisoryLockCalls;
 import io.kiloshard.core.shard.Isolation;
 import io.kiloshard.core.shard.ShardCall;
-import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.proxy.routing.SessionGateway;
 import io.kiloshard.proxy.routing.ShardGateway;
 import io.kiloshard.proxy.transport.Futures;
@@ -83,8 +82,7 @@ final class AdvisoryLocks {
     return gateway.hasWritten()
         ? gateway.execute(
             Buckets.HOME_BUCKET,
-            ShardCall.ofText(
-                ShardStatement.Access.READ, CHECK_TRANSACTION_LOCKS, key.formatValues()))
+            ShardCall.ofCatalogRead(CHECK_TRANSACTION_LOCKS, key.formatValues()))
         : CompletableFuture.allOf();
   }
 

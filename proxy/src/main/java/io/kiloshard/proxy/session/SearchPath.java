@@ -8,7 +8,6 @@ import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.ShardCall;
-import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.proxy.engine.merge.Results;
 import io.kiloshard.proxy.routing.ShardGateway;
 import io.kiloshard.proxy.session.setting.SettingValues;
@@ -28,9 +27,7 @@ final class SearchPath {
   private static final Pattern SINGLE_SCHEMA = Pattern.compile("[a-z_][a-z0-9_]{0,62}");
 
   private static final ShardCall LIST_SCHEMAS =
-      ShardCall.ofText(
-          ShardStatement.Access.READ,
-          "SELECT pg_catalog.unnest(pg_catalog.current_schemas(false))");
+      ShardCall.ofCatalogRead("SELECT pg_catalog.unnest(pg_catalog.current_schemas(false))");
 
   private static final int MAX_SHARED_RESULT_COUNT = 1024;
 

@@ -12,7 +12,6 @@ import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.RowBatch;
 import io.kiloshard.core.shard.ShardCall;
-import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.id.IdClient;
 import io.kiloshard.proxy.engine.PreparedQuery;
 import io.kiloshard.sql.command.SessionCall;
@@ -109,9 +108,7 @@ final class SessionFunctions {
       return evaluateRow(argumentValues, parameters);
     }
     var findSetting =
-        ShardCall.ofText(
-            ShardStatement.Access.READ,
-            "SELECT FROM pg_catalog.pg_settings WHERE name = $1",
+        ShardCall.ofCatalogRead("SELECT FROM pg_catalog.pg_settings WHERE name = $1",
             settingName);
     return session
         .getGateway()

@@ -10,7 +10,6 @@ import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.ShardCall;
-import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.proxy.engine.merge.Results;
 import io.kiloshard.proxy.routing.ShardGateway;
 import io.kiloshard.proxy.transport.Futures;
@@ -154,7 +153,7 @@ final class UserTypes {
   }
 
   private static ShardCall createCall(String sql, String... arguments) {
-    return ShardCall.ofText(ShardStatement.Access.READ, sql, arguments);
+    return ShardCall.ofCatalogRead(sql, arguments);
   }
 
   private static CompletableFuture<List<List<String>>> readRows(CompletableFuture<Result> reply) {

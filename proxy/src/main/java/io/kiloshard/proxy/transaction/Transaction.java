@@ -1,5 +1,8 @@
 package io.kiloshard.proxy.transaction;
 
+import io.kiloshard.core.shard.DeferrableTables;
+import java.util.HashSet;
+import java.util.Set;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
@@ -57,6 +60,8 @@ public final class Transaction {
   private @Nullable SqlException terminalError;
 
   private boolean ended;
+  private Set<Transaction> cancellableCommits = new HashSet<>(0);
+  private @Nullable SqlException commitCancellation;
 
   /** The requests that can have changed data, and that no savepoint has undone. */
   private long changeCount;
@@ -384,32 +389,85 @@ public final class Transaction {
   }
 
   public CompletableFuture<Void> commit() {
-    return awaitRequests()
-        .thenCompose(_ -> lockReservations())
-        .thenCompose(_ -> commitParticipants());
+    return awaitRequests().thenCompose(_ -> commitIdle());
+  }
+
+  /** Sets where the transaction is listed while {@link #cancelCommit} can end its commit. */
+  public void setCancellableCommits(Set<Transaction> commits) {
+    cancellableCommits = commits;
+  }
+
+  /** Ends a commit's waits for rows, unless it has passed them. */
+  public void cancelCommit(SqlException reason) {
+    commitCancellation = reason;
+    participants.values().forEach(this::sendRollback);
+  }
+
+  private CompletableFuture<Void> commitIdle() {
+    List<Participant> waiting = participants.values().stream().filter(this::mayWaitInCommit).toList();
+    if (waiting.isEmpty()) {
+      return commitParticipants();
+    }
+    cancellableCommits.add(this);
+    CompletableFuture<Void> commit =
+        participants.size() == 1
+            ? commitParticipants()
+            : acquireCommitLocks(waiting)
+                .thenCompose(
+                    _ -> {
+                      cancellableCommits.remove(this);
+                      terminalError = commitCancellation != null ? commitCancellation : terminalError;
+                      return commitParticipants();
+                    });
+    return commit
+        .whenComplete((_, _) -> cancellableCommits.remove(this))
+        .exceptionallyCompose(
+            failure ->
+                CompletableFuture.failedFuture(
+                    commitCancellation != null
+                            && SqlException.from(failure).hasSqlState(SqlState.SERIALIZATION_FAILURE)
+                        ? commitCancellation
+                        : failure));
+  }
+
+  private boolean mayWaitInCommit(Participant participant) {
+    return participant.written
+        && (hasReservations(participant)
+            || client
+                .getService(DeferrableTables.class, _ -> new DeferrableTables())
+                .find(stagedCatalog != null ? stagedCatalog : client.getView().getCatalog())
+                .intersects(participant.writtenTables));
+  }
+
+  private static boolean hasReservations(Participant participant) {
+    return participant.hints.contains(ShardReply.CommitHint.HAS_RESERVATIONS);
   }
 
   /**
-   * A commit locks the reserved rows, which cannot deadlock in ascending order of shards. No part
-   * is prepared yet, so recovery does not end the wait, and the wait graph has all of its edges.
+   * A commit locks the reserved rows, which cannot deadlock in ascending order of shards, and runs
+   * the deferred checks. No part is prepared yet, so recovery does not end a wait, and the wait
+   * graph has all of its edges.
    */
-  private CompletableFuture<Void> lockReservations() {
-    var shardIds = new TreeSet<Integer>();
-    for (Participant participant : participants.values()) {
-      if (participant.hints.contains(ShardReply.CommitHint.HAS_RESERVATIONS)) {
-        shardIds.add(participant.shardId);
-      }
-    }
-    if (shardIds.isEmpty() || participants.size() == 1) {
-      return CompletableFuture.allOf();
-    }
-    CommitPlan plan =
-        CommitPlan.choose(participants.values().stream().filter(this::needsCommit).toList());
-    return Futures.runSequentially(
-        shardIds, shardId -> lockShardReservations(shardId, plan.decisionShardIds().getFirst()));
+  private CompletableFuture<?> acquireCommitLocks(List<Participant> waiting) {
+    var reservedShardIds = new TreeSet<Integer>();
+    var otherShardIds = new ArrayList<Integer>();
+    waiting.forEach(
+        participant ->
+            (hasReservations(participant) ? reservedShardIds : otherShardIds)
+                .add(participant.shardId));
+    int decisionShardId =
+        CommitPlan.choose(participants.values().stream().filter(this::needsCommit).toList())
+            .decisionShardIds()
+            .getFirst();
+    return Futures.mapConcurrently(
+            otherShardIds, shardId -> lockShardReservations(shardId, decisionShardId))
+        .thenCompose(
+            _ ->
+                Futures.runSequentially(
+                    reservedShardIds, shardId -> lockShardReservations(shardId, decisionShardId)));
   }
 
-  private CompletableFuture<?> lockShardReservations(int shardId, int decisionShardId) {
+  private CompletableFuture<Void> lockShardReservations(int shardId, int decisionShardId) {
     if (terminalError != null) {
       return CompletableFuture.allOf();
     }
@@ -418,10 +476,17 @@ public final class Transaction {
             new ShardRequest.End(shardId, ShardRequest.Step.LOCK_RESERVATIONS, id, decisionShardId))
         .thenAccept(
             reply -> {
+              if (terminalError != null) {
+                return;
+              }
               if (reply instanceof ShardReply.Failed failed && !reply.isOutcomeUnknown()) {
                 terminalError = failed.error();
               } else if (!(reply instanceof ShardReply.Completed)) {
                 recordLostShard(shardId);
+              }
+              if (terminalError != null) {
+                // Another shard's check may be waiting for a row.
+                participants.values().forEach(this::sendRollback);
               }
             });
   }
