@@ -1,5 +1,8 @@
 package io.kiloshard.agent.server;
 
+import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.shard.ShardRequest.Execute;
+import io.kiloshard.core.shard.ShardRequest.End;
 import static io.kiloshard.agent.TestProxy.awaitText;
 import static io.kiloshard.agent.TestProxy.createTransaction;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -77,6 +80,39 @@ class ShardRestartTest extends AgentFixture {
     proxy.runStep(prepared, Step.ROLLBACK_PREPARED);
     assertThat(List.of("events", "recent_events", "last_events"))
         .allMatch(name -> fenced.intersects(TableSet.of(List.of(new TableName("public", name)))));
+  }
+
+  @Test
+  void inheritedTransactionFencesOnlyItsBuckets() {
+    proxy.runWrite("INSERT INTO items VALUES (2)");
+    Participation prepared = createTransaction();
+    proxy.runWrite(prepared, "INSERT INTO items VALUES (1)");
+    // The outcome depends on shard 1, which never answers.
+    proxy.sendRequest(new End(0, Step.PREPARE, prepared.id(), 1)).join();
+    long epoch = agent.getRuntime().getEpoch();
+    agent.getPostgres().stopServer();
+    agent.getPostgres().startServer();
+    agent.waitForEpochAfter(epoch);
+
+    var fencedRead = proxy.sendStatement(null, Access.READ, "SELECT count(*) FROM items");
+    var otherRead =
+        new Execute(
+            0,
+            ShardCall.ofText(Access.READ, "SELECT id FROM items WHERE id = 2"),
+            proxy.settings,
+            null,
+            BucketSet.of(2),
+            proxy.catalogVersion,
+            null,
+            2,
+            1500,
+            0);
+    try {
+      assertThat(awaitText(proxy.sendRequest(otherRead))).isEqualTo("2");
+    } finally {
+      proxy.runStep(prepared, Step.COMMIT_PREPARED);
+    }
+    assertThat(awaitText(fencedRead)).isEqualTo("2");
   }
 
   @Test

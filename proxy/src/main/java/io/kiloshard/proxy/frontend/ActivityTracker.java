@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Follows a session between active and idle, for its timeouts, metrics and activity listing. */
 final class ActivityTracker {
+  static final String TIMEOUT_CAUSE = "statement timeout";
+
   private static final int MAX_LISTED_CHARACTERS = 1024;
 
   private final ClientConnection connection;
@@ -41,7 +43,7 @@ final class ActivityTracker {
     cancelTimeout();
     long timeoutMillis = session.getSettingValues().getStatementTimeoutMillis();
     if (timeoutMillis > 0) {
-      scheduleTimeout(timeoutMillis, () -> connection.cancelStatement("statement timeout"));
+      scheduleTimeout(timeoutMillis, () -> connection.cancelStatement(TIMEOUT_CAUSE));
     }
   }
 

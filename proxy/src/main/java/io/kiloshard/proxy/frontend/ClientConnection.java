@@ -171,6 +171,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter implements Ses
     if (isBusy && established != null) {
       var error = new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to " + cause);
       established.session().cancelStatement(error);
+      if (!cause.equals(ActivityTracker.TIMEOUT_CAUSE)) {
+        established.session().getGateway().cancelCommits(error);
+      }
       copyStream.failReads(error);
     }
   }

@@ -264,6 +264,17 @@ class EscrowTest {
   }
 
   @Test
+  void fetchOfALockingCursorWaitsForReservations() throws Exception {
+    executeSql(first, "DECLARE audit CURSOR FOR " + READ + " FOR UPDATE");
+    takeStock(second, 1, 10);
+
+    Future<Long> fetch = startWaiter(() -> queryLong(first, "FETCH 1 FROM audit"));
+    second.commit();
+
+    assertThat(fetch.get()).isZero();
+  }
+
+  @Test
   void schemaChangeWaitsOnlyForTheReservationsOfItsTable() throws SQLException {
     takeStock(first, 1, 1);
 

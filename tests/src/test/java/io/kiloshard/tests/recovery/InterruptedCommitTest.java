@@ -1,5 +1,8 @@
 package io.kiloshard.tests.recovery;
 
+import java.util.Set;
+import io.kiloshard.core.catalog.TableName;
+import io.kiloshard.core.shard.Effects;
 import static io.kiloshard.core.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -120,19 +123,51 @@ class InterruptedCommitTest {
     assertThat(countHeldRowsAfterRecovery()).isEqualTo(expectedCount);
   }
 
-  /**
-   * Updates every shard and starts the commit. Returns when it is about to send {@code step}.
-   * PREPARE is held only for the last shard.
-   */
-  private CompletableFuture<Void> commitUntil(Step step, boolean isOneRound) {
+  @Test
+  void unresolvedPartsDelayNoStatementOnAnotherTable() throws SQLException {
+    Sql.executeSql(
+        connection,
+        "CREATE TABLE unfenced (id int, at timestamptz DEFAULT now()) WITH (shard_key = 'id')",
+        "CREATE VIEW unfenced_ids AS SELECT id FROM unfenced",
+        "INSERT INTO unfenced SELECT generate_series(1, 9)");
+    client.loadCatalog().join();
     var id = new TransactionId(System.currentTimeMillis(), System.nanoTime());
+    List<TableName> tables = List.of(new TableName("public", "interrupted"));
+    updateAllShards(id, new Effects(tables, tables, Set.of()));
+    sendStepToAllShards(id, Step.PREPARE);
+    try {
+      assertThat(
+              List.of(
+                  "SELECT id + 1 FROM unfenced ORDER BY 1 LIMIT 2",
+                  "SELECT avg(id) FROM unfenced",
+                  "SELECT id FROM unfenced_ids",
+                  "SELECT id FROM unfenced WHERE id = 1 AND at > 'yesterday'",
+                  "INSERT INTO unfenced SELECT * FROM unfenced WHERE id < 0"))
+          .map(sql -> Sql.tryExecuteSql(connection, sql))
+          .containsOnly("success");
+    } finally {
+      sendStepToAllShards(id, Step.ROLLBACK_PREPARED);
+      Sql.executeSql(connection, "DROP TABLE unfenced CASCADE");
+    }
+  }
+
+  /** The step names a decision shard that never answers. */
+  private void sendStepToAllShards(TransactionId id, Step step) {
+    for (int shardId : client.getView().getCatalog().shardIds()) {
+      var end = new ShardRequest.End(shardId, step, id, 999);
+      assertThat(runOnLoop(() -> client.sendRequest(end)).join())
+          .isInstanceOf(ShardReply.Completed.class);
+    }
+  }
+
+  private void updateAllShards(TransactionId id, Effects effects) {
     RoutingTable routing = client.getView().getRoutingTable();
     List<Integer> shardIds = client.getView().getCatalog().shardIds();
     for (int shardId : shardIds) {
       var update =
           new ShardRequest.Execute(
               shardId,
-              ShardCall.ofText(Access.BATCHED_WRITE, "UPDATE interrupted SET held = true"),
+              ShardCall.ofText(Access.BATCHED_WRITE, "UPDATE interrupted SET held = true").withEffects(effects),
               new SessionSettings(cluster.getUser().name(), Map.of()),
               null,
               routing.getBuckets(shardId),
@@ -145,6 +180,16 @@ class InterruptedCommitTest {
           "the shard runs the update",
           () -> runOnLoop(() -> client.sendRequest(update)).join() instanceof ShardReply.Completed);
     }
+  }
+
+  /**
+   * Updates every shard and starts the commit. Returns when it is about to send {@code step}.
+   * PREPARE is held only for the last shard.
+   */
+  private CompletableFuture<Void> commitUntil(Step step, boolean isOneRound) {
+    var id = new TransactionId(System.currentTimeMillis(), System.nanoTime());
+    updateAllShards(id, Effects.UNKNOWN);
+    List<Integer> shardIds = client.getView().getCatalog().shardIds();
     var tablesByShard = new LinkedHashMap<Integer, TableSet>();
     shardIds.forEach(shardId -> tablesByShard.put(shardId, TableSet.ALL));
     var commit =
