@@ -44,6 +44,11 @@ final class StallDetector {
   /** Ending the epoch frees these connections, but leaves the outcomes of their writes unknown. */
   private static final int MAX_BLOCKED_REQUEST_COUNT = 4;
 
+  /** Fewer requests wait longer, but their transactions may hold locks on other shards. */
+  private static final int MAX_LIGHT_LOAD_INTERVAL_COUNT = 35;
+
+  private static final int MAX_COPY_INTERVAL_COUNT = 240;
+
   private record Probe(boolean commits, long deadlineNanos) {}
 
   private final ShardRuntime runtime;
@@ -108,10 +113,7 @@ final class StallDetector {
       lastProgressCount = progressCount;
       requests.findRequests(_ -> true).forEach(this::refuseIfWithoutEffect);
 
-      if (!current.commits()
-          && silentIntervalCount >= MAX_SILENT_INTERVAL_COUNT
-          && requests.findRequests(request -> !isCopy(request)).size()
-              > MAX_BLOCKED_REQUEST_COUNT) {
+      if (!current.commits() && hasWaitedTooLong()) {
         runtime.restart("the server does not respond");
       }
     } else if (!runtime.getLease().isLimited()
@@ -123,6 +125,15 @@ final class StallDetector {
       probe = new Probe(false, nowNanos);
       runtime.startThread("stall-probe", this::runProbe);
     }
+  }
+
+  private boolean hasWaitedTooLong() {
+    int blockedCount = requests.findRequests(request -> !isCopy(request)).size();
+    return blockedCount > MAX_BLOCKED_REQUEST_COUNT
+        ? silentIntervalCount >= MAX_SILENT_INTERVAL_COUNT
+        : blockedCount > 0
+            ? silentIntervalCount >= MAX_LIGHT_LOAD_INTERVAL_COUNT
+            : requests.getRequestCount() > 0 && silentIntervalCount >= MAX_COPY_INTERVAL_COUNT;
   }
 
   private long countProgress() {

@@ -93,6 +93,23 @@ class OverloadTest extends AgentFixture {
   }
 
   @Test
+  void silentServerEndsASingleTransaction() throws Exception {
+    var transaction = TestProxy.createTransaction();
+    proxy.runWrite(transaction, "INSERT INTO items VALUES (1)");
+    long epoch = agent.getRuntime().getEpoch();
+    String pids = listServerPids();
+    sendSignal("STOP", pids);
+    try {
+      assertThat(proxy.runWrite(transaction, "INSERT INTO items VALUES (2)")).isEqualTo("40001");
+    } finally {
+      sendSignal("CONT", pids);
+    }
+
+    agent.waitForEpochAfter(epoch);
+    assertThat(proxy.runRead("SELECT count(*) FROM items")).isEqualTo("0");
+  }
+
+  @Test
   void stalledProbeRefusesNothingWhileStatementsComplete() throws Exception {
     ShardRuntime runtime = agent.getRuntime();
     int probePid =

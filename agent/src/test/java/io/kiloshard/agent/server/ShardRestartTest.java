@@ -83,7 +83,7 @@ class ShardRestartTest extends AgentFixture {
   }
 
   @Test
-  void inheritedTransactionFencesOnlyItsBuckets() {
+  void inheritedTransactionFencesOnlyItsBuckets() throws Exception {
     proxy.runWrite("INSERT INTO items VALUES (2)");
     Participation prepared = createTransaction();
     proxy.runWrite(prepared, "INSERT INTO items VALUES (1)");

@@ -66,6 +66,48 @@ class StalledShardTest {
     }
   }
 
+  @Test
+  void readsOfAReferenceTableLeaveASilentAgent() throws Exception {
+    try (var cluster = TestCluster.builder().withShards(2).withAgents(2).withProxies(1).start();
+        Connection connection = cluster.openConnection();
+        var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      Sql.executeSql(
+          connection,
+          "CREATE TABLE countries (id int PRIMARY KEY) WITH (reference = true)",
+          "INSERT INTO countries VALUES (1)");
+      var readCounts = Stream.generate(AtomicLong::new).limit(CLIENT_COUNT).toList();
+      List<Future<Void>> clients =
+          readCounts.stream()
+              .map(readCount -> executor.submit(() -> readCountries(cluster, readCount)))
+              .toList();
+      try {
+        waitUntil("all clients read", () -> readCounts.stream().allMatch(count -> count.get() > 0));
+        cluster.pauseNode("agent-1");
+        readCounts.forEach(readCount -> readCount.set(0));
+        waitUntil(
+            "all clients read again",
+            () ->
+                clients.stream().anyMatch(Future::isDone)
+                    || readCounts.stream().allMatch(count -> count.get() > 50));
+      } finally {
+        stopped = true;
+        cluster.resumeNode("agent-1");
+      }
+      for (Future<Void> client : clients) {
+        client.get();
+      }
+    }
+  }
+
+  private Void readCountries(TestCluster cluster, AtomicLong readCount) throws SQLException {
+    try (Connection connection = cluster.openConnection()) {
+      while (!stopped) {
+        readCount.addAndGet(Sql.queryLong(connection, "SELECT id FROM countries"));
+      }
+    }
+    return null;
+  }
+
   private Void runClient(TestCluster cluster) throws SQLException {
     try (Connection connection = cluster.openConnection()) {
       while (!stopped) {
