@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.session;
 
+import io.kiloshard.core.shard.Effects;
 import com.google.common.collect.Lists;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.error.SqlException;
@@ -21,12 +22,18 @@ import java.util.stream.IntStream;
 /**
  * Converts a cursor's rows between text and binary format on a shard. A cursor fixes its format at
  * DECLARE, but each FETCH may ask for another, as pgjdbc does from a statement's sixth execution.
+ *
+ * @param printsTimesAgain whether the settings for the texts of dates and times have changed
  */
 record FormatConverter(
-    Session session, List<Description.Field> fields, Parameters source, Parameters target) {
+    Session session,
+    List<Description.Field> fields,
+    Parameters source,
+    Parameters target,
+    boolean printsTimesAgain) {
   private static final int MAX_PARAMETER_COUNT = 4096;
 
-  /** Tests whether any column changes its format. Throws 0A000 if that would not be exact. */
+  /** Tests whether any column needs a conversion. Throws 0A000 if that would not be exact. */
   boolean checkNeeded() {
     int[] typeOids =
         IntStream.range(0, fields.size())
@@ -43,7 +50,7 @@ record FormatConverter(
           "FETCH cannot change the result format of a cursor with these types or settings",
           "Use DECLARE ... BINARY CURSOR for binary results.");
     }
-    return typeOids.length > 0;
+    return typeOids.length > 0 || printsTimesAgain;
   }
 
   private boolean changesFormat(int columnIndex) {
@@ -51,6 +58,9 @@ record FormatConverter(
   }
 
   CompletableFuture<RowBatch> convertRows(RowBatch batch) {
+    if (batch.rowCount() == 0) {
+      return CompletableFuture.completedFuture(batch);
+    }
     var output = new RowBatchBuilder();
     List<List<byte[][]>> chunks =
         Lists.partition(batch.decodeRows(), MAX_PARAMETER_COUNT / fields.size());
@@ -71,7 +81,9 @@ record FormatConverter(
     for (int index = 0; index < values.length; index++) {
       int columnIndex = index % columnCount;
       // The other columns pass through as bytes.
-      boolean changes = changesFormat(columnIndex);
+      boolean changes =
+          changesFormat(columnIndex)
+              || printsTimesAgain && TypeOids.holdsTime(fields.get(columnIndex).typeOid());
       types[index] = changes ? fields.get(columnIndex).typeOid() : TypeOids.BYTEA;
       formats[index] = changes ? source.getResultFormat(columnIndex) : Parameters.BINARY_FORMAT;
       resultFormats[columnIndex] =
@@ -84,7 +96,7 @@ record FormatConverter(
         .withoutTransaction()
         .executeOnAnyShard(
             new ShardCall(
-                ShardStatement.of(ShardStatement.Access.READ, sql.append(')').toString(), types),
+                ShardStatement.of(ShardStatement.Access.READ, sql.append(')').toString(), types).withEffects(Effects.READS_CATALOGS),
                 new Parameters(formats, values, resultFormats)))
         .thenCompose(result -> Results.collectRows(result, Integer.MAX_VALUE));
   }

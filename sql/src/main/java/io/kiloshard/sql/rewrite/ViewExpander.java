@@ -8,9 +8,11 @@ import io.kiloshard.core.error.SqlException;
 import io.kiloshard.sql.analysis.Analysis;
 import io.kiloshard.sql.analysis.Block;
 import io.kiloshard.sql.analysis.Source;
+import io.kiloshard.sql.syntax.Expression;
 import io.kiloshard.sql.syntax.FromItem;
 import io.kiloshard.sql.syntax.Parser;
 import io.kiloshard.sql.syntax.QueryBody;
+import io.kiloshard.sql.syntax.SelectItem;
 import io.kiloshard.sql.syntax.Span;
 import io.kiloshard.sql.syntax.Splicer;
 import io.kiloshard.sql.syntax.TokenCursor;
@@ -19,7 +21,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Replaces views by their queries, so that the planner sees the tables that they read. */
@@ -29,7 +33,16 @@ public final class ViewExpander {
   /** A statement without views, and the views at any depth that it replaces. */
   public record Expansion(String sql, Set<TableName> views) {}
 
+  /** Returns a statement that a shard can run instead of {@code original}. */
   public static Expansion expandViews(Analysis original, Catalog catalog, List<String> searchPath) {
+    Expansion expansion = expandForAnalysis(original, catalog, searchPath);
+    checkOperators(expansion, catalog, searchPath);
+    return expansion;
+  }
+
+  /** Returns a statement that reads the same tables as {@code original}. */
+  public static Expansion expandForAnalysis(
+      Analysis original, Catalog catalog, List<String> searchPath) {
     var views = new HashSet<TableName>();
     Analysis analysis = original;
     for (String sql = expandLevel(analysis, views);
@@ -61,6 +74,7 @@ public final class ViewExpander {
         analysis.checkRowTypeUnused(source);
         views.add(view.name());
         replaceRelation(splicer, source, view.query());
+        restoreRowType(splicer, analysis, source, view);
       }
     }
     if (expandedSpans.isEmpty()) {
@@ -68,8 +82,45 @@ public final class ViewExpander {
     }
     analysis.root().getSubtreeSources().forEach(ViewExpander::checkExpandable);
 
-    removeColumnSchemas(splicer, analysis);
+    removeColumnSchemas(
+        splicer, analysis, source -> source.getView() == null ? null : source.getView().name());
     return splicer.renderSpan(new Span(0, analysis.sql().length()));
+  }
+
+  /**
+   * A subquery's row has the type record. The cast through text keeps a NULL row and GROUP BY
+   * valid.
+   */
+  private static void restoreRowType(Splicer splicer, Analysis analysis, Source source, View view) {
+    Block root = analysis.root();
+    List<String> name = List.of(source.getItem().getVisibleName());
+    for (SelectItem item : root.getItems()) {
+      if (source.getBlock() == root
+          && root.getSelect() != null
+          && root.getSources().stream()
+              .allMatch(other -> other == source || other.getTable() != null)
+          && root.getDistinctTerms().isEmpty()
+          && item.expression() instanceof Expression.ColumnReference reference
+          && reference.names().equals(name)
+          && root.getSources().stream()
+              .flatMap(other -> other.getColumns().stream())
+              .noneMatch(column -> name.contains(column.getName()))
+          && !listColumnNames(source, view, analysis.catalog()).contains(name.getFirst())) {
+        splicer.insertText(reference.span().end(), "::pg_catalog.text::" + view.name().toSql());
+      }
+    }
+  }
+
+  private static List<String> listColumnNames(Source source, View view, Catalog catalog) {
+    FromItem.Alias alias = source.getItem().alias();
+    Block query =
+        Analysis.analyzeStatement(
+                view.query(), Parser.parseStatement(view.query()), catalog, List.of())
+            .root();
+    return Stream.concat(
+            query.getOutputNames().stream(),
+            alias == null ? Stream.empty() : alias.columnNames().stream())
+        .toList();
   }
 
   private static void checkExpandable(Source source) {
@@ -86,31 +137,55 @@ public final class ViewExpander {
     }
   }
 
-  /** ORMs write {@code schema.view.column}, but a subquery's alias has no schema. */
-  private static void removeColumnSchemas(Splicer splicer, Analysis analysis) {
-    var viewsByVisibleName = new HashMap<String, Optional<TableName>>();
+  /**
+   * ORMs write {@code schema.relation.column}, but a subquery's alias has no schema. This removes
+   * it for each relation that {@code nameFinder} names, unless another has the same visible name.
+   */
+  public static void removeColumnSchemas(
+      Splicer splicer, Analysis analysis, Function<Source, @Nullable TableName> nameFinder) {
+    var relationsByVisibleName = new HashMap<String, Optional<TableName>>();
     for (Source source : analysis.root().getSubtreeSources()) {
       FromItem.Alias alias = source.getItem().alias();
       if (alias != null) {
-        viewsByVisibleName.put(alias.name(), Optional.empty());
+        relationsByVisibleName.put(alias.name(), Optional.empty());
       } else if (source.getItem() instanceof FromItem.TableReference reference) {
-        viewsByVisibleName.merge(
+        relationsByVisibleName.merge(
             reference.getVisibleName(),
-            Optional.ofNullable(source.getView()).map(View::name),
+            Optional.ofNullable(nameFinder.apply(source)),
             (first, second) -> first.equals(second) ? first : Optional.empty());
       }
     }
     removeColumnSchemas(
         splicer,
         analysis.sql(),
-        name -> Optional.of(name).equals(viewsByVisibleName.get(name.name())));
+        name -> Optional.of(name).equals(relationsByVisibleName.get(name.name())));
   }
 
   static void removeColumnSchemas(Splicer splicer, String sql, Predicate<TableName> isReplaced) {
     for (var cursor = new TokenCursor(sql); !cursor.isAtEnd(); cursor.next()) {
       var name = new TableName(cursor.peek().value(), cursor.peek(2).value());
-      if (cursor.peek(1).is(".") && cursor.peek(3).is(".") && isReplaced.test(name)) {
+      // The schema cannot be left out after the name of the database.
+      if (cursor.peek(1).is(".")
+          && cursor.peek(3).is(".")
+          && isReplaced.test(name)
+          && !sql.startsWith(".", cursor.peek().start() - 1)) {
         splicer.replaceSpan(new Span(cursor.peek().start(), cursor.peek(2).start()), "");
+      }
+    }
+  }
+
+  /**
+   * Throws 0A000 if a shard would choose other operators for {@code expansion} than its views have.
+   */
+  private static void checkOperators(
+      Expansion expansion, Catalog catalog, List<String> searchPath) {
+    for (View view : catalog.views()) {
+      if (expansion.views().contains(view.name())
+          && !searchPath.containsAll(view.operatorSchemas())) {
+        throw SqlException.unsupported(
+            "view %s is not supported unless search_path has schema %s, whose operator = it uses"
+                .formatted(view.name(), String.join(", ", view.operatorSchemas())),
+            "Add the schema to search_path, or write = instead of USING, CASE, NULLIF and IS DISTINCT FROM in the view.");
       }
     }
   }

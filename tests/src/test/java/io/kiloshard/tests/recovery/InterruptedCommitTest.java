@@ -130,7 +130,7 @@ class InterruptedCommitTest {
         "CREATE TABLE unfenced (id int, at timestamptz DEFAULT now()) WITH (shard_key = 'id')",
         "CREATE VIEW unfenced_ids AS SELECT id FROM unfenced",
         "INSERT INTO unfenced SELECT generate_series(1, 9)");
-    client.loadCatalog().join();
+    runOnLoop(() -> client.refreshTopology(client.chooseShard())).join();
     var id = new TransactionId(System.currentTimeMillis(), System.nanoTime());
     List<TableName> tables = List.of(new TableName("public", "interrupted"));
     updateAllShards(id, new Effects(tables, tables, Set.of()));

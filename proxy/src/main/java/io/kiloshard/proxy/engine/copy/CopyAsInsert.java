@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.engine.copy;
 
+import io.kiloshard.core.shard.Effects;
 import static java.util.stream.Collectors.joining;
 
 import io.kiloshard.core.catalog.SqlText;
@@ -11,6 +12,7 @@ import io.kiloshard.core.shard.ShardStatement;
 import io.kiloshard.pgwire.value.ArrayValues;
 import io.kiloshard.proxy.engine.QueryContext;
 import io.kiloshard.proxy.transport.Futures;
+import io.kiloshard.sql.analysis.WriteReach;
 import java.util.Arrays;
 import java.util.List;
 import java.util.StringJoiner;
@@ -25,6 +27,9 @@ record CopyAsInsert(CopyIn plan, QueryContext context) {
 
   /** Returns the number of rows that were stored. Each row has the fields of the client's data. */
   CompletableFuture<Long> insertRows(List<byte[][]> rows) {
+    if (rows.size() > VALUES_PER_STATEMENT / plan.columns().size()) {
+      WriteReach.checkInsertInParts(context.getGateway().getCatalog(), plan.table());
+    }
     var rowCount = new AtomicLong();
     return Futures.runSequentially(
             rows.stream()
@@ -71,7 +76,7 @@ record CopyAsInsert(CopyIn plan, QueryContext context) {
         .withoutTransaction()
         .executeOnAnyShard(
             new ShardCall(
-                ShardStatement.of(ShardStatement.Access.READ, sql, TypeOids.TEXT_ARRAY),
+                ShardStatement.of(ShardStatement.Access.READ, sql, TypeOids.TEXT_ARRAY).withEffects(Effects.READS_CATALOGS),
                 Parameters.EMPTY.appendValue(Parameters.TEXT_FORMAT, array)))
         .thenCompose(plan.engine()::collectRows)
         .thenAccept(
