@@ -1,5 +1,7 @@
 package io.kiloshard.proxy.routing;
 
+import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;
@@ -88,6 +90,11 @@ abstract class RoutingGateway implements ShardGateway {
   }
 
   @Override
+  public int getHomeShardId() {
+    return getRouting().getOwner(Buckets.HOME_BUCKET);
+  }
+
+  @Override
   public void adoptNewestCatalog() {
     getSession().getStatement().catalogs = getClient().getView().getCatalogs();
   }
@@ -120,7 +127,7 @@ abstract class RoutingGateway implements ShardGateway {
     Dispatcher dispatcher = createDispatcher();
     return repeatUntilExecuted(
         () -> {
-          int homeShardId = getRouting().getOwner(Buckets.HOME_BUCKET);
+          int homeShardId = getHomeShardId();
           if (getClient().getOutageNanos(homeShardId) < 0) {
             // A transaction's own DDL and locks can affect a description.
             return hasWritten()
@@ -156,8 +163,25 @@ abstract class RoutingGateway implements ShardGateway {
   public CompletableFuture<Result> executeOnAnyShard(ShardCall call) {
     Optional<Integer> pinnedShardId =
         Optional.ofNullable(getTransaction()).flatMap(Transaction::findPinnedShard);
-    return executeOn(
-        () -> pinnedShardId.orElseGet(getClient()::chooseShard), BucketSet.EMPTY, call);
+    if (pinnedShardId.isPresent()) {
+      return executeOnShard(pinnedShardId.get(), call);
+    }
+    Supplier<CompletableFuture<Result>> attempt =
+        () -> executeOn(getClient()::chooseShard, BucketSet.EMPTY, call);
+    return call.statement().access() == ShardStatement.Access.READ
+        ? retryOnAvailableShard(attempt)
+        : attempt.get();
+  }
+
+  /** A read that was sent before its shard fell silent has used up its wait when it learns that. */
+  private <T> CompletableFuture<T> retryOnAvailableShard(Supplier<CompletableFuture<T>> read) {
+    return read.get()
+        .exceptionallyCompose(
+            failure ->
+                SqlException.from(failure).hasSqlState(SqlState.UNAVAILABLE)
+                        && getClient().getOutageNanos(getClient().chooseShard()) < 0
+                    ? read.get()
+                    : CompletableFuture.failedFuture(failure));
   }
 
   @Override

@@ -477,7 +477,7 @@ public final class Transaction {
   }
 
   private boolean mayWaitInCommit(Participant participant) {
-    return participant.written
+    return needsCommit(participant)
         && (hasReservations(participant)
             || client
                 .getService(DeferrableTables.class, _ -> new DeferrableTables())

@@ -96,6 +96,13 @@ class DeferredCheckTest {
     assertThat(queryLong(holder, "SELECT count(*) FROM deferred_entries")).isZero();
   }
 
+  @Test
+  void readOnlyTransactionHasNothingToCheck() throws SQLException {
+    executeSql(writer, "BEGIN READ ONLY", "LOCK deferred_entries IN ACCESS SHARE MODE");
+
+    assertThat(tryExecuteSql(writer, "COMMIT")).isEqualTo("success");
+  }
+
   private CompletableFuture<String> startWaiter(String sql) {
     var outcome =
         CompletableFuture.supplyAsync(() -> tryExecuteSql(writer, sql), Thread::startVirtualThread);
