@@ -1,6 +1,5 @@
 package io.kiloshard.agent.admission;
 
-import io.kiloshard.core.shard.DeferrableTables;
 import io.kiloshard.agent.backend.BackendPool;
 import io.kiloshard.agent.cache.CommitObserver;
 import io.kiloshard.agent.durability.CommitCounter;
@@ -12,6 +11,7 @@ import io.kiloshard.agent.pacing.ShardMetrics;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.shard.DeferrableTables;
 import java.util.concurrent.CompletableFuture;
 
 /**

@@ -1,6 +1,5 @@
 package io.kiloshard.agent.escrow;
 
-import java.util.HashMap;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.kiloshard.agent.admission.PendingRequest;
@@ -24,6 +23,7 @@ import io.kiloshard.core.shard.ShardStatement.Access;
 import io.kiloshard.core.shard.TransactionId;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;

@@ -1,6 +1,5 @@
 package io.kiloshard.agent.server;
 
-import io.kiloshard.core.shard.DeferrableTables;
 import io.kiloshard.agent.admission.Admission;
 import io.kiloshard.agent.admission.CatalogBarrier;
 import io.kiloshard.agent.admission.EntryFence;
@@ -40,6 +39,7 @@ import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.AdvisoryLockCalls;
+import io.kiloshard.core.shard.DeferrableTables;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.QueryIds;
 import io.kiloshard.core.shard.ShardCall;
@@ -299,7 +299,9 @@ public final class ShardExecutor {
   }
 
   private ShardExecutor startServing(InheritedTransactions inherited) {
-    inherited.names().forEach(name -> transactions.inheritPrepared(name, inherited.getFootprint(name)));
+    inherited
+        .names()
+        .forEach(name -> transactions.inheritPrepared(name, inherited.getFootprint(name)));
     shard
         .runtime()
         .getGate()

@@ -1,19 +1,19 @@
 package io.kiloshard.agent.transaction;
 
 import io.kiloshard.agent.isolation.Footprint;
-import io.kiloshard.core.shard.ShardCall;
-import io.kiloshard.core.routing.BucketSet;
-import java.util.Map;
 import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TableName;
+import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.PreparedName;
+import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.TableSet;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param lockedTables all that they have written or locked, and the tables of which those are
  *     partitions
  */
-public record InheritedTransactions(List<PreparedName> names, TableSet lockedTables, Map<PreparedName, BucketSet> bucketsByName) {
+public record InheritedTransactions(
+    List<PreparedName> names, TableSet lockedTables, Map<PreparedName, BucketSet> bucketsByName) {
   private static final String SELECT_LOCKED_TABLES =
       """
       SELECT DISTINCT n.nspname, c.relname
@@ -71,6 +72,7 @@ public record InheritedTransactions(List<PreparedName> names, TableSet lockedTab
         tables.add(new TableName(rows.getString(1), rows.getString(2)));
       }
     }
-    return new InheritedTransactions(names, TableSet.of(tables).union(TableSet.OTHER_LOCKS), PreparedBuckets.load(connection));
+    return new InheritedTransactions(
+        names, TableSet.of(tables).union(TableSet.OTHER_LOCKS), PreparedBuckets.load(connection));
   }
 }

@@ -221,15 +221,15 @@ final class PinnedBackend {
   }
 
   /**
-   * Runs {@code preceding}, {@code mark} and then {@code end}, which is COMMIT or PREPARE TRANSACTION, and releases
-   * the backend. It is never cancelled. A failure means that the transaction has been rolled back.
+   * Runs {@code preceding}, {@code mark} and then {@code end}, which is COMMIT or PREPARE
+   * TRANSACTION, and releases the backend. It is never cancelled. A failure means that the
+   * transaction has been rolled back.
    */
   CompletableFuture<ShardReply> commit(List<Command> preceding, Command mark, Command end) {
     var commands = new ArrayList<>(preceding);
     commands.add(mark);
     commands.add(end);
-    return runLastExchange(commands)
-        .thenApply(error -> createCommitReply(error, mark, end));
+    return runLastExchange(commands).thenApply(error -> createCommitReply(error, mark, end));
   }
 
   /** The same for COMMIT, whose locks are released before its WAL is flushed. */

@@ -1,7 +1,5 @@
 package io.kiloshard.agent.transaction;
 
-import io.kiloshard.core.shard.DeferrableTables;
-import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.agent.admission.Admission;
 import io.kiloshard.agent.admission.IsolationCheck;
 import io.kiloshard.agent.admission.PendingRequest;
@@ -17,10 +15,12 @@ import io.kiloshard.agent.escrow.ShardEscrow;
 import io.kiloshard.agent.isolation.Footprint;
 import io.kiloshard.agent.ownership.BucketGate;
 import io.kiloshard.agent.runtime.TransactionControl;
+import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.StaleCatalogException;
 import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.AdvisoryLockCalls;
+import io.kiloshard.core.shard.DeferrableTables;
 import io.kiloshard.core.shard.Isolation;
 import io.kiloshard.core.shard.OldTransactions;
 import io.kiloshard.core.shard.PreparedName;
@@ -130,7 +130,8 @@ public final class Transaction extends TransactionPart {
         .writes()
         .inheritTransaction(
             id,
-            InheritedTransactions.findWrittenTables(footprint.tables(), shard.runtime().getCatalog()));
+            InheritedTransactions.findWrittenTables(
+                footprint.tables(), shard.runtime().getCatalog()));
     changesCatalog = true;
     changesSchema = true;
     registerAtGate(false, BucketSet.ALL);

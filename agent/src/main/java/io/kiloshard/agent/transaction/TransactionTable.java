@@ -1,10 +1,10 @@
 package io.kiloshard.agent.transaction;
 
-import io.kiloshard.agent.isolation.Footprint;
 import io.kiloshard.agent.admission.PendingRequest;
 import io.kiloshard.agent.admission.PendingStatement;
 import io.kiloshard.agent.admission.ShardResources;
 import io.kiloshard.agent.escrow.ShardEscrow;
+import io.kiloshard.agent.isolation.Footprint;
 import io.kiloshard.agent.runtime.TransactionControl;
 import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.error.SqlException;

@@ -1,8 +1,5 @@
 package io.kiloshard.agent.server;
 
-import io.kiloshard.core.routing.BucketSet;
-import io.kiloshard.core.shard.ShardRequest.Execute;
-import io.kiloshard.core.shard.ShardRequest.End;
 import static io.kiloshard.agent.TestProxy.awaitText;
 import static io.kiloshard.agent.TestProxy.createTransaction;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -18,11 +15,14 @@ import io.kiloshard.agent.transaction.InheritedTransactions;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.json.Json;
+import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.shard.AcceptDataLoss;
 import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.InternalCall;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardReply.Completed;
+import io.kiloshard.core.shard.ShardRequest.End;
+import io.kiloshard.core.shard.ShardRequest.Execute;
 import io.kiloshard.core.shard.ShardRequest.Participation;
 import io.kiloshard.core.shard.ShardRequest.Step;
 import io.kiloshard.core.shard.ShardStatement.Access;

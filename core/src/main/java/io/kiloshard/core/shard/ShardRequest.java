@@ -246,7 +246,10 @@ public sealed interface ShardRequest {
 
   /** The steps of {@link End}. */
   enum Step {
-    /** Takes the locks that committing the reservations needs, and runs the deferred checks. The transaction stays open. */
+    /**
+     * Takes the locks that committing the reservations needs, and runs the deferred checks. The
+     * transaction stays open.
+     */
     LOCK_RESERVATIONS,
     /** Fails if the transaction is unknown or PostgreSQL rolled it back instead. */
     COMMIT,

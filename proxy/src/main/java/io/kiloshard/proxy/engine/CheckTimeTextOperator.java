@@ -37,7 +37,6 @@ record CheckTimeTextOperator(List<ParameterCast> casts, Operator input) implemen
     return context
         .getDetachedGateway()
         .executeOnAnyShard(
-            ShardCall.ofCatalogRead("SELECT kiloshard.check_time_text('now', $1)",
-                typeName));
+            ShardCall.ofCatalogRead("SELECT kiloshard.check_time_text('now', $1)", typeName));
   }
 }

@@ -1,10 +1,10 @@
 package io.kiloshard.proxy.engine;
 
-import io.kiloshard.core.shard.Effects;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.ShardCall;
@@ -51,7 +51,8 @@ record CheckViewsOperator(CheckViewsNode node, ViewPrivileges privileges, Operat
                     : context
                         .getDetachedGateway()
                         .executeOnAnyShard(
-                            new ShardCall(node.explainOriginal(), parameters.withResultFormats()).withEffects(Effects.READS_CATALOGS))
+                            new ShardCall(node.explainOriginal(), parameters.withResultFormats())
+                                .withEffects(Effects.READS_CATALOGS))
                         .thenCompose(result -> Results.closeAll(List.of(result)))
                         .thenApply(_ -> false));
   }

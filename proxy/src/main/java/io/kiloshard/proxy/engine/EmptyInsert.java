@@ -27,9 +27,6 @@ public final class EmptyInsert {
     String sql =
         "EXPLAIN INSERT INTO %s SELECT %s"
             .formatted(targetSql, String.join(", ", Collections.nCopies(columnCount, "NULL")));
-    return context
-        .getGateway()
-        .executeOnAnyShard(ShardCall.ofCatalogRead(sql))
-        .thenAccept(_ -> {});
+    return context.getGateway().executeOnAnyShard(ShardCall.ofCatalogRead(sql)).thenAccept(_ -> {});
   }
 }

@@ -121,7 +121,8 @@ SELECT (SELECT string_agg(coalesce(kiloshard.has_invalid_time(probe, $2)::int::t
 
     return getGateway()
         .executeOnAnyShard(
-            ShardCall.ofCatalogRead(PROBE_QUERY,
+            ShardCall.ofCatalogRead(
+                PROBE_QUERY,
                 new String(Json.encode(probes), UTF_8),
                 types,
                 StartTimes.formatTime(context.getStartTimes().transactionMicros())))
@@ -131,7 +132,8 @@ SELECT (SELECT string_agg(coalesce(kiloshard.has_invalid_time(probe, $2)::int::t
   /** Returns the type's name if it contains a date or time, and otherwise an empty string. */
   private CompletableFuture<String> findTimeTypeName(String type) {
     ShardCall call =
-        ShardCall.ofCatalogRead("SELECT CASE WHEN kiloshard.contains_type($1, '^(date|time)') THEN $1::text ELSE '' END",
+        ShardCall.ofCatalogRead(
+            "SELECT CASE WHEN kiloshard.contains_type($1, '^(date|time)') THEN $1::text ELSE '' END",
             type);
     return getGateway()
         .execute(Buckets.HOME_BUCKET, call)

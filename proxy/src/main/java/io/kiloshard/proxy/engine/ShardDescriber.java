@@ -1,12 +1,12 @@
 package io.kiloshard.proxy.engine;
 
-import io.kiloshard.core.shard.Effects;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.shard.Description;
+import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement;
@@ -76,11 +76,12 @@ final class ShardDescriber {
             .formatted(items, ParameterCasts.replaceOperandsByNull(query.sql(), types), names);
     var probe =
         ShardStatement.of(
-            ShardStatement.Access.READ,
-            sql,
-            Arrays.stream(types)
-                .map(oid -> oid == TypeOids.UNSPECIFIED ? TypeOids.TEXT : oid)
-                .toArray()).withEffects(Effects.READS_CATALOGS);
+                ShardStatement.Access.READ,
+                sql,
+                Arrays.stream(types)
+                    .map(oid -> oid == TypeOids.UNSPECIFIED ? TypeOids.TEXT : oid)
+                    .toArray())
+            .withEffects(Effects.READS_CATALOGS);
     return gateway
         .executeOnAnyShard(
             new ShardCall(probe, Parameters.ofText(new String[query.parameterTypes().length])))

@@ -34,8 +34,7 @@ final class ViewPrivileges {
     return context
         .getDetachedGateway()
         .executeOnAnyShard(
-            ShardCall.ofCatalogRead("SELECT 1 WHERE kiloshard.can_expand_view($1)",
-                view.toSql()))
+            ShardCall.ofCatalogRead("SELECT 1 WHERE kiloshard.can_expand_view($1)", view.toSql()))
         .thenApply(
             result -> {
               boolean isAllowed = result.rows().rowCount() > 0;

@@ -1,8 +1,5 @@
 package io.kiloshard.proxy.routing;
 
-import java.util.List;
-import java.util.HashSet;
-import java.util.Set;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
@@ -18,9 +15,11 @@ import io.kiloshard.proxy.transaction.ReadPlan;
 import io.kiloshard.proxy.transaction.Transaction;
 import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.proxy.transport.ShardClient;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;

@@ -1,10 +1,10 @@
 package io.kiloshard.proxy.session;
 
-import io.kiloshard.core.shard.Effects;
 import com.google.common.collect.Lists;
 import io.kiloshard.core.catalog.TypeOids;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.shard.Description;
+import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.RowBatch;
@@ -96,7 +96,8 @@ record FormatConverter(
         .withoutTransaction()
         .executeOnAnyShard(
             new ShardCall(
-                ShardStatement.of(ShardStatement.Access.READ, sql.append(')').toString(), types).withEffects(Effects.READS_CATALOGS),
+                ShardStatement.of(ShardStatement.Access.READ, sql.append(')').toString(), types)
+                    .withEffects(Effects.READS_CATALOGS),
                 new Parameters(formats, values, resultFormats)))
         .thenCompose(result -> Results.collectRows(result, Integer.MAX_VALUE));
   }

@@ -108,8 +108,7 @@ final class SessionFunctions {
       return evaluateRow(argumentValues, parameters);
     }
     var findSetting =
-        ShardCall.ofCatalogRead("SELECT FROM pg_catalog.pg_settings WHERE name = $1",
-            settingName);
+        ShardCall.ofCatalogRead("SELECT FROM pg_catalog.pg_settings WHERE name = $1", settingName);
     return session
         .getGateway()
         .withoutTransaction()

@@ -1,12 +1,10 @@
 package io.kiloshard.proxy.transaction;
 
-import io.kiloshard.core.shard.DeferrableTables;
-import java.util.HashSet;
-import java.util.Set;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.shard.DeferrableTables;
 import io.kiloshard.core.shard.Isolation;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.SavepointCommand;
@@ -23,11 +21,13 @@ import io.kiloshard.core.shard.TransactionId;
 import io.kiloshard.proxy.transport.Futures;
 import io.kiloshard.proxy.transport.ShardClient;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
@@ -450,7 +450,8 @@ public final class Transaction {
   }
 
   private CompletableFuture<Void> commitIdle() {
-    List<Participant> waiting = participants.values().stream().filter(this::mayWaitInCommit).toList();
+    List<Participant> waiting =
+        participants.values().stream().filter(this::mayWaitInCommit).toList();
     if (waiting.isEmpty()) {
       return commitParticipants();
     }
@@ -462,7 +463,8 @@ public final class Transaction {
                 .thenCompose(
                     _ -> {
                       cancellableCommits.remove(this);
-                      terminalError = commitCancellation != null ? commitCancellation : terminalError;
+                      terminalError =
+                          commitCancellation != null ? commitCancellation : terminalError;
                       return commitParticipants();
                     });
     return commit
@@ -471,7 +473,8 @@ public final class Transaction {
             failure ->
                 CompletableFuture.failedFuture(
                     commitCancellation != null
-                            && SqlException.from(failure).hasSqlState(SqlState.SERIALIZATION_FAILURE)
+                            && SqlException.from(failure)
+                                .hasSqlState(SqlState.SERIALIZATION_FAILURE)
                         ? commitCancellation
                         : failure));
   }

@@ -1,16 +1,15 @@
 package io.kiloshard.tests.recovery;
 
-import java.util.Set;
-import io.kiloshard.core.catalog.TableName;
-import io.kiloshard.core.shard.Effects;
 import static io.kiloshard.core.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.net.Transport;
 import io.kiloshard.core.routing.RoutingTable;
 import io.kiloshard.core.rpc.RpcSecurity;
+import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.Isolation;
 import io.kiloshard.core.shard.SessionSettings;
 import io.kiloshard.core.shard.ShardCall;
@@ -36,6 +35,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;

@@ -65,8 +65,7 @@ class DeferredCheckTest {
     // The accounts of the same shard are left out, whose deadlock PostgreSQL itself would detect.
     String otherId =
         cluster
-            .queryShards(
-                "SELECT min(id) FROM deferred_accounts HAVING min(id) > 1")
+            .queryShards("SELECT min(id) FROM deferred_accounts HAVING min(id) > 1")
             .getFirst()
             .getFirst();
     String update = "UPDATE deferred_accounts SET balance = 1 WHERE id = " + otherId;

@@ -1,10 +1,10 @@
 package io.kiloshard.proxy.engine.copy;
 
-import io.kiloshard.core.shard.Effects;
 import static java.util.stream.Collectors.joining;
 
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.TypeOids;
+import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.ShardCall;
@@ -76,7 +76,8 @@ record CopyAsInsert(CopyIn plan, QueryContext context) {
         .withoutTransaction()
         .executeOnAnyShard(
             new ShardCall(
-                ShardStatement.of(ShardStatement.Access.READ, sql, TypeOids.TEXT_ARRAY).withEffects(Effects.READS_CATALOGS),
+                ShardStatement.of(ShardStatement.Access.READ, sql, TypeOids.TEXT_ARRAY)
+                    .withEffects(Effects.READS_CATALOGS),
                 Parameters.EMPTY.appendValue(Parameters.TEXT_FORMAT, array)))
         .thenCompose(plan.engine()::collectRows)
         .thenAccept(

@@ -11,7 +11,6 @@ import io.kiloshard.core.json.Json;
 import io.kiloshard.core.shard.Parameters;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.ShardCall;
-import io.kiloshard.core.shard.ShardStatement.Access;
 import io.kiloshard.proxy.engine.Operator;
 import io.kiloshard.proxy.engine.QueryContext;
 import io.kiloshard.proxy.engine.QueryEngine;
