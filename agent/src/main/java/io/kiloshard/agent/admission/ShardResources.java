@@ -11,6 +11,7 @@ import io.kiloshard.agent.pacing.ShardMetrics;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.shard.DeferrableTables;
 import java.util.concurrent.CompletableFuture;
 
 /**
