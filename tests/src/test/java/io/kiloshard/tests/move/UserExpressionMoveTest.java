@@ -174,7 +174,7 @@ class UserExpressionMoveTest {
         "CREATE TABLE kinds (id int PRIMARY KEY) WITH (reference = true)",
         "CREATE TABLE items (id int PRIMARY KEY, kind int REFERENCES kinds ON DELETE CASCADE, amount int)",
         "CREATE TABLE written_last (id int)",
-        "INSERT INTO items SELECT n, NULL, 1 FROM generate_series(1, 50000) n",
+        "INSERT INTO items SELECT n, NULL, 1 FROM generate_series(1, 300000) n",
         "INSERT INTO written_last VALUES (1)");
     try (Connection target = cluster.openShardConnection("shard-" + (1 - sourceIndex))) {
       Sql.executeSql(target, "BEGIN", "LOCK m.written_last IN SHARE MODE");
@@ -193,7 +193,7 @@ class UserExpressionMoveTest {
       }
       move.join();
     }
-    assertThat(Sql.queryLong(connection, "SELECT sum(amount) FROM items")).isEqualTo(50_000);
+    assertThat(Sql.queryLong(connection, "SELECT sum(amount) FROM items")).isEqualTo(300_000);
   }
 
   @Test
