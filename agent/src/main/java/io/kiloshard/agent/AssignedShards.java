@@ -2,24 +2,35 @@ package io.kiloshard.agent;
 
 import io.kiloshard.agent.move.OwnershipStore;
 import io.kiloshard.agent.runtime.AgentContext;
+import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.ShardDatabase;
 import io.kiloshard.agent.schema.ShardSchema;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
+import io.kiloshard.core.routing.BucketOwner;
+import io.kiloshard.core.routing.RoutingTable;
 import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.core.rpc.Empty;
 import io.kiloshard.core.shard.AcceptDataLoss;
 import io.kiloshard.core.shard.InitializeShard;
+import io.kiloshard.metadata.MetadataException;
+import io.kiloshard.metadata.MetadataStore;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** Runs a {@link ShardSupervisor} for each shard whose primary this agent serves. Thread-safe. */
 final class AssignedShards implements AutoCloseable {
   private static final long ACTIVATION_TIMEOUT_MILLIS = 500;
   private static final long ACTIVATION_POLL_MILLIS = 20;
+  private static final String CLAIMS_METHOD = "shard.read_claims";
+  private static final Duration CLAIMS_TIMEOUT = Duration.ofSeconds(10);
 
   private final AgentContext context;
   private final Map<Integer, ShardSupervisor> supervisors = new HashMap<>();
@@ -34,6 +45,7 @@ final class AssignedShards implements AutoCloseable {
     context
         .getControlMethods()
         .registerMethod(InitializeShard.METHOD, InitializeShard.class, this::initializeShard)
+        .registerMethod(CLAIMS_METHOD, RoutingTable.class, this::readClaims)
         .registerMethod(AcceptDataLoss.METHOD, AcceptDataLoss.class, this::acceptDataLoss);
   }
 
@@ -75,6 +87,10 @@ final class AssignedShards implements AutoCloseable {
   private Empty initializeShard(InitializeShard request) throws SQLException, InterruptedException {
     try (Connection connection =
         new ShardDatabase(context.getConfig(), request.shard().getPrimaryNode()).openConnection()) {
+      // After a loss of the metadata, a shard must not become active before its election.
+      if (Queries.queryValue(connection, Boolean.class, "SELECT pg_is_in_recovery()")) {
+        throw new SqlException(SqlState.UNAVAILABLE, request.shard().primary() + " is in recovery");
+      }
       ShardSchema.initializeShard(connection, request);
     }
     retryActivation(request.shard());
@@ -87,6 +103,7 @@ final class AssignedShards implements AutoCloseable {
   }
 
   private Empty acceptDataLoss(AcceptDataLoss request) throws SQLException {
+    RoutingTable table = readCurrentOwners();
     ShardInfo shard =
         listAssignedShards().stream()
             .filter(assigned -> assigned.primary().equals(request.nodeName()))
@@ -100,11 +117,56 @@ final class AssignedShards implements AutoCloseable {
         new ShardDatabase(context.getConfig(), shard.getPrimaryNode()).openConnection()) {
       connection.setAutoCommit(false);
       ShardSchema.acceptDataLoss(connection, shard);
-      OwnershipStore.adoptMoves(connection, context.getRoutingTable());
+      OwnershipStore.adoptMoves(connection, table);
       connection.commit();
     }
     retryActivation(shard);
     return new Empty();
+  }
+
+  /**
+   * Returns the stored routing table, with the moves that no controller has published yet. The
+   * agent's own table can be outdated, or come from the configuration.
+   */
+  private RoutingTable readCurrentOwners() {
+    MetadataStore store = context.getMetadataStore();
+    RoutingTable table =
+        (store.isConnected() ? store.readRoutingTable() : Optional.<RoutingTable>empty())
+            .orElseThrow(
+                () -> new MetadataException("accepting a data loss needs the routing table"));
+    context.updateRoutingTable(table);
+    var replies =
+        table.shards().stream()
+            .map(shard -> shard.getPrimaryNode().agentAddress())
+            .distinct()
+            .map(
+                agent ->
+                    context
+                        .getControlClient()
+                        .callAsync(
+                            agent.toSocketAddress(),
+                            CLAIMS_METHOD,
+                            table,
+                            BucketOwner[].class,
+                            CLAIMS_TIMEOUT))
+            .toList();
+    return table.withOwners(
+        replies.stream().flatMap(reply -> Arrays.stream(reply.join())).toList());
+  }
+
+  /** Returns what this agent's shards own or have released, also if they are not being served. */
+  private List<BucketOwner> readClaims(RoutingTable table) throws SQLException {
+    context.updateRoutingTable(table);
+    var claims = new ArrayList<BucketOwner>();
+    for (ShardInfo shard : listAssignedShards()) {
+      if (shard.state() != ShardInfo.State.CREATING) {
+        try (Connection connection =
+            new ShardDatabase(context.getConfig(), shard.getPrimaryNode()).openConnection()) {
+          claims.addAll(OwnershipStore.readClaims(connection));
+        }
+      }
+    }
+    return claims;
   }
 
   private synchronized void retryActivation(ShardInfo shard) {

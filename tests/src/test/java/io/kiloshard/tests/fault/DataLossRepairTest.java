@@ -2,6 +2,8 @@ package io.kiloshard.tests.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kiloshard.core.config.ClusterConfig;
+import io.kiloshard.core.config.ConfigFile;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.testing.Polling;
 import io.kiloshard.tests.harness.CommandResult;
@@ -88,21 +90,31 @@ class DataLossRepairTest {
   }
 
   @Test
-  void refusesDiskThatLacksSchemaChangeAndAcceptsNewerDisk() throws Exception {
+  void replaysLostSchemaChangesAndRefusesOneThatOldRowsViolate() throws Exception {
     try (TestCluster cluster = TestCluster.builder().withShards(2).withProxies(1).start();
         Connection connection = cluster.openConnection()) {
       Sql.executeSql(
           connection,
-          "CREATE TABLE items (id bigint) WITH (shard_key = 'id')",
-          "INSERT INTO items SELECT generate_series(1, 10)");
+          "CREATE TABLE items (id bigint PRIMARY KEY, stock int) WITH (shard_key = 'id')",
+          "INSERT INTO items SELECT generate_series(1, 10), -1");
       Path oldDisk = OldDisks.copyDisk(cluster, "shard-1", ".old");
-      Sql.executeSql(connection, "ALTER TABLE items ADD price int DEFAULT 7");
+      Sql.executeSql(connection, "UPDATE items SET stock = 1");
       Path newerDisk = OldDisks.copyDisk(cluster, "shard-1", ".newer");
-      Sql.executeSql(connection, "UPDATE items SET price = 7");
+      Sql.executeSql(
+          connection,
+          "ALTER TABLE items ADD CHECK (stock > 0)",
+          "ALTER TABLE items ADD price int NOT NULL DEFAULT 7",
+          "ALTER TABLE items ALTER stock TYPE text USING 'x' || stock, DROP CONSTRAINT items_stock_check",
+          "CREATE INDEX by_price ON items (price, id) WITH (global = true)",
+          "CREATE TABLE units (name text PRIMARY KEY) WITH (reference = true)",
+          "INSERT INTO units VALUES ('kg')");
       OldDisks.restoreDisk(cluster, "shard-1", oldDisk);
       OldDisks.waitUntilStale(cluster, "shard-1");
 
-      assertCommandFails(cluster, "shard-1", "the disk of shard-1 lacks a schema change");
+      assertCommandFails(
+          cluster,
+          "shard-1",
+          "the disk of shard-1 lacks a schema change that fails on its rows: ALTER TABLE items ADD CHECK");
 
       // A successful schema change would store the current catalog over the outdated schema.
       Sql.assertSqlState(SqlState.UNAVAILABLE, connection, "CREATE TABLE notes (id int)");
@@ -111,22 +123,76 @@ class DataLossRepairTest {
       OldDisks.restoreDisk(cluster, "shard-1", newerDisk);
       Polling.waitUntil("the newer disk is marked as stale", () -> isStale(cluster, "shard-1"));
       cluster.runCommand("node", "accept-data-loss", "shard-1");
-      assertThat(Sql.queryLong(connection, "SELECT sum(price) FROM items")).isEqualTo(70);
+      assertThat(
+              Sql.queryLong(connection, "SELECT sum(price) FROM items, units WHERE stock = 'x1'"))
+          .isEqualTo(70);
+      assertThat(
+              Sql.queryRows(
+                  connection, "SELECT id FROM items WHERE price = 7 ORDER BY id LIMIT 20"))
+          .hasSize(10);
+      Sql.executeSql(connection, "CREATE TABLE notes (id int)");
+
+      assertReusedKeyStaysWithItsCurrentRow(cluster, connection);
     }
   }
 
+  private static void assertReusedKeyStaysWithItsCurrentRow(
+      TestCluster cluster, Connection connection) throws Exception {
+    List<List<String>> ids = cluster.queryShards("SELECT min(id) FROM items");
+    String oldId = ids.getFirst().getFirst();
+    String newId = ids.getLast().getFirst();
+    Sql.executeSql(
+        connection,
+        "CREATE TABLE users (id bigint PRIMARY KEY, email text UNIQUE) WITH (shard_key = 'id')",
+        "INSERT INTO users VALUES (" + oldId + ", 'a')");
+    OldDisks.restoreDiskAfter(
+        cluster,
+        "shard-0",
+        () ->
+            Sql.executeSql(
+                connection, "DELETE FROM users", "INSERT INTO users VALUES (" + newId + ", 'a')"));
+
+    CommandResult result = cluster.tryCommand("node", "accept-data-loss", "shard-0");
+
+    assertThat(result.exitCode()).as("%s", result).isZero();
+    assertThat(result.errorOutput())
+        .contains(
+            "Key (email)=(a) is duplicated. Update or delete the row with shard key " + oldId);
+    Sql.executeSql(connection, "DELETE FROM users WHERE id = " + oldId);
+    assertThat(Sql.queryString(connection, "SELECT id FROM users WHERE email = 'a'"))
+        .isEqualTo(newId);
+    Sql.assertSqlState(
+        SqlState.UNIQUE_VIOLATION, connection, "INSERT INTO users VALUES (" + oldId + ", 'a')");
+  }
+
   @Test
-  void onlyShardRevertsToTheSchemaOfItsDisk() throws Exception {
+  void onlyRemainingShardRevertsToTheSchemaOfItsDisk() throws Exception {
     try (TestCluster cluster = TestCluster.builder().withShards(1).withProxies(1).start();
         Connection connection = cluster.openConnection()) {
       Sql.executeSql(
           connection,
           "CREATE TABLE rates (id int PRIMARY KEY) WITH (reference = true)",
           "INSERT INTO rates VALUES (1)");
+      cluster.runCommand("shard", "add", "--no-rebalance");
       OldDisks.restoreDiskAfter(
-          cluster, "shard-0", () -> Sql.executeSql(connection, "ALTER TABLE rates ADD rate int"));
+          cluster,
+          "shard-0",
+          () -> {
+            cluster.runCommand("shard", "remove", "shard-1");
+            Sql.executeSql(connection, "ALTER TABLE rates ADD rate int");
+          });
 
-      cluster.runCommand("node", "accept-data-loss", "shard-0");
+      // Like an attached shard, this one is then only in the routing table.
+      ClusterConfig config = cluster.getConfig();
+      Path otherFile = cluster.getDirectory().resolve("without-shard.yaml");
+      ConfigFile.writeConfig(
+          otherFile,
+          config.withNodes(
+              config.nodes().stream().filter(node -> !node.name().equals("shard-0")).toList()));
+      CommandResult result =
+          CommandResult.executeCommand(
+              "node", "accept-data-loss", "shard-0", "--config=" + otherFile);
+      assertThat(result.exitCode()).as("%s", result).isZero();
 
       Sql.executeSql(connection, "INSERT INTO rates VALUES (2)");
       assertThat(Sql.queryRows(connection, "SELECT * FROM rates ORDER BY id"))
