@@ -1,12 +1,15 @@
-# CREATE INDEX CONCURRENTLY failed beside a join
+# A failed CREATE INDEX CONCURRENTLY left a hidden index
 
-**Found by** a model tester, on 593509b0. Cases: `growth/index_build_beside_join`.
+**Found by** a model tester, on 593509b0. Cases: `growth/index_build_beside_join`, `review-ops/timed_out_unique_build_rejects_writes`.
 
-**Symptom.** The statement got `42P01`, and left a hidden unique index that rejected writes.
+**Symptom.** Beside a join the statement got `42P01`. Then, and after a timeout or cancellation, a hidden unique index rejected writes.
 
-**Cause.** It built on the members at its start and renamed on those at its end. A failed rename discarded nothing.
+**Cause.** It built on the members at its start and renamed on those at its end. A failed rename discarded nothing, and the drop after a failed build had the
+client's timeouts and cancellation.
 
-**Fix.** The rename repeats the statement if a shard has joined, which builds only there. Any other failure discards the builds. The log gets the definition as
-printed at the rename.
+**Fix.** The rename repeats the statement if a shard has joined, which builds only there. Any other failure drops the builds in the background, without a
+timeout. The log gets the definition as printed at the rename.
 
-**Test.** `InterruptedMembershipTest.concurrentIndexBuildIncludesAShardThatJoinsMeanwhile`.
+**Test.** `InterruptedMembershipTest.concurrentIndexBuildIncludesAShardThatJoinsMeanwhile` and `JoinReplayTest.timedOutIndexBuildLeavesNoIndex`.
+
+**Attempts and costs.** The index exists until the transactions that blocked its build have ended.

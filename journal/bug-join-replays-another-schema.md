@@ -16,5 +16,7 @@ replay is tried again with IF EXISTS, and with the defaults of added columns set
 **Test.** `JoinReplayTest.reproducesWhatDependedOnTheOriginalSession` and `joinsOnlyWithTheSamePartitionBounds`.
 
 **Attempts and costs.** Comparing whole printed expressions was rejected, because PostgreSQL prints some differently after the dump and restore of `locale set`.
-Only their string constants are compared. The first version also compared the indexes of TOAST tables, whose names contain OIDs, and refused a valid join. An
+Only their string constants are compared. The first version also compared the indexes of TOAST tables, whose names contain OIDs, and refused a valid join.
+A model tester then showed that comparing the names of unique indexes refused one after LIKE had copied an invalid index
+(`review-ops/join_after_like_of_invalid_index`), so only their definitions count. An
 old entry still lacks its defaults, so the operator must restore them for the join.

@@ -33,7 +33,11 @@ WITH user_object AS (
      AND (conrelid IN (SELECT oid FROM relation) OR contypid IN (SELECT oid FROM user_type))
    UNION ALL
   -- Other indexes change no answer, and an unfinished build is not in the log.
-  SELECT 'unique index ' || indexrelid::regclass, 'of ' || indrelid::regclass, pg_get_indexdef(indexrelid)
+  -- The name is left out, because LIKE also copies the invalid twin that a failed REINDEX leaves.
+  SELECT 'unique index of ' || indrelid::regclass,
+         ARRAY(SELECT attname FROM unnest(indkey::int2[]) WITH ORDINALITY k(number, position)
+                 LEFT JOIN pg_attribute ON (attrelid, attnum) = (indrelid, number) ORDER BY position)::text,
+         concat(pg_get_expr(indexprs, indrelid), pg_get_expr(indpred, indrelid))
     FROM pg_index JOIN relation r ON r.oid = indexrelid
    WHERE indisunique AND indisvalid AND NOT relispartition AND NOT starts_with(relname, $1)
      AND relnamespace <> 'pg_toast'::regnamespace

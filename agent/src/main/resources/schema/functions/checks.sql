@@ -95,3 +95,33 @@ LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
     JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum)
    WHERE adrelid = relation;
 $$;
+
+-- Holds the writes of reference tables while they are copied. Writes queue behind the request, so it
+-- waits for 1 s. Only transactions that keep overlapping, and would always outlast that, get a longer
+-- wait: one that stays open fails the call instead.
+CREATE OR REPLACE FUNCTION kiloshard.lock_reference_tables(relations regclass[]) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '1s' AS $$
+DECLARE
+  lock_sql CONSTANT text = format('LOCK %s IN SHARE MODE', array_to_string(relations, ', '));
+  blockers text[];
+BEGIN
+  PERFORM kiloshard.check_internal_call();
+  BEGIN
+    EXECUTE lock_sql;
+    RETURN;
+  EXCEPTION WHEN lock_not_available THEN
+    blockers = ARRAY(SELECT virtualtransaction FROM pg_locks
+                      WHERE relation = ANY (relations) AND granted AND mode NOT IN ('AccessShareLock', 'RowShareLock')
+                        AND pid IS DISTINCT FROM pg_backend_pid());
+    FOR poll_count IN 1..50 LOOP
+      EXIT WHEN NOT EXISTS (SELECT FROM pg_locks WHERE virtualtransaction = ANY (blockers));
+      IF poll_count = 50 THEN
+        RAISE lock_not_available USING MESSAGE = 'an open transaction has written a reference table, and must end first';
+      END IF;
+      PERFORM pg_sleep(0.1);
+    END LOOP;
+  END;
+  SET LOCAL lock_timeout = '5s';
+  EXECUTE lock_sql;
+END
+$$;

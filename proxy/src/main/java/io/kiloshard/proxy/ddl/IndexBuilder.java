@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /**
@@ -28,6 +29,9 @@ import java.util.stream.Stream;
  */
 final class IndexBuilder {
   static final String NAME_PREFIX = "kiloshard_build_";
+
+  /** How long a failed statement waits for the drop of its builds, which then continues. */
+  private static final long DISCARD_TIMEOUT_MILLIS = 1000;
 
   private static final Result CREATED = Result.ofCommand("CREATE INDEX");
 
@@ -143,7 +147,8 @@ final class IndexBuilder {
             valid ->
                 CatalogAccess.readValue(valid).equals("t")
                     ? CompletableFuture.completedFuture(valid)
-                    : dropBuild(shardId, buildName).thenCompose(_ -> runBuild(shardId, buildSql)));
+                    : dropBuild(gateway, shardId, buildName)
+                        .thenCompose(_ -> runBuild(shardId, buildSql)));
   }
 
   /** The build has no transaction in which it could delete {@link ForeignRows}. */
@@ -187,12 +192,18 @@ final class IndexBuilder {
                 && (error.hasSqlState(SqlState.UNAVAILABLE)
                     || error.hasSqlState(SqlState.OUTCOME_UNKNOWN));
     List<Integer> shardIds = resumable ? List.of() : gateway.getCatalog().shardIds();
+    // The drop waits for the transactions that the build waited for, so it must outlast the
+    // statement's timeouts and its cancellation.
+    ShardGateway background =
+        gateway.createBackgroundGateway().withSettings(Map.of("lock_timeout", "0"));
     return Futures.discardValue(
-            Futures.mapConcurrently(shardIds, shardId -> dropBuild(shardId, buildName)))
-        .exceptionally(_ -> null);
+            Futures.mapConcurrently(shardIds, shardId -> dropBuild(background, shardId, buildName)))
+        .completeOnTimeout(null, DISCARD_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+        .handleAsync((_, _) -> null, gateway.getEventLoop());
   }
 
-  private CompletableFuture<Result> dropBuild(int shardId, TableName buildName) {
+  private static CompletableFuture<Result> dropBuild(
+      ShardGateway gateway, int shardId, TableName buildName) {
     return gateway.executeOnShard(
         shardId,
         ShardCall.ofText(

@@ -17,7 +17,6 @@ import io.kiloshard.sql.ddl.SequenceRestarts;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -28,9 +27,6 @@ import java.util.stream.Stream;
 /** Gives a new shard the schema and the reference rows. */
 final class ShardJoiner {
   private static final int BYTES_PER_INSERT = 256 * 1024;
-
-  /** Writes of a reference table queue behind the request for its lock. */
-  private static final Map<String, String> LOCK_TIMEOUT = Map.of("lock_timeout", "1s");
 
   /** The SQLSTATE classes of undefined objects, and of the errors of an expression. */
   private static final Pattern FALLBACK_SQL_STATE = Pattern.compile("(22|23|42|P0)...");
@@ -143,12 +139,14 @@ final class ShardJoiner {
         // member.
         .thenCompose(
             _ ->
-                Futures.runSequentially(
-                    referenceTables,
-                    table ->
-                        new CatalogAccess(access.gateway().withSettings(LOCK_TIMEOUT))
-                            .execute(
-                                sourceShardId, "LOCK " + table.name().toSql() + " IN SHARE MODE")))
+                referenceTables.isEmpty()
+                    ? CompletableFuture.allOf()
+                    : Futures.discardValue(
+                        access.execute(
+                            sourceShardId,
+                            InternalCall.createSql("lock_reference_tables($1)"),
+                            SqlText.formatArray(
+                                referenceTables.stream().map(table -> table.name().toSql())))))
         .thenCompose(_ -> Futures.runSequentially(referenceTables, this::copyRows));
   }
 

@@ -90,8 +90,9 @@ record ShardSchema(
   static String loadQuery(String fileName) {
     try (var input =
         Objects.requireNonNull(ShardSchema.class.getResourceAsStream("/ddl/" + fileName))) {
-      // With its indentation, the text is too long for an agent to prepare it.
-      return new String(input.readAllBytes(), StandardCharsets.UTF_8).replaceAll("(?m)^ +", "");
+      // With its indentation and comments, the text is too long for an agent to prepare it.
+      return new String(input.readAllBytes(), StandardCharsets.UTF_8)
+          .replaceAll("(?m)^ *(--.*\\n)?", "");
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -10,6 +10,10 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -41,7 +45,7 @@ class JoinReplayTest {
           CREATE FUNCTION get_tenant() RETURNS int LANGUAGE sql STABLE AS $$ SELECT current_setting('app.tenant')::int $$;
           CREATE DOMAIN tenant_id AS int DEFAULT get_tenant();
           CREATE TABLE orders (id int PRIMARY KEY, total int) WITH (shard_key = 'id');
-          CREATE INDEX by_total ON orders (total);
+          CREATE UNIQUE INDEX by_total ON orders (id, total);
           SET app.tenant = 7;
           ALTER TABLE orders ADD tenant int NOT NULL DEFAULT get_tenant();
           ALTER TABLE orders ADD old_tenant int NOT NULL DEFAULT get_tenant(), ADD old_owner tenant_id;
@@ -52,7 +56,10 @@ class JoinReplayTest {
       assertThat(cluster.queryShards(REMOVE_SETTINGS_SQL, "%old_tenant%")).isNotEmpty();
       replaceTaxFunction();
       leaveInvalidIndex(connection);
-      Sql.executeSql(connection, "DROP INDEX by_total_ccnew");
+      Sql.executeSql(
+          connection,
+          "CREATE TABLE archive (LIKE orders INCLUDING INDEXES) WITH (shard_key = 'id')",
+          "DROP INDEX by_total_ccnew");
 
       cluster.runCommand("shard", "add", "--no-rebalance");
 
@@ -130,6 +137,57 @@ class JoinReplayTest {
         addition.join();
       }
       assertThat(cluster.queryShards("SELECT count(*) FROM rates")).containsOnly(List.of("2"));
+    }
+  }
+
+  @Test
+  void joinsBesideOverlappingReferenceWrites() throws Exception {
+    try (Connection first = cluster.openConnection();
+        Connection second = cluster.openConnection();
+        var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      Sql.executeSql(first, "CREATE TABLE jobs (id serial PRIMARY KEY) WITH (reference = true)");
+      var isJoined = new AtomicBoolean();
+      for (Connection writer : List.of(first, second)) {
+        executor.execute(
+            () -> {
+              while (!isJoined.get()) {
+                Sql.tryExecuteSql(writer, "BEGIN; INSERT INTO jobs DEFAULT VALUES");
+                LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(3));
+                Sql.tryExecuteSql(writer, "COMMIT");
+              }
+            });
+        Thread.sleep(1500);
+      }
+      var addition = executor.submit(() -> cluster.runCommand("shard", "add", "--no-rebalance"));
+      try {
+        Polling.waitUntil("the shard joins", addition::isDone);
+      } finally {
+        isJoined.set(true);
+      }
+      addition.get();
+    }
+    List<List<String>> counts = cluster.queryShards("SELECT count(*) FROM jobs");
+    assertThat(counts).containsOnly(counts.getFirst());
+  }
+
+  @Test
+  void timedOutIndexBuildLeavesNoIndex() throws SQLException {
+    try (Connection builder = cluster.openConnection();
+        Connection writer = cluster.openConnection()) {
+      Sql.executeSql(
+          writer,
+          "CREATE TABLE codes (id int) WITH (shard_key = 'id')",
+          "BEGIN",
+          "LOCK codes IN ROW EXCLUSIVE MODE");
+      Sql.executeSql(builder, "SET lock_timeout = '200ms'");
+      Sql.assertSqlState("55P03", builder, "CREATE UNIQUE INDEX CONCURRENTLY ON codes (id)");
+      Sql.executeSql(writer, "COMMIT");
+      Polling.waitUntil(
+          "the builds are dropped",
+          () ->
+              cluster
+                  .queryShards("SELECT FROM pg_index WHERE indrelid = 'codes'::regclass")
+                  .isEmpty());
     }
   }
 
