@@ -3,6 +3,7 @@ package io.kiloshard.proxy.ddl;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.catalog.EscrowColumn;
+import io.kiloshard.core.catalog.ForeignKeyLocality;
 import io.kiloshard.core.catalog.GlobalUniqueKey;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.catalog.TableName;
@@ -17,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +71,10 @@ final class CatalogBuilder {
         .relations()
         .forEach(
             relation -> PlacementRules.checkRelation(withTables, relation, mayLackKey(relation)));
+    Optional<SqlException> violation = ForeignKeyLocality.findViolation(withTables);
+    if (violation.isPresent() && !isPlacingTables()) {
+      throw violation.get();
+    }
     Catalog next = RoutineRules.addRoutines(withTables, after, change.sql());
     next.tables().forEach(table -> EscrowRules.checkTable(table, after.isRestoringDump()));
     next.views().forEach(view -> ViewExpander.checkSupported(view, next));
@@ -84,6 +90,15 @@ final class CatalogBuilder {
       rowChecks.add(OptionRules.createViewTriggerCheck());
     }
     return next;
+  }
+
+  /**
+   * Empty tables that a foreign key joins are sharded one at a time, so the commit checks that key.
+   */
+  private boolean isPlacingTables() {
+    Placement placement = change.placement();
+    return placement != null && placement.replacesExisting()
+        || ForeignKeyLocality.findViolation(catalog).isPresent();
   }
 
   private boolean mayLackKey(Relation relation) {

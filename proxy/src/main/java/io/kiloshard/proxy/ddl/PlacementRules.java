@@ -3,6 +3,7 @@ package io.kiloshard.proxy.ddl;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.catalog.ForeignKey;
+import io.kiloshard.core.catalog.ForeignKeyLocality;
 import io.kiloshard.core.catalog.Index;
 import io.kiloshard.core.catalog.SqlText;
 import io.kiloshard.core.catalog.Table;
@@ -13,7 +14,6 @@ import io.kiloshard.sql.ddl.AddedForeignKey;
 import io.kiloshard.sql.rewrite.InsertDefaults;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.IntStream;
 
 /** Refuses schemas whose constraints one shard cannot enforce, or whose rows a move would lose. */
 final class PlacementRules {
@@ -101,7 +101,8 @@ final class PlacementRules {
   }
 
   private static void checkExclusionKey(Table table, Relation.ExclusionKey key) {
-    if (key.columns().stream().noneMatch(column -> decidesBucket(table, column))) {
+    if (key.columns().stream()
+        .noneMatch(column -> ForeignKeyLocality.decidesBucket(table, column))) {
       throw createError(
           table,
           "exclusion constraint \"" + key.name() + "\" without equality on the shard key",
@@ -123,13 +124,13 @@ final class PlacementRules {
               + "\" with a default that reads the time or a sequence",
           "Use SET NULL or a constant default.");
     }
-    requireLocalKey(table, key.columns(), target, key.targetColumns());
     for (int index = 0; index < key.columns().size(); index++) {
       // A cascade from a column that decides its own row's bucket never fires, as it cannot change.
       boolean assigned =
           key.assignsColumns()
-              || key.cascadesUpdates() && !decidesBucket(target, key.targetColumns().get(index));
-      if (assigned && decidesBucket(table, key.columns().get(index))) {
+              || key.cascadesUpdates()
+                  && !ForeignKeyLocality.decidesBucket(target, key.targetColumns().get(index));
+      if (assigned && ForeignKeyLocality.decidesBucket(table, key.columns().get(index))) {
         throw createError(
             table,
             "an action of foreign key \"" + key.name() + "\" that changes the shard key",
@@ -146,7 +147,7 @@ final class PlacementRules {
       String sql, Table table, Catalog catalog, List<String> searchPath) {
     for (AddedForeignKey key : AddedForeignKey.parseKeys(sql)) {
       Table target = catalog.resolveTable(key.target(), searchPath).orElseThrow();
-      requireLocalKey(
+      ForeignKeyLocality.requireLocalKey(
           table,
           key.columns(),
           target,
@@ -154,40 +155,6 @@ final class PlacementRules {
               ? target.findPrimaryKey().map(Index::getColumnNames).orElse(List.of())
               : key.targetColumns());
     }
-  }
-
-  private static void requireLocalKey(
-      Table table, List<String> columns, Table target, List<String> targetColumns) {
-    boolean isLocal =
-        target.kind() == Kind.REFERENCE
-            || table.kind() == Kind.UNSHARDED && target.kind() == Kind.UNSHARDED
-            || IntStream.range(0, Math.min(columns.size(), targetColumns.size()))
-                .anyMatch(
-                    index ->
-                        isColocated(table, columns.get(index), target, targetColumns.get(index)));
-    if (!isLocal) {
-      throw createError(
-          table,
-          "a foreign key from " + columns + " to rows of " + target.name() + " in other buckets",
-          "Include both tables' shard keys in it, or make "
-              + target.name()
-              + " a reference table or this table's parent.");
-    }
-  }
-
-  private static boolean isColocated(
-      Table table, String column, Table target, String targetColumn) {
-    return decidesBucket(table, column)
-        && decidesBucket(target, targetColumn)
-        && isHashed(table, column) == isHashed(target, targetColumn);
-  }
-
-  private static boolean decidesBucket(Table table, String column) {
-    return column.equals(table.shardKey()) || column.equals(table.routingId());
-  }
-
-  private static boolean isHashed(Table table, String column) {
-    return table.kind() == Kind.SHARDED && column.equals(table.shardKey());
   }
 
   private static SqlException createError(Table table, String construct, String hint) {

@@ -1,6 +1,7 @@
 package io.kiloshard.proxy.transaction;
 
 import io.kiloshard.core.catalog.Catalog;
+import io.kiloshard.core.catalog.ForeignKeyLocality;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.routing.BucketSet;
@@ -541,7 +542,10 @@ public final class Transaction {
   }
 
   private CompletableFuture<Void> commitParticipants() {
-    SqlException error = terminalError;
+    SqlException error =
+        terminalError != null || stagedCatalog == null
+            ? terminalError
+            : ForeignKeyLocality.findViolation(stagedCatalog).orElse(null);
     if (error != null) {
       return rollback().thenCompose(_ -> CompletableFuture.failedFuture(error));
     }

@@ -107,6 +107,29 @@ class DdlTest {
   }
 
   @Test
+  void shardsEmptyTablesThatAForeignKeyJoinsInOneTransaction() throws SQLException {
+    String shardParentSql = "ALTER TABLE carts SET (shard_key = 'buyer')";
+    Sql.executeSql(
+        first,
+        "CREATE TABLE carts (id bigserial PRIMARY KEY, buyer int NOT NULL)",
+        "CREATE TABLE cart_lines (cart bigint REFERENCES carts)");
+    Sql.assertSqlState("0A000", first, shardParentSql);
+    Sql.executeSql(first, "BEGIN", shardParentSql);
+    Sql.assertSqlState("0A000", first, "COMMIT");
+
+    Sql.executeSql(
+        first,
+        "BEGIN",
+        shardParentSql,
+        "ALTER TABLE cart_lines SET (shard_key = 'cart', parent = 'carts')",
+        "COMMIT",
+        "INSERT INTO carts (buyer) SELECT generate_series(1, 20)");
+    assertThat(Sql.executeUpdate(first, "INSERT INTO cart_lines SELECT id FROM carts"))
+        .isEqualTo(20);
+    Sql.assertSqlState("23503", first, "DELETE FROM carts");
+  }
+
+  @Test
   void keepsPlacementThroughRenamesAndSavepoints() throws SQLException {
     Sql.executeSql(
         first,
