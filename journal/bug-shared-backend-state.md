@@ -10,12 +10,17 @@ Values were rounded by another schema's domain or a column's former type, or con
 |---|---|
 | Prepared statements, with their parameter types | Closed when any setting changes, other than timeouts, page costs and transaction modes |
 | Plans, also inside functions, with converted literals and folded calls | `DISCARD PLANS` at the same time, and after a transaction that changed a setting |
-| Compiled PL/pgSQL functions, with their declared types. No command removes them | `RoutineTypes` lists the types that bodies name and the columns of tables with triggers. The backends are replaced when one changes. If a declared name exists in several schemas, a backend serves one search path |
+| Compiled PL/pgSQL functions, with their declared types. No command removes them | `RoutineTypes` lists the types that bodies name and the columns of tables with triggers. The backends are replaced when one changes. If a declared type name exists in several schemas, a backend that may have run that function serves one search path |
 | Custom parameters that DDL has named | The backend of rolled-back DDL is closed |
 
 Keying statements by settings only if they had a string literal was the wrong guess that this replaces. Custom parameters count too, because a
 function declared IMMUTABLE may read one. Replacing the backends after every DDL, or binding every backend to one search path, would be simpler,
 but a schema for each tenant would then need a new backend for most statements.
+
+The first fix counted every word of a DECLARE section and every statement. A model tester showed that one uncalled function then cost a new backend for each transaction with
+SET LOCAL search_path (`review-sql/slower_than_release`), and that such a transaction still got another client's type (`review-sql/function_keeps_other_clients_type_after_set_local`).
+`PathDependentRoutines` now takes only unqualified type names, and only statements that can reach those functions. A transaction cannot change its backend, so the second case gets `40001`
+and the backend is closed. That case expects the right value at the first attempt, which no command can give: PostgreSQL recompiles a function only when its catalog row changes.
 
 - **Test.** `SharedBackendTest`.
 - **Cost.** When more sets of settings are active than backends exist, each change of settings plans the statements again. Not measured.

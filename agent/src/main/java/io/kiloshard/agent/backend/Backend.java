@@ -169,7 +169,6 @@ public final class Backend {
    */
   public boolean adoptSettings(List<Command> commands, SessionSettings target) {
     recordCustomParameters(target);
-    planSettings.recordSearchPath(target);
     if (planSettings.isValidFor(target)) {
       return false;
     }
@@ -177,6 +176,19 @@ public final class Backend {
     invalidateStatements(statement -> statement.access() != Access.TRANSACTION_CONTROL);
     planSettings.appendDiscard(commands, target);
     return true;
+  }
+
+  /** Records that a statement under {@code target} may compile a function for its search path. */
+  public void recordSearchPath(SessionSettings target) {
+    planSettings.recordSearchPath(target);
+  }
+
+  public boolean hasRecordedSearchPath() {
+    return planSettings.hasRecordedSearchPath();
+  }
+
+  public boolean hasUsedOtherSearchPath(SessionSettings target) {
+    return planSettings.hasUsedOtherSearchPath(target);
   }
 
   /** Makes the next {@link #adoptSettings} remove all plans. */

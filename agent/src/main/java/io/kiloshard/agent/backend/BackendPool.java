@@ -187,7 +187,12 @@ public final class BackendPool {
    * with a declared type that the DDL could change.
    */
   public CompletableFuture<Backend> acquireForDdl(Purpose purpose, SessionSettings settings) {
-    return addWaiter(purpose, settings, routineTypes.hasDeclarations());
+    return addWaiter(purpose, settings, routineTypes.hasDeclarations);
+  }
+
+  /** Tests whether {@code statement} may compile a function whose types depend on the search path. */
+  public boolean mayCompileForSearchPath(ShardStatement statement) {
+    return routineTypes.pathDependentRoutines.mayRunIn(statement);
   }
 
   /** Replaces the clients' backends if their compiled functions may have obsolete types. */
@@ -427,8 +432,8 @@ public final class BackendPool {
       if (backend.getProcess().hasIdlePriority() != isReport
           || (!names.isEmpty() && !settings.getValues().keySet().containsAll(names))
           || (waiter.needsUnused() && backend.hasBeenLeased)
-          || (routineTypes.dependsOnSearchPath()
-              && backend.planSettings.hasUsedOtherSearchPath(settings))) {
+          || (!routineTypes.pathDependentRoutines.names().isEmpty()
+              && backend.hasUsedOtherSearchPath(settings))) {
         continue;
       }
       if (candidate.equals(settings)) {
@@ -446,9 +451,12 @@ public final class BackendPool {
     if (pinner.isEnabled()) {
       backend.affinity.excludeCpu(pinner.getCpu());
     }
+    if (!servesTransactions(quota) && routineTypes.pathDependentRoutines.hasOtherCallers()) {
+      // The statements of a batch can call them too.
+      backend.recordSearchPath(waiter.settings());
+    }
     boolean hasEqualSettings = backend.getSettings().equals(waiter.settings());
     if (hasEqualSettings && backend.planSettings.isValidFor(waiter.settings())) {
-      backend.planSettings.recordSearchPath(waiter.settings());
       waiter.lease().complete(backend);
       return;
     }

@@ -56,7 +56,10 @@ final class PlanSettings {
     settings = null;
   }
 
-  /** Must be called before a statement runs under {@code target}. */
+  boolean hasRecordedSearchPath() {
+    return firstSettings != null;
+  }
+
   void recordSearchPath(SessionSettings target) {
     hasSeveralSearchPaths = hasUsedOtherSearchPath(target);
     firstSettings = Objects.requireNonNullElse(firstSettings, target);

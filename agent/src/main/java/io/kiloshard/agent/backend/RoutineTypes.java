@@ -8,15 +8,9 @@ import java.util.Set;
 /**
  * The types that the users' PL/pgSQL functions may depend on. A backend resolves them at a
  * function's first call and keeps the result until it exits. Any word of a body counts as a name.
- *
- * @param definitions one entry for each such type name, and for each column of such a type or of a
- *     table with a trigger
- * @param hasDeclarations whether a DECLARE section may name a user's type or table
- * @param dependsOnSearchPath whether several schemas have a type of such a name
  */
-public record RoutineTypes(
-    Set<String> definitions, boolean hasDeclarations, boolean dependsOnSearchPath) {
-  static final RoutineTypes NONE = new RoutineTypes(Set.of(), false, false);
+public final class RoutineTypes {
+  static final RoutineTypes NONE = new RoutineTypes(Set.of(), false, PathDependentRoutines.NONE);
 
   private static final String SELECT_DEFINITIONS =
       """
@@ -40,11 +34,10 @@ public record RoutineTypes(
         SELECT t.oid, t.typname, t.typrelid, is_declared
           FROM pg_catalog.pg_type t JOIN words ON word = pg_catalog.lower(t.typname::text)
          WHERE t.typnamespace IN (TABLE user_schemas))
-      SELECT pg_catalog.array_agg(oid ORDER BY oid)::text, pg_catalog.bool_or(is_declared),
-             pg_catalog.bool_or(is_declared) AND pg_catalog.count(*) > 1
+      SELECT pg_catalog.array_agg(oid ORDER BY oid)::text, pg_catalog.bool_or(is_declared)
         FROM types GROUP BY typname
       UNION ALL
-      SELECT (attrelid, attname, atttypid, atttypmod, attcollation)::text, false, false
+      SELECT (attrelid, attname, atttypid, atttypmod, attcollation)::text, false
         FROM pg_catalog.pg_attribute
        WHERE attnum > 0 AND NOT attisdropped
          AND attrelid IN (SELECT typrelid FROM types
@@ -53,19 +46,35 @@ public record RoutineTypes(
                                  WHERE p.pronamespace IN (TABLE user_schemas))
       """;
 
+  /**
+   * One entry for each such type name, and for each column of such a type or of a table with a
+   * trigger.
+   */
+  private final Set<String> definitions;
+
+  /** Whether a DECLARE section may name a user's type or table. */
+  final boolean hasDeclarations;
+
+  final PathDependentRoutines pathDependentRoutines;
+
+  private RoutineTypes(
+      Set<String> definitions, boolean hasDeclarations, PathDependentRoutines pathDependentRoutines) {
+    this.definitions = definitions;
+    this.hasDeclarations = hasDeclarations;
+    this.pathDependentRoutines = pathDependentRoutines;
+  }
+
   public static RoutineTypes load(Connection connection) throws SQLException {
     var definitions = new HashSet<String>();
     boolean hasDeclarations = false;
-    boolean dependsOnSearchPath = false;
     try (var query = connection.prepareStatement(SELECT_DEFINITIONS);
         var rows = query.executeQuery()) {
       while (rows.next()) {
         definitions.add(rows.getString(1));
         hasDeclarations |= rows.getBoolean(2);
-        dependsOnSearchPath |= rows.getBoolean(3);
       }
     }
-    return new RoutineTypes(definitions, hasDeclarations, dependsOnSearchPath);
+    return new RoutineTypes(definitions, hasDeclarations, PathDependentRoutines.load(connection));
   }
 
   /** Tests whether functions that were compiled for {@code earlier} are still right. */

@@ -73,6 +73,7 @@ final class PinnedBackend {
   private boolean hasImportedSnapshot;
   private boolean hasWritten;
   private boolean hasRunDdl;
+  private boolean hasInheritedSearchPath;
 
   /** Whether the last statement is known to be a report. */
   private boolean isReport;
@@ -188,6 +189,7 @@ final class PinnedBackend {
             })
         .thenApply(
             backend -> {
+              hasInheritedSearchPath = backend.hasRecordedSearchPath();
               lease = new Lease(backend, new TransactionSettings(backend), new Portals());
               return lease;
             });
@@ -321,6 +323,13 @@ final class PinnedBackend {
 
   private CompletableFuture<ShardReply> sendStatement(
       Lease current, PendingStatement statement, Command command, List<Command> commands) {
+    if (!admitSearchPath(current.backend(), statement)) {
+      return createFailure(
+          new SqlException(
+                  SqlState.SERIALIZATION_FAILURE,
+                  "the transaction's backend has compiled a function for another search_path or role")
+              .withHint("Retry, or qualify the type names in the function's DECLARE section."));
+    }
     String snapshotName = statement.getSnapshotName();
     if (snapshotName != null && !hasImportedSnapshot) {
       hasImportedSnapshot = true;
@@ -410,6 +419,24 @@ final class PinnedBackend {
               SqlException error = findError(statement, outcome);
               return error != null ? new Failed(error) : statement.createReply(command, 0);
             });
+  }
+
+  /** Returns false if a function may have the types that another client's search path gave it. */
+  private boolean admitSearchPath(Backend backend, PendingStatement statement) {
+    SessionSettings settings = statement.request.settings();
+    // CREATE FUNCTION compiles the function too.
+    if (statement.getAccess() != Access.DDL) {
+      if (statement.describeOnly
+          || !shard.pool().mayCompileForSearchPath(statement.profile.statement)) {
+        return true;
+      }
+      if (hasInheritedSearchPath && backend.hasUsedOtherSearchPath(settings)) {
+        backend.retire();
+        return false;
+      }
+    }
+    backend.recordSearchPath(settings);
+    return true;
   }
 
   /** Runs an exchange that no cut waits for, as a report if the statement is one. */

@@ -1,5 +1,8 @@
 package io.kiloshard.agent.backend;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.HashSet;
 import static io.kiloshard.agent.TestProxy.awaitText;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -30,6 +33,10 @@ import org.junit.jupiter.api.Test;
 /** A statement's result does not depend on what its backend has run for other clients. */
 class SharedBackendTest extends AgentFixture {
   private static final Effects NO_LITERALS = new Effects(null, null, Set.of(Effects.Flag.PLANNED));
+
+  /** The planner gives that flag to every statement that calls a function of the user. */
+  private static final Effects CALLS_FUNCTION = NO_LITERALS.withFlags(Effects.Flag.UNBATCHABLE);
+
 
   @BeforeEach
   void createSchemas() {
@@ -126,6 +133,66 @@ class SharedBackendTest extends AgentFixture {
   }
 
   @Test
+  void transactionThatChangesItsSearchPathNeverGetsAnotherClientsType() {
+    setParameter("search_path", "coarse");
+    createFunction("get_third() RETURNS numeric", "DECLARE v amount := 1 / 3.0; BEGIN RETURN v; END");
+    createFunction("get_share() RETURNS numeric", "BEGIN RETURN routines.get_third(); END");
+    assertThat(awaitText(proxy.sendStatement(null, Access.WRITE, "SELECT routines.get_share()")))
+        .isEqualTo("0.33");
+
+    String outcome = "40001";
+    for (int attempt = 0; attempt < 10 && outcome.equals("40001"); attempt++) {
+      Participation transaction = TestProxy.createTransaction();
+      setParameter("search_path", "coarse");
+      proxy.runWrite(transaction, "SELECT");
+      setParameter("search_path", "fine");
+      outcome = runQuery(transaction, "SELECT routines.get_share()");
+      proxy.runStep(transaction, Step.ROLLBACK);
+    }
+
+    assertThat(outcome).isEqualTo("0.3333");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "DECLARE amount int := 0::coarse.amount; BEGIN RETURN amount; END, SELECT routines.get_zero()",
+    "DECLARE v fine.amount := 0; BEGIN RETURN v; END, SELECT routines.get_zero()",
+    "DECLARE v amount := 0; BEGIN RETURN v; END, SELECT 0"
+  })
+  void backendServesSeveralSearchPathsUnlessAFunctionDependsOnThem(String body, String query) {
+    setParameter("search_path", "coarse");
+    createFunction("get_zero() RETURNS int", body);
+    var pids = new HashSet<String>();
+    for (int index = 0; index < 20; index++) {
+      Participation transaction = TestProxy.createTransaction();
+      setParameter("search_path", "public");
+      pids.add(runQuery(transaction, "SELECT pg_backend_pid()"));
+      setParameter("search_path", index % 2 == 0 ? "coarse" : "fine");
+      assertThat(runQuery(transaction, query)).isEqualTo("0");
+      proxy.runStep(transaction, Step.ROLLBACK);
+    }
+
+    assertThat(pids).hasSizeLessThan(5);
+  }
+
+  @Test
+  void declaredTypeOfTriggerFollowsSearchPath() {
+    setParameter("search_path", "coarse");
+    createFunction(
+        "scale_amount() RETURNS trigger",
+        "DECLARE n int; v CONSTANT \"amount\" := 1 / 3.0; BEGIN NEW.amount := v * 10000; RETURN NEW; END");
+    runDdl(
+        "CREATE TRIGGER scale_amount BEFORE INSERT ON public.items FOR EACH ROW"
+            + " EXECUTE FUNCTION routines.scale_amount()");
+    String insert = "INSERT INTO public.items VALUES ($1) RETURNING amount";
+    for (int id = 0; id < 10; id++) {
+      setParameter("search_path", id % 2 == 0 ? "coarse" : "fine");
+      assertThat(awaitText(proxy.sendStatement(null, Access.WRITE, insert, "" + id)))
+          .isEqualTo(id % 2 == 0 ? "3300" : "3333");
+    }
+  }
+
+  @Test
   void declaredTypeFollowsAlteredColumn() {
     createSharesFunction();
     assertThat(runQueries("SELECT routines.get_third()")).containsOnly("0.33");
@@ -214,13 +281,13 @@ class SharedBackendTest extends AgentFixture {
     }
   }
 
-  /** Repeats the query in batches, until PostgreSQL uses a generic plan. */
+  /** Repeats the query in autocommit, until PostgreSQL uses a generic plan. */
   private List<String> runQueries(String sql, String... arguments) {
     return IntStream.range(0, 8).mapToObj(_ -> runQuery(null, sql, arguments)).toList();
   }
 
   private String runQuery(Participation transaction, String sql, String... arguments) {
-    ShardStatement query = ShardStatement.of(Access.READ, sql).withEffects(NO_LITERALS);
+    ShardStatement query = ShardStatement.of(Access.READ, sql).withEffects(sql.contains("get_third") ? CALLS_FUNCTION : NO_LITERALS);
     return awaitText(
         proxy.sendCall(transaction, new ShardCall(query, Parameters.ofText(arguments))));
   }
