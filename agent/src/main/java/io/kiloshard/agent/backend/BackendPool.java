@@ -190,7 +190,9 @@ public final class BackendPool {
     return addWaiter(purpose, settings, routineTypes.hasDeclarations);
   }
 
-  /** Tests whether {@code statement} may compile a function whose types depend on the search path. */
+  /**
+   * Tests whether {@code statement} may compile a function whose types depend on the search path.
+   */
   public boolean mayCompileForSearchPath(ShardStatement statement) {
     return routineTypes.pathDependentRoutines.mayRunIn(statement);
   }

@@ -58,7 +58,9 @@ public final class RoutineTypes {
   final PathDependentRoutines pathDependentRoutines;
 
   private RoutineTypes(
-      Set<String> definitions, boolean hasDeclarations, PathDependentRoutines pathDependentRoutines) {
+      Set<String> definitions,
+      boolean hasDeclarations,
+      PathDependentRoutines pathDependentRoutines) {
     this.definitions = definitions;
     this.hasDeclarations = hasDeclarations;
     this.pathDependentRoutines = pathDependentRoutines;

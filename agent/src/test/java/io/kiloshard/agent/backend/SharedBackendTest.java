@@ -1,8 +1,5 @@
 package io.kiloshard.agent.backend;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.HashSet;
 import static io.kiloshard.agent.TestProxy.awaitText;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -23,12 +20,15 @@ import io.kiloshard.core.shard.ShardStatement.Access;
 import io.kiloshard.core.shard.WriteScope;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A statement's result does not depend on what its backend has run for other clients. */
 class SharedBackendTest extends AgentFixture {
@@ -36,7 +36,6 @@ class SharedBackendTest extends AgentFixture {
 
   /** The planner gives that flag to every statement that calls a function of the user. */
   private static final Effects CALLS_FUNCTION = NO_LITERALS.withFlags(Effects.Flag.UNBATCHABLE);
-
 
   @BeforeEach
   void createSchemas() {
@@ -135,7 +134,8 @@ class SharedBackendTest extends AgentFixture {
   @Test
   void transactionThatChangesItsSearchPathNeverGetsAnotherClientsType() {
     setParameter("search_path", "coarse");
-    createFunction("get_third() RETURNS numeric", "DECLARE v amount := 1 / 3.0; BEGIN RETURN v; END");
+    createFunction(
+        "get_third() RETURNS numeric", "DECLARE v amount := 1 / 3.0; BEGIN RETURN v; END");
     createFunction("get_share() RETURNS numeric", "BEGIN RETURN routines.get_third(); END");
     assertThat(awaitText(proxy.sendStatement(null, Access.WRITE, "SELECT routines.get_share()")))
         .isEqualTo("0.33");
@@ -287,7 +287,9 @@ class SharedBackendTest extends AgentFixture {
   }
 
   private String runQuery(Participation transaction, String sql, String... arguments) {
-    ShardStatement query = ShardStatement.of(Access.READ, sql).withEffects(sql.contains("get_third") ? CALLS_FUNCTION : NO_LITERALS);
+    ShardStatement query =
+        ShardStatement.of(Access.READ, sql)
+            .withEffects(sql.contains("get_third") ? CALLS_FUNCTION : NO_LITERALS);
     return awaitText(
         proxy.sendCall(transaction, new ShardCall(query, Parameters.ofText(arguments))));
   }
