@@ -1,5 +1,6 @@
 package io.kiloshard.agent.replication;
 
+import java.util.List;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.ShardRuntime;
@@ -127,7 +128,7 @@ public final class ReplicatedPrimary {
   }
 
   private static Empty drainShard(ShardRuntime shard) throws InterruptedException {
-    var drain = Drain.createForSwitchover(shard);
+    var drain = new Drain(List.of(shard));
     if (!drain.waitUntilIdle()) {
       drain.cancel();
       throw new SqlException(

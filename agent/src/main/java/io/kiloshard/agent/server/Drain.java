@@ -27,27 +27,16 @@ public final class Drain {
   private static final long POLL_INTERVAL_MILLIS = 2;
 
   private final List<ShardRuntime> shards;
-  private final boolean awaitsSnapshots;
 
   public Drain(List<ShardRuntime> shards) {
-    this(shards, false);
-  }
-
-  private Drain(List<ShardRuntime> shards, boolean awaitsSnapshots) {
     this.shards = shards;
-    this.awaitsSnapshots = awaitsSnapshots;
-  }
-
-  /** Also waits for the snapshots of transactions. Proxies take new ones after the switchover. */
-  public static Drain createForSwitchover(ShardRuntime shard) {
-    return new Drain(List.of(shard), true);
   }
 
   /** Returns whether the shards became idle within {@link #TIMEOUT}. They then admit nothing. */
   public boolean waitUntilIdle() throws InterruptedException {
     long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
     updateAll(
-        executor -> executor.getResources().isolation().setRefusesTransactionCuts(awaitsSnapshots));
+        executor -> executor.getResources().isolation().setRefusesTransactionCuts(true));
     // An open transaction may still need any of the shards, so only later ones are refused.
     long nextLimitNanos = System.nanoTime();
     long intervalNanos = TimeUnit.MILLISECONDS.toNanos(LIMIT_INTERVAL_MILLIS);
@@ -90,7 +79,7 @@ public final class Drain {
     Predicate<ShardExecutor> hasNoTransaction =
         executor ->
             !executor.hasTransactions()
-                && !(awaitsSnapshots && executor.getResources().isolation().hasTransactionCut());
+                && !executor.getResources().isolation().hasTransactionCut();
     if (!testAll(hasNoTransaction)) {
       return false;
     }

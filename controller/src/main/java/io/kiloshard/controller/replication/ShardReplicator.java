@@ -1,5 +1,6 @@
 package io.kiloshard.controller.replication;
 
+import java.util.List;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.replication.RestartRequest.Repair;
@@ -99,17 +100,21 @@ final class ShardReplicator {
       // A new leader's sessions are still opening, so the caller repeats the request.
       throw new SqlException(SqlState.UNAVAILABLE, "no promotable standby is reachable");
     }
-    String successor =
+    List<String> names =
         Candidates.findCandidates(state, statuses, replicas).keySet().stream()
-            .filter(
-                name -> (target == null || name.equals(target)) && replicas.isAgentResponsive(name))
+            .filter(name -> target == null || name.equals(target))
+            .toList();
+    if (names.isEmpty()) {
+      throw createRefusal(
+          target == null ? "no standby is promotable" : target + " is not a promotable standby");
+    }
+    // An agent that has just restarted may not have answered a ping yet, so the caller repeats this.
+    String successor =
+        names.stream()
+            .filter(replicas::isAgentResponsive)
             .findFirst()
             .orElseThrow(
-                () ->
-                    createRefusal(
-                        target == null
-                            ? "no standby is promotable"
-                            : target + " is not a promotable standby"));
+                () -> new SqlException(SqlState.UNAVAILABLE, "the agent of " + names.getFirst() + " does not answer"));
     replicas.drainAgent(state.primary());
     preferredPrimary = successor;
     primarySeenMillis = replicas.getMonotonicMillis();

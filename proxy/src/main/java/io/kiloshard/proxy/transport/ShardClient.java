@@ -108,9 +108,9 @@ public final class ShardClient implements ShardTransport {
   }
 
   @Override
-  public boolean hasStandby(int shardId) {
+  public boolean expectsShortOutage(int shardId) {
     Endpoint endpoint = findEndpoint(shardId);
-    return endpoint != null && endpoint.agents.size() > 1;
+    return view.isRestarting(shardId) || (endpoint != null && endpoint.agents.size() > 1);
   }
 
   public ClusterView getView() {

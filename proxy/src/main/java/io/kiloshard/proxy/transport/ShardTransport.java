@@ -14,8 +14,8 @@ public interface ShardTransport {
 
   CompletableFuture<Void> scheduleDelay(long delayMillis);
 
-  /** Whether a standby can end an outage of the shard. */
-  default boolean hasStandby(int shardId) {
+  /** Whether an outage of the shard is short, because it has a standby or is being restarted. */
+  default boolean expectsShortOutage(int shardId) {
     return false;
   }
 

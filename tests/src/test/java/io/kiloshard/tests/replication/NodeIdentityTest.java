@@ -116,6 +116,21 @@ class NodeIdentityTest {
   }
 
   @Test
+  void switchoverWaitsForTheAgentOfItsTarget() throws Exception {
+    String agentName = cluster.getConfig().getNode(SECOND).agent();
+    cluster.crashNode(agentName);
+    // The controller counts an agent as lost after 2.75 s.
+    Thread.sleep(3500);
+
+    var switchover = CompletableFuture.runAsync(() -> switchPrimary(SECOND));
+    Thread.sleep(1000);
+    cluster.startNode(agentName);
+
+    switchover.join();
+    cluster.waitUntilReady();
+  }
+
+  @Test
   void divergedOldDiskWithAHigherPositionLosesTheElection() throws Exception {
     crashNodes(Role.CONTROLLER);
     try (Connection primary = cluster.openShardConnection(FIRST)) {
