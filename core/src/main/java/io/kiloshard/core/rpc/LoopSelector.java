@@ -33,10 +33,22 @@ final class LoopSelector extends ChannelInboundHandlerAdapter {
   /** Returns the handler that a client puts before all others. */
   static ChannelHandler createRequester(int loopIndex) {
     return new ChannelInboundHandlerAdapter() {
+      /** On an active channel, a TLS handler that is added next writes at once. */
+      @Override
+      public void handlerAdded(ChannelHandlerContext context) {
+        if (context.channel().isActive()) {
+          sendLoopIndex(context);
+        }
+      }
+
       @Override
       public void channelActive(ChannelHandlerContext context) {
-        context.writeAndFlush(context.alloc().buffer(1).writeByte(MARKER + loopIndex));
+        sendLoopIndex(context);
         context.fireChannelActive();
+      }
+
+      private void sendLoopIndex(ChannelHandlerContext context) {
+        context.writeAndFlush(context.alloc().buffer(1).writeByte(MARKER + loopIndex));
         context.pipeline().remove(this);
       }
     };
