@@ -1,6 +1,5 @@
 package io.kiloshard.agent.replication;
 
-import java.util.List;
 import io.kiloshard.agent.runtime.AgentContext;
 import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.ShardRuntime;
@@ -14,6 +13,7 @@ import io.kiloshard.core.rpc.Empty;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 

@@ -35,8 +35,7 @@ public final class Drain {
   /** Returns whether the shards became idle within {@link #TIMEOUT}. They then admit nothing. */
   public boolean waitUntilIdle() throws InterruptedException {
     long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
-    updateAll(
-        executor -> executor.getResources().isolation().setRefusesTransactionCuts(true));
+    updateAll(executor -> executor.getResources().isolation().setRefusesTransactionCuts(true));
     // An open transaction may still need any of the shards, so only later ones are refused.
     long nextLimitNanos = System.nanoTime();
     long intervalNanos = TimeUnit.MILLISECONDS.toNanos(LIMIT_INTERVAL_MILLIS);
@@ -78,8 +77,7 @@ public final class Drain {
   private boolean tryStartDraining() {
     Predicate<ShardExecutor> hasNoTransaction =
         executor ->
-            !executor.hasTransactions()
-                && !executor.getResources().isolation().hasTransactionCut();
+            !executor.hasTransactions() && !executor.getResources().isolation().hasTransactionCut();
     if (!testAll(hasNoTransaction)) {
       return false;
     }

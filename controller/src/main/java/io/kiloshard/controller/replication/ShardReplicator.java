@@ -1,12 +1,12 @@
 package io.kiloshard.controller.replication;
 
-import java.util.List;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.replication.RestartRequest.Repair;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeSet;
@@ -108,13 +108,17 @@ final class ShardReplicator {
       throw createRefusal(
           target == null ? "no standby is promotable" : target + " is not a promotable standby");
     }
-    // An agent that has just restarted may not have answered a ping yet, so the caller repeats this.
+    // An agent that has just restarted may not have answered a ping yet, so the caller repeats
+    // this.
     String successor =
         names.stream()
             .filter(replicas::isAgentResponsive)
             .findFirst()
             .orElseThrow(
-                () -> new SqlException(SqlState.UNAVAILABLE, "the agent of " + names.getFirst() + " does not answer"));
+                () ->
+                    new SqlException(
+                        SqlState.UNAVAILABLE,
+                        "the agent of " + names.getFirst() + " does not answer"));
     replicas.drainAgent(state.primary());
     preferredPrimary = successor;
     primarySeenMillis = replicas.getMonotonicMillis();
