@@ -33,7 +33,7 @@ final class LoopSelector extends ChannelInboundHandlerAdapter {
   /** Returns the handler that a client puts before all others. */
   static ChannelHandler createRequester(int loopIndex) {
     return new ChannelInboundHandlerAdapter() {
-      /** On an active channel, a TLS handler that is added next writes at once. */
+      // On an active channel, a TLS handler that is added next writes at once.
       @Override
       public void handlerAdded(ChannelHandlerContext context) {
         if (context.channel().isActive()) {
