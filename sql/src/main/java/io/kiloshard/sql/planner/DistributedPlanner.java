@@ -29,7 +29,6 @@ import io.kiloshard.sql.plan.PlanningContext;
 import io.kiloshard.sql.plan.PrunePageNode;
 import io.kiloshard.sql.plan.ResultColumn;
 import io.kiloshard.sql.planner.TableFetcher.Selectivity;
-import io.kiloshard.sql.rewrite.UnionLimits;
 import io.kiloshard.sql.rewrite.ViewExpander;
 import io.kiloshard.sql.rewrite.WhereClauses;
 import io.kiloshard.sql.syntax.FromItem;
@@ -72,7 +71,7 @@ final class DistributedPlanner {
     var splicer = new Splicer(original.sql());
     ViewExpander.removeColumnSchemas(
         splicer, original, source -> source.getTable() == null ? null : source.getTable().name());
-    UnionLimits.addLimits(splicer, original.sql(), original.root());
+
     String sql = splicer.renderSpan(new Span(0, original.sql().length()));
     Analysis analysis =
         sql.equals(original.sql())

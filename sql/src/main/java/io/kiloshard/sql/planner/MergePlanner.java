@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 
 import io.kiloshard.core.catalog.Column;
 import io.kiloshard.core.catalog.Table;
+import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.sql.analysis.Analysis;
@@ -15,9 +16,11 @@ import io.kiloshard.sql.plan.PlanNode;
 import io.kiloshard.sql.plan.PlanningContext;
 import io.kiloshard.sql.plan.ResultColumn;
 import io.kiloshard.sql.plan.TranslateErrorNode;
+import io.kiloshard.sql.rewrite.ViewExpander;
 import io.kiloshard.sql.syntax.Assignment;
 import io.kiloshard.sql.syntax.CommonTable;
 import io.kiloshard.sql.syntax.Expression;
+import io.kiloshard.sql.syntax.FromItem;
 import io.kiloshard.sql.syntax.Lexer;
 import io.kiloshard.sql.syntax.MergeStatement;
 import io.kiloshard.sql.syntax.Query;
@@ -83,7 +86,23 @@ final class MergePlanner {
   }
 
   static Plan planMerge(StatementPlanner planner, ParsedStatement statement, MergeStatement merge) {
-    return new MergePlanner(planner, statement, merge).planStages();
+    // A subquery takes the place of the source, and so cannot have its schema.
+    String sql = statement.getSql();
+    var splicer = new Splicer(sql);
+    if (merge.source() instanceof FromItem.TableReference source && source.alias() == null) {
+      PlanningContext context = planner.getContext();
+      Optional<TableName> name =
+          context
+              .getCatalog()
+              .resolveTable(source.names(), context.getSearchPath())
+              .map(Table::name);
+      ViewExpander.removeColumnSchemas(
+          splicer, sql, qualifier -> name.equals(Optional.of(qualifier)));
+    }
+    String unqualifiedSql = splicer.renderSpan(new Span(0, sql.length()));
+    return unqualifiedSql.equals(sql)
+        ? new MergePlanner(planner, statement, merge).planStages()
+        : planner.planRewritten(statement, unqualifiedSql);
   }
 
   /**

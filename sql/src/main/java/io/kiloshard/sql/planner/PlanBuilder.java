@@ -143,8 +143,12 @@ final class PlanBuilder {
     return intermediate;
   }
 
+  static boolean isTransferable(List<ResultColumn> columns) {
+    return columns.stream().noneMatch(column -> column.typeName().matches("record(\\[])?"));
+  }
+
   static void checkTransferable(List<ResultColumn> columns) {
-    if (columns.stream().anyMatch(column -> column.typeName().matches("record(\\[])?"))) {
+    if (!isTransferable(columns)) {
       throw SqlException.unsupported(
           "an anonymous row value cannot be passed between shards",
           "Select, group and sort by the row's fields as separate columns.");

@@ -7,6 +7,7 @@ import io.kiloshard.sql.analysis.Block;
 import io.kiloshard.sql.analysis.BucketConstraint;
 import io.kiloshard.sql.analysis.Source;
 import io.kiloshard.sql.analysis.SourceColumn;
+import io.kiloshard.sql.rewrite.ViewExpander;
 import io.kiloshard.sql.syntax.CommonTable;
 import io.kiloshard.sql.syntax.Query;
 import io.kiloshard.sql.syntax.Span;
@@ -50,6 +51,8 @@ final class ReadHoister {
         splicer.replaceSpan(read.getItem().span(), name + " AS " + read.getQualifier());
       }
     }
+    ViewExpander.removeColumnSchemas(
+        splicer, analysis, source -> source.getTable() == null ? null : source.getTable().name());
     int entryStart = findFirstWriteOffset(analysis);
     splicer.insertText(
         entryStart + (sql.startsWith(",", entryStart) ? "," : "WITH").length(), entries.toString());

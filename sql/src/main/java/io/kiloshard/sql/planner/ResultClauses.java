@@ -5,7 +5,6 @@ import static java.util.stream.Collectors.joining;
 import io.kiloshard.sql.analysis.Block;
 import io.kiloshard.sql.analysis.Functions;
 import io.kiloshard.sql.analysis.Term;
-import io.kiloshard.sql.rewrite.UnionLimits;
 import io.kiloshard.sql.syntax.Expression;
 import io.kiloshard.sql.syntax.Query;
 import io.kiloshard.sql.syntax.QueryBody;
@@ -57,10 +56,12 @@ record ResultClauses(Block block, StepWriter writer, Function<Term, String> extr
         || (query.offset() != null && !isRepeatable(query.offset()))) {
       return "";
     }
+    String limit = formatCount(query.limit());
     return formatLimit(
-        UnionLimits.formatPageEnd(
-            formatCount(query.limit()),
-            query.offset() == null ? null : formatCount(query.offset())));
+        query.offset() == null
+            ? limit
+            : "(least(%s::int8::numeric + greatest(%s::int8, 0), %d))"
+                .formatted(limit, formatCount(query.offset()), Long.MAX_VALUE));
   }
 
   private static boolean isRepeatable(Expression count) {

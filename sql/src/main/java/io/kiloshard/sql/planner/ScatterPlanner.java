@@ -22,6 +22,7 @@ import io.kiloshard.sql.syntax.SelectItem;
 import io.kiloshard.sql.syntax.Span;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.StringJoiner;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -55,11 +56,61 @@ final class ScatterPlanner {
         && (block.getSelect() == null || !query.orderBy().isEmpty())) {
       return null;
     }
+    if (takesOperandsInOrder()) {
+      return planOperands();
+    }
     dropsDuplicates = canDropDuplicates();
     Step merged = planMerge();
     return merged != null || block.hasTrait(Trait.UNKNOWN_OUTPUTS) || expandsSetsAfterSorting()
         ? merged
         : planFinalQuery();
+  }
+
+  /**
+   * Tests for an unsorted page of a UNION ALL, which PostgreSQL fills from the first operand on.
+   */
+  private boolean takesOperandsInOrder() {
+    return anchor.tables().size() > 1
+        && query.limit() != null
+        && query.orderBy().isEmpty()
+        && block.getDistinctTerms().isEmpty()
+        && !block.getOutputs().isEmpty()
+        && !block.hasTrait(Trait.TESTED_FOR_EXISTENCE)
+        && !block.locksRows()
+        && PlanBuilder.isTransferable(describeOutputs());
+  }
+
+  /** Reads the first rows of each operand in a step of its own. */
+  private Step planOperands() {
+    LimitClause range =
+        query.offset() == null
+            ? LimitClause.extractRange(query, builder.getParameterTypes())
+            : null;
+    var operands = new StringJoiner(" UNION ALL ");
+    for (Source table : anchor.tables()) {
+      Step scatter =
+          planner.createScatter(
+              anchor,
+              writer ->
+                  renderSelect(writer.withOperand(table), List.of())
+                      + (range == null
+                          ? createShardClauses(writer, List.of()).formatShardLimit()
+                          : ""));
+      Intermediate rows =
+          builder.addIntermediate(
+              Binding.Role.GATHER,
+              requireNonNull(
+                  builder.mergeRows(
+                      scatter, List.of(), range == null ? LimitClause.ALL : range, "", null)));
+      operands.add(rows.formatQuery(rows.getColumnNames(), Intermediate::formatColumn));
+    }
+    return planner.createFinalStep(
+        block, writer -> operands + createShardClauses(writer, List.of()).formatRowRange());
+  }
+
+  private List<ResultColumn> describeOutputs() {
+    return builder.describeColumns(
+        planner.createScatter(anchor, writer -> renderSelect(writer, List.of())));
   }
 
   /** The outer query may convert the values before it compares them. */
@@ -68,11 +119,7 @@ final class ScatterPlanner {
         && block.getDistinctTerms().isEmpty()
         && !query.hasRowLimit()
         && !block.locksRows()
-        && builder
-            .describeColumns(
-                planner.createScatter(anchor, writer -> renderSelect(writer, List.of())))
-            .stream()
-            .allMatch(ResultColumn::hasStableEquality);
+        && describeOutputs().stream().allMatch(ResultColumn::hasStableEquality);
   }
 
   /** PostgreSQL does not evaluate the select list of such a query. */

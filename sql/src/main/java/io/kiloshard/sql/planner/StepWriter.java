@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Renders parts of the client's text for one step. A table or subquery that the step cannot read in
@@ -31,14 +32,25 @@ import java.util.stream.Stream;
  * @param filterParameter the number of the bucket bitmap parameter, or 0 for no bucket filter
  * @param condition one more predicate for the WHERE clause of the anchor's block, or an empty
  *     string
+ * @param operandTable null, or the anchor's table of the only operand of a UNION ALL that yields
+ *     rows
  */
-record StepWriter(QueryPlanner planner, Anchor anchor, int filterParameter, String condition) {
+record StepWriter(
+    QueryPlanner planner,
+    Anchor anchor,
+    int filterParameter,
+    String condition,
+    @Nullable Source operandTable) {
   StepWriter(QueryPlanner planner, Anchor anchor, int filterParameter) {
-    this(planner, anchor, filterParameter, "");
+    this(planner, anchor, filterParameter, "", null);
   }
 
   StepWriter withCondition(String newCondition) {
-    return new StepWriter(planner, anchor, filterParameter, newCondition);
+    return new StepWriter(planner, anchor, filterParameter, newCondition, operandTable);
+  }
+
+  StepWriter withOperand(Source table) {
+    return new StepWriter(planner, anchor, filterParameter, condition, table);
   }
 
   String renderSpan(Block block, Span span) {
@@ -177,7 +189,10 @@ record StepWriter(QueryPlanner planner, Anchor anchor, int filterParameter, Stri
       }
     }
     Intermediate rows = planner.materializeQuery(subquery);
-    return rows.formatQuery(rows.getColumnNames(), index -> renderOutput(subquery, index));
+    // An intermediate result has a column even if its query has none.
+    return rows.formatQuery(
+        subquery.getOutputs().isEmpty() ? List.of() : rows.getColumnNames(),
+        index -> renderOutput(subquery, index));
   }
 
   /**
@@ -216,6 +231,7 @@ record StepWriter(QueryPlanner planner, Anchor anchor, int filterParameter, Stri
                 source.getPushedFilters().stream(),
                 Stream.of(
                     filterParameter > 0 ? source.formatBucketFilter(filterParameter) : "",
+                    operandTable == null || operandTable == source ? "" : "false",
                     condition))
             .filter(predicate -> !predicate.isEmpty())
             .collect(joining(" AND "));

@@ -161,7 +161,8 @@ public final class ViewExpander {
         name -> Optional.of(name).equals(relationsByVisibleName.get(name.name())));
   }
 
-  static void removeColumnSchemas(Splicer splicer, String sql, Predicate<TableName> isReplaced) {
+  public static void removeColumnSchemas(
+      Splicer splicer, String sql, Predicate<TableName> isReplaced) {
     for (var cursor = new TokenCursor(sql); !cursor.isAtEnd(); cursor.next()) {
       var name = new TableName(cursor.peek().value(), cursor.peek(2).value());
       // The schema cannot be left out after the name of the database.

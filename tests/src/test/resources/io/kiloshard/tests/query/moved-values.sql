@@ -35,7 +35,12 @@ SELECT id FROM merchants WHERE weight = 2 UNION ALL SELECT 0 FROM orders LIMIT 2
 SELECT id FROM merchants WHERE weight = 3 UNION ALL (SELECT 0 FROM orders) LIMIT 1 OFFSET 1
 SELECT * FROM (SELECT id FROM merchants WHERE weight = 4 UNION ALL SELECT 0 FROM orders) u LIMIT 1
 SELECT (SELECT id FROM merchants WHERE weight = 5 UNION ALL SELECT 0 FROM orders FETCH FIRST ROW ONLY)
+WITH u AS (SELECT id FROM merchants WHERE weight = 5 UNION ALL SELECT 0 FROM orders) SELECT * FROM u WHERE id >= 0 LIMIT 1
+WITH u AS (SELECT id FROM merchants WHERE weight = 3 UNION ALL SELECT 0 FROM orders) SELECT * FROM u WHERE id >= 0 LIMIT 1
 -- Names and constants.
+SELECT row_to_json(o) FROM (SELECT FROM orders LIMIT 1) o
+WITH u AS (UPDATE orders SET status = 'seen' WHERE number > 3) SELECT script_moved_values.orders.status = 'seen' FROM orders WHERE script_moved_values.orders.number = 9
+MERGE INTO coupons c USING merchants ON c.id = script_moved_values.merchants.id WHEN MATCHED THEN UPDATE SET coupon = script_moved_values.merchants.name
 WITH m AS (SELECT trim(name), trim(LEADING FROM name), name IS NORMALIZED, (date '2024-01-01', date '2024-01-03') OVERLAPS (date '2024-01-02', date '2024-01-04'), weight FROM merchants) SELECT row_to_json(m) FROM m WHERE weight = 1
 WITH intermediate AS (SELECT 5 AS c1) SELECT (SELECT c1 + m.weight FROM intermediate) FROM merchants m WHERE weight = 1 GROUP BY m.weight
 SELECT count(s.label) FROM (SELECT 'all' AS label, count(*) FROM orders GROUP BY ROLLUP (1)) s, merchants WHERE weight = 1
