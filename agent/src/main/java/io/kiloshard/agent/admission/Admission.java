@@ -3,6 +3,7 @@ package io.kiloshard.agent.admission;
 import io.kiloshard.agent.ownership.BucketGate;
 import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.routing.BucketSet;
+import io.kiloshard.core.shard.Effects;
 import io.kiloshard.core.shard.Isolation;
 import io.kiloshard.core.shard.ShardReply;
 import io.kiloshard.core.shard.ShardReply.NotExecuted;
@@ -70,6 +71,25 @@ public record Admission(
   @Override
   public boolean isFinished() {
     return statement.isFinished() || !shard.runtime().isOpen();
+  }
+
+  @Override
+  public boolean mayUseRows() {
+    Effects effects = statement.request.call().statement().effects();
+    return effects.readTables() == null
+        || effects.writtenTables() == null
+        || !effects.readTables().isEmpty()
+        || !effects.writtenTables().isEmpty();
+  }
+
+  /**
+   * The autocommit statements in the row's queue are already admitted, so the drain waits for them.
+   */
+  @Override
+  public void handleHold() {
+    if (statement.rowWaiter != null) {
+      statement.rowWaiter.passTurn();
+    }
   }
 
   @Override

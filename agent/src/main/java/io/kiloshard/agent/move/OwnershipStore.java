@@ -6,11 +6,13 @@ import io.kiloshard.agent.ownership.Ownership;
 import io.kiloshard.agent.runtime.Queries;
 import io.kiloshard.agent.runtime.ShardRuntime;
 import io.kiloshard.core.json.Json;
+import io.kiloshard.core.routing.BucketOwner;
 import io.kiloshard.core.routing.RoutingTable;
 import io.kiloshard.core.shard.MoveAttempt;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 
@@ -30,6 +32,10 @@ public final class OwnershipStore {
   /** Stores the moves of {@code table} that a disk has missed. The shard must not be serving. */
   public static void adoptMoves(Connection connection, RoutingTable table) throws SQLException {
     writeRecord(connection, readRecord(connection).adoptMoves(table));
+  }
+
+  public static List<BucketOwner> readClaims(Connection connection) throws SQLException {
+    return readRecord(connection).claims();
   }
 
   Ownership getOwnership() {

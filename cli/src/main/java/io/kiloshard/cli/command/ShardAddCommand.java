@@ -1,5 +1,6 @@
 package io.kiloshard.cli.command;
 
+import io.kiloshard.agent.schema.ShardSchema;
 import io.kiloshard.bench.data.Endpoint;
 import io.kiloshard.cli.local.LocalCluster;
 import io.kiloshard.cli.local.LocalTopology;
@@ -11,9 +12,11 @@ import io.kiloshard.controller.status.ClusterStatus;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Role;
+import io.kiloshard.core.postgres.SuperuserConnections;
 import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.routing.ShardNode;
 import java.io.IOException;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -73,9 +76,7 @@ final class ShardAddCommand implements Callable<Integer> {
   public Integer call() throws IOException, SQLException, InterruptedException {
     ClusterOptions.checkRange("--count", shardCount, 1, Buckets.COUNT);
     try (AdminJob job = AdminJob.connect(options)) {
-      List<List<ShardNode>> nodeLists = prepareShards(job.getInitialStatus());
-      List<String> names = nodeLists.stream().map(nodes -> nodes.getFirst().name()).toList();
-      job.getController().sendRequest(AddShards.METHOD, new AddShards(nodeLists, !skipRebalance));
+      List<String> names = submitShards(job);
       ClusterStatus finalStatus =
           job.waitUntil(
               status ->
@@ -99,6 +100,34 @@ final class ShardAddCommand implements Callable<Integer> {
       }
     }
     return ExitCode.OK;
+  }
+
+  /** Returns the names of the new shards. */
+  private List<String> submitShards(AdminJob job)
+      throws IOException, SQLException, InterruptedException {
+    try (var _ = options.lockTopology()) {
+      List<List<ShardNode>> nodeLists = prepareShards(job.getController().getStatus());
+      for (List<ShardNode> nodes : nodeLists) {
+        checkUninitialized(options.readConfig(), nodes.getFirst());
+      }
+      job.getController().sendRequest(AddShards.METHOD, new AddShards(nodeLists, !skipRebalance));
+      return nodeLists.stream().map(nodes -> nodes.getFirst().name()).toList();
+    }
+  }
+
+  /** An interrupted {@code shard remove} leaves a configured node with the removed shard's data. */
+  private static void checkUninitialized(ClusterConfig config, ShardNode node) {
+    try (Connection connection =
+        SuperuserConnections.openConnection(
+            config, node.address(), (int) START_TIMEOUT.toSeconds())) {
+      if (ShardSchema.isInitialized(connection)) {
+        throw new IllegalArgumentException(
+            "%1$s has the data of a removed shard; delete its node, in a local cluster with 'kiloshard shard remove %1$s'"
+                .formatted(node.name()));
+      }
+    } catch (SQLException notStarted) {
+      // The controller waits for the node, and status reports why.
+    }
   }
 
   /** Returns the nodes of each new shard, primary first. */
@@ -146,6 +175,8 @@ final class ShardAddCommand implements Callable<Integer> {
     List<String> names =
         new ArrayList<>(listUnjoinedShards(config, status).stream().limit(shardCount).toList());
     LocalTopology topology = LocalTopology.from(config);
+    // An attached shard has no node in the file.
+    status.shards().forEach(shard -> topology.reserveName(shard.name()));
     int standbyCount =
         status.shards().stream().mapToInt(shard -> shard.nodes().size() - 1).min().orElse(0);
     while (names.size() < shardCount) {
