@@ -4,6 +4,7 @@ import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.Routine;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.error.SqlException;
+import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.WriteScope;
 import io.kiloshard.proxy.routing.OwnerSession;
@@ -26,13 +27,17 @@ import org.slf4j.LoggerFactory;
  */
 public final class AnalysisUpgrade {
   private static final Logger LOG = LoggerFactory.getLogger(AnalysisUpgrade.class);
+  private static final int FIRST_ATTEMPT_TIMEOUT_SECONDS = 15;
   private static final int MAX_RETRY_DELAY_SECONDS = 30;
   private static final DdlStatement.SchemaChange NO_CHANGE =
       new DdlStatement.SchemaChange("SELECT", ChangeKind.OTHER);
 
   private AnalysisUpgrade() {}
 
-  /** Retries in the background until it succeeds. The result completes after the first attempt. */
+  /**
+   * Retries in the background until it succeeds. The result completes after the first attempt, or
+   * when that has waited too long for a lock or a shard.
+   */
   public static CompletableFuture<Void> upgradeCatalog(OwnerSession session) {
     var firstAttempt = new CompletableFuture<Void>();
     Thread.ofVirtual()
@@ -46,9 +51,10 @@ public final class AnalysisUpgrade {
               }
               firstAttempt.complete(null);
             });
-    return firstAttempt;
+    return firstAttempt.completeOnTimeout(null, FIRST_ATTEMPT_TIMEOUT_SECONDS, TimeUnit.SECONDS);
   }
 
+  /** Returns false if another attempt is needed. */
   private static boolean tryUpgrade(OwnerSession session) {
     Catalog known = session.client().getView().getCatalog();
     if (known.routines().isEmpty()
@@ -70,7 +76,8 @@ public final class AnalysisUpgrade {
       LOG.warn(
           "Cannot repeat the analysis of functions and triggers, which any schema change also does: {}",
           SqlException.from(e).getMessage());
-      return false;
+      // Only another configuration can add the missing migration user.
+      return SqlException.from(e).hasSqlState(SqlState.INSUFFICIENT_PRIVILEGE);
     }
   }
 

@@ -30,15 +30,15 @@ final class ForeignKeyOrder {
    * Returns the foreign keys that {@code write} can violate until one of {@code otherWrites} has
    * run.
    */
-  static Set<String> findDependentKeys(Block write, List<Block> otherWrites) {
+  static Set<String> findDependentKeys(Catalog catalog, Block write, List<Block> otherWrites) {
     var names = new HashSet<String>();
     for (Block other : otherWrites) {
-      for (ForeignKey key : listKeys(other, write)) {
+      for (ForeignKey key : listKeys(catalog, other, write)) {
         if (removesValues(write, key.targetColumns()) && removesValues(other, key.columns())) {
           names.add(key.name());
         }
       }
-      for (ForeignKey key : listKeys(write, other)) {
+      for (ForeignKey key : listKeys(catalog, write, other)) {
         if (addsValues(write, key.columns()) && addsValues(other, key.targetColumns())) {
           names.add(key.name());
         }
@@ -61,7 +61,9 @@ final class ForeignKeyOrder {
           && isDelete(write)
           && canDefer(analysis.catalog(), table, laterWrites)
           && !findDependentKeys(
-                  write, Stream.concat(laterWrites.stream(), deferred.stream()).toList())
+                  analysis.catalog(),
+                  write,
+                  Stream.concat(laterWrites.stream(), deferred.stream()).toList())
               .isEmpty()) {
         deferred.add(write);
       }
@@ -94,7 +96,9 @@ final class ForeignKeyOrder {
         .anyMatch(
             write ->
                 !deferred.contains(write)
-                    && !findDependentKeys(write, listLaterWrites(analysis, write)).isEmpty());
+                    && !findDependentKeys(
+                            analysis.catalog(), write, listLaterWrites(analysis, write))
+                        .isEmpty());
   }
 
   /**
@@ -103,7 +107,7 @@ final class ForeignKeyOrder {
    */
   static int findDeleteOffset(Analysis analysis, Block write) {
     return listLaterWrites(analysis, write).stream()
-        .filter(later -> !findDependentKeys(write, List.of(later)).isEmpty())
+        .filter(later -> !findDependentKeys(analysis.catalog(), write, List.of(later)).isEmpty())
         .mapToInt(later -> later.getStatement().span().end())
         .max()
         .orElse(write.getStatement().span().end());
@@ -148,13 +152,15 @@ final class ForeignKeyOrder {
             input);
   }
 
-  private static List<ForeignKey> listKeys(Block childWrite, Block parentWrite) {
+  private static List<ForeignKey> listKeys(Catalog catalog, Block childWrite, Block parentWrite) {
     Table child = childWrite.findWrittenTable();
     Table parent = parentWrite.findWrittenTable();
     List<ForeignKey> keys = child == null ? null : child.foreignKeys();
     return keys == null || parent == null
         ? List.of()
-        : keys.stream().filter(key -> key.target().equals(parent.name())).toList();
+        : keys.stream()
+            .filter(key -> catalog.findTable(key.target()).filter(parent::mayShareRows).isPresent())
+            .toList();
   }
 
   private static boolean removesValues(Block write, List<String> columnNames) {

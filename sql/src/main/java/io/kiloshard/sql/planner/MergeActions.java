@@ -95,7 +95,9 @@ final class MergeActions {
     return group.stream()
         .flatMap(
             action ->
-                ForeignKeyOrder.findDependentKeys(action.analysis.root(), laterWrites).stream())
+                ForeignKeyOrder.findDependentKeys(
+                    action.analysis.catalog(), action.analysis.root(), laterWrites)
+                    .stream())
         .collect(Collectors.toSet());
   }
 

@@ -185,6 +185,7 @@ final class StagedWritePlanner {
 
   private Set<String> findDependentKeys(Block write, List<Block> laterWrites) {
     return ForeignKeyOrder.findDependentKeys(
+        analysis.catalog(),
         write,
         Stream.concat(laterWrites.stream(), deferredDeletes.keySet().stream())
             .filter(other -> other != write)

@@ -24,6 +24,12 @@ REFUSED WITH added AS (INSERT INTO invoices SELECT n, 50, 99 FROM generate_serie
 CREATE TABLE payments (buyer_id bigint, day int, FOREIGN KEY (buyer_id, day) REFERENCES invoices_old ON DELETE CASCADE) WITH (shard_key = 'buyer_id')
 INSERT INTO payments SELECT buyer_id, day FROM invoices_old
 WITH purged AS (DELETE FROM invoices WHERE day <= 12) SELECT count(*) FROM payments WHERE day > 0
+CREATE TABLE reminders (buyer_id bigint, day int, FOREIGN KEY (buyer_id, day) REFERENCES invoices_old) WITH (shard_key = 'buyer_id')
+INSERT INTO reminders SELECT buyer_id, day FROM invoices_old WHERE day <= 15
+WITH purged AS (DELETE FROM invoices WHERE day <= 15 RETURNING day) DELETE FROM reminders WHERE day IN (SELECT day FROM purged)
+-- A DELETE that waits for its child table stays invisible.
+DROP TRIGGER archive_items ON orders
+WITH o AS (DELETE FROM orders WHERE number <= 5 RETURNING number), i AS (DELETE FROM items WHERE number IN (SELECT number FROM o)) SELECT count(*) FROM orders WHERE number > 0
 -- Functions read and write tables too.
 CREATE FUNCTION get_total(bigint) RETURNS bigint LANGUAGE sql STABLE AS 'SELECT sum(amount) FROM invoices WHERE buyer_id = $1'
 CREATE FUNCTION add_invoice(bigint) RETURNS int LANGUAGE sql AS 'INSERT INTO invoices VALUES ($1, 77, 1) RETURNING amount'
