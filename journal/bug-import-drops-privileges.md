@@ -13,3 +13,6 @@ access level. Later commands apply the objects whose privileges have changed on 
 
 **Attempts and costs.** Replaying pg_dump's GRANT statements was rejected: the source's group roles do not exist in the cluster. A user without a role of its
 name on the source now needs a GRANT, which `check` says.
+
+A model tester then showed that the fix broke roles with INSERT alone, or on some columns (`import_breaks_insert_only_role`): the cluster's rewritten INSERT needs more.
+`check` now lists those privileges as needed changes (`ImportSafetyTest.checkNamesThePrivilegesThatWritesNeed`).

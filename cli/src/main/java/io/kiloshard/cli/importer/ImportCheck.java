@@ -80,6 +80,11 @@ public final class ImportCheck {
             "the source has no role %1$s, so the user %1$s gets only the privileges of PUBLIC; GRANT it others before the cutover"
                 .formatted(name));
       }
+      for (SourceTable table : plan.tables()) {
+        if (plan.placement().findEntry(table.name()).isPresent()) {
+          check.problems.addAll(privileges.listMissingPrivileges(source, table.name()));
+        }
+      }
       check.checkLocale();
       check.checkSchema();
       return new Report(check.problems, check.notes);
@@ -169,7 +174,7 @@ public final class ImportCheck {
         Stream.concat(plan.beforeRows().stream(), plan.afterRows().stream()).toList()) {
       Savepoint savepoint = target.setSavepoint();
       try {
-        TargetCluster.executeScript(target, entry.sql());
+        TargetCluster.executeScript(target, entry.formatStatements());
         target.releaseSavepoint(savepoint);
       } catch (PSQLException e) {
         ServerErrorMessage error = e.getServerErrorMessage();

@@ -298,7 +298,7 @@ public final class Importer {
               target::openOwnerConnection,
               step,
               section.equals("before") ? ImportedObjects.formatDropStatement(entry) : "",
-              owner -> TargetCluster.executeScript(owner, entry.sql()));
+              owner -> TargetCluster.executeScript(owner, entry.formatStatements()));
         }
       } catch (SQLException e) {
         throw new SQLException(entry.getLabel() + " failed", e.getSQLState(), e);

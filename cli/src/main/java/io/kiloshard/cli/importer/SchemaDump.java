@@ -36,6 +36,11 @@ record SchemaDump(List<Entry> preData, List<Entry> postData) {
       return type + " " + (schema.equals("-") ? "" : schema + ".") + name;
     }
 
+    /** A schema can remain from an aborted import. */
+    String formatStatements() {
+      return sql.replaceFirst("^CREATE SCHEMA ", "CREATE SCHEMA IF NOT EXISTS ");
+    }
+
     /** Tests a name with or without a schema. pg_dump itself omits the skipped tables. */
     boolean matchesName(String other) {
       return !type.startsWith("TABLE")

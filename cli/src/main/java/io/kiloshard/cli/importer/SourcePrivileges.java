@@ -1,6 +1,7 @@
 package io.kiloshard.cli.importer;
 
 import io.kiloshard.agent.runtime.Queries;
+import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.config.AccessLevel;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.UserConfig;
@@ -86,6 +87,30 @@ record SourcePrivileges(List<UserConfig> users) {
       }
       return scripts;
     }
+  }
+
+  /** The cluster reads the rows that it writes across shards, and supplies their defaults itself. */
+  List<String> listMissingPrivileges(Connection source, TableName table) throws SQLException {
+    return Queries.queryColumn(
+        source,
+        String.class,
+        """
+        SELECT format('run GRANT %s ON %s TO %I on the source; the cluster needs that privilege for this user''s writes', privilege, t.oid, rolname)
+          FROM (SELECT ?::regclass) t (oid), pg_roles, LATERAL (
+            SELECT 'SELECT' WHERE NOT has_table_privilege(rolname, t.oid, 'SELECT')
+               AND (has_any_column_privilege(rolname, t.oid, 'INSERT, UPDATE') OR has_table_privilege(rolname, t.oid, 'DELETE'))
+            UNION ALL
+            SELECT format('INSERT (%I)', attname) FROM pg_attribute
+             WHERE attrelid = t.oid AND attgenerated = '' AND (atthasdef OR attidentity <> '')
+               AND has_any_column_privilege(rolname, t.oid, 'INSERT') AND NOT has_column_privilege(rolname, t.oid, attnum, 'INSERT')
+          ) missing (privilege)
+         WHERE rolname = ANY (?::text[])
+        """,
+        table.toSql(),
+        users.stream()
+            .filter(user -> user.access() == AccessLevel.APPLICATION)
+            .map(UserConfig::name)
+            .toArray(String[]::new));
   }
 
   /** Returns the users that get only the privileges of PUBLIC. */

@@ -354,6 +354,28 @@ class ImportSafetyTest {
     }
   }
 
+  @Test
+  void checkNamesThePrivilegesThatWritesNeed() throws Exception {
+    executeSql(
+        source,
+        "CREATE ROLE shop",
+        "CREATE TABLE visits (id bigserial PRIMARY KEY, page text)",
+        "GRANT INSERT (page) ON visits TO shop");
+    writePlacement("visits: {shard_key: id}");
+
+    assertThat(tryImport("check").output())
+        .contains("GRANT SELECT ON visits TO shop", "GRANT INSERT (id) ON visits TO shop", "Needed changes: 2");
+  }
+
+  @Test
+  void startsAgainAfterAnAbort() throws Exception {
+    executeSql(source, "CREATE SCHEMA sales", "CREATE TABLE sales.leads (id int PRIMARY KEY)");
+    runImport("start");
+    runImport("abort");
+
+    assertThat(runImport("start")).contains("verified 0 rows");
+  }
+
   private static Connection openUserConnection(String name) throws SQLException {
     var credentials = new Properties();
     credentials.setProperty("user", name);
