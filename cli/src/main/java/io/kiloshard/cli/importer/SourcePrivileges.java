@@ -89,7 +89,9 @@ record SourcePrivileges(List<UserConfig> users) {
     }
   }
 
-  /** The cluster reads the rows that it writes across shards, and supplies their defaults itself. */
+  /**
+   * The cluster reads the rows that it writes across shards, and supplies their defaults itself.
+   */
   List<String> listMissingPrivileges(Connection source, TableName table) throws SQLException {
     return Queries.queryColumn(
         source,

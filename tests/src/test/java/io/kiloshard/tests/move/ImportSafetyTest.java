@@ -364,7 +364,10 @@ class ImportSafetyTest {
     writePlacement("visits: {shard_key: id}");
 
     assertThat(tryImport("check").output())
-        .contains("GRANT SELECT ON visits TO shop", "GRANT INSERT (id) ON visits TO shop", "Needed changes: 2");
+        .contains(
+            "GRANT SELECT ON visits TO shop",
+            "GRANT INSERT (id) ON visits TO shop",
+            "Needed changes: 2");
   }
 
   @Test
