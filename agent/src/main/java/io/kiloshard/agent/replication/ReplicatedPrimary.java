@@ -13,6 +13,7 @@ import io.kiloshard.core.rpc.Empty;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 
@@ -127,7 +128,7 @@ public final class ReplicatedPrimary {
   }
 
   private static Empty drainShard(ShardRuntime shard) throws InterruptedException {
-    var drain = Drain.createForSwitchover(shard);
+    var drain = new Drain(List.of(shard));
     if (!drain.waitUntilIdle()) {
       drain.cancel();
       throw new SqlException(
