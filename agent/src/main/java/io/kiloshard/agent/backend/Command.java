@@ -1,5 +1,7 @@
 package io.kiloshard.agent.backend;
 
+import io.netty.buffer.ByteBufUtil;
+import io.kiloshard.core.shard.SpoolFile;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.shard.Description;
 import io.kiloshard.core.shard.Parameters;
@@ -21,7 +23,10 @@ public final class Command {
   /** Keeps a reply within the RPC frame limit. */
   public static final int MAX_RESULT_BYTES = 128 << 20;
 
-  private static final byte[] NO_BYTES = {};
+  /** With a spool, the rows that arrive after this many bytes go there. */
+ private static final int MAX_UNSPOOLED_BYTES = 512 << 10;
+
+private static final byte[] NO_BYTES = {};
 
   /** Null for a command that continues a suspended portal. */
   final @Nullable ShardStatement statement;
@@ -45,6 +50,9 @@ public final class Command {
   private byte[] rowData = NO_BYTES;
   private int rowDataLength;
   private int rowCount;
+ private @Nullable SpoolFile spool;
+ private long spooledBytes;
+ private int spooledRowCount;
   private boolean overflowed;
   private List<SqlException> notices = List.of();
 
@@ -117,6 +125,16 @@ public final class Command {
     return this;
   }
 
+  public Command withSpool(SpoolFile file) {
+    spool = file;
+    return this;
+  }
+
+  /** Returns the mean size of the rows, including those in the spool. There must be one. */
+  public long getMeanRowBytes() {
+    return (rowDataLength + spooledBytes) / (rowCount + spooledRowCount);
+  }
+
   public RowBatch getRows() {
     return rowCount == 0 ? RowBatch.EMPTY : new RowBatch(rowData, 0, rowDataLength, rowCount);
   }
@@ -158,6 +176,19 @@ public final class Command {
   void appendRows(ByteBuf source, int index, int length, int count) {
     if (rowCount >= WriteScope.MAX_LISTED_ROWS && hasOnlyPartitionColumns()) {
       return;
+    }
+    if (spool != null && !overflowed && rowDataLength >= MAX_UNSPOOLED_BYTES) {
+      if (spool.tryAppend(new RowBatch(ByteBufUtil.getBytes(source, index, length), 0, length, count))) {
+        spooledBytes += length;
+        spooledRowCount += count;
+        return;
+      }
+      if (spooledRowCount > 0) {
+        markOverflowed();
+        return;
+      }
+      // Without disk space, the batch stays in memory.
+      spool = null;
     }
     if (overflowed || length > byteLimit - rowDataLength) {
       markOverflowed();

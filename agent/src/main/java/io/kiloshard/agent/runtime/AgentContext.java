@@ -1,5 +1,7 @@
 package io.kiloshard.agent.runtime;
 
+import java.util.concurrent.atomic.AtomicLong;
+import io.kiloshard.core.shard.SpoolFile;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
@@ -37,12 +39,15 @@ public final class AgentContext {
     void inspectDisk(ShardInfo shard, Connection connection) throws SQLException;
   }
 
-  private final ClusterConfig config;
+  private static final long MAX_SPOOL_BYTES = 16L << 30;
+
+private final ClusterConfig config;
   private final String name;
   private final List<EventLoop> eventLoops;
   private final ControlClient controlClient;
   private final MetadataStore metadataStore;
   private final MeterRegistry meterRegistry;
+ private final SpoolFile.Storage spoolStorage;
   private final AtomicLongArray cacheRequestCounts = new AtomicLongArray(Buckets.COUNT);
   private final ControlMethods controlMethods = new ControlMethods();
   private final PartnerCounters partnerCounters = new PartnerCounters();
@@ -64,7 +69,7 @@ public final class AgentContext {
     this.eventLoops = eventLoops;
     this.controlClient = controlClient;
     this.metadataStore = metadataStore;
-    this.meterRegistry = meterRegistry;
+    this.meterRegistry = meterRegistry; spoolStorage = new SpoolFile.Storage(config.getNodeDirectory(name), new AtomicLong(MAX_SPOOL_BYTES));
     routingTable = config.createInitialRoutingTable();
   }
 
@@ -108,7 +113,10 @@ public final class AgentContext {
     return metadataStore;
   }
 
-  public MeterRegistry getMeterRegistry() {
+  /** Returns the disk space for rows that PostgreSQL has sent, and no proxy has fetched yet. */
+ public SpoolFile.Storage getSpoolStorage() { return spoolStorage; }
+
+public MeterRegistry getMeterRegistry() {
     return meterRegistry;
   }
 

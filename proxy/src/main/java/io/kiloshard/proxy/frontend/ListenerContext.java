@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.frontend;
 
+import io.kiloshard.core.shard.SpoolFile;
 import io.netty.handler.ssl.SslContext;
 import org.jspecify.annotations.Nullable;
 

@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.frontend;
 
+import io.kiloshard.core.shard.SpoolFile;
 import static java.util.Objects.requireNonNull;
 
 import io.kiloshard.core.shard.Result;

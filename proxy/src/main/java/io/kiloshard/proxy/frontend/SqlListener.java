@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.frontend;
 
+import io.kiloshard.core.shard.SpoolFile;
 import io.kiloshard.core.config.ClusterConfig;
 import io.kiloshard.core.config.NodeConfig;
 import io.kiloshard.core.config.Setting;

@@ -1,5 +1,10 @@
 package io.kiloshard.tests.client;
 
+import static io.kiloshard.tests.harness.Sql.queryRows;
+import java.util.stream.IntStream;
+import java.io.OutputStream;
+import java.io.IOException;
+import org.postgresql.PGConnection;
 import static io.kiloshard.tests.harness.Sql.executeSql;
 import static io.kiloshard.tests.harness.Sql.queryLong;
 import static io.kiloshard.tests.harness.Sql.tryExecuteSql;
@@ -45,6 +50,33 @@ class LargeResultTest {
   }
 
   @Test
+  void exportWhoseRowsGrowIsComplete() throws SQLException, IOException {
+    try (Connection connection = CLUSTER.openConnection()) {
+      assertThat(
+              exportRows(
+                  connection,
+                  "SELECT repeat('x', CASE WHEN id > 128 THEN 20000 END) FROM generate_series(1, 8128) id"))
+          .isEqualTo(8128);
+    }
+  }
+
+  @Test
+  void wideRowsArriveInSmallBatchesWithTheirCount() throws SQLException, IOException {
+    try (Connection connection = CLUSTER.openConnection()) {
+      assertThat(
+              exportRows(
+                  connection,
+                  "UPDATE large_notes SET note = 'x' RETURNING repeat(note, 3000000)"))
+          .isEqualTo(100);
+      assertThat(
+              queryRows(
+                  connection, "SELECT id, repeat(note, 100000) FROM large_notes ORDER BY id"))
+          .map(row -> Integer.valueOf(row.getFirst()))
+          .isEqualTo(IntStream.rangeClosed(1, 100).boxed().toList());
+    }
+  }
+
+  @Test
   void copyBesideLargeMessageLeavesItsConnectionUsable() throws Exception {
     String url = CLUSTER.getUrls().getFirst();
     String chunk = "CopyData " + "0\\tx\\n".repeat(40_000) + '\n';
@@ -64,5 +96,13 @@ class LargeResultTest {
             }
           });
     }
+  }
+
+  private static long exportRows(Connection connection, String query)
+      throws SQLException, IOException {
+    return connection
+        .unwrap(PGConnection.class)
+        .getCopyAPI()
+        .copyOut("COPY (" + query + ") TO STDOUT", OutputStream.nullOutputStream());
   }
 }

@@ -1,5 +1,6 @@
 package io.kiloshard.tests.client;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.kiloshard.tests.harness.Sql.assertSqlState;
 import static io.kiloshard.tests.harness.Sql.executeSql;
 import static io.kiloshard.tests.harness.Sql.executeUpdate;
@@ -104,6 +105,30 @@ class TransactionStateTest {
     executeSql(
         connection, "ROLLBACK TO step", "UPDATE state_seats SET price = price + 2", "COMMIT");
     assertThat(queryLong(rival, "SELECT sum(price) FROM state_seats")).isEqualTo(60);
+  }
+
+  @Test
+  void referenceLockInUpsertExcludesAllShards() throws SQLException {
+    executeSql(
+        connection,
+        "CREATE TABLE state_rates (id int PRIMARY KEY) WITH (reference = true)",
+        "INSERT INTO state_rates VALUES (1)");
+    String upsert =
+        "INSERT INTO state_seats (id) VALUES (%d) ON CONFLICT (id) DO UPDATE SET price = (SELECT id FROM state_rates FOR UPDATE)";
+    executeSql(connection, "BEGIN", upsert.formatted(1));
+    executeSql(rival, "SET lock_timeout = 20");
+    for (int id = 2; id <= 10; id++) {
+      assertSqlState("55P03", rival, upsert.formatted(id));
+    }
+    executeSql(connection, "ROLLBACK", "DROP TABLE state_rates");
+  }
+
+  @Test
+  @ExpectedToFail("journal/bug-serializable-snapshot-is-late.md")
+  void serializableTakesItsSnapshotAtQueryWithoutTable() throws SQLException {
+    executeSql(connection, "BEGIN ISOLATION LEVEL SERIALIZABLE", "SELECT 1");
+    executeSql(rival, "UPDATE state_seats SET price = 2");
+    assertThat(queryLong(connection, "SELECT price FROM state_seats WHERE id = 1")).isOne();
   }
 
   @Test

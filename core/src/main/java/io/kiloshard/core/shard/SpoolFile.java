@@ -1,6 +1,6 @@
-package io.kiloshard.proxy.frontend;
+package io.kiloshard.core.shard;
 
-import io.kiloshard.core.shard.RowBatch;
+
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -18,14 +18,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A queue of row batches in a temporary file. Its methods block, and must not overlap. */
-final class SpoolFile {
+public final class SpoolFile {
   private static final Logger LOG = LoggerFactory.getLogger(SpoolFile.class);
 
   /** Shards may share the file system. */
   private static final long MIN_FREE_BYTES = 2L << 30;
 
-  /** What all files of a proxy share. */
-  record Storage(Path directory, AtomicLong remainingBytes) {}
+  /** What all files of a node share. */
+ public record Storage(Path directory, AtomicLong remainingBytes) {}
 
   private record Entry(long position, int length, int rowCount) {}
 
@@ -35,17 +35,17 @@ final class SpoolFile {
   private @Nullable FileStore fileStore;
   private long size;
 
-  SpoolFile(Storage storage) {
+  public SpoolFile(Storage storage) {
     this.storage = storage;
   }
 
   /** Does not block. */
-  boolean isEmpty() {
+  public boolean isEmpty() {
     return entries.isEmpty();
   }
 
   /** Returns false, with the queue unchanged, if there is no space for {@code rows}. */
-  boolean tryAppend(RowBatch rows) {
+  public boolean tryAppend(RowBatch rows) {
     try {
       if (storage.remainingBytes().addAndGet(-rows.length()) >= 0 && hasFreeSpace()) {
         ByteBuffer data = ByteBuffer.wrap(rows.data(), rows.offset(), rows.length()).slice();
@@ -63,7 +63,7 @@ final class SpoolFile {
     return false;
   }
 
-  RowBatch removeBatch() {
+  public RowBatch removeBatch() {
     Entry entry = entries.remove();
     ByteBuffer data = ByteBuffer.allocate(entry.length());
     try {
@@ -83,7 +83,7 @@ final class SpoolFile {
   }
 
   /** Deletes the file. */
-  void clear() {
+  public void clear() { if (file == null) { return; }
     entries.clear();
     storage.remainingBytes().addAndGet(size);
     size = 0;
