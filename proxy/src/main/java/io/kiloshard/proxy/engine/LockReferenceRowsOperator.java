@@ -31,6 +31,10 @@ record LockReferenceRowsOperator(
   public CompletableFuture<Result> execute(QueryContext context, Parameters parameters) {
     Parameters arguments = parameters.withBinaryColumns(visibleCount, visibleCount + locks.size());
     List<Set<String>> lockedKeys = locks.stream().<Set<String>>map(_ -> new HashSet<>()).toList();
+    if (probe != null && !context.getGateway().hasSingleSnapshot()) {
+      // Validation can reject the input, which follows the locks.
+      context.getGateway().makeWritesUndoable();
+    }
     return SubstatementContext.runAtomically(
         context,
         transaction ->

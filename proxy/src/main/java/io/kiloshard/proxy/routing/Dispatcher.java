@@ -140,10 +140,13 @@ final class Dispatcher {
         .thenCompose(
             reply ->
                 switch (reply) {
-                  case ShardReply.Completed completed ->
-                      validateResult(
-                          session.convertReply(owner, shardId, call.rowLimit(), completed),
-                          completed.quietNanos());
+                  case ShardReply.Completed completed -> {
+                    Result result = session.convertReply(owner, shardId, call.rowLimit(), completed);
+                    if (writes) {
+                      statement.reads.recordWriteResult(round, call.statement(), result);
+                    }
+                    yield validateResult(result, completed.quietNanos());
+                  }
                   case NotExecuted refusal
                       when refusal.reason() == Reason.NEEDS_PORTAL && owner == null ->
                       executeWithPortal(shardId, buckets, call);

@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.routing;
 
+import io.kiloshard.core.shard.Result;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.kiloshard.core.error.ReadConflictException;
@@ -54,6 +55,9 @@ final class ReadValidator {
     /** Whether validation can fail even without a redirect. */
     boolean canBeRejected;
 
+    /** Set if the round needs no validation as long as it finds its one row. */
+    private boolean expectsKeyedRow;
+
     /** Set if the round must agree only with itself. */
     private @Nullable ReadValidator ownValidator;
 
@@ -104,6 +108,12 @@ final class ReadValidator {
   private boolean isSuperseded;
   private boolean hasValidatedWrite;
   private boolean hasWritten;
+  private boolean hasScannedUnlockedRows;
+
+  /** The tables in which a locking query of the statement has selected rows. */
+  private TableSet lockedTables = TableSet.EMPTY;
+
+
   private boolean hasWrittenAfterRead;
   private boolean readsAfterWrite;
   private int savepointIndex = NO_SAVEPOINT;
@@ -129,10 +139,22 @@ final class ReadValidator {
             && (round.transaction == null || !round.transaction.hasSingleSnapshot());
     boolean isScatter = round.shardIds.size() > 1;
     boolean keepsCut = cut != null && plan != null && plan.readsAfterWrite();
-    // As in PostgreSQL, the rows that a step writes or locks can be newer than the other rows.
+    Effects effects = statement.effects();
+    boolean scansUnlockedRows = effects.hasFlag(Effects.Flag.SCANS_UNLOCKED_ROWS);
+    // A locked row stays as it is, so a statement can as well begin once it has that row.
+    round.expectsKeyedRow =
+        scansRows
+            && writes
+            && !isScatter
+            && roundCount == 0
+            && effects.hasKeyedTarget()
+            && (plan == null || !plan.readsAfterWrite());
     if (scansRows
-        && (statement.effects().hasFlag(Effects.Flag.SCANS_UNLOCKED_ROWS)
-            || (!writes || isScatter) && (!hasWritten || keepsCut))) {
+        && !round.expectsKeyedRow
+        && (scansUnlockedRows
+            || !revisitsTargetRows(effects, writes, isScatter)
+            || keepsCut && (!writes || isScatter))) {
+      hasScannedUnlockedRows |= scansUnlockedRows;
       round.scope = startRound(round, shardId, statement, writes);
     } else {
       if (!keepsCut && (writes || hasWritten && scansRows)) {
@@ -153,6 +175,41 @@ final class ReadValidator {
       return completedFuture(watch.scope);
     }
     return round.scope;
+  }
+
+  /**
+   * Tests whether a step that scans only its target continues the work of earlier steps on the same
+   * rows. As in PostgreSQL, it may then see them newer than those steps did.
+   */
+  private boolean revisitsTargetRows(Effects effects, boolean writes, boolean isScatter) {
+    if (!writes) {
+      return hasWritten;
+    }
+    TableSet targetTables = TableSet.of(effects.writtenTables());
+    boolean followsCandidates =
+        roundCount > 0 && !hasWritten && !hasScannedUnlockedRows && targetTables.containsAll(tables);
+    return targetTables.intersects(lockedTables) || followsCandidates && !isScatter;
+  }
+
+  /** Must be called with the first batch of each call that writes or locks. */
+  void recordWriteResult(Round round, ShardStatement statement, Result result) {
+    Effects effects = statement.effects();
+    boolean isComplete = result.continuation() == null;
+    if (effects.hasFlag(Effects.Flag.SCANS_ROWS)
+        && (isComplete
+            ? result.commandTag().startsWith("SELECT")
+            : statement.writeScope() == null || statement.writeScope().tables().isEmpty())) {
+      lockedTables = lockedTables.union(TableSet.of(effects.writtenTables()));
+    }
+    if (!round.expectsKeyedRow) {
+      return;
+    }
+    if (isComplete && result.getAffectedRowCount() == 1 && roundCount == 0) {
+      startNanos = System.nanoTime();
+    } else {
+      addRound(round.key, statement);
+      hasWrittenAfterRead = true;
+    }
   }
 
   /** Records a page that the agents validate by themselves, or returns false if they cannot. */
@@ -195,8 +252,7 @@ final class ReadValidator {
     tables = TableSet.EMPTY;
     earlierTables = TableSet.EMPTY;
     roundCount = 0;
-    hasWrittenAfterRead = false;
-  }
+    hasWrittenAfterRead = false; hasScannedUnlockedRows = false; }
 
   /** An implicit transaction needs none, since a failure rolls it back. */
   void createSavepoint(@Nullable Transaction transaction) {

@@ -1,5 +1,7 @@
 package io.kiloshard.tests.client;
 
+import static io.kiloshard.tests.harness.Sql.tryExecuteSql;
+import java.util.concurrent.FutureTask;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.kiloshard.tests.harness.Sql.assertSqlState;
 import static io.kiloshard.tests.harness.Sql.executeSql;
@@ -105,6 +107,24 @@ class TransactionStateTest {
     executeSql(
         connection, "ROLLBACK TO step", "UPDATE state_seats SET price = price + 2", "COMMIT");
     assertThat(queryLong(rival, "SELECT sum(price) FROM state_seats")).isEqualTo(60);
+  }
+
+  @Test
+  void victimOfCrossShardDeadlockReturnsToItsSavepoint() throws Exception {
+    String update = "UPDATE state_seats SET price = price + 1 WHERE id = ";
+    List<String> ids =
+        cluster.queryShards("SELECT min(id) FROM state_seats HAVING count(*) > 0").stream()
+            .map(List::getFirst)
+            .toList();
+    executeSql(connection, "BEGIN", "SAVEPOINT step", update + ids.get(0));
+    executeSql(rival, "BEGIN", "SAVEPOINT step", update + ids.get(1));
+    var rivalOutcome = new FutureTask<>(() -> tryExecuteSql(rival, update + ids.get(0)));
+    Thread.startVirtualThread(rivalOutcome);
+    assertThat(List.of(tryExecuteSql(connection, update + ids.get(1)), rivalOutcome.get()))
+        .containsExactlyInAnyOrder("success", "40P01");
+    for (Connection session : List.of(connection, rival)) {
+      executeSql(session, "ROLLBACK TO step", "COMMIT");
+    }
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.kiloshard.tests.isolation;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.List;
 import static io.kiloshard.tests.harness.Sql.executeSql;
 import static io.kiloshard.tests.harness.Sql.queryLong;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -46,6 +48,36 @@ class WriteStepIsolationTest {
       assertThat(queryLong(connection, "SELECT sum(visits) FROM savings"))
           .isEqualTo(2L * STATEMENT_COUNT * visitCount);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "d AS (DELETE FROM debits RETURNING 1), c AS (DELETE FROM credits RETURNING 1)",
+        "d AS (UPDATE debits SET is_booked = true WHERE id = KEY RETURNING 1), c AS (SELECT 1 FROM credits)",
+        "c AS MATERIALIZED (SELECT id FROM credits), d AS (UPDATE debits SET is_booked = true WHERE id = KEY RETURNING 1)",
+        "d AS (SELECT id FROM debits FOR UPDATE), c AS (SELECT id FROM credits FOR UPDATE)"
+      })
+  void writeStepsSeeBothInsertsOfTransaction(String entries) throws Exception {
+    try (Connection connection = bank.openConnection(0)) {
+      for (String table : List.of("debits", "credits")) {
+        executeSql(
+            connection, "CREATE TABLE " + table + " (id int, is_booked bool) WITH (shard_key = 'id')");
+      }
+    }
+    String sql =
+        "WITH %s SELECT (SELECT count(*) FROM d) - (SELECT count(*) FROM c)"
+            .formatted(entries.replace("KEY", Integer.toString(bank.getKey(0))));
+    bank.runBeside(
+        connection ->
+            executeSql(
+                connection,
+                "BEGIN",
+                "INSERT INTO debits VALUES (%d)".formatted(bank.getKey(0)),
+                "INSERT INTO credits VALUES (%d)".formatted(bank.getKey(1)),
+                "COMMIT"),
+        STATEMENT_COUNT,
+        connection -> assertThat(queryLong(connection, sql)).isZero());
   }
 
   @Test
