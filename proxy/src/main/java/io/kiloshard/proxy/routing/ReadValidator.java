@@ -1,5 +1,6 @@
 package io.kiloshard.proxy.routing;
 
+import io.kiloshard.core.catalog.TableName;
 import io.kiloshard.core.shard.Result;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -185,10 +186,19 @@ final class ReadValidator {
     if (!writes) {
       return hasWritten;
     }
-    TableSet targetTables = TableSet.of(effects.writtenTables());
+    TableSet targetTables = findTargetTables(effects);
     boolean followsCandidates =
         roundCount > 0 && !hasWritten && !hasScannedUnlockedRows && targetTables.containsAll(tables);
     return targetTables.intersects(lockedTables) || followsCandidates && !isScatter;
+  }
+
+  /** A step's written tables include those that the statement's other steps lock. */
+  private static TableSet findTargetTables(Effects effects) {
+    List<TableName> readTables = effects.readTables();
+    return TableSet.of(
+        readTables == null
+            ? effects.writtenTables()
+            : readTables.stream().filter(effects::mayWrite).toList());
   }
 
   /** Must be called with the first batch of each call that writes or locks. */
@@ -199,7 +209,7 @@ final class ReadValidator {
         && (isComplete
             ? result.commandTag().startsWith("SELECT")
             : statement.writeScope() == null || statement.writeScope().tables().isEmpty())) {
-      lockedTables = lockedTables.union(TableSet.of(effects.writtenTables()));
+      lockedTables = lockedTables.union(findTargetTables(effects));
     }
     if (!round.expectsKeyedRow) {
       return;
