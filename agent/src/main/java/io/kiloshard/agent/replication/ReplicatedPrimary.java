@@ -8,12 +8,13 @@ import io.kiloshard.core.config.Setting;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.replication.Replication;
+import io.kiloshard.core.routing.ShardInfo;
 import io.kiloshard.core.rpc.Empty;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 
 /** The agent's part in replication: it renews the read lease, and drains for a switchover. */
 public final class ReplicatedPrimary {
@@ -25,6 +26,9 @@ public final class ReplicatedPrimary {
   /** Writes WAL in a transaction, so its commit waits for the standbys, but leaves no dead row. */
   private static final String HEARTBEAT =
       "SELECT pg_logical_emit_message(true, 'kiloshard.lease', '')";
+
+  private static final String IS_FENCED_IN_RECOVERY =
+      "SELECT pg_is_in_recovery() AND strpos(current_setting('synchronous_standby_names'), ?::text) > 0";
 
   private ReplicatedPrimary() {}
 
@@ -48,6 +52,31 @@ public final class ReplicatedPrimary {
             enableLease(shard);
           }
         });
+  }
+
+  /**
+   * Has the controller promote a node that its launcher started in recovery for a standby that is
+   * in the configuration file, but has not been added to the shard.
+   */
+  public static void requestElection(AgentContext agent, int shardId, Connection connection)
+      throws SQLException {
+    // After a loss of the metadata, a shard that is being created can have standbys with later
+    // writes.
+    Predicate<ShardInfo> isUnmanaged =
+        shard -> !shard.replicated() && shard.state() != ShardInfo.State.CREATING;
+    if (agent.getRoutingTable().findShard(shardId).filter(isUnmanaged).isPresent()
+        && Queries.queryValue(
+            connection, Boolean.class, IS_FENCED_IN_RECOVERY, Replication.FENCE_STANDBY)) {
+      agent
+          .getMetadataStore()
+          .updateRoutingTable(
+              table ->
+                  table
+                      .findShard(shardId)
+                      .filter(isUnmanaged)
+                      .map(shard -> table.withShard(shard.asReplicated()))
+                      .orElse(table));
+    }
   }
 
   private static Empty enableLease(ShardRuntime shard) {
@@ -98,7 +127,7 @@ public final class ReplicatedPrimary {
   }
 
   private static Empty drainShard(ShardRuntime shard) throws InterruptedException {
-    var drain = new Drain(List.of(shard));
+    var drain = Drain.createForSwitchover(shard);
     if (!drain.waitUntilIdle()) {
       drain.cancel();
       throw new SqlException(

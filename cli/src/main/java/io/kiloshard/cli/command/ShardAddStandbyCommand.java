@@ -28,7 +28,10 @@ final class ShardAddStandbyCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (AdminJob job = AdminJob.connect(options)) {
-      NodeConfig standby = findOrCreateNode(job.getInitialStatus().getShard(shardName));
+      NodeConfig standby;
+      try (var _ = options.lockTopology()) {
+        standby = findOrCreateNode(job.getInitialStatus().getShard(shardName));
+      }
       job.getController()
           .sendRequest(
               AddStandby.METHOD,
@@ -50,6 +53,10 @@ final class ShardAddStandbyCommand implements Callable<Integer> {
             .filter(node -> !shard.nodes().contains(node.name()))
             .findFirst();
     if (configured.isPresent()) {
+      if (options.configFile == null) {
+        // An interrupted command can have left the node stopped.
+        cluster.startNodes(List.of(configured.get()));
+      }
       return configured.get();
     }
     if (options.configFile != null) {

@@ -1,16 +1,24 @@
 package io.kiloshard.proxy.ddl;
 
+import io.kiloshard.core.catalog.Catalog;
 import io.kiloshard.core.catalog.Table;
 import io.kiloshard.core.error.SqlException;
 import io.kiloshard.core.error.SqlState;
 import io.kiloshard.core.json.Json;
+import io.kiloshard.core.routing.BucketSet;
 import io.kiloshard.core.routing.Buckets;
 import io.kiloshard.core.routing.RoutingTable;
+import io.kiloshard.core.shard.Result;
 import io.kiloshard.core.shard.ShardCall;
 import io.kiloshard.core.shard.ShardStatement;
+import io.kiloshard.proxy.engine.unique.ClaimRepair;
+import io.kiloshard.proxy.engine.unique.ClaimStore;
 import io.kiloshard.proxy.routing.ShardGateway;
+import io.kiloshard.proxy.transport.Futures;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** Finds what {@link DataLossRepair} cannot repair without knowing the lost commits. */
 final class DataLossReport {
@@ -48,10 +56,33 @@ final class DataLossReport {
             WARNINGS_QUERY,
             CatalogAccess.formatJson(referenceTableNames),
             Boolean.toString(routingTable.getOwner(Buckets.HOME_BUCKET).shardId() == shardId));
+    var warnings = new ArrayList<String>();
     return gateway
         .executeOnShard(shardId, call)
-        .thenApply(
+        .thenAccept(
             result ->
-                List.of(Json.decode(result.rows().decodeRows().getFirst()[0], String[].class)));
+                warnings.addAll(
+                    List.of(Json.decode(result.rows().decodeRows().getFirst()[0], String[].class))))
+        .thenCompose(
+            _ -> reportDuplicates(gateway, routingTable.getBuckets(shardId), warnings::add))
+        .thenApply(_ -> warnings);
+  }
+
+  private static CompletableFuture<Void> reportDuplicates(
+      ShardGateway gateway, BucketSet buckets, Consumer<String> listener) {
+    Catalog catalog = gateway.getCatalog();
+    return Futures.runSequentially(
+        catalog.tables().stream()
+            .flatMap(
+                table ->
+                    table.globalUniqueKeys().stream()
+                        .map(key -> new ClaimStore(catalog, table, key)))
+            .toList(),
+        store ->
+            gateway.runAtomically(
+                transaction ->
+                    new ClaimRepair(store, transaction)
+                        .reportDuplicates(buckets, listener)
+                        .thenApply(_ -> Result.ofCommand(""))));
   }
 }
