@@ -9,4 +9,9 @@ Found by a model tester. Cases: `clients/held_cursors_crash_proxy`, `clients/wid
 **Fix.** `ResultMemory` counts each portal's parameters, buffered rows and latest reply from each shard. Beyond a quarter of the heap for a session, or a third for all, the statement gets `53200`.
 A session's first megabyte is always granted.
 
+PostgreSQL limits a batch only by rows, so the agent now keeps what exceeds 512 KB in a temporary file, and serves the next fetches from it. Keeping it in memory would have moved the crash to the agent.
+Pausing the backend's socket would block the transaction's other statements.
+
+**Cost.** The agent writes and reads that file on its event loop, for batches of wide rows only.
+
 **Test.** `LargeResultTest`.

@@ -9,10 +9,17 @@ Found by a model tester. Cases: `concurrency/read_after_write_step_sees_half_tra
 **Fix.** Each step that scans rows which the statement neither writes nor locks (`SCANS_UNLOCKED_ROWS`) is validated against all others. A statement with several steps has a
 savepoint in a transaction block, and a validated autocommit write runs in a transaction. If a write lies between two reads, the next attempt keeps its cut across it.
 
-**Rejected design.** Validating every step against all earlier ones. Two transfers in one statement each would then reject each other, and the next attempt's cut would hold the
-commit for whose row lock it waits. A step that scans only its own target rows may see them newer, as in PostgreSQL. On several shards it is validated against itself.
+**Wrong guess.** The first fix exempted every step that scans only its own target, because PostgreSQL shows such rows in their newest version. It never shows rows that were inserted after
+the snapshot, though, and a second model tester got unequal counts from two DELETEs (`review-sql/write_steps_see_half_of_inserts`). Those steps are now validated too, with two exceptions:
 
-**Cost.** A savepoint and its release for such statements in a transaction block, and a cut beside concurrent commits on their tables. The flag stays in the proxy, because
+- A first step that finds its one row by a unique key. The row stays locked, so the statement can as well begin then. Without this, two transfers in one statement each would reject each other,
+  and the next attempt's cut would hold the commit for whose row lock it waits.
+- A step on a table in which an earlier step has locked or selected the candidates, as in MERGE or a job queue. On several shards it is validated against itself.
+
+**Still open.** The second exception also covers a later write of *other* rows of the locked table, which the proxy cannot tell apart. Validating it would starve contended queues.
+`WriteStepIsolationTest.writeAfterLockOfSameTableSeesBothInsertsOrNone` shows it, and is expected to fail.
+
+**Cost.** A savepoint and its release for such statements in a transaction block, and a cut beside concurrent commits on their tables. Under contention for rows that an early step does not name by a key, they can get `40001`. The flag stays in the proxy, because
 agents of the earlier release reject unknown flags.
 
 **Test.** `WriteStepIsolationTest`.

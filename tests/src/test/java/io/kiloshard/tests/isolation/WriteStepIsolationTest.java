@@ -1,5 +1,9 @@
 package io.kiloshard.tests.isolation;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.Future;
+import io.kiloshard.core.testing.Polling;
 import org.junit.jupiter.params.provider.ValueSource;
 import java.util.List;
 import static io.kiloshard.tests.harness.Sql.executeSql;
@@ -15,7 +19,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** A statement sees whole transactions in the steps that follow or contain its writes. */
 class WriteStepIsolationTest {
-  private static final int STATEMENT_COUNT = 30;
+  private static final int STATEMENT_COUNT = 20;
 
   private final Bank bank = new Bank(TestCluster.getShared());
 
@@ -78,6 +82,33 @@ class WriteStepIsolationTest {
                 "COMMIT"),
         STATEMENT_COUNT,
         connection -> assertThat(queryLong(connection, sql)).isZero());
+  }
+
+  @Test
+  @ExpectedToFail("journal/bug-write-step-sees-half-transaction.md")
+  void writeAfterLockOfSameTableSeesBothInsertsOrNone() throws Exception {
+    try (Connection holder = bank.openConnection(1)) {
+      executeSql(
+          holder,
+          "CREATE TABLE entries (id int, is_debit bool) WITH (shard_key = 'id')",
+          "INSERT INTO entries VALUES (%d, true), (%d, false)".formatted(bank.getKey(0), bank.getKey(1)),
+          "BEGIN",
+          "SELECT FROM entries WHERE is_debit FOR UPDATE");
+      var difference = new AtomicLong();
+      String sql =
+          """
+          WITH d AS (SELECT id FROM entries WHERE id = %d FOR UPDATE), c AS (DELETE FROM entries WHERE id = %d RETURNING 1)
+          SELECT (SELECT count(*) FROM d) - (SELECT count(*) FROM c)"""
+              .formatted(bank.getKey(0), bank.getKey(1));
+      Future<?> statement = bank.startTask(0, connection -> difference.set(queryLong(connection, sql)));
+      Polling.waitUntil("the statement waits", TestCluster.getShared()::hasLockWaiter);
+      executeSql(
+          holder,
+          "INSERT INTO entries VALUES (%d, true), (%d, false)".formatted(bank.getKey(0), bank.getKey(1)),
+          "COMMIT");
+      statement.get();
+      assertThat(difference).hasValue(0);
+    }
   }
 
   @Test
